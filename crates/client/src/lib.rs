@@ -1,0 +1,1 @@
+//! The zonemeta client: routing, batching, retries and listing.

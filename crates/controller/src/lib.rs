@@ -1,0 +1,1 @@
+//! The control state machine: node registry, shard map and bucket catalog.

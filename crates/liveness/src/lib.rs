@@ -1,0 +1,1 @@
+//! Node heartbeats, support epochs and disk witnesses.

@@ -1,0 +1,1 @@
+//! Sans-I/O composition of one node.

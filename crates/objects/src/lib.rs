@@ -1,0 +1,1 @@
+//! The object state machine.

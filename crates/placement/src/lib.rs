@@ -1,0 +1,1 @@
+//! Shard placement from the cluster topology.

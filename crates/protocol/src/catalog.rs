@@ -1,0 +1,85 @@
+//! The bucket catalog and the requests that the controller serves.
+//!
+//! Deleting a bucket takes five idempotent steps, which any number of clients may run concurrently:
+//!
+//! 1. [`ControlRequest::BeginDeletion`] starts an attempt, or returns the unfinished one.
+//! 2. Every shard of the bucket is set to [`BucketState::Fenced`] and reports whether it holds an object.
+//! 3. [`ControlRequest::DecideDeletion`] commits or aborts the attempt. The first decision wins.
+//! 4. Every shard is set to [`BucketState::Deleted`] or back to [`BucketState::Open`].
+//! 5. [`ControlRequest::FinishDeletion`] ends the attempt. The bucket exists until this step.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BucketId, BucketLayout, ClusterMap, Timestamp};
+
+/// What a shard knows about a bucket. A bucket without a recorded state is open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum BucketState {
+    /// Writes are rejected, reads are served.
+    Fenced,
+    /// Overrides `Fenced` of the same attempt, so that a delayed fence has no effect.
+    Open,
+    /// Permanent. Only recorded outcomes are served.
+    Deleted,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeletionPhase {
+    Fencing,
+    Committing,
+    Aborting,
+}
+
+/// One bucket, from its creation to its deletion.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketInfo {
+    pub layout: BucketLayout,
+    pub created_at: Timestamp,
+    /// The random token of the request that created the bucket. It makes creation idempotent.
+    pub creation_token: u64,
+    /// The number of the latest deletion attempt, from 1; 0 if there was none.
+    pub deletion_attempt: u64,
+    /// Set while that attempt is unfinished.
+    pub deletion_phase: Option<DeletionPhase>,
+}
+
+/// Everything that the catalog holds under one name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogEntry {
+    pub name: String,
+    /// The catalog version of the entry's last change; 0 for a name without an entry.
+    pub version: u64,
+    pub current: Option<BucketInfo>,
+    /// Deleted buckets of this name whose shards may still hold outcomes, oldest first. A write with a
+    /// caller's request ID and an outcome lookup go to each in turn, then to `current`, until the answer is
+    /// not [`crate::Rejection::BucketDeleted`].
+    pub deleted: Vec<BucketInfo>,
+}
+
+/// Served by the controller's leader, linearizably.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ControlRequest {
+    /// Returns `Entry`.
+    GetBucket { name: String },
+    /// Returns `Entry`, which holds a bucket with `creation_token` if and only if this request created one.
+    CreateBucket { name: String, stripe_count: u16, creation_token: u64 },
+    /// Returns `Entries`: up to 1,000 existing buckets after `start_after`, by name. Empty at the end.
+    ListBuckets { start_after: String },
+    /// Returns `Entries`: up to 1,000 entries with a version above `after_version`, by version.
+    ListChanges { after_version: u64 },
+    /// Returns `Entry`. Has no effect unless `bucket_id` is the current bucket.
+    BeginDeletion { name: String, bucket_id: BucketId },
+    /// Returns `Entry`. Has no effect unless `attempt` of `bucket_id` is fencing.
+    DecideDeletion { name: String, bucket_id: BucketId, attempt: u64, is_empty: bool },
+    /// Returns `Entry`. Has no effect unless `attempt` of `bucket_id` is decided.
+    FinishDeletion { name: String, bucket_id: BucketId, attempt: u64 },
+    /// Returns `Map`.
+    GetMap,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ControlResponse {
+    Entry(CatalogEntry),
+    Entries(Vec<CatalogEntry>),
+    Map(ClusterMap),
+}

@@ -1,0 +1,38 @@
+//! The binary encoding of wire messages, log records and rows.
+//!
+//! It is postcard, which is positional: a change to a serialized type needs a new format version,
+//! except for an enum variant appended at the end.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("cannot decode {type_name}: {reason}")]
+pub struct DecodeError {
+    type_name: &'static str,
+    reason: String,
+}
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut buffer = Vec::with_capacity(256);
+    encode_into(value, &mut buffer);
+    buffer
+}
+
+/// Appends the encoding of `value` to `buffer`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    postcard::to_extend(value, buffer).expect("encoding into a Vec cannot fail");
+}
+
+/// Decodes one value that fills all of `bytes`.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
+    postcard::from_bytes_exact(bytes).map_err(describe_error::<T>)
+}
+
+/// Decodes one value from the start of `bytes`, and returns it with the remainder.
+pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), DecodeError> {
+    postcard::take_from_bytes(bytes).map_err(describe_error::<T>)
+}
+
+fn describe_error<T>(error: impl std::fmt::Debug) -> DecodeError {
+    DecodeError { type_name: std::any::type_name::<T>(), reason: format!("{error:?}") }
+}

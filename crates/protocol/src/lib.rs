@@ -1,0 +1,32 @@
+//! Identifiers, records, key encoding, limits, errors and the wire schema.
+//!
+//! There are two request layers. An [`Operation`] is what an application asks of a client. The client
+//! turns it into one or more [`Request`]s, each addressed to a node.
+
+mod catalog;
+pub mod codec;
+mod error;
+mod ids;
+pub mod limits;
+mod operation;
+mod position;
+mod record;
+mod request_id;
+mod shard_request;
+mod status;
+mod time;
+mod topology;
+mod wire;
+
+pub use catalog::*;
+pub use error::*;
+pub use ids::*;
+pub use operation::*;
+pub use position::*;
+pub use record::*;
+pub use request_id::*;
+pub use shard_request::*;
+pub use status::*;
+pub use time::*;
+pub use topology::*;
+pub use wire::*;

@@ -1,0 +1,55 @@
+//! Size limits and the validation that enforces them.
+
+use crate::Error;
+
+pub const MAX_KEY_BYTES: usize = 1024;
+pub const MAX_CHECKSUM_BYTES: usize = 64;
+pub const MAX_BLOB_ID_BYTES: usize = 64;
+/// Keys plus values of one record.
+pub const MAX_METADATA_BYTES: usize = 8 << 10;
+pub const MAX_LOCATION_COUNT: usize = 10_000;
+pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+pub const DEFAULT_STRIPE_COUNT: u16 = 16;
+pub const MAX_STRIPE_COUNT: u16 = 1024;
+pub const MAX_PAGE_ENTRIES: u32 = 1000;
+/// The largest integer that every JSON implementation represents exactly.
+pub const MAX_INTEGER: u64 = (1 << 53) - 1;
+/// How far the timestamp of a request ID may be ahead of the voters' median wall clock.
+pub const MAX_REQUEST_ID_SKEW_MS: u64 = 5 * 60 * 1000;
+
+/// Fails if `value`, the quantity that `parameter` names, is outside `minimum..=maximum`.
+pub fn validate_range<T: PartialOrd + std::fmt::Display>(
+    parameter: &str,
+    value: T,
+    minimum: T,
+    maximum: T,
+) -> Result<(), Error> {
+    if value < minimum || value > maximum {
+        return Err(Error::invalid_argument(format!(
+            "{parameter} is {value}; expected {minimum} to {maximum}"
+        )));
+    }
+    Ok(())
+}
+
+pub fn validate_key(key: &str) -> Result<(), Error> {
+    validate_range("key length in bytes", key.len(), 1, MAX_KEY_BYTES)
+}
+
+/// Applies the bucket naming rules of S3.
+pub fn validate_bucket_name(name: &str) -> Result<(), Error> {
+    validate_range("bucket name length in bytes", name.len(), 3, 63)?;
+    let is_alphanumeric = |character: char| character.is_ascii_lowercase() || character.is_ascii_digit();
+    let is_valid = name.chars().all(|character| is_alphanumeric(character) || matches!(character, '.' | '-'))
+        && name.starts_with(is_alphanumeric)
+        && name.ends_with(is_alphanumeric)
+        && !name.contains("..")
+        && name.parse::<std::net::Ipv4Addr>().is_err();
+    if !is_valid {
+        return Err(Error::invalid_argument(format!(
+            "bucket is {name:?}; expected only a-z, 0-9, '.' and '-', a letter or digit at both ends, \
+             no '..', and not an IP address"
+        )));
+    }
+    Ok(())
+}

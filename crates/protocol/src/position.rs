@@ -1,0 +1,99 @@
+//! The ordered key space that shards partition.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::BucketId;
+
+pub const SLOT_COUNT: u32 = 1 << 16;
+const STRIPE_PREFIX_BYTES: usize = 6;
+
+/// A point in the order of `(slot, bucket_id, key)`, encoded so that bytewise comparison gives that order.
+///
+/// The layout is the slot (2 bytes, big-endian), the bucket ID (4 bytes, big-endian) and the *encoded key*:
+/// each byte of the key plus one. UTF-8 has no byte above `0xF4`, so an encoded key contains neither `0x00`
+/// nor `0xFF`. A row key can therefore append `0x00` and a suffix without leaving its key's shard, and
+/// appending `0xFF` gives a bound above every key with that prefix.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Position(pub bytes::Bytes);
+
+/// Encodes a key or key prefix as it appears in a [`Position`].
+pub fn encode_key(key: &str) -> Vec<u8> {
+    key.bytes().map(|byte| byte + 1).collect()
+}
+
+/// Inverts [`encode_key`]. Returns `None` for bytes that no key encodes to.
+pub fn decode_key(encoded_key: &[u8]) -> Option<String> {
+    String::from_utf8(encoded_key.iter().map(|byte| byte.wrapping_sub(1)).collect()).ok()
+}
+
+impl Position {
+    pub fn new(slot: u16, bucket_id: BucketId, encoded_key: &[u8]) -> Position {
+        Position([&slot.to_be_bytes()[..], &bucket_id.0.to_be_bytes(), encoded_key].concat().into())
+    }
+
+    /// Returns the lowest position of `slot`, or a bound above all positions for [`SLOT_COUNT`].
+    pub fn from_slot(slot: u32) -> Position {
+        match u16::try_from(slot) {
+            Ok(slot) => Position::new(slot, BucketId(0), &[]),
+            Err(_) => Position::new(u16::MAX, BucketId(u32::MAX), &[0xFF, 0xFF]),
+        }
+    }
+
+    /// Returns the slot, bucket ID and encoded key, or `None` if the position is truncated.
+    pub fn split(&self) -> Option<(u16, BucketId, &[u8])> {
+        let (&[s0, s1, b0, b1, b2, b3], encoded_key) = self.0.split_first_chunk::<STRIPE_PREFIX_BYTES>()?;
+        Some((u16::from_be_bytes([s0, s1]), BucketId(u32::from_be_bytes([b0, b1, b2, b3])), encoded_key))
+    }
+}
+
+/// The positions from `start`, inclusive, to `end`, exclusive.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PositionRange {
+    pub start: Position,
+    pub end: Position,
+}
+
+impl PositionRange {
+    pub fn contains(&self, position: &Position) -> bool {
+        self.start <= *position && *position < self.end
+    }
+
+    /// Returns the positions in both ranges, or `None` if there are none.
+    pub fn intersect(&self, other: &PositionRange) -> Option<PositionRange> {
+        let (start, end) = ((&self.start).max(&other.start), (&self.end).min(&other.end));
+        (start < end).then(|| PositionRange { start: start.clone(), end: end.clone() })
+    }
+}
+
+/// How one bucket's keys are spread over the slots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketLayout {
+    pub bucket_id: BucketId,
+    /// From 1 to [`crate::limits::MAX_STRIPE_COUNT`].
+    pub stripe_count: u16,
+}
+
+impl BucketLayout {
+    /// Stripes are spaced evenly over the slots, from an offset hashed from the bucket ID.
+    pub fn get_slot(&self, stripe_index: u16) -> u16 {
+        let offset = xxh3_64(&self.bucket_id.0.to_be_bytes()) as u16;
+        offset.wrapping_add((u32::from(stripe_index) * SLOT_COUNT / u32::from(self.stripe_count)) as u16)
+    }
+
+    pub fn locate_key(&self, key: &str) -> Position {
+        let stripe_index = (xxh3_64(key.as_bytes()) % u64::from(self.stripe_count)) as u16;
+        Position::new(self.get_slot(stripe_index), self.bucket_id, &encode_key(key))
+    }
+
+    /// Returns the range of each stripe, in stripe order.
+    pub fn iter_stripe_ranges(self) -> impl Iterator<Item = PositionRange> {
+        (0..self.stripe_count).map(move |stripe_index| {
+            let slot = self.get_slot(stripe_index);
+            PositionRange {
+                start: Position::new(slot, self.bucket_id, &[]),
+                end: Position::new(slot, self.bucket_id, &[0xFF]),
+            }
+        })
+    }
+}

@@ -1,0 +1,164 @@
+//! Object records.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use smallvec::SmallVec;
+
+use crate::Error;
+use crate::limits::{self, MAX_INTEGER, validate_range};
+
+/// A checksum or blob ID: hexadecimal in JSON, raw bytes in the binary encoding.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct HexBytes(pub SmallVec<[u8; 32]>);
+
+impl From<&[u8]> for HexBytes {
+    fn from(bytes: &[u8]) -> HexBytes {
+        HexBytes(SmallVec::from_slice(bytes))
+    }
+}
+
+impl fmt::Display for HexBytes {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(&self.0))
+    }
+}
+
+impl std::str::FromStr for HexBytes {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<HexBytes, String> {
+        let bytes = hex::decode(text).map_err(|error| format!("expected hexadecimal bytes: {error}"))?;
+        Ok(HexBytes(bytes.into()))
+    }
+}
+
+impl Serialize for HexBytes {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.collect_str(self)
+        } else {
+            serializer.serialize_bytes(&self.0)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for HexBytes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<HexBytes, D::Error> {
+        if deserializer.is_human_readable() {
+            String::deserialize(deserializer)?.parse().map_err(de::Error::custom)
+        } else {
+            <&[u8]>::deserialize(deserializer).map(HexBytes::from)
+        }
+    }
+}
+
+/// Milliseconds since the Unix epoch: RFC 3339 in JSON, an integer in the binary encoding.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Timestamp(pub u64);
+
+impl fmt::Display for Timestamp {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let time = jiff::Timestamp::from_millisecond(self.0 as i64).unwrap_or(jiff::Timestamp::MAX);
+        write!(formatter, "{time:.3}")
+    }
+}
+
+impl Serialize for Timestamp {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.collect_str(self)
+        } else {
+            serializer.serialize_u64(self.0)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Timestamp {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Timestamp, D::Error> {
+        if !deserializer.is_human_readable() {
+            return u64::deserialize(deserializer).map(Timestamp);
+        }
+        let time: jiff::Timestamp = String::deserialize(deserializer)?.parse().map_err(de::Error::custom)?;
+        u64::try_from(time.as_millisecond()).map(Timestamp).map_err(de::Error::custom)
+    }
+}
+
+/// Where some of an object's bytes are stored. zonemeta does not interpret it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Location {
+    pub volume_id: u64,
+    pub blob_id: HexBytes,
+    pub offset: Option<u64>,
+    pub length: Option<u64>,
+}
+
+impl Serialize for Location {
+    /// JSON omits absent fields. The binary encoding is positional and cannot.
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let is_binary = !serializer.is_human_readable();
+        let mut fields = serializer.serialize_struct("Location", 4)?;
+        fields.serialize_field("volume_id", &self.volume_id)?;
+        fields.serialize_field("blob_id", &self.blob_id)?;
+        for (name, value) in [("offset", self.offset), ("length", self.length)] {
+            if is_binary || value.is_some() {
+                fields.serialize_field(name, &value)?;
+            }
+        }
+        fields.end()
+    }
+}
+
+/// The part of a record that a put supplies.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectContent {
+    pub size: u64,
+    pub checksum: HexBytes,
+    pub locations: Vec<Location>,
+    pub metadata: BTreeMap<String, String>,
+}
+
+impl ObjectContent {
+    pub fn validate(&self) -> Result<(), Error> {
+        validate_range("size", self.size, 0, MAX_INTEGER)?;
+        validate_range("checksum length in bytes", self.checksum.0.len(), 0, limits::MAX_CHECKSUM_BYTES)?;
+        validate_range("locations count", self.locations.len(), 0, limits::MAX_LOCATION_COUNT)?;
+        for location in &self.locations {
+            validate_range("volume_id", location.volume_id, 0, MAX_INTEGER)?;
+            validate_range(
+                "blob_id length in bytes",
+                location.blob_id.0.len(),
+                0,
+                limits::MAX_BLOB_ID_BYTES,
+            )?;
+            validate_range("offset", location.offset.unwrap_or(0), 0, MAX_INTEGER)?;
+            validate_range("length", location.length.unwrap_or(0), 0, MAX_INTEGER)?;
+        }
+        let metadata_bytes = self.metadata.iter().map(|(name, value)| name.len() + value.len()).sum();
+        validate_range("metadata size in bytes", metadata_bytes, 0, limits::MAX_METADATA_BYTES)
+    }
+}
+
+/// A record without its key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Record {
+    /// Increases with every put and delete of the key.
+    pub version: u64,
+    /// Increases with every change of the record.
+    pub revision: u64,
+    pub modified_at: Timestamp,
+    pub content: ObjectContent,
+}
+
+/// One object of a listing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ObjectSummary {
+    pub key: String,
+    pub version: u64,
+    pub size: u64,
+    pub checksum: HexBytes,
+    pub modified_at: Timestamp,
+}

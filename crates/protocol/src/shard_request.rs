@@ -1,0 +1,119 @@
+//! The requests that the leader of a shard serves.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BucketLayout, BucketState, ControlRequest, ObjectContent, ObjectSummary, Position, PositionRange, Uuid,
+};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Condition {
+    #[default]
+    None,
+    IfAbsent,
+    /// Fails for an absent key.
+    IfVersion(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mutation {
+    Put(ObjectContent),
+    Delete,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteRequest {
+    pub position: Position,
+    pub uuid: Uuid,
+    pub condition: Condition,
+    pub mutation: Mutation,
+}
+
+/// What happened to the write with a given request ID. Every value is final until it becomes `Expired`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WriteOutcome {
+    Committed {
+        version: u64,
+        revision: u64,
+    },
+    PreconditionFailed,
+    /// An outcome lookup fenced the request ID.
+    Aborted,
+    Expired,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanRequest {
+    /// Within one stripe. `range.start` selects the shard, which stops at its own end.
+    pub range: PositionRange,
+    /// The length of the listing's prefix in bytes. The delimiter is sought after it.
+    pub prefix_length: u16,
+    /// Empty for none.
+    pub delimiter: String,
+    /// At least 1.
+    pub max_entries: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ListEntry {
+    Object(ObjectSummary),
+    /// Includes the delimiter.
+    CommonPrefix(String),
+}
+
+impl ListEntry {
+    pub fn get_key(&self) -> &str {
+        match self {
+            ListEntry::Object(object) => &object.key,
+            ListEntry::CommonPrefix(prefix) => prefix,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanResponse {
+    /// In key order.
+    pub entries: Vec<ListEntry>,
+    /// `entries` accounts for every object from `range.start` up to this position, exclusive. It is above
+    /// `range.start`, at most `range.end`, and past all keys of a common prefix that `entries` contains.
+    pub reached: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardRequest {
+    /// Returns `Record`.
+    Get { position: Position },
+    /// Returns `Outcome`.
+    Write(WriteRequest),
+    /// Returns `Outcome`, after fencing `uuid` if it has none.
+    GetOutcome { position: Position, uuid: Uuid },
+    /// Returns `Scan`.
+    Scan(ScanRequest),
+    /// Returns `BucketState`. The shard keeps the highest `(attempt, state)`; `Deleted` is never replaced.
+    SetBucketState { layout: BucketLayout, attempt: u64, state: BucketState },
+    /// Returns `Control`. Only for [`crate::ShardId::CONTROLLER`].
+    Control(ControlRequest),
+    /// Returns `VerificationStarted`. Each replica computes a digest of its rows at that log index.
+    StartVerification,
+}
+
+impl ShardRequest {
+    /// Whether the request can change replicated state.
+    pub fn is_mutation(&self) -> bool {
+        !matches!(
+            self,
+            ShardRequest::Get { .. }
+                | ShardRequest::Scan(_)
+                | ShardRequest::Control(
+                    ControlRequest::GetBucket { .. }
+                        | ControlRequest::ListBuckets { .. }
+                        | ControlRequest::ListChanges { .. }
+                        | ControlRequest::GetMap
+                )
+        )
+    }
+}
+
+/// The binary encoding of a [`crate::Record`]. A node returns it as stored, without decoding it.
+pub type EncodedRecord = Bytes;

@@ -1,0 +1,61 @@
+//! What nodes report about themselves, and the cluster status that a client merges from it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, ShardId};
+
+/// One replica's view of its shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub shard_id: ShardId,
+    pub term: u64,
+    /// Whether this replica is the leader, holds the lease and accepts requests.
+    pub is_serving: bool,
+    pub applied_index: u64,
+    /// Excludes a voter whose disk is known to be replaced.
+    pub voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+    /// The result of the replica's latest completed verification.
+    pub verification: Option<ReplicaDigest>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaDigest {
+    pub log_index: u64,
+    pub row_count: u64,
+    pub digest: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub id: NodeId,
+    pub zone: String,
+    pub address: String,
+    /// Whether the node answered the status request.
+    pub is_live: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub id: ShardId,
+    /// The node that serves the shard now.
+    pub leader: Option<NodeId>,
+    pub successor: Option<NodeId>,
+    pub voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub nodes: Vec<NodeStatus>,
+    pub controller: ShardStatus,
+    pub shards: Vec<ShardStatus>,
+}
+
+/// The digests of one shard's replicas at one log index.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardVerification {
+    pub shard_id: ShardId,
+    /// `None` for a replica that reported no digest at that index before the timeout.
+    pub replicas: Vec<(NodeId, Option<ReplicaDigest>)>,
+}

@@ -1,0 +1,108 @@
+//! The native protocol between a client and a node.
+//!
+//! A connection carries frames: a 4-byte little-endian length, then one encoded message. Both sides first
+//! send a [`Hello`]. A client then sends [`Request`]s, and the node answers each once, in any order.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BucketState, CatalogEntry, ClusterId, ClusterMap, ControlResponse, EncodedRecord, NodeId, ReplicaStatus,
+    ScanResponse, ShardId, ShardRequest, WriteOutcome,
+};
+
+/// Covers client messages, peer messages and heartbeats.
+pub const WIRE_VERSION: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The first field in every version.
+    pub wire_version: u32,
+    /// `None` until the sender knows its cluster. Two different IDs end the connection.
+    pub cluster_id: Option<ClusterId>,
+    /// `None` for a client. A node that opens a connection with its ID sends peer messages on it.
+    pub node_id: Option<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Chosen by the client and echoed in the response.
+    pub id: u64,
+    /// The node does not start the request later than this after receiving it.
+    pub timeout_ms: u32,
+    pub body: RequestBody,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RequestBody {
+    Shard(ShardId, ShardRequest),
+    /// Returns `Pong`.
+    Ping,
+    /// Returns `Map`: the node's copy.
+    GetMap,
+    /// Returns `CachedBucket`: the node's copy, which may be stale or missing.
+    GetCachedBucket {
+        name: String,
+    },
+    /// Returns `Replicas` for the shards of one worker, numbered from 0.
+    GetReplicas {
+        worker_index: u32,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Response {
+    pub id: u64,
+    pub result: Result<Reply, Rejection>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Record(Option<EncodedRecord>),
+    Outcome(WriteOutcome),
+    Scan(ScanResponse),
+    /// The shard's state for the bucket after the request. `is_empty` is set only if the state is not `Open`
+    /// and the shard holds no object of the bucket.
+    BucketState {
+        attempt: u64,
+        state: BucketState,
+        is_empty: bool,
+    },
+    Control(Box<ControlResponse>),
+    VerificationStarted {
+        log_index: u64,
+    },
+    Pong,
+    Map(Arc<ClusterMap>),
+    CachedBucket(Option<Box<CatalogEntry>>),
+    Replicas {
+        worker_count: u32,
+        replicas: Vec<ReplicaStatus>,
+    },
+}
+
+/// Why a node did not answer a request. Except after `Indeterminate`, this copy of the request was not
+/// executed and never will be.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rejection {
+    /// A replica that expects an election holds a request, and sends this when another node has won or the
+    /// request has timed out.
+    NotLeader {
+        leader: Option<NodeId>,
+    },
+    /// The leader lost its term while the request was in progress. A mutation may still commit.
+    Indeterminate,
+    Overloaded {
+        retry_after_ms: u32,
+    },
+    /// The position is outside the shard's range, so the client's map is stale.
+    WrongShard,
+    /// A deletion of the bucket is being decided.
+    BucketFenced,
+    /// The bucket ID is deleted, and the shard has no outcome for the request.
+    BucketDeleted,
+    InsufficientStorage,
+    InvalidArgument(String),
+    PermissionDenied(String),
+}

@@ -1,0 +1,6 @@
+//! Multi-Raft: replicas, elections, leases, snapshots and replica replacement.
+
+pub mod row_keys;
+mod state_machine;
+
+pub use state_machine::*;

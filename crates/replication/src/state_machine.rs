@@ -1,0 +1,86 @@
+//! The interface between replication and the logic that serves requests.
+//!
+//! Only a leader runs a state machine. It evaluates requests into row changes, and followers apply those
+//! without reading. A machine is created once its replica has applied an entry of its own term, and is
+//! dropped when the term ends, so it never sees another leader's entries.
+
+use std::any::Any;
+
+use bytes::Bytes;
+use zonemeta_protocol::{Now, Operation, Rejection, Reply, ShardRequest};
+use zonemeta_storage::{Engine, RowReader, StorageResult, WriteBatch};
+
+/// Names one request until it is answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+pub type ReadOutput = Box<dyn Any + Send>;
+/// Runs on the read pool, at any later time, against the rows applied by then.
+pub type ReadJob = Box<dyn FnOnce(&dyn RowReader) -> StorageResult<ReadOutput> + Send>;
+
+/// The content of one log entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Proposal {
+    /// Changes only rows within [`crate::row_keys::list_spans`] of the shard.
+    pub batch: WriteBatch,
+    /// A few bytes, such as counters, that replace the previous proposal's and are passed to the next
+    /// leader's machine. Empty in a new shard.
+    pub machine_state: Bytes,
+}
+
+/// Bounds on the median wall clock of a shard's voters, in Unix milliseconds. They are equal when every
+/// voter's clock is known.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MedianClock {
+    pub earliest_ms: u64,
+    pub latest_ms: u64,
+}
+
+/// What a state machine asks of its node.
+#[derive(Default)]
+pub struct MachineEffects {
+    /// Exactly one per ticket. The node answers the remaining tickets when it drops the machine.
+    pub responses: Vec<(Ticket, Result<Reply, Rejection>)>,
+    /// Each output is passed to [`StateMachine::handle_read_output`], in any order.
+    pub reads: Vec<ReadJob>,
+    /// Operations for the node's own client. Their results are discarded.
+    pub operations: Vec<Operation>,
+}
+
+pub struct MachineContext<'a> {
+    pub now: Now,
+    pub median_clock: MedianClock,
+    /// Whether a voter's disk is too full for new objects.
+    pub is_disk_full: bool,
+    /// Holds every applied entry. Only [`Engine::get_cached`] may be called.
+    pub engine: &'a dyn Engine,
+    pub effects: &'a mut MachineEffects,
+}
+
+/// An error from any method stops the node.
+pub trait StateMachine: Send {
+    /// Called only if the lease was valid at an instant after `request` arrived, so any applied state from
+    /// now on is a linearizable answer. `request` is untrusted input.
+    fn handle_request(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        ticket: Ticket,
+        request: ShardRequest,
+    ) -> StorageResult<()>;
+
+    fn handle_read_output(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        output: ReadOutput,
+    ) -> StorageResult<()>;
+
+    /// Returns the changes evaluated since the last call, if any. Called until it returns `None`, after each
+    /// group of other calls. Proposals commit in order; if one is lost, the machine is dropped.
+    fn take_proposal(&mut self, context: &mut MachineContext<'_>) -> Option<Proposal>;
+
+    /// The oldest unapplied proposal is committed and applied. The engine may already hold later ones.
+    fn handle_applied(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()>;
+
+    /// Called about once a second while the replica holds the lease.
+    fn handle_tick(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()>;
+}

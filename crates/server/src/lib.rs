@@ -1,0 +1,1 @@
+//! Threads, sockets, HTTP and metrics of one node.

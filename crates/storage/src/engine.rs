@@ -1,0 +1,69 @@
+//! The state engine: an ordered map of rows, shared by all shards of a node.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::{StorageResult, WriteBatch};
+
+/// What a scan does after a row.
+pub enum ScanStep {
+    Continue,
+    /// Continues at the first row at or after this key, which is above the current row's.
+    Seek(Vec<u8>),
+    Stop,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ScanEnd {
+    /// The scan reached its end key.
+    Exhausted,
+    /// The visitor returned [`ScanStep::Stop`].
+    Stopped,
+    /// The engine reached its work limit on deleted rows. Every row below this key, which is above the start
+    /// key, was visited.
+    Incomplete(Vec<u8>),
+}
+
+/// Receives each row's key and value.
+pub type RowVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ScanStep + 'a;
+
+/// Reads that may block on the disk, and so never run on a worker.
+pub trait RowReader: Send + Sync {
+    fn get(&self, key: &[u8]) -> StorageResult<Option<Bytes>>;
+    /// Visits the rows in `start..end` in key order, as of one instant.
+    fn scan(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<ScanEnd>;
+
+    /// Like [`RowReader::scan`], but continues past the work limit. Returns whether `end` was reached.
+    fn scan_fully(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<bool> {
+        let mut start = start.to_vec();
+        loop {
+            match self.scan(&start, end, visitor)? {
+                ScanEnd::Incomplete(key) => start = key,
+                scan_end => return Ok(scan_end == ScanEnd::Exhausted),
+            }
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CachedRead {
+    Ready(Option<Bytes>),
+    /// Only [`RowReader::get`] can answer.
+    WouldBlock,
+}
+
+/// The engine has no log. After a crash it holds a prefix of its writes that includes all flushed ones.
+pub trait Engine: RowReader {
+    /// Applies `batches` in order, atomically. Never waits for the disk.
+    fn write(&self, batches: &[WriteBatch]) -> StorageResult<()>;
+    /// Never waits for the disk.
+    fn get_cached(&self, key: &[u8]) -> StorageResult<CachedRead>;
+    /// Returns an immutable view of the current rows. Never waits for the disk.
+    fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader>;
+    /// Blocks until every earlier write is durable.
+    fn flush(&self) -> StorageResult<()>;
+    /// Returns how far background work is behind: 0 for not at all, 1 or more when the node must stop
+    /// admitting writes. Fails if background work has failed. Never waits for the disk.
+    fn get_write_pressure(&self) -> StorageResult<f64>;
+}

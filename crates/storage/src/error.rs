@@ -1,0 +1,24 @@
+//! Storage errors, classified by the node's response.
+
+use zonemeta_protocol::codec::DecodeError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// Stored data failed validation. The node abandons the disk's contents and rebuilds from its peers.
+    #[error("corrupt data: {0}")]
+    Corruption(String),
+    /// The data was written in a format that this build does not read. The node stops and changes nothing.
+    #[error("unsupported format: {0}")]
+    UnsupportedFormat(String),
+    /// The node stops: after a failed write or sync, the state of the page cache is unknown.
+    #[error("I/O error: {0}")]
+    Io(#[from] std::io::Error),
+}
+
+impl From<DecodeError> for StorageError {
+    fn from(error: DecodeError) -> StorageError {
+        StorageError::Corruption(error.to_string())
+    }
+}
+
+pub type StorageResult<T> = Result<T, StorageError>;

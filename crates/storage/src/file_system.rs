@@ -1,0 +1,45 @@
+//! The file system operations that a node needs. All of them block.
+
+use std::io;
+use std::path::Path;
+
+/// A file's contents are durable after [`File::sync`], and its name after [`FileSystem::sync_directory`].
+pub trait FileSystem: Send + Sync {
+    /// Opens `path` for reading and writing, and creates it if it is missing.
+    fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>>;
+    /// Fails with [`io::ErrorKind::NotFound`] if `path` is missing.
+    fn read_file(&self, path: &Path) -> io::Result<Vec<u8>>;
+    fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()>;
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Creates `path` and its missing ancestors, durably.
+    fn create_directory(&self, path: &Path) -> io::Result<()>;
+    /// Removes `path` with its contents.
+    fn remove_directory(&self, path: &Path) -> io::Result<()>;
+    /// Returns the names in `path`, sorted.
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
+    fn sync_directory(&self, path: &Path) -> io::Result<()>;
+    fn get_space(&self, path: &Path) -> io::Result<DiskSpace>;
+
+    /// Replaces the contents of `path` atomically and durably.
+    fn replace_file(&self, path: &Path, contents: &[u8]) -> io::Result<()> {
+        let temporary_path = path.with_extension("tmp");
+        let mut file = self.open_file(&temporary_path)?;
+        file.set_length(0)?;
+        file.write_at(0, contents)?;
+        file.sync()?;
+        self.rename_file(&temporary_path, path)?;
+        self.sync_directory(path.parent().unwrap_or(Path::new(".")))
+    }
+}
+
+pub trait File: Send {
+    fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn set_length(&mut self, length: u64) -> io::Result<()>;
+    fn sync(&mut self) -> io::Result<()>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    pub total_bytes: u64,
+    pub available_bytes: u64,
+}
