@@ -3,6 +3,9 @@
 use std::io;
 use std::path::Path;
 
+/// The unit of damage: a write that a power loss interrupts affects only the aligned blocks that it overlaps.
+pub const BLOCK_BYTES: usize = 4096;
+
 /// A file's contents are durable after [`File::sync`], and its name after [`FileSystem::sync_directory`].
 pub trait FileSystem: Send + Sync {
     /// Opens `path` for reading and writing, and creates it if it is missing.
@@ -13,7 +16,7 @@ pub trait FileSystem: Send + Sync {
     fn remove_file(&self, path: &Path) -> io::Result<()>;
     /// Creates `path` and its missing ancestors, durably.
     fn create_directory(&self, path: &Path) -> io::Result<()>;
-    /// Removes `path` with its contents.
+    /// Removes `path` with its contents, durably but not atomically. Succeeds if `path` is missing.
     fn remove_directory(&self, path: &Path) -> io::Result<()>;
     /// Returns the names in `path`, sorted.
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;

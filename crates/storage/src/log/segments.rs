@@ -1,0 +1,82 @@
+//! The files of a log. Each is named after the sequence of its first batch.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::{File, FileSystem};
+
+/// Released segments that are kept for recycling. With default options they hold the log of two checkpoints.
+pub const MAX_SPARE_SEGMENT_COUNT: usize = 8;
+
+pub struct SegmentDirectory {
+    fs: Arc<dyn FileSystem>,
+    path: PathBuf,
+    /// Ascending; released segments included.
+    first_sequences: Vec<u64>,
+}
+
+fn format_name(first_sequence: u64) -> String {
+    format!("{first_sequence:020}.log")
+}
+
+fn parse_name(name: &str) -> Option<u64> {
+    let sequence = name.strip_suffix(".log")?.parse().ok()?;
+    ((1..1 << 63).contains(&sequence) && name == format_name(sequence)).then_some(sequence)
+}
+
+impl SegmentDirectory {
+    /// Creates the directory and the first segment if they are missing.
+    pub fn open(fs: Arc<dyn FileSystem>, path: &Path) -> io::Result<SegmentDirectory> {
+        fs.create_directory(path)?;
+        let first_sequences = fs.list_directory(path)?.iter().filter_map(|name| parse_name(name)).collect();
+        let mut segments = SegmentDirectory { fs, path: path.to_owned(), first_sequences };
+        if segments.first_sequences.is_empty() {
+            segments.add_segment(1)?;
+        }
+        Ok(segments)
+    }
+
+    pub fn get_first_sequences(&self) -> &[u64] {
+        &self.first_sequences
+    }
+
+    fn get_path(&self, first_sequence: u64) -> PathBuf {
+        self.path.join(format_name(first_sequence))
+    }
+
+    pub fn read_segment(&self, first_sequence: u64) -> io::Result<Vec<u8>> {
+        self.fs.read_file(&self.get_path(first_sequence))
+    }
+
+    /// Opens the last segment and makes its name durable.
+    pub fn open_last_segment(&self) -> io::Result<Box<dyn File>> {
+        let first_sequence = *self.first_sequences.last().expect("a log has at least one segment");
+        let file = self.fs.open_file(&self.get_path(first_sequence))?;
+        self.fs.sync_directory(&self.path)?;
+        Ok(file)
+    }
+
+    /// Returns the number of segments whose batches are all below `retained_sequence`.
+    pub fn count_released(&self, retained_sequence: u64) -> usize {
+        self.first_sequences.partition_point(|&first| first <= retained_sequence).saturating_sub(1)
+    }
+
+    pub fn add_segment(&mut self, first_sequence: u64) -> io::Result<Box<dyn File>> {
+        self.first_sequences.push(first_sequence);
+        self.open_last_segment()
+    }
+
+    /// Like [`SegmentDirectory::add_segment`], but reuses the oldest file.
+    pub fn recycle_oldest(&mut self, first_sequence: u64) -> io::Result<Box<dyn File>> {
+        let oldest_sequence = self.first_sequences.remove(0);
+        self.fs.rename_file(&self.get_path(oldest_sequence), &self.get_path(first_sequence))?;
+        self.add_segment(first_sequence)
+    }
+
+    /// Needs no sync, because recovery skips a released segment that reappears.
+    pub fn remove_oldest(&mut self) -> io::Result<()> {
+        let oldest_sequence = self.first_sequences.remove(0);
+        self.fs.remove_file(&self.get_path(oldest_sequence))
+    }
+}

@@ -1,0 +1,201 @@
+//! An [`Engine`] on a `BTreeMap`.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Bound;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::{
+    CachedRead, Engine, RowChange, RowReader, RowVisitor, ScanEnd, ScanStep, StorageError, StorageResult,
+    WriteBatch,
+};
+
+type Rows = BTreeMap<Bytes, Bytes>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EngineFailure {
+    /// Every read that may touch the disk, and `get_write_pressure`, fails its checksum.
+    Corruption,
+    /// Like `Corruption` with an I/O error, and `flush` fails too.
+    Io,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EngineFaults {
+    /// The probability that `get_cached` returns [`CachedRead::WouldBlock`].
+    pub would_block_probability: f64,
+    /// The probability that a scan returns [`ScanEnd::Incomplete`], before each row above its start key.
+    pub incomplete_probability: f64,
+    pub write_pressure: f64,
+    pub failure: Option<EngineFailure>,
+}
+
+impl EngineFaults {
+    fn check_failure(&self) -> StorageResult<()> {
+        match self.failure {
+            None => Ok(()),
+            Some(EngineFailure::Corruption) => Err(StorageError::Corruption("injected into engine".into())),
+            Some(EngineFailure::Io) => Err(io::Error::other("injected into engine").into()),
+        }
+    }
+}
+
+/// Snapshots and flushes share the rows; the next write copies them.
+pub struct MemoryEngine(Mutex<State>);
+
+struct State {
+    rows: Arc<Rows>,
+    flushed_rows: Arc<Rows>,
+    /// One element per atomic write.
+    unflushed_writes: Vec<Vec<WriteBatch>>,
+    faults: EngineFaults,
+    random: SmallRng,
+}
+
+impl Default for MemoryEngine {
+    fn default() -> MemoryEngine {
+        MemoryEngine::new(0)
+    }
+}
+
+impl MemoryEngine {
+    pub fn new(seed: u64) -> MemoryEngine {
+        MemoryEngine::from_rows(Arc::default(), EngineFaults::default(), seed)
+    }
+
+    fn from_rows(rows: Arc<Rows>, faults: EngineFaults, seed: u64) -> MemoryEngine {
+        let random = SmallRng::seed_from_u64(seed);
+        let state = State { flushed_rows: rows.clone(), rows, unflushed_writes: Vec::new(), faults, random };
+        MemoryEngine(Mutex::new(state))
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("no thread panicked while it held the engine's lock")
+    }
+
+    pub fn get_faults(&self) -> EngineFaults {
+        self.lock_state().faults
+    }
+
+    pub fn set_faults(&self, faults: EngineFaults) {
+        self.lock_state().faults = faults;
+    }
+
+    /// Keeps the flushed writes and a random prefix, often empty, of the others.
+    pub fn simulate_crash(&self) {
+        let state = &mut *self.lock_state();
+        let writes = std::mem::take(&mut state.unflushed_writes);
+        let kept_count = if state.random.random() { 0 } else { state.random.random_range(0..=writes.len()) };
+        for batches in &writes[..kept_count] {
+            apply_batches(Arc::make_mut(&mut state.flushed_rows), batches);
+        }
+        state.rows = state.flushed_rows.clone();
+    }
+
+    /// Returns an independent engine with the flushed rows and the same faults.
+    pub fn copy_image(&self) -> MemoryEngine {
+        let mut state = self.lock_state();
+        MemoryEngine::from_rows(state.flushed_rows.clone(), state.faults, state.random.random())
+    }
+}
+
+/// `batches` decode without error.
+fn apply_batches(rows: &mut Rows, batches: &[WriteBatch]) {
+    for batch in batches {
+        for change in batch.iter_changes().flatten() {
+            match change {
+                RowChange::Put { key, value } => {
+                    rows.insert(batch.0.slice_ref(key), batch.0.slice_ref(value));
+                }
+                RowChange::Delete { key } => {
+                    rows.remove(key);
+                }
+                RowChange::DeleteRange { start, end } => {
+                    let keys: Vec<Bytes> = iter_range(rows, start, end).map(|(key, _)| key.clone()).collect();
+                    keys.iter().for_each(|key| drop(rows.remove(key)));
+                }
+            }
+        }
+    }
+}
+
+fn iter_range<'a>(
+    rows: &'a Rows,
+    start: &[u8],
+    end: &[u8],
+) -> std::collections::btree_map::Range<'a, Bytes, Bytes> {
+    rows.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end.max(start))))
+}
+
+impl RowReader for MemoryEngine {
+    fn get(&self, key: &[u8]) -> StorageResult<Option<Bytes>> {
+        let state = self.lock_state();
+        state.faults.check_failure()?;
+        Ok(state.rows.get(key).cloned())
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<ScanEnd> {
+        let (rows, faults, mut random) = {
+            let mut state = self.lock_state();
+            (state.rows.clone(), state.faults, SmallRng::from_rng(&mut state.random))
+        };
+        faults.check_failure()?;
+        let mut range = iter_range(&rows, start, end);
+        while let Some((key, value)) = range.next() {
+            if &key[..] > start && random.random_bool(faults.incomplete_probability) {
+                return Ok(ScanEnd::Incomplete(key.to_vec()));
+            }
+            match visitor(key, value) {
+                ScanStep::Continue => {}
+                ScanStep::Seek(target) => {
+                    assert!(target[..] > key[..], "seek target {target:?} is not above row {key:?}");
+                    range = iter_range(&rows, &target, end);
+                }
+                ScanStep::Stop => return Ok(ScanEnd::Stopped),
+            }
+        }
+        Ok(ScanEnd::Exhausted)
+    }
+}
+
+impl Engine for MemoryEngine {
+    fn write(&self, batches: &[WriteBatch]) -> StorageResult<()> {
+        batches.iter().flat_map(WriteBatch::iter_changes).try_for_each(|change| change.map(drop))?;
+        let mut state = self.lock_state();
+        apply_batches(Arc::make_mut(&mut state.rows), batches);
+        state.unflushed_writes.push(batches.to_vec());
+        Ok(())
+    }
+
+    fn get_cached(&self, key: &[u8]) -> StorageResult<CachedRead> {
+        let state = &mut *self.lock_state();
+        if state.random.random_bool(state.faults.would_block_probability) {
+            return Ok(CachedRead::WouldBlock);
+        }
+        Ok(CachedRead::Ready(state.rows.get(key).cloned()))
+    }
+
+    fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader> {
+        let mut state = self.lock_state();
+        Arc::new(MemoryEngine::from_rows(state.rows.clone(), state.faults, state.random.random()))
+    }
+
+    fn flush(&self) -> StorageResult<()> {
+        let mut state = self.lock_state();
+        if state.faults.failure == Some(EngineFailure::Io) {
+            state.faults.check_failure()?;
+        }
+        state.flushed_rows = state.rows.clone();
+        state.unflushed_writes.clear();
+        Ok(())
+    }
+
+    fn get_write_pressure(&self) -> StorageResult<f64> {
+        let faults = self.get_faults();
+        faults.check_failure().map(|()| faults.write_pressure)
+    }
+}

@@ -1,0 +1,94 @@
+//! The contents of an in-memory file: what is durable, and what a power loss may lose or tear.
+
+use std::sync::Arc;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, RngExt};
+
+const SECTOR_BYTES: usize = 512;
+
+#[derive(Clone)]
+pub enum FileChange {
+    Write { offset: usize, bytes: Vec<u8> },
+    SetLength(usize),
+}
+
+#[derive(Clone, Default)]
+pub struct Inode {
+    /// Shared with copies of the disk image.
+    durable: Arc<Vec<u8>>,
+    unsynced: Vec<FileChange>,
+}
+
+fn write_bytes(contents: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
+    contents.resize(contents.len().max(offset + bytes.len()), 0);
+    contents[offset..offset + bytes.len()].copy_from_slice(bytes);
+}
+
+impl FileChange {
+    pub fn get_resulting_length(&self, length: usize) -> usize {
+        match self {
+            FileChange::Write { offset, bytes } => length.max(offset + bytes.len()),
+            FileChange::SetLength(new_length) => *new_length,
+        }
+    }
+
+    fn apply_to(&self, contents: &mut Vec<u8>) {
+        match self {
+            FileChange::Write { offset, bytes } => write_bytes(contents, *offset, bytes),
+            FileChange::SetLength(length) => contents.resize(*length, 0),
+        }
+    }
+
+    /// Each sector of a write is stored, lost or filled with garbage.
+    fn apply_torn(&self, contents: &mut Vec<u8>, random: &mut SmallRng) {
+        let FileChange::Write { offset, bytes } = self else { return self.apply_to(contents) };
+        let loss_probability = if random.random() { 0.5 } else { 0.05 };
+        for (index, sector) in bytes.chunks(SECTOR_BYTES).enumerate() {
+            let start = offset + index * SECTOR_BYTES;
+            if !random.random_bool(loss_probability) {
+                write_bytes(contents, start, sector);
+            } else if random.random_bool(0.2) {
+                write_bytes(contents, start, sector);
+                random.fill_bytes(&mut contents[start..start + sector.len()]);
+            }
+        }
+    }
+}
+
+impl Inode {
+    pub fn get_length(&self) -> usize {
+        self.unsynced.iter().fold(self.durable.len(), |length, change| change.get_resulting_length(length))
+    }
+
+    pub fn read_contents(&self) -> Vec<u8> {
+        let mut contents = self.durable.to_vec();
+        self.unsynced.iter().for_each(|change| change.apply_to(&mut contents));
+        contents
+    }
+
+    pub fn add_change(&mut self, change: FileChange) {
+        self.unsynced.push(change);
+    }
+
+    pub fn sync_contents(&mut self) {
+        for change in self.unsynced.drain(..) {
+            change.apply_to(Arc::make_mut(&mut self.durable));
+        }
+    }
+
+    /// Stores, loses or tears each unsynced change independently.
+    pub fn simulate_power_loss(&mut self, random: &mut SmallRng) {
+        for change in self.unsynced.drain(..) {
+            match random.random_range(0..3) {
+                0 => {}
+                1 => change.apply_to(Arc::make_mut(&mut self.durable)),
+                _ => change.apply_torn(Arc::make_mut(&mut self.durable), random),
+            }
+        }
+    }
+
+    pub fn edit_durable_contents(&mut self, edit: impl FnOnce(&mut Vec<u8>)) {
+        edit(Arc::make_mut(&mut self.durable));
+    }
+}

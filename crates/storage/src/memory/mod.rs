@@ -1,0 +1,8 @@
+//! In-memory storage with seeded faults, for tests and the simulator.
+
+mod engine;
+mod file_system;
+mod inode;
+
+pub use engine::{EngineFailure, EngineFaults, MemoryEngine};
+pub use file_system::MemoryFileSystem;
