@@ -1,0 +1,70 @@
+# shellcheck shell=bash
+# Functions that install missing dependencies on Debian and Ubuntu. Source this file from the repository root.
+
+has_command() {
+    command -v "$1" >/dev/null
+}
+
+has_file() {
+    compgen -G "$1" >/dev/null
+}
+
+# Installs the Debian packages that the arguments name. Does nothing without arguments.
+install_packages() {
+    (($# > 0)) || return 0
+    local prefix=()
+    ((EUID == 0)) || prefix=(sudo)
+    if ! has_command apt-get || ! has_command "${prefix[0]:-apt-get}"; then
+        echo "error: installing packages requires apt-get, as root or with sudo; install these manually: $*" >&2
+        return 1
+    fi
+    echo "Installing packages: $*" >&2
+    "${prefix[@]}" apt-get update -qq
+    "${prefix[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -y -qq --no-install-recommends "$@"
+}
+
+# Succeeds if `cargo` exists and is at least version $1.
+has_cargo_version() {
+    local version
+    version=$(cargo --version 2>/dev/null | cut -d ' ' -f 2) || return 1
+    [[ -n $version ]] && printf '%s\n' "$1" "$version" | sort --version-sort --check=quiet
+}
+
+# Puts a Rust toolchain that satisfies `rust-version` on PATH. An existing default toolchain stays the default.
+install_rust() {
+    local minimum_version rustup_directory="${CARGO_HOME:-$HOME/.cargo}/bin"
+    minimum_version=$(sed -n 's/^rust-version = "\(.*\)"$/\1/p' Cargo.toml)
+    has_cargo_version "$minimum_version" && return 0
+    export PATH="$rustup_directory:$PATH"
+    has_cargo_version "$minimum_version" && return 0
+    if ! has_command rustup; then
+        has_command curl || install_packages curl
+        echo "Installing Rust $minimum_version with rustup in $rustup_directory" >&2
+        curl --proto '=https' --tlsv1.2 --silent --show-error --fail https://sh.rustup.rs |
+            sh -s -- -y --no-modify-path --profile minimal --default-toolchain "$minimum_version"
+    fi
+    export RUSTUP_TOOLCHAIN="$minimum_version"
+    has_cargo_version "$minimum_version" || rustup toolchain install --profile minimal "$minimum_version"
+}
+
+# RocksDB needs a C++ compiler, and its bindings need libclang with the Clang headers.
+install_build_dependencies() {
+    local packages=()
+    has_command c++ || packages+=(g++)
+    has_file '/usr/lib/llvm-*/lib/libclang.so' || [[ -n ${LIBCLANG_PATH:-} ]] || packages+=(libclang-dev)
+    has_file /etc/ssl/certs/ca-certificates.crt || ! has_command apt-get || packages+=(ca-certificates)
+    install_packages "${packages[@]}"
+    install_rust
+}
+
+# The fault tests create network namespaces, firewall rules and ext4 file systems. One test runs the README's
+# curl example.
+install_test_dependencies() {
+    export PATH="$PATH:/usr/sbin:/sbin"
+    local packages=()
+    has_command nft || packages+=(nftables)
+    has_command ip || packages+=(iproute2)
+    has_command mkfs.ext4 || packages+=(e2fsprogs)
+    has_command curl || packages+=(curl)
+    install_packages "${packages[@]}"
+}
