@@ -1,1 +1,19 @@
 //! The zonemeta client: routing, batching, retries and listing.
+//!
+//! Applications use the asynchronous `Client`. It is a thin host around [`ClientCore`], which holds all
+//! protocol logic and performs no I/O, so the deterministic simulator runs the same code.
+
+mod buckets;
+mod client_core;
+mod effects;
+mod listing;
+mod options;
+mod routing;
+mod tasks;
+mod timer_wheel;
+mod validation;
+
+pub use client_core::ClientCore;
+pub use effects::{ConnectionId, Disconnect, Effect, OperationId};
+pub use listing::ListingMerge;
+pub use options::{AttemptCounts, CoreSettings, Options, RetryPolicy};

@@ -1,0 +1,242 @@
+//! The sans-I/O client: admits operations, and runs their tasks on the router.
+
+use std::sync::Arc;
+
+use slotmap::{Key, SlotMap};
+use zonemeta_protocol::{
+    CatalogEntry, ClusterMap, ControlRequest, ControlResponse, Error, ErrorCode, MonotonicTime, Now,
+    Operation, Output, Reply, RequestBody, Response,
+};
+
+use crate::buckets::{Buckets, LookupKey, SHARED_CALL_OPTIONS, Source};
+use crate::effects::Timer;
+use crate::routing::{CallRequest, CallResult, Failure, Owner, Router, build_retry_later};
+use crate::tasks::{self, Context, Event, Progress, Task, Wait};
+use crate::validation::{estimate_size_bytes, validate_operation};
+use crate::{ConnectionId, CoreSettings, Disconnect, Effect, OperationId, Options, RetryPolicy};
+
+slotmap::new_key_type! {
+    pub(crate) struct OperationKey;
+}
+
+struct RunningOperation {
+    task: Task,
+    progress: Progress,
+    size_bytes: usize,
+}
+
+/// The client's routing, retry and listing logic, without I/O, clocks or unseeded randomness.
+///
+/// After each input or group of inputs, drain [`ClientCore::poll_effect`] and read
+/// [`ClientCore::get_deadline`]. `now.monotonic` must not decrease between calls.
+pub struct ClientCore {
+    router: Router,
+    buckets: Buckets,
+    operations: SlotMap<OperationKey, RunningOperation>,
+    /// The operations that were submitted before the map was known.
+    map_waiters: Vec<OperationKey>,
+    is_fetching_map: bool,
+    outstanding_bytes: usize,
+    max_outstanding_bytes: usize,
+}
+
+impl ClientCore {
+    /// `seed` determines request IDs, so it must differ between clients.
+    pub fn new(settings: CoreSettings, seed: u64) -> ClientCore {
+        ClientCore {
+            router: Router::new(&settings, seed),
+            buckets: Buckets::default(),
+            operations: SlotMap::with_key(),
+            map_waiters: Vec::new(),
+            is_fetching_map: false,
+            outstanding_bytes: 0,
+            max_outstanding_bytes: settings.max_outstanding_bytes,
+        }
+    }
+
+    /// Starts `operation`. Its result, a validation error included, arrives as [`Effect::Finished`].
+    pub fn submit(&mut self, now: Now, operation: Operation, options: Options) -> OperationId {
+        self.router.environment.set_time(now);
+        let validation = validate_operation(&operation, &options);
+        let size_bytes = estimate_size_bytes(&operation);
+        let task = Task::new(operation, &mut self.router.environment);
+        let progress = Progress::new(options, now.monotonic);
+        let key = self.operations.insert(RunningOperation { task, progress, size_bytes });
+        self.outstanding_bytes += size_bytes;
+        match validation.and_then(|()| self.admit_operation(key)) {
+            Err(error) => self.finish_operation(key, Err(error)),
+            Ok(()) if self.get_map().is_some() => self.deliver_event(key, Event::Start),
+            Ok(()) => {
+                self.operations[key].progress.start_wait(&mut self.router, key, Wait::Map);
+                self.map_waiters.push(key);
+            }
+        }
+        self.dispatch_results();
+        OperationId(key.data().as_ffi())
+    }
+
+    pub fn handle_response(&mut self, now: Now, connection: ConnectionId, response: Response) {
+        self.router.environment.set_time(now);
+        self.router.handle_response(connection, response);
+        self.dispatch_results();
+    }
+
+    pub fn handle_disconnect(&mut self, now: Now, connection: ConnectionId, disconnect: Disconnect) {
+        self.router.environment.set_time(now);
+        self.router.handle_disconnect(connection, disconnect);
+        self.dispatch_results();
+    }
+
+    /// Runs the timers that have expired at `now`, if any.
+    pub fn handle_timers(&mut self, now: Now) {
+        self.router.environment.set_time(now);
+        while let Some(timer) = self.router.environment.timers.pop_expired(now.monotonic) {
+            match timer {
+                Timer::Call(key) => self.router.handle_call_timer(key),
+                Timer::Peer(peer) => self.router.handle_peer_timer(peer),
+                Timer::Operation(key) => self.handle_operation_timer(key),
+            }
+            self.dispatch_results();
+        }
+    }
+
+    /// Returns when [`ClientCore::handle_timers`] is due, never before the `now` of the latest input.
+    pub fn get_deadline(&self) -> Option<MonotonicTime> {
+        self.router.environment.timers.get_deadline().map(|deadline| deadline.max(self.router.get_time()))
+    }
+
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.router.environment.effects.pop_front()
+    }
+
+    pub fn get_map(&self) -> Option<&Arc<ClusterMap>> {
+        self.router.get_map()
+    }
+
+    /// A single operation is always admitted, whatever its size.
+    fn admit_operation(&mut self, key: OperationKey) -> Result<(), Error> {
+        let is_full = self.outstanding_bytes > self.max_outstanding_bytes && self.operations.len() > 1;
+        let progress = &mut self.operations[key].progress;
+        if !is_full || progress.options.retry == RetryPolicy::Immediate {
+            return Ok(());
+        }
+        progress.attempts.record_failure(false);
+        let message = format!("the client reached max_outstanding_bytes={}", self.max_outstanding_bytes);
+        Err(build_retry_later(message, None))
+    }
+
+    fn deliver_event(&mut self, key: OperationKey, event: Event) {
+        let Some(RunningOperation { task, progress, .. }) = self.operations.get_mut(key) else { return };
+        progress.end_wait(&mut self.router);
+        let mut context = Context { key, progress, router: &mut self.router, buckets: &mut self.buckets };
+        if let Some(result) = task.handle_event(&mut context, event).transpose() {
+            self.finish_operation(key, result);
+        }
+    }
+
+    fn finish_operation(&mut self, key: OperationKey, result: Result<Output, Error>) {
+        let Some(RunningOperation { mut progress, size_bytes, .. }) = self.operations.remove(key) else {
+            return;
+        };
+        self.outstanding_bytes -= size_bytes;
+        progress.end_wait(&mut self.router);
+        progress.cancel_calls(&mut self.router);
+        let (operation, attempts) = (OperationId(key.data().as_ffi()), progress.attempts);
+        self.router.environment.effects.push_back(Effect::Finished { operation, result, attempts });
+    }
+
+    /// No task waits for the map or the catalog while a write of its own can still commit, so such a
+    /// timeout is `retry_later`.
+    fn handle_operation_timer(&mut self, key: OperationKey) {
+        let progress = &mut self.operations[key].progress;
+        let message = match progress.wait {
+            Wait::Delay(_) => return self.deliver_event(key, Event::DelayElapsed),
+            Wait::Map => format!("timed out fetching the cluster map: {}", self.router.describe_seeds()),
+            Wait::Catalog => "timed out reading the bucket catalog".to_owned(),
+        };
+        progress.attempts.record_failure(true);
+        self.finish_operation(key, Err(build_retry_later(message, None)));
+    }
+
+    fn dispatch_results(&mut self) {
+        loop {
+            self.fetch_map_if_needed();
+            let Some((owner, result)) = self.router.finished_calls.pop_front() else { return };
+            match owner {
+                Owner::Operation { key, tag } => {
+                    if let Some(operation) = self.operations.get_mut(key) {
+                        operation.progress.attempts.add_counts(result.attempts);
+                        self.deliver_event(key, Event::CallFinished { tag, result });
+                    }
+                }
+                Owner::BucketLookup(key) => self.handle_lookup_result(key, result),
+                Owner::MapFetch => self.handle_map_result(result),
+            }
+        }
+    }
+
+    fn fetch_map_if_needed(&mut self) {
+        if self.is_fetching_map || (self.map_waiters.is_empty() && !self.router.is_map_stale) {
+            return;
+        }
+        self.is_fetching_map = true;
+        let request = match self.get_map() {
+            None => CallRequest::AnyNode(RequestBody::GetMap),
+            Some(_) => CallRequest::from_control(ControlRequest::GetMap),
+        };
+        self.router.start_call(request, SHARED_CALL_OPTIONS, Owner::MapFetch);
+    }
+
+    fn handle_map_result(&mut self, result: CallResult) {
+        (self.is_fetching_map, self.router.is_map_stale) = (false, false);
+        let fetched_map = match result.reply {
+            Ok(Reply::Map(map)) => Ok(map),
+            reply => match tasks::expect_control_response(reply) {
+                Ok(ControlResponse::Map(map)) => Ok(Arc::new(map)),
+                Ok(_) => Err(tasks::build_protocol_error("Map")),
+                Err(error) => Err(error),
+            },
+        };
+        let error = fetched_map.map(|map| self.router.install_map(map)).err();
+        for key in std::mem::take(&mut self.map_waiters) {
+            match &error {
+                _ if self.get_map().is_some() => self.deliver_event(key, Event::Start),
+                Some(error) if error.code != ErrorCode::RetryLater => {
+                    self.finish_operation(key, Err(error.clone()));
+                }
+                _ => self.map_waiters.extend(self.operations.contains_key(key).then_some(key)),
+            }
+        }
+    }
+
+    fn handle_lookup_result(&mut self, key: LookupKey, result: CallResult) {
+        let mut lookup = self.buckets.remove_lookup(&key);
+        let source = key.source;
+        let entry = parse_lookup_reply(source, result.reply).map(Arc::new);
+        if entry.as_ref().is_err_and(|error| error.code == ErrorCode::RetryLater) {
+            lookup.later_waiters.append(&mut lookup.waiters);
+        }
+        lookup.later_waiters.retain(|&waiter| self.operations.contains_key(waiter));
+        if !lookup.later_waiters.is_empty() {
+            self.buckets.start_lookup(&mut self.router, key, lookup.later_waiters);
+        }
+        if let Ok(entry) = &entry {
+            self.buckets.store_entry(entry);
+        }
+        for waiter in lookup.waiters {
+            match &entry {
+                Ok(entry) => self.deliver_event(waiter, Event::Catalog { entry: Arc::clone(entry), source }),
+                Err(error) => self.finish_operation(waiter, Err(error.clone())),
+            }
+        }
+    }
+}
+
+/// Any failure of a node's cache counts as a miss.
+fn parse_lookup_reply(source: Source, reply: Result<Reply, Failure>) -> Result<CatalogEntry, Error> {
+    match (source, reply) {
+        (Source::Node, Ok(Reply::CachedBucket(Some(entry)))) => Ok(*entry),
+        (Source::Node, _) => Ok(CatalogEntry::default()),
+        (Source::Controller, reply) => tasks::expect_entry(reply),
+    }
+}

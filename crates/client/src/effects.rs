@@ -1,0 +1,87 @@
+//! What the core asks of its host, and what the host reports about connections.
+
+use std::collections::VecDeque;
+
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+use zonemeta_protocol::{Error, NodeInfo, Now, Output, Request};
+
+use crate::AttemptCounts;
+use crate::client_core::OperationKey;
+use crate::routing::{CallKey, PeerIndex};
+use crate::timer_wheel::TimerWheel;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct OperationId(pub u64);
+
+/// Chosen by the core, and never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// Requests for this connection follow at once; the host queues them while it dials.
+    /// `node` is `None` for a seed endpoint.
+    Connect {
+        connection: ConnectionId,
+        address: String,
+        node: Option<NodeInfo>,
+    },
+    Send {
+        connection: ConnectionId,
+        request: Request,
+    },
+    /// The core ignores later inputs for this connection.
+    Close {
+        connection: ConnectionId,
+    },
+    /// Emitted exactly once per submitted operation.
+    Finished {
+        operation: OperationId,
+        result: Result<Output, Error>,
+        attempts: AttemptCounts,
+    },
+}
+
+/// How a connection ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Disconnect {
+    /// Dialing failed for this reason, and no request of the connection left the client.
+    NeverConnected(String),
+    /// As `NeverConnected`, but a retry would fail too. Operations fail with the error if every seed
+    /// endpoint refuses.
+    Refused(Error),
+    /// Requests may have reached the node. Always safe to report.
+    Lost,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Timer {
+    Operation(OperationKey),
+    Call(CallKey),
+    Peer(PeerIndex),
+}
+
+/// Time, randomness and output, shared by all parts of the core.
+pub(crate) struct Environment {
+    pub now: Now,
+    pub random: Xoshiro256PlusPlus,
+    pub timers: TimerWheel<Timer>,
+    pub effects: VecDeque<Effect>,
+}
+
+impl Environment {
+    pub fn new(seed: u64) -> Environment {
+        Environment {
+            now: Now::default(),
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            timers: TimerWheel::new(),
+            effects: VecDeque::new(),
+        }
+    }
+
+    pub fn set_time(&mut self, now: Now) {
+        self.now = now;
+        self.timers.skip_idle_time(now.monotonic);
+    }
+}

@@ -1,0 +1,202 @@
+//! The merge of a bucket's stripes into one page of a listing.
+//!
+//! Scans run in rounds. Each scan reports the bound that it reached, and the page holds only entries below
+//! the lowest bound, so no key can be skipped. Bounds are encoded keys (see [`Position`]).
+
+mod token;
+
+use zonemeta_protocol::limits::{MAX_KEY_BYTES, MAX_PAGE_ENTRIES, validate_range};
+use zonemeta_protocol::{
+    BucketLayout, Error, ListEntry, ListObjects, Page, Position, PositionRange, ScanRequest, ScanResponse,
+    encode_key,
+};
+
+/// Bounds the work of a page over many tombstones. The page is then short, and its token advances.
+const MAX_ROUND_COUNT: u32 = 8;
+/// Common prefixes repeat in every stripe, so a stripe may have to supply a whole page.
+const REFETCH_GROWTH_FACTOR: usize = 4;
+
+pub(crate) fn validate_listing(request: &ListObjects) -> Result<(), Error> {
+    validate_range("prefix length in bytes", request.prefix.len(), 0, MAX_KEY_BYTES)?;
+    validate_range("delimiter length in bytes", request.delimiter.len(), 0, MAX_KEY_BYTES)?;
+    validate_range("start_after length in bytes", request.start_after.len(), 0, MAX_KEY_BYTES)?;
+    validate_range("max_keys", request.max_keys.unwrap_or(0), 0, MAX_PAGE_ENTRIES)?;
+    request.continuation_token.as_deref().map(token::decode_token).transpose().map(drop)
+}
+
+/// Builds one page from per-stripe scans, without I/O.
+///
+/// Run every scan that [`ListingMerge::poll_scan`] returns, in any order, until [`ListingMerge::take_page`]
+/// returns the page. If a scan fails, the listing fails.
+pub struct ListingMerge {
+    layout: BucketLayout,
+    prefix_length: u16,
+    delimiter: String,
+    max_keys: usize,
+    /// Above every key with the prefix.
+    end: Vec<u8>,
+    /// Per stripe: `entries` accounts for the stripe's keys below this bound.
+    reached: Vec<Vec<u8>>,
+    /// After each round: the lowest `max_keys + 1` distinct entries, sorted. The extra entry proves that
+    /// the listing continues.
+    entries: Vec<ListEntry>,
+    unsent_stripes: Vec<u16>,
+    unanswered_count: usize,
+    entries_per_scan: usize,
+    round_count: u32,
+}
+
+impl ListingMerge {
+    pub fn new(layout: BucketLayout, request: &ListObjects) -> Result<ListingMerge, Error> {
+        validate_listing(request)?;
+        let max_keys = request.max_keys.unwrap_or(MAX_PAGE_ENTRIES) as usize;
+        let end = build_prefix_end(&request.prefix);
+        let start = if max_keys == 0 { end.clone() } else { build_start(request)? };
+        // Keys are hashed to stripes, so a stripe's share of a page is binomial. Three standard deviations
+        // above the mean make a second round rare.
+        let mean_share = (max_keys + 1).div_ceil(usize::from(layout.stripe_count));
+        let mut merge = ListingMerge {
+            layout,
+            prefix_length: request.prefix.len() as u16,
+            delimiter: request.delimiter.clone(),
+            max_keys,
+            end,
+            reached: vec![start; usize::from(layout.stripe_count)],
+            entries: Vec::new(),
+            unsent_stripes: Vec::new(),
+            unanswered_count: 0,
+            entries_per_scan: mean_share + 3 * mean_share.isqrt() + 1,
+            round_count: 0,
+        };
+        merge.plan_round();
+        Ok(merge)
+    }
+
+    /// Returns a scan to run, with the index of its stripe.
+    pub fn poll_scan(&mut self) -> Option<(u16, ScanRequest)> {
+        let stripe_index = self.unsent_stripes.pop()?;
+        let start = &self.reached[usize::from(stripe_index)];
+        let settled_count = self.count_entries_below(start);
+        let max_entries = self.entries_per_scan.min(self.max_keys + 1 - settled_count.min(self.max_keys));
+        let request = ScanRequest {
+            range: PositionRange {
+                start: self.build_position(stripe_index, start),
+                end: self.build_position(stripe_index, &self.end),
+            },
+            prefix_length: self.prefix_length,
+            delimiter: self.delimiter.clone(),
+            max_entries: (max_entries as u32).min(MAX_PAGE_ENTRIES),
+        };
+        Some((stripe_index, request))
+    }
+
+    /// Takes the response to one scan. Call it once per scan, after draining [`ListingMerge::poll_scan`].
+    pub fn handle_scan(&mut self, stripe_index: u16, response: ScanResponse) {
+        let slot = self.layout.get_slot(stripe_index);
+        if let Some((reached_slot, bucket_id, bound)) = response.reached.split()
+            && (reached_slot, bucket_id) == (slot, self.layout.bucket_id)
+        {
+            let reached = &mut self.reached[usize::from(stripe_index)];
+            *reached = bound.max(reached).to_vec();
+        }
+        self.entries.extend(response.entries);
+        self.unanswered_count -= 1;
+        if self.unanswered_count == 0 {
+            self.compact_entries();
+            self.entries_per_scan *= REFETCH_GROWTH_FACTOR;
+            self.plan_round();
+        } else if self.entries.len() > 4 * MAX_PAGE_ENTRIES as usize {
+            self.compact_entries();
+        }
+    }
+
+    /// Returns the page once no scan is outstanding or needed.
+    pub fn take_page(&mut self) -> Option<Page> {
+        if self.unanswered_count > 0 {
+            return None;
+        }
+        let lowest_bound = self.reached.iter().min().unwrap_or(&self.end).clone();
+        let settled_count = self.count_entries_below(&lowest_bound);
+        self.entries.truncate(settled_count.min(self.max_keys));
+        let after_entries = self.entries.last().map(build_entry_end).unwrap_or_default();
+        let next_start =
+            if settled_count > self.max_keys { after_entries } else { after_entries.max(lowest_bound) };
+        let mut page = Page {
+            next_continuation_token: (next_start < self.end).then(|| token::encode_token(&next_start)),
+            ..Page::default()
+        };
+        for entry in self.entries.drain(..) {
+            match entry {
+                ListEntry::Object(object) => page.objects.push(object),
+                ListEntry::CommonPrefix(prefix) => page.common_prefixes.push(prefix),
+            }
+        }
+        Some(page)
+    }
+
+    /// Selects the stripes that may hold a missing entry of the page, or the proof that more follow.
+    fn plan_round(&mut self) {
+        if self.round_count == MAX_ROUND_COUNT {
+            return;
+        }
+        self.round_count += 1;
+        let required_bound = match self.entries.get(self.max_keys) {
+            Some(_) => build_key_successor(self.entries[self.max_keys.saturating_sub(1)].get_key()),
+            None => self.end.clone(),
+        };
+        let stripe_indexes = (0..self.layout.stripe_count).rev();
+        self.unsent_stripes =
+            stripe_indexes.filter(|&index| self.reached[usize::from(index)] < required_bound).collect();
+        self.unanswered_count = self.unsent_stripes.len();
+    }
+
+    fn compact_entries(&mut self) {
+        // The stable sort merges the sorted run of each scan.
+        self.entries.sort_by(|left, right| left.get_key().cmp(right.get_key()));
+        self.entries.dedup_by(|left, right| left.get_key() == right.get_key());
+        self.entries.truncate(self.max_keys + 1);
+    }
+
+    /// Exact while `entries` is sorted, which it is at the start and the end of a round.
+    fn count_entries_below(&self, bound: &[u8]) -> usize {
+        self.entries.partition_point(|entry| encode_key(entry.get_key()).as_slice() < bound)
+    }
+
+    fn build_position(&self, stripe_index: u16, bound: &[u8]) -> Position {
+        Position::new(self.layout.get_slot(stripe_index), self.layout.bucket_id, bound)
+    }
+}
+
+/// Returns the inclusive lower bound of the page.
+fn build_start(request: &ListObjects) -> Result<Vec<u8>, Error> {
+    let ListObjects { prefix, delimiter, start_after, .. } = request;
+    let start = match &request.continuation_token {
+        Some(token) => token::decode_token(token)?,
+        None if start_after.is_empty() => Vec::new(),
+        // As in S3, a common prefix that is not above `start_after` is omitted with all its keys.
+        None => match start_after.strip_prefix(prefix).and_then(|rest| rest.find(delimiter)) {
+            Some(offset) if !delimiter.is_empty() => {
+                build_prefix_end(&start_after[..prefix.len() + offset + delimiter.len()])
+            }
+            _ => build_key_successor(start_after),
+        },
+    };
+    Ok(start.max(encode_key(prefix)))
+}
+
+fn build_entry_end(entry: &ListEntry) -> Vec<u8> {
+    match entry {
+        ListEntry::Object(object) => build_key_successor(&object.key),
+        ListEntry::CommonPrefix(prefix) => build_prefix_end(prefix),
+    }
+}
+
+/// Returns the encoding of the lowest key above `key`.
+fn build_key_successor(key: &str) -> Vec<u8> {
+    [encode_key(key), encode_key("\0")].concat()
+}
+
+/// Returns a bound above every key that starts with `prefix`, and below every higher key.
+fn build_prefix_end(prefix: &str) -> Vec<u8> {
+    [encode_key(prefix), vec![0xFF]].concat()
+}

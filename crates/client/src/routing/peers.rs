@@ -1,0 +1,200 @@
+//! One connection per node, and the detection of nodes that have stopped answering.
+
+use std::ops::Index;
+use std::time::Duration;
+
+use zonemeta_protocol::{Error, MonotonicTime, NodeInfo, Request, RequestBody};
+
+use crate::effects::{Environment, Timer};
+use crate::{ConnectionId, CoreSettings, Disconnect, Effect};
+
+/// The minimum time between dials of a node that has not answered on its latest connection.
+const REDIAL_INTERVAL: Duration = Duration::from_millis(25);
+/// No copy of a call has this request ID.
+const PING_REQUEST_ID: u64 = 0;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct PeerIndex(u32);
+
+/// A node or a seed endpoint.
+#[derive(Default)]
+pub(super) struct Peer {
+    pub address: String,
+    node: Option<NodeInfo>,
+    connection: Option<ConnectionId>,
+    pub is_suspect: bool,
+    pub next_dial_at: MonotonicTime,
+    /// How the latest connection ended, until the peer answers again.
+    disconnect: Option<Disconnect>,
+    outstanding_count: u32,
+    /// Set while an answer is due: when the peer last answered, or when the wait began.
+    silent_since: Option<MonotonicTime>,
+    ping_sent_at: Option<MonotonicTime>,
+    is_timer_set: bool,
+}
+
+impl Peer {
+    pub fn get_refusal(&self) -> Option<&Error> {
+        match &self.disconnect {
+            Some(Disconnect::Refused(error)) => Some(error),
+            _ => None,
+        }
+    }
+
+    /// Describes why a request to this peer has no answer.
+    pub fn describe_state(&self) -> String {
+        let address = &self.address;
+        match &self.disconnect {
+            Some(Disconnect::NeverConnected(reason)) => format!("cannot connect to {address}: {reason}"),
+            Some(Disconnect::Refused(error)) => format!("cannot connect to {address}: {}", error.message),
+            Some(Disconnect::Lost) => format!("lost the connection to {address}"),
+            None => format!("no result from {address}"),
+        }
+    }
+}
+
+pub(super) enum Health {
+    Responsive,
+    Suspect,
+    /// The caller must close the connection.
+    Dead,
+}
+
+pub(super) struct Peers {
+    peers: Vec<Peer>,
+    dial_count: u64,
+    ping_after: Duration,
+    /// Suspicion counts from the ping, so that a pause of the client itself makes no node suspect.
+    ping_timeout: Duration,
+    reconnect_after: Duration,
+}
+
+impl Index<PeerIndex> for Peers {
+    type Output = Peer;
+
+    fn index(&self, index: PeerIndex) -> &Peer {
+        &self.peers[index.0 as usize]
+    }
+}
+
+impl Peers {
+    pub fn new(settings: &CoreSettings) -> Peers {
+        Peers {
+            peers: Vec::new(),
+            dial_count: 0,
+            ping_after: settings.ping_after.max(Duration::from_millis(1)),
+            ping_timeout: settings.suspect_after.saturating_sub(settings.ping_after),
+            reconnect_after: settings.reconnect_after,
+        }
+    }
+
+    pub fn add_peer(&mut self, address: String, node: Option<NodeInfo>) -> PeerIndex {
+        self.peers.push(Peer { address, node, ..Peer::default() });
+        PeerIndex(self.peers.len() as u32 - 1)
+    }
+
+    /// Returns the peer of `connection`, unless the connection has ended.
+    pub fn find_peer(&self, connection: ConnectionId) -> Option<PeerIndex> {
+        let index = PeerIndex(connection.0 as u32);
+        (self.peers.get(index.0 as usize)?.connection == Some(connection)).then_some(index)
+    }
+
+    /// Each call needs a later call of [`Peers::release_request`].
+    pub fn send_request(&mut self, environment: &mut Environment, index: PeerIndex, request: Request) {
+        self.peers[index.0 as usize].outstanding_count += 1;
+        self.transmit_request(environment, index, request);
+    }
+
+    pub fn release_request(&mut self, index: PeerIndex) {
+        self.peers[index.0 as usize].outstanding_count -= 1;
+    }
+
+    /// Pings a suspect peer that has no connection, so that it can clear the suspicion.
+    pub fn probe_peer(&mut self, environment: &mut Environment, index: PeerIndex) {
+        if self[index].connection.is_none() && environment.now.monotonic >= self[index].next_dial_at {
+            self.send_ping(environment, index);
+        }
+    }
+
+    /// Records any message from the peer. Call it after releasing the answered request.
+    pub fn record_answer(&mut self, now: MonotonicTime, index: PeerIndex) {
+        let peer = &mut self.peers[index.0 as usize];
+        peer.is_suspect = false;
+        peer.disconnect = None;
+        peer.ping_sent_at = None;
+        peer.silent_since = (peer.outstanding_count > 0).then_some(now);
+    }
+
+    pub fn record_disconnect(&mut self, now: MonotonicTime, index: PeerIndex, disconnect: Disconnect) {
+        let peer = &mut self.peers[index.0 as usize];
+        if peer.disconnect.is_some() || disconnect != Disconnect::Lost {
+            peer.next_dial_at = now + REDIAL_INTERVAL;
+        }
+        peer.is_suspect = true;
+        peer.disconnect = Some(disconnect);
+        (peer.connection, peer.silent_since, peer.ping_sent_at) = (None, None, None);
+    }
+
+    pub fn close_connection(&mut self, environment: &mut Environment, index: PeerIndex) {
+        let peer = &mut self.peers[index.0 as usize];
+        peer.silent_since = None;
+        if let Some(connection) = peer.connection.take() {
+            environment.effects.push_back(Effect::Close { connection });
+        }
+    }
+
+    /// Handles the peer's timer, which repeats every `ping_after` while the peer is suspect and connected.
+    pub fn check_health(&mut self, environment: &mut Environment, index: PeerIndex) -> Health {
+        let now = environment.now.monotonic;
+        self.peers[index.0 as usize].is_timer_set = false;
+        let Some(silent_since) = self[index].silent_since else { return Health::Responsive };
+        match self[index].ping_sent_at {
+            None if now - silent_since < self.ping_after => {
+                self.set_timer(environment, index, silent_since + self.ping_after);
+            }
+            None => {
+                self.set_timer(environment, index, now + self.ping_timeout);
+                self.send_ping(environment, index);
+            }
+            Some(sent_at) if now - sent_at < self.ping_timeout => {
+                self.set_timer(environment, index, sent_at + self.ping_timeout);
+            }
+            Some(_) if self[index].is_suspect && now - silent_since >= self.reconnect_after => {
+                return Health::Dead;
+            }
+            Some(_) => {
+                self.peers[index.0 as usize].is_suspect = true;
+                self.set_timer(environment, index, now + self.ping_after);
+            }
+        }
+        if self[index].is_suspect { Health::Suspect } else { Health::Responsive }
+    }
+
+    fn send_ping(&mut self, environment: &mut Environment, index: PeerIndex) {
+        self.peers[index.0 as usize].ping_sent_at = Some(environment.now.monotonic);
+        let timeout_ms = self.reconnect_after.as_millis() as u32;
+        let request = Request { id: PING_REQUEST_ID, timeout_ms, body: RequestBody::Ping };
+        self.transmit_request(environment, index, request);
+    }
+
+    fn transmit_request(&mut self, environment: &mut Environment, index: PeerIndex, request: Request) {
+        let now = environment.now.monotonic;
+        let peer = &mut self.peers[index.0 as usize];
+        let connection = *peer.connection.get_or_insert_with(|| {
+            self.dial_count += 1;
+            let connection = ConnectionId(self.dial_count << 32 | u64::from(index.0));
+            let (address, node) = (peer.address.clone(), peer.node.clone());
+            environment.effects.push_back(Effect::Connect { connection, address, node });
+            connection
+        });
+        environment.effects.push_back(Effect::Send { connection, request });
+        peer.silent_since.get_or_insert(now);
+        self.set_timer(environment, index, now + self.ping_after);
+    }
+
+    fn set_timer(&mut self, environment: &mut Environment, index: PeerIndex, deadline: MonotonicTime) {
+        if !std::mem::replace(&mut self.peers[index.0 as usize].is_timer_set, true) {
+            environment.timers.insert_timer(deadline, Timer::Peer(index));
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Operations that only the controller serves.
+
+use std::sync::Arc;
+
+use zonemeta_protocol::limits::DEFAULT_STRIPE_COUNT;
+use zonemeta_protocol::{
+    BucketSummary, CatalogEntry, ControlRequest, ControlResponse, Error, ErrorCode, Output,
+};
+
+use super::{
+    Context, Event, Step, build_no_such_bucket, build_outcome_unknown, build_protocol_error,
+    expect_control_response, expect_entry,
+};
+use crate::routing::{CallRequest, CallResult};
+
+pub(crate) enum CatalogTask {
+    CreateBucket {
+        bucket: String,
+        stripe_count: Option<u16>,
+        creation_token: u64,
+    },
+    /// Holds the buckets of the pages so far.
+    ListBuckets(Vec<BucketSummary>),
+    ListChanges {
+        after_version: u64,
+    },
+    /// Bypasses the cache, because no shard is asked that could report a deleted bucket.
+    LocateKey {
+        bucket: String,
+        key: String,
+    },
+}
+
+impl CatalogTask {
+    pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
+        if let Event::CallFinished { result, .. } = event
+            && let Some(output) = self.handle_result(context, result)?
+        {
+            return Ok(Some(output));
+        }
+        context.start_call(0, CallRequest::from_control(self.build_request()));
+        Ok(None)
+    }
+
+    fn build_request(&self) -> ControlRequest {
+        match self {
+            CatalogTask::CreateBucket { bucket, stripe_count, creation_token } => {
+                ControlRequest::CreateBucket {
+                    name: bucket.clone(),
+                    stripe_count: stripe_count.unwrap_or(DEFAULT_STRIPE_COUNT),
+                    creation_token: *creation_token,
+                }
+            }
+            CatalogTask::ListBuckets(buckets) => ControlRequest::ListBuckets {
+                start_after: buckets.last().map(|bucket| bucket.name.clone()).unwrap_or_default(),
+            },
+            &CatalogTask::ListChanges { after_version } => ControlRequest::ListChanges { after_version },
+            CatalogTask::LocateKey { bucket, .. } => ControlRequest::GetBucket { name: bucket.clone() },
+        }
+    }
+
+    fn handle_result(&mut self, context: &mut Context, result: CallResult) -> Step {
+        let output = match self {
+            CatalogTask::CreateBucket { creation_token, .. } => {
+                // Even after `bucket_exists`, a delayed copy can create the bucket once the name is free.
+                check_creation(context, expect_entry(result.reply), *creation_token).map_err(|error| {
+                    if result.is_ambiguous { build_outcome_unknown(&error, None) } else { error }
+                })?;
+                Output::Done
+            }
+            CatalogTask::ListBuckets(buckets) => {
+                let previous_count = buckets.len();
+                buckets.extend(expect_entries(result)?.into_iter().filter_map(summarize_bucket));
+                if buckets.len() > previous_count {
+                    return Ok(None);
+                }
+                Output::Buckets(std::mem::take(buckets))
+            }
+            CatalogTask::ListChanges { .. } => Output::CatalogChanges(expect_entries(result)?),
+            CatalogTask::LocateKey { bucket, key } => {
+                let info = expect_entry(result.reply)?.current.ok_or_else(|| build_no_such_bucket(bucket))?;
+                let map = context.get_map();
+                Output::Shard(map.shards[map.find_shard_index(&info.layout.locate_key(key))].id)
+            }
+        };
+        Ok(Some(output))
+    }
+}
+
+fn check_creation(
+    context: &mut Context,
+    entry: Result<CatalogEntry, Error>,
+    creation_token: u64,
+) -> Result<(), Error> {
+    let entry = Arc::new(entry?);
+    context.buckets.store_entry(&entry);
+    if entry.deleted.iter().chain(&entry.current).any(|bucket| bucket.creation_token == creation_token) {
+        return Ok(());
+    }
+    Err(Error::new(ErrorCode::BucketExists, format!("bucket {:?} already exists", entry.name)))
+}
+
+fn expect_entries(result: CallResult) -> Result<Vec<CatalogEntry>, Error> {
+    match expect_control_response(result.reply)? {
+        ControlResponse::Entries(entries) => Ok(entries),
+        _ => Err(build_protocol_error("Entries")),
+    }
+}
+
+fn summarize_bucket(entry: CatalogEntry) -> Option<BucketSummary> {
+    let info = entry.current?;
+    Some(BucketSummary {
+        name: entry.name,
+        stripe_count: info.layout.stripe_count,
+        created_at: info.created_at,
+    })
+}

@@ -1,0 +1,116 @@
+//! What a task can do: start calls, read the catalog and wait.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use zonemeta_protocol::{ClusterMap, MonotonicTime};
+
+use crate::buckets::{Buckets, LookupKey, Source};
+use crate::client_core::OperationKey;
+use crate::effects::Timer;
+use crate::routing::{CallKey, CallRequest, Owner, Router};
+use crate::timer_wheel::TimerKey;
+use crate::{AttemptCounts, Options};
+
+/// What an operation without an outstanding call waits for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Wait {
+    Map,
+    Catalog,
+    Delay(Duration),
+}
+
+/// The state that all kinds of operations have. Calls enforce the deadline, so only a wait needs a timer.
+pub(crate) struct Progress {
+    pub options: Options,
+    pub attempts: AttemptCounts,
+    /// The latest wait.
+    pub wait: Wait,
+    deadline: MonotonicTime,
+    timer: TimerKey,
+    /// May include finished calls.
+    calls: SmallVec<[CallKey; 2]>,
+}
+
+impl Progress {
+    pub fn new(options: Options, now: MonotonicTime) -> Progress {
+        Progress {
+            options,
+            attempts: AttemptCounts::default(),
+            wait: Wait::Map,
+            deadline: now + options.timeout,
+            timer: TimerKey::default(),
+            calls: SmallVec::new(),
+        }
+    }
+
+    /// A wait for a shared request lasts as long as the attempts of a request of its own could.
+    pub fn start_wait(&mut self, router: &mut Router, key: OperationKey, wait: Wait) {
+        let duration = match wait {
+            Wait::Delay(duration) => duration,
+            Wait::Map | Wait::Catalog => {
+                self.options.attempt_timeout.saturating_mul(self.options.max_attempts)
+            }
+        };
+        let deadline = self.deadline.min(router.get_time() + duration);
+        self.wait = wait;
+        self.timer = router.environment.timers.insert_timer(deadline, Timer::Operation(key));
+    }
+
+    pub fn end_wait(&mut self, router: &mut Router) {
+        router.environment.timers.remove_timer(self.timer);
+    }
+
+    pub fn cancel_calls(&mut self, router: &mut Router) {
+        self.calls.drain(..).for_each(|call| router.cancel_call(call));
+    }
+}
+
+pub(crate) struct Context<'a> {
+    pub key: OperationKey,
+    pub progress: &'a mut Progress,
+    pub router: &'a mut Router,
+    pub buckets: &'a mut Buckets,
+}
+
+impl Context<'_> {
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        Arc::clone(self.router.get_map().expect("tasks start after the map is known"))
+    }
+
+    pub fn get_remaining_time(&self) -> Duration {
+        self.progress.deadline - self.router.get_time()
+    }
+
+    /// The result arrives as [`super::Event::CallFinished`] with `tag`.
+    pub fn start_call(&mut self, tag: u32, request: CallRequest) {
+        self.start_call_with_options(tag, request, self.progress.options);
+    }
+
+    pub fn start_call_with_options(&mut self, tag: u32, request: CallRequest, mut options: Options) {
+        options.timeout = options.timeout.min(self.get_remaining_time());
+        let call = self.router.start_call(request, options, Owner::Operation { key: self.key, tag });
+        self.progress.calls.push(call);
+    }
+
+    pub fn cancel_calls(&mut self) {
+        self.progress.cancel_calls(self.router);
+        let own_key = self.key;
+        self.router
+            .finished_calls
+            .retain(|(owner, _)| !matches!(owner, Owner::Operation { key, .. } if *key == own_key));
+    }
+
+    /// The entry arrives as [`super::Event::Catalog`]; on failure the operation ends with that error.
+    /// Requires that the task has no outstanding call, and no write that can still commit.
+    pub fn read_catalog(&mut self, name: &str, source: Source) {
+        self.progress.start_wait(self.router, self.key, Wait::Catalog);
+        self.buckets.join_lookup(self.router, LookupKey { name: name.to_owned(), source }, self.key);
+    }
+
+    /// [`super::Event::DelayElapsed`] arrives after `delay`, or at the operation's deadline.
+    pub fn start_delay(&mut self, delay: Duration) {
+        self.progress.start_wait(self.router, self.key, Wait::Delay(delay));
+    }
+}

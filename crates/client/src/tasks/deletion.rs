@@ -1,0 +1,165 @@
+//! Bucket deletion. Every controller reply holds the catalog entry, and the entry alone selects the next
+//! step, so clients that delete concurrently or resume after a crash converge.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use zonemeta_protocol::{
+    BucketId, BucketInfo, BucketLayout, BucketState, CatalogEntry, ClusterMap, ControlRequest, DeletionPhase,
+    Error, ErrorCode, Output, Reply, ShardId, ShardRequest,
+};
+
+use super::{
+    Context, Event, Step, build_no_such_bucket, build_outcome_unknown, build_protocol_error, expect_entry,
+};
+use crate::routing::{CallRequest, CallResult, Failure};
+
+const CONTROLLER_TAG: u32 = 0;
+const BEGIN_TAG: u32 = 1;
+const SHARD_TAG: u32 = 2;
+
+/// Setting one state in every shard of the bucket.
+struct Broadcast {
+    bucket_id: BucketId,
+    attempt: u64,
+    state: BucketState,
+    unanswered_count: usize,
+    is_empty: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct DeletionTask {
+    name: String,
+    /// Whether the task only completes an unfinished attempt.
+    is_resuming: bool,
+    /// The bucket that was current when the operation first read the catalog.
+    bucket_id: Option<BucketId>,
+    /// An attempt that was undecided during this operation. Only its abort proves that the bucket held an
+    /// object during the operation.
+    joined_attempt: Option<u64>,
+    /// Whether `joined_attempt` is known to be aborted.
+    is_aborted: bool,
+    has_begun: bool,
+    /// Whether a delayed `BeginDeletion` may start another attempt, which nodes would resume.
+    is_begin_ambiguous: bool,
+    broadcast: Option<Broadcast>,
+}
+
+impl DeletionTask {
+    pub fn new(name: String, resumed_bucket_id: Option<BucketId>) -> DeletionTask {
+        let is_resuming = resumed_bucket_id.is_some();
+        DeletionTask { name, is_resuming, bucket_id: resumed_bucket_id, ..DeletionTask::default() }
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
+        let Event::CallFinished { tag, result } = event else {
+            send_control(context, ControlRequest::GetBucket { name: self.name.clone() });
+            return Ok(None);
+        };
+        if tag == BEGIN_TAG {
+            self.has_begun |= result.reply.is_ok();
+            self.is_begin_ambiguous |= result.is_ambiguous;
+        }
+        let step = match tag {
+            SHARD_TAG => self.handle_shard_result(context, result),
+            _ => expect_entry(result.reply).and_then(|entry| self.handle_entry(context, Arc::new(entry))),
+        };
+        step.map_err(|error| self.classify_error(error))
+    }
+
+    fn classify_error(&self, error: Error) -> Error {
+        if self.is_begin_ambiguous || (self.has_begun && !self.is_aborted) {
+            build_outcome_unknown(&error, None)
+        } else if self.is_aborted && !self.is_resuming {
+            self.build_not_empty()
+        } else {
+            error
+        }
+    }
+
+    fn handle_entry(&mut self, context: &mut Context, entry: Arc<CatalogEntry>) -> Step {
+        context.buckets.store_entry(&entry);
+        self.bucket_id = self.bucket_id.or(entry.current.as_ref().map(|bucket| bucket.layout.bucket_id));
+        let bucket_id = self.bucket_id.ok_or_else(|| build_no_such_bucket(&self.name))?;
+        let Some(bucket) = entry.current.as_ref().filter(|bucket| bucket.layout.bucket_id == bucket_id)
+        else {
+            return Ok(Some(Output::Done));
+        };
+        let is_joined_attempt_over = self
+            .joined_attempt
+            .is_some_and(|attempt| attempt < bucket.deletion_attempt || bucket.deletion_phase.is_none());
+        match bucket.deletion_phase {
+            _ if is_joined_attempt_over && self.is_resuming => return Ok(Some(Output::Done)),
+            _ if is_joined_attempt_over => {
+                self.is_aborted = true;
+                return Err(self.build_not_empty());
+            }
+            None if self.is_resuming => return Ok(Some(Output::Done)),
+            None => {
+                let request = ControlRequest::BeginDeletion { name: self.name.clone(), bucket_id };
+                context.start_call(BEGIN_TAG, CallRequest::from_control(request));
+            }
+            Some(phase) => self.start_broadcast(context, bucket, phase),
+        }
+        Ok(None)
+    }
+
+    fn start_broadcast(&mut self, context: &mut Context, bucket: &BucketInfo, phase: DeletionPhase) {
+        let (layout, attempt) = (bucket.layout, bucket.deletion_attempt);
+        let state = match phase {
+            DeletionPhase::Fencing => BucketState::Fenced,
+            DeletionPhase::Committing => BucketState::Deleted,
+            DeletionPhase::Aborting => BucketState::Open,
+        };
+        if phase == DeletionPhase::Fencing {
+            self.joined_attempt = Some(attempt);
+        }
+        self.has_begun |= phase != DeletionPhase::Aborting;
+        self.is_aborted = phase == DeletionPhase::Aborting && self.joined_attempt.is_some();
+        let shard_ids = collect_shard_ids(&context.get_map(), layout);
+        let (bucket_id, unanswered_count) = (layout.bucket_id, shard_ids.len());
+        self.broadcast = Some(Broadcast { bucket_id, attempt, state, unanswered_count, is_empty: true });
+        for shard_id in shard_ids {
+            let request = ShardRequest::SetBucketState { layout, attempt, state };
+            context.start_call(SHARD_TAG, CallRequest::Shard(shard_id, request));
+        }
+    }
+
+    fn handle_shard_result(&mut self, context: &mut Context, result: CallResult) -> Step {
+        let Reply::BucketState { is_empty, .. } = result.reply.map_err(Failure::into_error)? else {
+            return Err(build_protocol_error("BucketState"));
+        };
+        let broadcast = self.broadcast.as_mut().expect("shard calls belong to a broadcast");
+        broadcast.is_empty &= is_empty;
+        broadcast.unanswered_count -= 1;
+        if let Broadcast { bucket_id, attempt, state, is_empty, unanswered_count: 0 } = *broadcast {
+            let name = self.name.clone();
+            let request = match state {
+                BucketState::Fenced => ControlRequest::DecideDeletion { name, bucket_id, attempt, is_empty },
+                BucketState::Open | BucketState::Deleted => {
+                    ControlRequest::FinishDeletion { name, bucket_id, attempt }
+                }
+            };
+            send_control(context, request);
+        }
+        Ok(None)
+    }
+
+    fn build_not_empty(&self) -> Error {
+        Error::new(ErrorCode::BucketNotEmpty, format!("bucket {:?} is not empty", self.name))
+    }
+}
+
+fn send_control(context: &mut Context, request: ControlRequest) {
+    context.start_call(CONTROLLER_TAG, CallRequest::from_control(request));
+}
+
+/// Returns the shards that overlap a stripe of the bucket.
+fn collect_shard_ids(map: &ClusterMap, layout: BucketLayout) -> BTreeSet<ShardId> {
+    let mut shard_ids = BTreeSet::new();
+    for stripe in layout.iter_stripe_ranges() {
+        let shards = map.shards[map.find_shard_index(&stripe.start)..].iter();
+        shard_ids.extend(shards.take_while(|shard| shard.range.start < stripe.end).map(|shard| shard.id));
+    }
+    shard_ids
+}

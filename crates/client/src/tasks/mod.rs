@@ -1,0 +1,129 @@
+//! One state machine per kind of operation. A task starts calls and catalog lookups, and consumes their
+//! results until it has an output.
+
+mod catalog;
+mod context;
+mod deletion;
+mod list;
+mod object;
+mod resolver;
+mod status;
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use zonemeta_protocol::{
+    CatalogEntry, ControlResponse, DeleteObject, Error, ErrorCode, Mutation, Operation, Output, PutObject,
+    Reply, RequestId,
+};
+
+use self::catalog::CatalogTask;
+pub(crate) use self::context::{Context, Progress, Wait};
+use self::deletion::DeletionTask;
+use self::list::ListTask;
+use self::object::ObjectTask;
+use self::status::{StatusTask, VerificationTask};
+use crate::buckets::Source;
+use crate::effects::Environment;
+use crate::routing::{CallResult, Failure, build_retry_later};
+
+pub(crate) enum Event {
+    /// The first event. The map is known.
+    Start,
+    Catalog {
+        entry: Arc<CatalogEntry>,
+        source: Source,
+    },
+    CallFinished {
+        tag: u32,
+        result: CallResult,
+    },
+    DelayElapsed,
+}
+
+/// `Ok(None)` while the task continues.
+pub(crate) type Step = Result<Option<Output>, Error>;
+
+pub(crate) enum Task {
+    Object(ObjectTask),
+    List(Box<ListTask>),
+    Catalog(CatalogTask),
+    Deletion(DeletionTask),
+    Status(StatusTask),
+    Verification(VerificationTask),
+}
+
+impl Task {
+    pub fn new(operation: Operation, environment: &mut Environment) -> Task {
+        match operation {
+            Operation::GetObject { bucket, key } => Task::Object(ObjectTask::new_get(bucket, key)),
+            Operation::PutObject(PutObject { bucket, key, content, condition, request_id }) => {
+                let mutation = Mutation::Put(content);
+                Task::Object(ObjectTask::new_write(bucket, key, request_id, condition, mutation, environment))
+            }
+            Operation::DeleteObject(DeleteObject { bucket, key, condition, request_id }) => {
+                let mutation = Mutation::Delete;
+                Task::Object(ObjectTask::new_write(bucket, key, request_id, condition, mutation, environment))
+            }
+            Operation::GetOutcome { request_id } => Task::Object(ObjectTask::new_outcome_lookup(request_id)),
+            Operation::ListObjects(request) => Task::List(Box::new(ListTask::new(request))),
+            Operation::CreateBucket { bucket, stripe_count } => {
+                let creation_token = environment.random.random();
+                Task::Catalog(CatalogTask::CreateBucket { bucket, stripe_count, creation_token })
+            }
+            Operation::ListBuckets => Task::Catalog(CatalogTask::ListBuckets(Vec::new())),
+            Operation::ListCatalogChanges { after_version } => {
+                Task::Catalog(CatalogTask::ListChanges { after_version })
+            }
+            Operation::LocateKey { bucket, key } => Task::Catalog(CatalogTask::LocateKey { bucket, key }),
+            Operation::DeleteBucket { bucket } => Task::Deletion(DeletionTask::new(bucket, None)),
+            Operation::ResumeBucketDeletion { bucket, bucket_id } => {
+                Task::Deletion(DeletionTask::new(bucket, Some(bucket_id)))
+            }
+            Operation::GetStatus => Task::Status(StatusTask::default()),
+            Operation::VerifyShard { shard_id } => Task::Verification(VerificationTask::new(shard_id)),
+        }
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
+        match self {
+            Task::Object(task) => task.handle_event(context, event),
+            Task::List(task) => task.handle_event(context, event),
+            Task::Catalog(task) => task.handle_event(context, event),
+            Task::Deletion(task) => task.handle_event(context, event),
+            Task::Status(task) => task.handle_event(context, event),
+            Task::Verification(task) => task.handle_event(context, event),
+        }
+    }
+}
+
+pub(crate) fn expect_control_response(reply: Result<Reply, Failure>) -> Result<ControlResponse, Error> {
+    match reply.map_err(Failure::into_error)? {
+        Reply::Control(response) => Ok(*response),
+        _ => Err(build_protocol_error("Control")),
+    }
+}
+
+pub(crate) fn expect_entry(reply: Result<Reply, Failure>) -> Result<CatalogEntry, Error> {
+    match expect_control_response(reply)? {
+        ControlResponse::Entry(entry) => Ok(entry),
+        _ => Err(build_protocol_error("Entry")),
+    }
+}
+
+pub(crate) fn build_protocol_error(expected_type: &str) -> Error {
+    build_retry_later(format!("a node sent a malformed reply; expected {expected_type}"), None)
+}
+
+fn build_no_such_bucket(name: &str) -> Error {
+    Error::new(ErrorCode::NoSuchBucket, format!("bucket {name:?} does not exist"))
+}
+
+/// Replaces `cause`, which claims that nothing was executed, for a mutation that may still take effect.
+fn build_outcome_unknown(cause: &Error, request_id: Option<RequestId>) -> Error {
+    let advice = match request_id {
+        Some(_) => "the write may still commit; look up its outcome or repeat it with the same request_id",
+        None => "the operation may still take effect",
+    };
+    Error { request_id, ..Error::new(ErrorCode::OutcomeUnknown, format!("{}; {advice}", cause.message)) }
+}

@@ -1,0 +1,84 @@
+//! Resolution of a bucket name to the bucket ID that a request must go to next.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use zonemeta_protocol::{BucketId, BucketLayout, CatalogEntry, Error};
+
+use super::{Context, Event, build_no_such_bucket};
+use crate::buckets::Source;
+use crate::routing::build_retry_later;
+
+/// How often the catalog is read while a deletion is committing.
+const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Which deleted buckets of the name can hold the outcome of the request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum History {
+    /// A read has no outcome.
+    None,
+    /// A generated request ID cannot be in a bucket that was deleted before it was first sent.
+    SinceFirstResolution,
+    All,
+}
+
+pub(super) struct BucketResolver {
+    pub name: String,
+    history: History,
+    entry: Option<Arc<CatalogEntry>>,
+    /// Whether `entry` comes from a controller read that started after the operation did.
+    is_linearizable: bool,
+    /// The buckets up to this ID have been selected or skipped. IDs increase in order of creation.
+    last_bucket_id: BucketId,
+}
+
+impl BucketResolver {
+    pub fn new(name: String, history: History) -> BucketResolver {
+        BucketResolver { name, history, entry: None, is_linearizable: false, last_bucket_id: BucketId(0) }
+    }
+
+    /// Returns the next bucket, or `None` until a later event. Pass a finished call only if it was answered
+    /// with `BucketDeleted`.
+    pub fn handle_event(
+        &mut self,
+        context: &mut Context,
+        event: Event,
+    ) -> Result<Option<BucketLayout>, Error> {
+        let is_just_read = matches!(event, Event::Catalog { source: Source::Controller, .. });
+        match event {
+            Event::Start => self.entry = context.buckets.find_entry(&self.name).cloned(),
+            Event::Catalog { entry, source } => {
+                (self.entry, self.is_linearizable) = (Some(entry), source == Source::Controller);
+            }
+            Event::DelayElapsed if context.get_remaining_time().is_zero() => {
+                context.progress.attempts.record_failure(true);
+                return Err(build_retry_later(format!("bucket {:?} is being deleted", self.name), None));
+            }
+            Event::CallFinished { .. } | Event::DelayElapsed => {}
+        }
+        if let Some(layout) = self.select_bucket() {
+            return Ok(Some(layout));
+        }
+        match self.entry.as_ref().map(|entry| entry.current.is_some()) {
+            None => context.read_catalog(&self.name, Source::Node),
+            Some(false) if self.is_linearizable => return Err(build_no_such_bucket(&self.name)),
+            // A shard has deleted the bucket, but it exists until the catalog says otherwise.
+            Some(true) if is_just_read => context.start_delay(DELETION_POLL_INTERVAL),
+            Some(_) => context.read_catalog(&self.name, Source::Controller),
+        }
+        Ok(None)
+    }
+
+    fn select_bucket(&mut self) -> Option<BucketLayout> {
+        let entry = self.entry.as_ref()?;
+        let deleted = match self.history {
+            History::None => &[][..],
+            History::SinceFirstResolution if self.last_bucket_id == BucketId(0) => &[],
+            History::SinceFirstResolution | History::All => &entry.deleted,
+        };
+        let mut layouts = deleted.iter().chain(&entry.current).map(|bucket| bucket.layout);
+        let layout = layouts.find(|layout| layout.bucket_id > self.last_bucket_id)?;
+        self.last_bucket_id = layout.bucket_id;
+        Some(layout)
+    }
+}
