@@ -1,1 +1,52 @@
 //! Shard placement from the cluster topology.
+//!
+//! A plan is a pure function of the node list. It is built in three steps: `copysets` chooses each shard's
+//! voters, `leaders` orders them, and `slots` chooses each shard's range.
+
+mod assignment;
+mod copysets;
+mod leaders;
+mod slots;
+mod zones;
+
+use zonemeta_protocol::limits::validate_range;
+use zonemeta_protocol::{
+    ClusterId, ClusterMap, Error, NodeInfo, PositionRange, SLOT_COUNT, ShardDescriptor, ShardId,
+};
+
+pub use zones::validate_nodes;
+
+const ZONE_COUNT: usize = 3;
+
+/// One node of each zone, as indexes into the node list.
+type Voters = [usize; ZONE_COUNT];
+
+/// Plans the shards of a new cluster. The placement depends neither on `cluster_id` nor on the order of
+/// `nodes`. The controller's voters are the nodes with the lowest ID in each zone.
+pub fn plan_initial_map(
+    cluster_id: ClusterId,
+    nodes: &[NodeInfo],
+    shards_per_node: usize,
+) -> Result<ClusterMap, Error> {
+    validate_nodes(nodes)?;
+    validate_range("shards_per_node", shards_per_node, 1, SLOT_COUNT as usize / nodes.len())?;
+    let mut nodes = nodes.to_vec();
+    nodes.sort_by_key(|node| node.id);
+    let zones = zones::group_by_zone(&nodes);
+    let shard_count = nodes.len() * shards_per_node;
+
+    let copysets = copysets::choose_copysets(&zones, shard_count);
+    let ordered_voters = leaders::order_voters(&copysets, nodes.len());
+    let describe_shard = |id, range, voters: Voters| ShardDescriptor {
+        id,
+        range,
+        nodes: voters.iter().map(|&node_index| nodes[node_index].id).collect(),
+    };
+    let shards = (slots::arrange_shards(&zones, &ordered_voters).into_iter().enumerate())
+        .map(|(index, voters)| {
+            describe_shard(ShardId(index as u64 + 1), slots::get_range(index, shard_count), voters)
+        })
+        .collect();
+    let controller = describe_shard(ShardId::CONTROLLER, PositionRange::default(), copysets[0]);
+    Ok(ClusterMap { cluster_id, version: 1, nodes, controller, shards })
+}
