@@ -1,0 +1,148 @@
+//! The bucket catalog in memory, including changes that are not committed yet.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::limits::{MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, validate_range};
+use zonemeta_protocol::{BucketId, BucketInfo, BucketLayout, CatalogEntry, DeletionPhase, Error, Timestamp};
+
+/// A name with this many deleted buckets cannot be created again. An encoded bucket takes at most 40 bytes,
+/// so an entry stays below 400 KiB.
+pub const MAX_DELETED_BUCKETS_PER_NAME: usize = 10_000;
+
+/// A page ends once it holds this many deleted buckets, which keeps it below 1 MiB.
+const MAX_DELETED_BUCKETS_PER_PAGE: usize = 10_000;
+
+/// The controller's machine state.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Counters {
+    pub catalog_version: u64,
+    last_bucket_id: u32,
+}
+
+/// Each mutation returns the changed entry, or `None` if it has no effect. [`Catalog::insert_entry`] then
+/// makes the change visible.
+#[derive(Default)]
+pub(crate) struct Catalog {
+    pub counters: Counters,
+    entries: BTreeMap<String, CatalogEntry>,
+    names_by_version: BTreeMap<u64, String>,
+    /// The names that have a current bucket, so that a listing skips no deleted names.
+    existing_names: BTreeSet<String>,
+}
+
+impl Catalog {
+    pub fn insert_entry(&mut self, entry: CatalogEntry) {
+        if entry.current.is_some() {
+            self.existing_names.insert(entry.name.clone());
+        } else {
+            self.existing_names.remove(&entry.name);
+        }
+        self.names_by_version.insert(entry.version, entry.name.clone());
+        if let Some(previous) = self.entries.insert(entry.name.clone(), entry) {
+            self.names_by_version.remove(&previous.version);
+        }
+    }
+
+    pub fn get_entry(&self, name: &str) -> CatalogEntry {
+        let entry = self.entries.get(name).cloned();
+        entry.unwrap_or_else(|| CatalogEntry { name: name.to_owned(), ..CatalogEntry::default() })
+    }
+
+    pub fn list_buckets(&self, start_after: &str) -> Vec<CatalogEntry> {
+        self.collect_page(self.existing_names.range::<str, _>((Excluded(start_after), Unbounded)))
+    }
+
+    pub fn list_changes(&self, after_version: u64) -> Vec<CatalogEntry> {
+        self.collect_page(
+            self.names_by_version.range((Excluded(after_version), Unbounded)).map(|(_, name)| name),
+        )
+    }
+
+    fn collect_page<'a>(&self, names: impl Iterator<Item = &'a String>) -> Vec<CatalogEntry> {
+        let mut page = Vec::new();
+        let mut deleted_count = 0;
+        for name in names.take(MAX_PAGE_ENTRIES as usize) {
+            let entry = self.get_entry(name);
+            deleted_count += entry.deleted.len();
+            page.push(entry);
+            if deleted_count >= MAX_DELETED_BUCKETS_PER_PAGE {
+                break;
+            }
+        }
+        page
+    }
+
+    pub fn create_bucket(
+        &mut self,
+        name: &str,
+        stripe_count: u16,
+        creation_token: u64,
+        created_at: Timestamp,
+    ) -> Result<Option<CatalogEntry>, Error> {
+        validate_range("stripe_count", stripe_count, 1, MAX_STRIPE_COUNT)?;
+        let mut entry = self.get_entry(name);
+        let is_duplicate = entry.deleted.iter().any(|bucket| bucket.creation_token == creation_token);
+        if entry.current.is_some() || is_duplicate {
+            return Ok(None);
+        }
+        let parameter = format!("the count of deleted buckets named {name:?}");
+        validate_range(&parameter, entry.deleted.len(), 0, MAX_DELETED_BUCKETS_PER_NAME - 1)?;
+        validate_range("the count of buckets ever created", self.counters.last_bucket_id, 0, u32::MAX - 1)?;
+        self.counters.last_bucket_id += 1;
+        entry.current = Some(BucketInfo {
+            layout: BucketLayout { bucket_id: BucketId(self.counters.last_bucket_id), stripe_count },
+            created_at,
+            creation_token,
+            deletion_attempt: 0,
+            deletion_phase: None,
+        });
+        Ok(Some(self.assign_version(entry)))
+    }
+
+    pub fn begin_deletion(&mut self, name: &str, bucket_id: BucketId) -> Option<CatalogEntry> {
+        let mut entry = self.get_entry(name);
+        let bucket = find_current(&mut entry, bucket_id).filter(|bucket| bucket.deletion_phase.is_none())?;
+        bucket.deletion_attempt += 1;
+        bucket.deletion_phase = Some(DeletionPhase::Fencing);
+        Some(self.assign_version(entry))
+    }
+
+    pub fn decide_deletion(
+        &mut self,
+        name: &str,
+        bucket_id: BucketId,
+        attempt: u64,
+        is_empty: bool,
+    ) -> Option<CatalogEntry> {
+        let mut entry = self.get_entry(name);
+        let bucket = find_current(&mut entry, bucket_id).filter(|bucket| {
+            bucket.deletion_attempt == attempt && bucket.deletion_phase == Some(DeletionPhase::Fencing)
+        })?;
+        bucket.deletion_phase =
+            Some(if is_empty { DeletionPhase::Committing } else { DeletionPhase::Aborting });
+        Some(self.assign_version(entry))
+    }
+
+    pub fn finish_deletion(&mut self, name: &str, bucket_id: BucketId, attempt: u64) -> Option<CatalogEntry> {
+        let mut entry = self.get_entry(name);
+        let bucket =
+            find_current(&mut entry, bucket_id).filter(|bucket| bucket.deletion_attempt == attempt)?;
+        match bucket.deletion_phase.take()? {
+            DeletionPhase::Fencing => return None,
+            DeletionPhase::Aborting => {}
+            DeletionPhase::Committing => entry.deleted.extend(entry.current.take()),
+        }
+        Some(self.assign_version(entry))
+    }
+
+    fn assign_version(&mut self, entry: CatalogEntry) -> CatalogEntry {
+        self.counters.catalog_version += 1;
+        CatalogEntry { version: self.counters.catalog_version, ..entry }
+    }
+}
+
+fn find_current(entry: &mut CatalogEntry, bucket_id: BucketId) -> Option<&mut BucketInfo> {
+    entry.current.as_mut().filter(|bucket| bucket.layout.bucket_id == bucket_id)
+}
