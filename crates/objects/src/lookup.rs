@@ -1,0 +1,128 @@
+//! Reads the rows that a write or an outcome lookup needs, one request per key at a time (safety rule 7).
+//!
+//! While a read job runs, the other requests for its key wait, so nothing new is written to the key. Rows
+//! that are already in flight are copied before the job starts. The job therefore reads only rows whose
+//! latest value is applied and stays so, whenever it runs. The exception is a purge of an expired outcome,
+//! and evaluation checks expiry first.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use zonemeta_protocol::{Condition, Mutation, Position, Uuid};
+use zonemeta_replication::{MachineContext, Ticket};
+use zonemeta_storage::{CachedRead, StorageResult};
+
+use crate::machine::{ObjectMachine, ReadResult, start_read};
+use crate::pipeline::Sequenced;
+use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY, RECORD_FAMILY, StoredOutcome};
+
+/// A request that may change a key's rows.
+pub(crate) struct KeyRequest {
+    pub ticket: Ticket,
+    pub position: Position,
+    pub uuid: Uuid,
+    /// `None` for an outcome lookup.
+    pub write: Option<(Condition, Mutation)>,
+}
+
+/// The latest values of a request's rows.
+pub(crate) struct KeyRows {
+    pub record: Sequenced<Option<Bytes>>,
+    pub outcome: Option<Sequenced<StoredOutcome>>,
+}
+
+pub(crate) struct Lookup {
+    request: KeyRequest,
+    rows: KeyRows,
+    is_record_unread: bool,
+    /// The families that may still hold the request's outcome.
+    unread_families: &'static [u8],
+}
+
+impl Lookup {
+    /// Reads the remaining rows until `read_row` would block. Returns whether all are read.
+    fn read_rows(&mut self, read_row: impl Fn(&[u8]) -> StorageResult<CachedRead>) -> StorageResult<bool> {
+        let KeyRequest { position, uuid, .. } = &self.request;
+        if self.is_record_unread {
+            let key = rows::encode_position_key(RECORD_FAMILY, position);
+            let CachedRead::Ready(value) = read_row(&key)? else { return Ok(false) };
+            self.rows.record = Sequenced::from_applied(value);
+            self.is_record_unread = false;
+        }
+        // The record of a put that has not been superseded holds its outcome.
+        if self.rows.record.value.as_ref().is_some_and(|value| value.starts_with(uuid.as_bytes())) {
+            return Ok(true);
+        }
+        while let (None, [family, other_families @ ..]) = (self.rows.outcome, self.unread_families) {
+            let key = rows::encode_outcome_key(*family, position, *uuid);
+            let CachedRead::Ready(value) = read_row(&key)? else { return Ok(false) };
+            self.rows.outcome =
+                value.as_deref().map(rows::decode_outcome).transpose()?.map(Sequenced::from_applied);
+            self.unread_families = other_families;
+        }
+        Ok(true)
+    }
+}
+
+impl ObjectMachine {
+    pub(crate) fn handle_key_request(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        request: KeyRequest,
+    ) -> StorageResult<()> {
+        if let Some(queue) = self.blocked_keys.get_mut(&request.position) {
+            queue.push_back(request);
+        } else if let Some(position) = self.start_lookup(context, request)? {
+            self.blocked_keys.insert(position, VecDeque::new());
+        }
+        Ok(())
+    }
+
+    pub(crate) fn handle_lookup(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        lookup: Lookup,
+    ) -> StorageResult<()> {
+        let mut queue = self.blocked_keys.remove(&lookup.request.position).expect("a lookup blocks its key");
+        self.serve_key_request(context, &lookup.request, &lookup.rows)?;
+        while let Some(request) = queue.pop_front() {
+            if let Some(position) = self.start_lookup(context, request)? {
+                self.blocked_keys.insert(position, queue);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Serves `request` if its rows are in memory. Otherwise starts a read job and returns the key to block.
+    fn start_lookup(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        request: KeyRequest,
+    ) -> StorageResult<Option<Position>> {
+        let mut lookup = self.copy_in_flight_rows(request);
+        if lookup.read_rows(|key| context.engine.get_cached(key))? {
+            self.serve_key_request(context, &lookup.request, &lookup.rows)?;
+            return Ok(None);
+        }
+        let position = lookup.request.position.clone();
+        start_read(context, move |reader| {
+            lookup.read_rows(|key| reader.get(key).map(CachedRead::Ready))?;
+            Ok(ReadResult::Lookup(lookup))
+        });
+        Ok(Some(position))
+    }
+
+    fn copy_in_flight_rows(&self, request: KeyRequest) -> Lookup {
+        let record = self.in_flight_records.get_row(&request.position);
+        let (outcome, unread_families) = if self.outcome_filter.may_contain(request.uuid) {
+            let outcome = self.in_flight_outcomes.get_row(&(request.position.clone(), request.uuid));
+            (outcome, &[OUTCOME_FAMILY, GARBAGE_FAMILY][..])
+        } else {
+            (None, &[][..])
+        };
+        let is_record_unread = record.is_none();
+        let rows = KeyRows { record: record.unwrap_or(Sequenced::from_applied(None)), outcome };
+        Lookup { request, rows, is_record_unread, unread_families }
+    }
+}

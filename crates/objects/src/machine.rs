@@ -1,0 +1,267 @@
+//! Dispatches the requests and events of one shard's leader.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{
+    Position, PositionRange, Rejection, Reply, ScanRequest, ShardDescriptor, ShardId, ShardRequest, Uuid,
+    WriteRequest, codec,
+};
+use zonemeta_replication::{MachineContext, Proposal, ReadOutput, StateMachine, Ticket};
+use zonemeta_storage::{CachedRead, RowReader, StorageResult};
+
+use crate::buckets::{BucketStatus, BucketTable, EmptinessCheck};
+use crate::in_flight::InFlightRows;
+use crate::lookup::{KeyRequest, Lookup};
+use crate::outcome_filter::OutcomeFilter;
+use crate::pipeline::{Pipeline, Waiter};
+use crate::rows::{self, RECORD_FAMILY, StoredOutcome};
+use crate::scan::scan_stripe;
+use crate::shard_time::{ShardClock, ShardTime};
+use crate::sweep::{Sweep, SweepStep};
+use crate::validation::{get_bucket_id, validate_request};
+
+/// An idle shard replicates its time at this interval. A leader change loses the unreplicated part.
+const IDLE_PROPOSAL_INTERVAL_MS: u64 = 60_000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ObjectSettings {
+    /// The age in shard time at which a request ID expires.
+    pub outcome_retention: Duration,
+}
+
+/// What each proposal passes to the next leader.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct MachineState {
+    last_version: u64,
+    pub time: ShardTime,
+    newest_outcome_ms: u64,
+    oldest_outcome_ms: Option<u64>,
+}
+
+#[expect(clippy::large_enum_variant, reason = "each result is boxed as a ReadOutput")]
+pub(crate) enum ReadResult {
+    Buckets(BucketTable),
+    Reply(Ticket, Reply),
+    Lookup(Lookup),
+    Emptiness(EmptinessCheck),
+    Sweep(SweepStep),
+}
+
+pub(crate) fn start_read(
+    context: &mut MachineContext<'_>,
+    job: impl FnOnce(&dyn RowReader) -> StorageResult<ReadResult> + Send + 'static,
+) {
+    context.effects.reads.push(Box::new(|reader| Ok(Box::new(job(reader)?))));
+}
+
+/// The progress of loading the bucket table, which every request needs.
+enum LoadState {
+    NotStarted,
+    Loading(Vec<(Ticket, ShardRequest)>),
+    Loaded,
+}
+
+/// Serves one shard for one term. Its queues hold only unanswered requests, which the node's admission
+/// control bounds.
+pub struct ObjectMachine {
+    pub(crate) shard_id: ShardId,
+    pub(crate) range: PositionRange,
+    load_state: LoadState,
+    pub(crate) buckets: BucketTable,
+    /// One counter for all keys, so a key's version increases across deletion and recreation.
+    pub(crate) last_version: u64,
+    pub(crate) clock: ShardClock,
+    pub(crate) pipeline: Pipeline,
+    /// `None` for a deleted record.
+    pub(crate) in_flight_records: InFlightRows<Position, Option<Bytes>>,
+    pub(crate) in_flight_outcomes: InFlightRows<(Position, Uuid), StoredOutcome>,
+    /// The keys with a lookup on the read pool, and the requests that wait for it.
+    pub(crate) blocked_keys: FxHashMap<Position, VecDeque<KeyRequest>>,
+    pub(crate) outcome_filter: OutcomeFilter,
+    pub(crate) sweep: Sweep,
+    /// The content of the put being evaluated. It is encoded once for both its digest and its row.
+    pub(crate) encoded_content: Vec<u8>,
+}
+
+impl ObjectMachine {
+    /// `machine_state` is that of the shard's last applied proposal.
+    pub fn new(
+        descriptor: &ShardDescriptor,
+        machine_state: &[u8],
+        settings: ObjectSettings,
+    ) -> StorageResult<ObjectMachine> {
+        let state =
+            if machine_state.is_empty() { MachineState::default() } else { codec::decode(machine_state)? };
+        Ok(ObjectMachine {
+            shard_id: descriptor.id,
+            range: descriptor.range.clone(),
+            load_state: LoadState::NotStarted,
+            buckets: BucketTable::default(),
+            last_version: state.last_version,
+            clock: ShardClock::new(state.time, settings.outcome_retention),
+            pipeline: Pipeline::new(state.time),
+            in_flight_records: InFlightRows::new(),
+            in_flight_outcomes: InFlightRows::new(),
+            blocked_keys: FxHashMap::default(),
+            outcome_filter: OutcomeFilter::new(state.newest_outcome_ms),
+            sweep: Sweep::new(state.oldest_outcome_ms),
+            encoded_content: Vec::new(),
+        })
+    }
+
+    pub(crate) fn seal_full_proposal(&mut self) {
+        if self.pipeline.is_open_proposal_full() {
+            self.seal_proposal();
+        }
+    }
+
+    fn seal_proposal(&mut self) {
+        self.pipeline.seal_proposal(&MachineState {
+            last_version: self.last_version,
+            time: self.clock.time,
+            newest_outcome_ms: self.outcome_filter.get_newest_ms(),
+            oldest_outcome_ms: self.sweep.oldest_ms,
+        });
+    }
+
+    fn handle_buckets(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        buckets: BucketTable,
+    ) -> StorageResult<()> {
+        self.buckets = buckets;
+        if let LoadState::Loading(requests) = std::mem::replace(&mut self.load_state, LoadState::Loaded) {
+            for (ticket, request) in requests {
+                self.dispatch_request(context, ticket, request)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn dispatch_request(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        ticket: Ticket,
+        request: ShardRequest,
+    ) -> StorageResult<()> {
+        match request {
+            ShardRequest::Get { position }
+            | ShardRequest::Scan(ScanRequest { range: PositionRange { start: position, .. }, .. })
+                if self.is_deletion_applied(get_bucket_id(&position)) =>
+            {
+                context.effects.responses.push((ticket, Err(Rejection::BucketDeleted)));
+            }
+            ShardRequest::Get { position } => serve_get(context, ticket, &position)?,
+            ShardRequest::Scan(scan) => {
+                let shard_end = self.range.end.clone();
+                start_read(context, move |reader| {
+                    Ok(ReadResult::Reply(ticket, Reply::Scan(scan_stripe(reader, &scan, &shard_end)?)))
+                });
+            }
+            ShardRequest::Write(WriteRequest { position, uuid, condition, mutation }) => {
+                let write = Some((condition, mutation));
+                self.handle_key_request(context, KeyRequest { ticket, position, uuid, write })?;
+            }
+            ShardRequest::GetOutcome { position, uuid } => {
+                self.handle_key_request(context, KeyRequest { ticket, position, uuid, write: None })?;
+            }
+            ShardRequest::SetBucketState { layout, attempt, state } => {
+                self.set_bucket_status(layout.bucket_id, BucketStatus { attempt, state });
+                self.report_bucket(context, ticket, layout);
+            }
+            ShardRequest::Control(_) | ShardRequest::StartVerification => {
+                unreachable!("validation rejects {request:?}")
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads applied state only. An in-flight write is unacknowledged, so the get is ordered before it.
+fn serve_get(context: &mut MachineContext<'_>, ticket: Ticket, position: &Position) -> StorageResult<()> {
+    let build_reply = |value: Option<Bytes>| value.map(rows::slice_record).transpose().map(Reply::Record);
+    let key = rows::encode_position_key(RECORD_FAMILY, position);
+    match context.engine.get_cached(&key)? {
+        CachedRead::Ready(value) => context.effects.responses.push((ticket, Ok(build_reply(value)?))),
+        CachedRead::WouldBlock => {
+            start_read(context, move |reader| Ok(ReadResult::Reply(ticket, build_reply(reader.get(&key)?)?)));
+        }
+    }
+    Ok(())
+}
+
+impl StateMachine for ObjectMachine {
+    fn handle_request(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        ticket: Ticket,
+        request: ShardRequest,
+    ) -> StorageResult<()> {
+        if let Err(rejection) = validate_request(&request, &self.range) {
+            context.effects.responses.push((ticket, Err(rejection)));
+            return Ok(());
+        }
+        match &mut self.load_state {
+            LoadState::Loaded => self.dispatch_request(context, ticket, request)?,
+            LoadState::Loading(requests) => requests.push((ticket, request)),
+            LoadState::NotStarted => {
+                self.load_state = LoadState::Loading(vec![(ticket, request)]);
+                let shard_id = self.shard_id;
+                start_read(context, move |reader| {
+                    BucketTable::load_rows(reader, shard_id).map(ReadResult::Buckets)
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_read_output(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        output: ReadOutput,
+    ) -> StorageResult<()> {
+        match *output.downcast().expect("every read job returns a ReadResult") {
+            ReadResult::Buckets(buckets) => self.handle_buckets(context, buckets)?,
+            ReadResult::Reply(ticket, reply) => context.effects.responses.push((ticket, Ok(reply))),
+            ReadResult::Lookup(lookup) => self.handle_lookup(context, lookup)?,
+            ReadResult::Emptiness(check) => self.handle_emptiness(context, check),
+            ReadResult::Sweep(step) => self.handle_sweep_step(context, step),
+        }
+        Ok(())
+    }
+
+    fn take_proposal(&mut self, _context: &mut MachineContext<'_>) -> Option<Proposal> {
+        if self.pipeline.has_open_proposal() {
+            self.seal_proposal();
+        }
+        self.pipeline.take_sealed()
+    }
+
+    fn handle_applied(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
+        for waiter in self.pipeline.advance_applied() {
+            match waiter {
+                Waiter::Response(ticket, result) => context.effects.responses.push((ticket, result)),
+                Waiter::BucketReport(ticket, layout) => self.report_bucket(context, ticket, layout),
+            }
+        }
+        let applied = self.pipeline.get_applied_sequence();
+        self.in_flight_records.remove_applied(applied);
+        self.in_flight_outcomes.remove_applied(applied);
+        Ok(())
+    }
+
+    fn handle_tick(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
+        self.clock.advance_time(context.now.monotonic, context.median_clock);
+        let is_idle = self.pipeline.get_last_sequence() == self.pipeline.get_applied_sequence();
+        let unreplicated_ms = self.clock.time.now_ms - self.pipeline.get_applied_time().now_ms;
+        self.advance_sweep(context);
+        if is_idle && unreplicated_ms >= IDLE_PROPOSAL_INTERVAL_MS {
+            self.pipeline.open_proposal();
+        }
+        Ok(())
+    }
+}

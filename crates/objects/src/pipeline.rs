@@ -1,0 +1,138 @@
+//! Unapplied proposals, and the work that waits for them.
+
+use std::collections::VecDeque;
+
+use zonemeta_protocol::{BucketLayout, Rejection, Reply, codec};
+use zonemeta_replication::{MachineEffects, Proposal, Ticket};
+use zonemeta_storage::WriteBatchBuilder;
+
+use crate::machine::MachineState;
+use crate::shard_time::ShardTime;
+
+/// A proposal is sealed once it reaches this size. One request's changes are never divided.
+const MAX_PROPOSAL_BYTES: usize = 512 << 10;
+
+/// Numbers a machine's proposals from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Sequence(u64);
+
+impl Sequence {
+    /// Stands for anything that is already applied.
+    pub const APPLIED: Sequence = Sequence(0);
+}
+
+/// A value that may be exposed once the proposal `sequence` is applied.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Sequenced<T> {
+    pub value: T,
+    pub sequence: Sequence,
+}
+
+impl<T> Sequenced<T> {
+    pub fn from_applied(value: T) -> Sequenced<T> {
+        Sequenced { value, sequence: Sequence::APPLIED }
+    }
+}
+
+pub(crate) enum Waiter {
+    Response(Ticket, Result<Reply, Rejection>),
+    BucketReport(Ticket, BucketLayout),
+}
+
+#[derive(Default)]
+struct Unapplied {
+    /// Set when the proposal is sealed.
+    time: ShardTime,
+    waiters: Vec<Waiter>,
+}
+
+/// A proposal is open while it collects changes, then sealed, then taken by replication, then applied.
+pub(crate) struct Pipeline {
+    applied: Sequence,
+    applied_time: ShardTime,
+    /// The proposals after `applied`, in order. Only the last can be open.
+    unapplied: VecDeque<Unapplied>,
+    open_batch: Option<WriteBatchBuilder>,
+    sealed: VecDeque<Proposal>,
+}
+
+impl Pipeline {
+    pub fn new(applied_time: ShardTime) -> Pipeline {
+        Pipeline {
+            applied: Sequence::APPLIED,
+            applied_time,
+            unapplied: VecDeque::new(),
+            open_batch: None,
+            sealed: VecDeque::new(),
+        }
+    }
+
+    pub fn get_applied_sequence(&self) -> Sequence {
+        self.applied
+    }
+
+    pub fn get_applied_time(&self) -> ShardTime {
+        self.applied_time
+    }
+
+    pub fn get_last_sequence(&self) -> Sequence {
+        Sequence(self.applied.0 + self.unapplied.len() as u64)
+    }
+
+    /// Returns the open proposal, after opening one if there is none. It is proposed even if it stays empty.
+    pub fn open_proposal(&mut self) -> (Sequence, &mut WriteBatchBuilder) {
+        if self.open_batch.is_none() {
+            self.unapplied.push_back(Unapplied::default());
+        }
+        (self.get_last_sequence(), self.open_batch.get_or_insert_default())
+    }
+
+    pub fn has_open_proposal(&self) -> bool {
+        self.open_batch.is_some()
+    }
+
+    pub fn is_open_proposal_full(&self) -> bool {
+        self.open_batch.as_ref().is_some_and(|batch| batch.get_size_bytes() >= MAX_PROPOSAL_BYTES)
+    }
+
+    pub fn seal_proposal(&mut self, state: &MachineState) {
+        if let (Some(mut batch), Some(unapplied)) = (self.open_batch.take(), self.unapplied.back_mut()) {
+            unapplied.time = state.time;
+            self.sealed.push_back(Proposal {
+                batch: batch.take_batch(),
+                machine_state: codec::encode(state).into(),
+            });
+        }
+    }
+
+    pub fn take_sealed(&mut self) -> Option<Proposal> {
+        self.sealed.pop_front()
+    }
+
+    /// Returns the waiters of the proposal `sequence`, or `None` if it is applied.
+    pub fn find_waiters(&mut self, sequence: Sequence) -> Option<&mut Vec<Waiter>> {
+        let index = sequence.0.checked_sub(self.applied.0 + 1)?;
+        Some(&mut self.unapplied[index as usize].waiters)
+    }
+
+    /// Responds once the proposal that `answer` derives from is applied (safety rule 7).
+    pub fn respond_when_applied(
+        &mut self,
+        effects: &mut MachineEffects,
+        ticket: Ticket,
+        answer: Sequenced<Result<Reply, Rejection>>,
+    ) {
+        match self.find_waiters(answer.sequence) {
+            Some(waiters) => waiters.push(Waiter::Response(ticket, answer.value)),
+            None => effects.responses.push((ticket, answer.value)),
+        }
+    }
+
+    /// Marks the oldest unapplied proposal as applied, and returns its waiters.
+    pub fn advance_applied(&mut self) -> Vec<Waiter> {
+        let unapplied = self.unapplied.pop_front().expect("handle_applied follows take_proposal");
+        self.applied.0 += 1;
+        self.applied_time = unapplied.time;
+        unapplied.waiters
+    }
+}

@@ -1,0 +1,94 @@
+//! One bounded scan of a stripe (safety rule 12). It runs on the read pool.
+
+use bytes::Bytes;
+use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
+use zonemeta_protocol::{ListEntry, ObjectSummary, Position, ScanRequest, ScanResponse, decode_key};
+use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageError, StorageResult};
+
+use crate::rows::{RECORD_FAMILY, RecordRow, encode_position_key};
+
+/// Counts whole rows, because a listing reads the locations that it does not return.
+const MAX_SCANNED_BYTES: usize = 1 << 20;
+/// Each seek may read a block from every level of the engine.
+const MAX_SEEK_COUNT: usize = 256;
+/// The family, slot and bucket ID.
+const ROW_KEY_PREFIX_BYTES: usize = 7;
+
+pub(crate) fn scan_stripe(
+    reader: &dyn RowReader,
+    request: &ScanRequest,
+    shard_end: &Position,
+) -> StorageResult<ScanResponse> {
+    let start = encode_position_key(RECORD_FAMILY, &request.range.start);
+    let end = encode_position_key(RECORD_FAMILY, shard_end.min(&request.range.end));
+    let mut scanner =
+        Scanner { request, entries: Vec::new(), reached: Vec::new(), size_bytes: 0, seek_count: 0 };
+    let mut error = None;
+    let scan_end = reader.scan(&start, &end, &mut |key, value| {
+        scanner.visit_row(key, value).unwrap_or_else(|row_error| {
+            error = Some(row_error);
+            ScanStep::Stop
+        })
+    })?;
+    if let Some(error) = error {
+        return Err(error);
+    }
+    let reached = match scan_end {
+        ScanEnd::Stopped => scanner.reached,
+        ScanEnd::Exhausted => scanner.reached.max(end.to_vec()),
+        ScanEnd::Incomplete(key) => scanner.reached.max(key.min(end.to_vec())),
+    };
+    let reached = Position(Bytes::from(reached).slice(1..)).min(request.range.end.clone());
+    Ok(ScanResponse { entries: scanner.entries, reached })
+}
+
+struct Scanner<'a> {
+    request: &'a ScanRequest,
+    entries: Vec<ListEntry>,
+    /// The row key of the last seek or of the stop. A seek may pass the end of the shard, because the
+    /// common prefix accounts for its keys in the next shard too.
+    reached: Vec<u8>,
+    size_bytes: usize,
+    seek_count: usize,
+}
+
+impl Scanner<'_> {
+    fn visit_row(&mut self, row_key: &[u8], value: &[u8]) -> StorageResult<ScanStep> {
+        // Stopping at the first excess row reports the highest bound, and finds the end without another scan.
+        if self.is_full() {
+            self.reached = row_key.to_vec();
+            return Ok(ScanStep::Stop);
+        }
+        self.size_bytes += row_key.len() + value.len();
+        let mut key = row_key.get(ROW_KEY_PREFIX_BYTES..).and_then(decode_key).ok_or_else(|| {
+            StorageError::Corruption(format!("record row key {row_key:?} does not hold a UTF-8 key"))
+        })?;
+        if let Some(prefix_length) = self.find_common_prefix_length(&key) {
+            key.truncate(prefix_length);
+            self.entries.push(ListEntry::CommonPrefix(key));
+            self.seek_count += 1;
+            self.reached = [&row_key[..ROW_KEY_PREFIX_BYTES + prefix_length], &[0xFF]].concat();
+            return Ok(ScanStep::Seek(self.reached.clone()));
+        }
+        let record = RecordRow::decode(value)?;
+        let (size, checksum) = record.decode_size_and_checksum()?;
+        let (version, modified_at) = (record.stamp.version, record.stamp.modified_at);
+        self.entries.push(ListEntry::Object(ObjectSummary { key, version, size, checksum, modified_at }));
+        Ok(ScanStep::Continue)
+    }
+
+    fn is_full(&self) -> bool {
+        self.entries.len() >= self.request.max_entries.min(MAX_PAGE_ENTRIES) as usize
+            || self.size_bytes >= MAX_SCANNED_BYTES
+            || self.seek_count >= MAX_SEEK_COUNT
+    }
+
+    fn find_common_prefix_length(&self, key: &str) -> Option<usize> {
+        let delimiter = self.request.delimiter.as_str();
+        if delimiter.is_empty() || delimiter.len() > key.len() {
+            return None;
+        }
+        let prefix_length = usize::from(self.request.prefix_length);
+        Some(prefix_length + key.get(prefix_length..)?.find(delimiter)? + delimiter.len())
+    }
+}

@@ -1,0 +1,88 @@
+//! Checks of untrusted requests that need no stored state.
+
+use zonemeta_protocol::limits::{MAX_KEY_BYTES, MAX_STRIPE_COUNT, validate_range};
+use zonemeta_protocol::{
+    BucketId, Error, Mutation, Position, PositionRange, Rejection, ScanRequest, ShardRequest, Uuid,
+    decode_key,
+};
+
+/// A scan bound is a key or prefix, plus a few bytes that select a position just after it.
+const MAX_BOUND_BYTES: usize = MAX_KEY_BYTES + 8;
+
+pub(crate) fn validate_request(request: &ShardRequest, range: &PositionRange) -> Result<(), Rejection> {
+    match validate_fields(request) {
+        Err(error) => Err(Rejection::InvalidArgument(error.message)),
+        Ok(Some(position)) if !range.contains(position) => Err(Rejection::WrongShard),
+        Ok(_) => Ok(()),
+    }
+}
+
+/// Returns the bucket of a position that has passed validation.
+pub(crate) fn get_bucket_id(position: &Position) -> BucketId {
+    position.split().expect("validation rejects truncated positions").1
+}
+
+/// Returns the position that selects the shard, if the request has one.
+fn validate_fields(request: &ShardRequest) -> Result<Option<&Position>, Error> {
+    let position = match request {
+        ShardRequest::Get { position } => position,
+        ShardRequest::GetOutcome { position, uuid } => {
+            validate_uuid(*uuid)?;
+            position
+        }
+        ShardRequest::Write(write) => {
+            validate_uuid(write.uuid)?;
+            if let Mutation::Put(content) = &write.mutation {
+                content.validate()?;
+            }
+            &write.position
+        }
+        ShardRequest::Scan(scan) => return validate_scan(scan).map(|()| Some(&scan.range.start)),
+        ShardRequest::SetBucketState { layout, .. } => {
+            return validate_range("stripe_count", layout.stripe_count, 1, MAX_STRIPE_COUNT).map(|()| None);
+        }
+        ShardRequest::Control(_) | ShardRequest::StartVerification => {
+            return Err(Error::invalid_argument("request is a control request; expected an object request"));
+        }
+    };
+    validate_key_position(position).map(|()| Some(position))
+}
+
+fn validate_uuid(uuid: Uuid) -> Result<(), Error> {
+    match uuid.get_version_num() {
+        7 => Ok(()),
+        version => {
+            Err(Error::invalid_argument(format!("request_id UUID {uuid} has version {version}; expected 7")))
+        }
+    }
+}
+
+fn split_position<'a>(parameter: &str, position: &'a Position) -> Result<(u16, BucketId, &'a [u8]), Error> {
+    position.split().ok_or_else(|| {
+        Error::invalid_argument(format!("{parameter} is {:?}; expected a slot and a bucket ID", position.0))
+    })
+}
+
+fn validate_key_position(position: &Position) -> Result<(), Error> {
+    let (_, _, encoded_key) = split_position("position", position)?;
+    validate_range("key length in bytes", encoded_key.len(), 1, MAX_KEY_BYTES)?;
+    // Decoding allocates, and most keys are ASCII.
+    let is_ascii = encoded_key.iter().fold(0, |bits, byte| bits | byte.wrapping_sub(1)).is_ascii();
+    if !is_ascii && decode_key(encoded_key).is_none() {
+        return Err(Error::invalid_argument(format!("position is {:?}; expected a UTF-8 key", position.0)));
+    }
+    Ok(())
+}
+
+fn validate_scan(scan: &ScanRequest) -> Result<(), Error> {
+    validate_range("max_entries", scan.max_entries, 1, u32::MAX)?;
+    let (start_slot, start_bucket_id, start_key) = split_position("range.start", &scan.range.start)?;
+    let (end_slot, end_bucket_id, end_key) = split_position("range.end", &scan.range.end)?;
+    validate_range("range.start key length in bytes", start_key.len(), 0, MAX_BOUND_BYTES)?;
+    validate_range("range.end key length in bytes", end_key.len(), 0, MAX_BOUND_BYTES)?;
+    if (start_slot, start_bucket_id) != (end_slot, end_bucket_id) || start_key >= end_key {
+        let message = format!("range is {:?}; expected a nonempty range within one stripe", scan.range);
+        return Err(Error::invalid_argument(message));
+    }
+    Ok(())
+}
