@@ -1,1 +1,26 @@
-//! Framed connections over TCP and TLS.
+//! Framed connections over TCP, with optional mutual TLS.
+//!
+//! [`dial`] and [`accept`] return a [`Connection`] after the `Hello` exchange. Its [`FrameReader`] decodes
+//! incoming messages. Outgoing messages go into a [`FrameSender`], and one task runs
+//! [`FrameWriter::write_frames`] to move them to the socket.
+
+mod clock;
+mod connection;
+mod error;
+mod frame_reader;
+mod frame_writer;
+mod identity;
+mod tls;
+
+pub use clock::{PreciseTimer, read_clocks, read_monotonic_clock};
+pub use connection::{Connection, DialOptions, ReadHalf, Stream, WriteHalf, accept, accept_stream, dial};
+pub use error::TransportError;
+pub use frame_reader::FrameReader;
+pub use frame_writer::{FrameSender, FrameWriter, SendError, create_frame_queue};
+pub use identity::{Identity, NODE_SERVER_NAME, Role};
+pub use tls::{TlsContext, TlsFiles};
+
+/// The largest frame that a client accepts from a node.
+pub const MAX_RESPONSE_BYTES: usize = 64 << 20;
+
+const FRAME_HEADER_BYTES: usize = 4;

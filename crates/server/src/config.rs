@@ -1,0 +1,192 @@
+//! A node's configuration file.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{NodeId, NodeInfo, limits};
+use zonemeta_transport::TlsFiles;
+
+const ZONE_COUNT: usize = 3;
+const MAX_NODE_COUNT: usize = 1000;
+const MAX_ZONE_NAME_BYTES: usize = 63;
+const MAX_HOST_BYTES: usize = 253;
+
+/// An absent optional field takes the default in `docs/configuration.md`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub id: NodeId,
+    pub data_directory: PathBuf,
+    /// Where the native protocol (TCP) and heartbeats (UDP) bind. Defaults to this node's address in `nodes`.
+    pub listen_address: Option<String>,
+    pub http_address: String,
+    pub worker_count: Option<usize>,
+    /// Used only when the cluster bootstraps.
+    pub shards_per_node: Option<usize>,
+    pub cache_mib: Option<usize>,
+    pub outcome_retention_s: Option<u64>,
+    pub tls: Option<TlsConfig>,
+    pub testing: Option<TestingConfig>,
+    /// The initial nodes, this one included. Every node has the same list.
+    pub nodes: Vec<NodeInfo>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    pub ca: PathBuf,
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+    /// Holds the secret that authenticates heartbeats. Every node has the same one, and no client has it.
+    pub heartbeat_key: PathBuf,
+}
+
+impl TlsConfig {
+    pub fn to_files(&self) -> TlsFiles {
+        TlsFiles { ca: self.ca.clone(), certificate: self.certificate.clone(), key: self.key.clone() }
+    }
+}
+
+/// Settings for benchmarks and tests. They only make a node slower.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TestingConfig {
+    /// Half of it delays each peer frame and heartbeat that is sent to another zone.
+    pub zone_rtt_ms: Option<f64>,
+}
+
+impl NodeConfig {
+    /// Returns a configuration without any optional field.
+    pub fn new(
+        id: NodeId,
+        data_directory: PathBuf,
+        http_address: String,
+        nodes: Vec<NodeInfo>,
+    ) -> NodeConfig {
+        NodeConfig {
+            id,
+            data_directory,
+            listen_address: None,
+            http_address,
+            worker_count: None,
+            shards_per_node: None,
+            cache_mib: None,
+            outcome_retention_s: None,
+            tls: None,
+            testing: None,
+            nodes,
+        }
+    }
+
+    /// Reads and validates the file at `path`. Relative paths in it resolve against its directory.
+    pub fn load(path: &Path) -> anyhow::Result<NodeConfig> {
+        let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
+        let describe_file = || format!("invalid configuration in {path:?}");
+        let mut config: NodeConfig = toml::from_str(&text).with_context(describe_file)?;
+        config.validate().with_context(describe_file)?;
+        config.resolve_paths(std::path::absolute(path)?.parent().context("the path has no parent")?);
+        Ok(config)
+    }
+
+    pub fn to_toml(&self) -> anyhow::Result<String> {
+        Ok(toml::to_string(self)?)
+    }
+
+    pub fn validate(&self) -> anyhow::Result<()> {
+        validate_nodes(&self.nodes)?;
+        let id = self.id;
+        ensure!(self.find_node(id).is_some(), "id is {id}; expected the id of an entry in [[nodes]]");
+        ensure!(!self.data_directory.as_os_str().is_empty(), "data_directory is empty; expected a path");
+        split_address("listen_address", self.get_listen_address())?;
+        split_address("http_address", &self.http_address)?;
+        validate_option("worker_count", self.worker_count, 1, 256)?;
+        validate_option("shards_per_node", self.shards_per_node, 1, 1024)?;
+        validate_option("cache_mib", self.cache_mib, 8, 1 << 24)?;
+        validate_option("outcome_retention_s", self.outcome_retention_s, 1, 366 * 86_400)?;
+        let zone_rtt_ms = self.get_zone_rtt_ms();
+        ensure!((0.0..=1000.0).contains(&zone_rtt_ms), "zone_rtt_ms is {zone_rtt_ms}; expected 0 to 1000");
+        Ok(())
+    }
+
+    pub fn get_listen_address(&self) -> &str {
+        let own_address = self.find_node(self.id).map(|node| &node.address);
+        self.listen_address.as_ref().or(own_address).map_or("", String::as_str)
+    }
+
+    /// Returns the injected one-way delay to a node in `zone`.
+    pub fn get_send_delay(&self, zone: &str) -> Duration {
+        if self.find_node(self.id).is_some_and(|node| node.zone == zone) {
+            return Duration::ZERO;
+        }
+        Duration::from_secs_f64(self.get_zone_rtt_ms() / 2000.0)
+    }
+
+    fn get_zone_rtt_ms(&self) -> f64 {
+        self.testing.as_ref().and_then(|testing| testing.zone_rtt_ms).unwrap_or(0.0)
+    }
+
+    fn find_node(&self, id: NodeId) -> Option<&NodeInfo> {
+        self.nodes.iter().find(|node| node.id == id)
+    }
+
+    fn resolve_paths(&mut self, directory: &Path) {
+        let tls_paths = self
+            .tls
+            .iter_mut()
+            .flat_map(|tls| [&mut tls.ca, &mut tls.certificate, &mut tls.key, &mut tls.heartbeat_key]);
+        for path in tls_paths.chain([&mut self.data_directory]) {
+            *path = directory.join(&path);
+        }
+    }
+}
+
+fn validate_nodes(nodes: &[NodeInfo]) -> anyhow::Result<()> {
+    validate_option("the number of nodes", Some(nodes.len()), ZONE_COUNT, MAX_NODE_COUNT)?;
+    let (mut ids, mut addresses) = (BTreeSet::new(), BTreeSet::new());
+    for NodeInfo { id, zone, address } in nodes {
+        validate_option("nodes.id", Some(id.0), 1, u16::MAX)?;
+        split_address("nodes.address", address)?;
+        ensure!(
+            (1..=MAX_ZONE_NAME_BYTES).contains(&zone.len()) && zone.chars().all(is_name_character),
+            "nodes.zone is {zone:?}; expected 1 to {MAX_ZONE_NAME_BYTES} letters, digits, '.', '-' or '_'"
+        );
+        ensure!(ids.insert(id), "nodes.id {id} occurs twice; expected unique IDs");
+        ensure!(
+            addresses.insert(address),
+            "nodes.address {address:?} occurs twice; expected unique addresses"
+        );
+    }
+    let zones: BTreeSet<_> = nodes.iter().map(|node| &node.zone).collect();
+    ensure!(zones.len() == ZONE_COUNT, "the zones are {zones:?}; expected exactly {ZONE_COUNT} zones");
+    Ok(())
+}
+
+fn is_name_character(character: char) -> bool {
+    character.is_ascii_alphanumeric() || matches!(character, '.' | '-' | '_')
+}
+
+/// Returns the host, without the brackets of an IPv6 address, and the port.
+pub(crate) fn split_address<'a>(parameter: &str, address: &'a str) -> anyhow::Result<(&'a str, u16)> {
+    if let Some((host, port)) = address.rsplit_once(':')
+        && let Ok(port @ 1..) = port.parse::<u16>()
+    {
+        let is_name = (1..=MAX_HOST_BYTES).contains(&host.len()) && host.chars().all(is_name_character);
+        if is_name || address.parse::<std::net::SocketAddr>().is_ok() {
+            return Ok((host.trim_matches(['[', ']']), port));
+        }
+    }
+    bail!("{parameter} is {address:?}; expected host:port or [IPv6]:port, with a port from 1 to 65535")
+}
+
+fn validate_option<T: PartialOrd + std::fmt::Display>(
+    parameter: &str,
+    value: Option<T>,
+    minimum: T,
+    maximum: T,
+) -> anyhow::Result<()> {
+    let Some(value) = value else { return Ok(()) };
+    limits::validate_range(parameter, value, minimum, maximum).map_err(|error| anyhow::anyhow!(error.message))
+}

@@ -1,0 +1,190 @@
+//! A queue of encoded frames, bounded in bytes, and the task that writes it to a socket.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use serde::Serialize;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+use zonemeta_protocol::codec;
+
+use crate::{FRAME_HEADER_BYTES, PreciseTimer, TransportError, read_monotonic_clock};
+
+/// A larger buffer is freed after its write.
+const RETAINED_BUFFER_BYTES: usize = 128 << 10;
+
+/// The message was not queued.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SendError {
+    #[error("the send queue is full")]
+    Full,
+    #[error("the connection is closed")]
+    Closed,
+}
+
+#[derive(Default)]
+struct QueueState {
+    buffer: Vec<u8>,
+    /// Bytes that the writer has taken from `buffer` and not yet written.
+    taken_bytes: usize,
+    is_closed: bool,
+}
+
+struct Queue {
+    capacity_bytes: usize,
+    state: Mutex<QueueState>,
+    frames_queued: Notify,
+    space_freed: Notify,
+}
+
+/// Creates a queue that accepts a message while it holds less than `capacity_bytes`.
+pub fn create_frame_queue(capacity_bytes: usize) -> (FrameSender, FrameWriter) {
+    let queue = Arc::new(Queue {
+        capacity_bytes,
+        state: Mutex::default(),
+        frames_queued: Notify::new(),
+        space_freed: Notify::new(),
+    });
+    (FrameSender(queue.clone()), FrameWriter(queue))
+}
+
+/// Appends the header and the encoding of `message` to `buffer`.
+pub(crate) fn encode_frame<T: Serialize + ?Sized>(message: &T, buffer: &mut Vec<u8>) {
+    let header_start = buffer.len();
+    let payload_start = header_start + FRAME_HEADER_BYTES;
+    buffer.resize(payload_start, 0);
+    codec::encode_into(message, buffer);
+    let size_bytes = u32::try_from(buffer.len() - payload_start).expect("a message is smaller than 4 GiB");
+    buffer[header_start..payload_start].copy_from_slice(&size_bytes.to_le_bytes());
+}
+
+/// Usable from any thread. Cloning is cheap.
+#[derive(Clone)]
+pub struct FrameSender(Arc<Queue>);
+
+impl FrameSender {
+    /// Queues `message` and returns the size of its frame. Never blocks.
+    pub fn send_message<T: Serialize + ?Sized>(&self, message: &T) -> Result<usize, SendError> {
+        self.append_frame(message, self.0.capacity_bytes)
+    }
+
+    /// Like [`FrameSender::send_message`], but ignores the capacity. The caller bounds these messages.
+    pub fn force_message<T: Serialize + ?Sized>(&self, message: &T) -> Result<usize, SendError> {
+        self.append_frame(message, usize::MAX)
+    }
+
+    /// Waits until the queue is below its capacity.
+    pub async fn wait_for_capacity(&self) -> Result<(), SendError> {
+        loop {
+            let space_freed = self.0.space_freed.notified();
+            let result = self.0.state.lock().unwrap().check_capacity(self.0.capacity_bytes);
+            match result {
+                Err(SendError::Full) => space_freed.await,
+                result => return result,
+            }
+        }
+    }
+
+    fn append_frame<T: Serialize + ?Sized>(
+        &self,
+        message: &T,
+        capacity_bytes: usize,
+    ) -> Result<usize, SendError> {
+        let mut state = self.0.state.lock().unwrap();
+        state.check_capacity(capacity_bytes)?;
+        let start = state.buffer.len();
+        encode_frame(message, &mut state.buffer);
+        let frame_bytes = state.buffer.len() - start;
+        drop(state);
+        if start == 0 {
+            self.0.frames_queued.notify_one();
+        }
+        Ok(frame_bytes)
+    }
+}
+
+impl QueueState {
+    fn check_capacity(&self, capacity_bytes: usize) -> Result<(), SendError> {
+        if self.is_closed {
+            Err(SendError::Closed)
+        } else if self.buffer.len() + self.taken_bytes >= capacity_bytes {
+            Err(SendError::Full)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// The consumer of a queue. Dropping it closes the queue and discards its frames.
+pub struct FrameWriter(Arc<Queue>);
+
+impl FrameWriter {
+    /// Writes until `sink` fails. Each write carries everything that was queued since the previous one.
+    pub async fn write_frames(self, mut sink: impl AsyncWrite + Unpin) -> Result<Infallible, TransportError> {
+        let mut buffer = Vec::new();
+        loop {
+            self.take_frames(&mut buffer).await;
+            self.write_buffer(&mut sink, &buffer).await?;
+            buffer.clear();
+            buffer.shrink_to(RETAINED_BUFFER_BYTES);
+        }
+    }
+
+    /// Like [`FrameWriter::write_frames`], but writes each frame `delay` later, to model a network's latency.
+    pub async fn write_delayed_frames(
+        self,
+        mut sink: impl AsyncWrite + Unpin,
+        delay: Duration,
+    ) -> Result<Infallible, TransportError> {
+        if delay.is_zero() {
+            return self.write_frames(sink).await;
+        }
+        let mut timer = PreciseTimer::new()?;
+        let mut delayed = VecDeque::new();
+        loop {
+            let next_deadline = delayed.front().map(|&(deadline, _)| deadline);
+            let mut buffer = Vec::new();
+            tokio::select! {
+                biased;
+                () = self.take_frames(&mut buffer) => {
+                    delayed.push_back((read_monotonic_clock() + delay, buffer));
+                }
+                result = timer.sleep_until(next_deadline.unwrap_or_default()), if next_deadline.is_some() => {
+                    result?;
+                    let now = read_monotonic_clock();
+                    while let Some((_, mut frames)) = delayed.pop_front_if(|(deadline, _)| *deadline <= now) {
+                        buffer.append(&mut frames);
+                    }
+                    self.write_buffer(&mut sink, &buffer).await?;
+                }
+            }
+        }
+    }
+
+    /// Waits for frames and swaps them into `buffer`, which is empty. Cancel-safe.
+    async fn take_frames(&self, buffer: &mut Vec<u8>) {
+        while buffer.is_empty() {
+            self.0.frames_queued.notified().await;
+            let mut state = self.0.state.lock().unwrap();
+            std::mem::swap(&mut state.buffer, buffer);
+            state.taken_bytes += buffer.len();
+        }
+    }
+
+    async fn write_buffer(&self, sink: &mut (impl AsyncWrite + Unpin), buffer: &[u8]) -> std::io::Result<()> {
+        sink.write_all(buffer).await?;
+        sink.flush().await?;
+        self.0.state.lock().unwrap().taken_bytes -= buffer.len();
+        self.0.space_freed.notify_waiters();
+        Ok(())
+    }
+}
+
+impl Drop for FrameWriter {
+    fn drop(&mut self) {
+        *self.0.state.lock().unwrap() = QueueState { is_closed: true, ..QueueState::default() };
+        self.0.space_freed.notify_waiters();
+    }
+}

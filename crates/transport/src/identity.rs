@@ -1,0 +1,139 @@
+//! Who is at the other end of a connection, and what each role may do.
+
+use std::fmt;
+
+use zonemeta_protocol::{ControlRequest, Error, ErrorCode, NodeId, Operation, RequestBody, ShardRequest};
+
+/// A DNS name in every node certificate and in no other. Dialers verify it in place of the host name.
+pub const NODE_SERVER_NAME: &str = "node.zonemeta.invalid";
+const IDENTITY_SUFFIX: &str = ".zonemeta.invalid";
+
+/// Each role may do everything that the roles before it may.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    ReadOnly,
+    ReadWrite,
+    Administrator,
+    /// May also send peer frames.
+    Node,
+}
+
+impl Role {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Role::ReadOnly => "read-only",
+            Role::ReadWrite => "read-write",
+            Role::Administrator => "administrator",
+            Role::Node => "node",
+        }
+    }
+
+    pub fn permits_operation(self, operation: &Operation) -> bool {
+        self.authorize_operation(operation).is_ok()
+    }
+
+    /// The rule for HTTP. Fails with [`ErrorCode::PermissionDenied`].
+    pub fn authorize_operation(self, operation: &Operation) -> Result<(), Error> {
+        self.require_role(match operation {
+            Operation::ListBuckets
+            | Operation::GetObject { .. }
+            | Operation::ListObjects(_)
+            | Operation::LocateKey { .. }
+            | Operation::GetStatus
+            | Operation::ListCatalogChanges { .. } => Role::ReadOnly,
+            // An outcome lookup fences the request ID, so it can abort another client's write.
+            Operation::PutObject(_) | Operation::DeleteObject(_) | Operation::GetOutcome { .. } => {
+                Role::ReadWrite
+            }
+            Operation::CreateBucket { .. }
+            | Operation::DeleteBucket { .. }
+            | Operation::VerifyShard { .. }
+            | Operation::ResumeBucketDeletion { .. } => Role::Administrator,
+        })
+    }
+
+    /// The same rule for the native protocol.
+    pub fn authorize_request(self, body: &RequestBody) -> Result<(), Error> {
+        self.require_role(match body {
+            RequestBody::Ping
+            | RequestBody::GetMap
+            | RequestBody::GetCachedBucket { .. }
+            | RequestBody::GetReplicas { .. } => Role::ReadOnly,
+            RequestBody::Shard(_, request) => get_required_role(request),
+        })
+    }
+
+    fn require_role(self, required_role: Role) -> Result<(), Error> {
+        if self >= required_role {
+            return Ok(());
+        }
+        let message = format!("the certificate's role is {self}; this request requires {required_role}");
+        Err(Error::new(ErrorCode::PermissionDenied, message))
+    }
+}
+
+fn get_required_role(request: &ShardRequest) -> Role {
+    match request {
+        ShardRequest::Get { .. }
+        | ShardRequest::Scan(_)
+        | ShardRequest::Control(
+            ControlRequest::GetBucket { .. }
+            | ControlRequest::ListBuckets { .. }
+            | ControlRequest::ListChanges { .. }
+            | ControlRequest::GetMap,
+        ) => Role::ReadOnly,
+        ShardRequest::Write(_) | ShardRequest::GetOutcome { .. } => Role::ReadWrite,
+        ShardRequest::Control(_) | ShardRequest::SetBucketState { .. } | ShardRequest::StartVerification => {
+            Role::Administrator
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.as_str())
+    }
+}
+
+/// What a certificate states, as one DNS name: `node-7.zonemeta.invalid`, `read-only.zonemeta.invalid`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Identity {
+    ReadOnly,
+    ReadWrite,
+    Administrator,
+    Node(NodeId),
+}
+
+impl Identity {
+    pub const CLIENTS: [Identity; 3] = [Identity::Administrator, Identity::ReadWrite, Identity::ReadOnly];
+
+    pub fn get_role(self) -> Role {
+        match self {
+            Identity::ReadOnly => Role::ReadOnly,
+            Identity::ReadWrite => Role::ReadWrite,
+            Identity::Administrator => Role::Administrator,
+            Identity::Node(_) => Role::Node,
+        }
+    }
+
+    pub fn to_dns_name(self) -> String {
+        format!("{self}{IDENTITY_SUFFIX}")
+    }
+
+    pub(crate) fn from_dns_name(dns_name: &str) -> Option<Identity> {
+        let label = dns_name.strip_suffix(IDENTITY_SUFFIX)?;
+        match label.strip_prefix("node-") {
+            Some(node_id) => node_id.parse().ok().map(|node_id| Identity::Node(NodeId(node_id))),
+            None => Identity::CLIENTS.into_iter().find(|identity| identity.get_role().as_str() == label),
+        }
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Identity::Node(node_id) => write!(formatter, "node-{node_id}"),
+            _ => self.get_role().fmt(formatter),
+        }
+    }
+}

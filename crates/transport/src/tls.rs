@@ -1,0 +1,179 @@
+//! Mutual TLS 1.3 from PEM files that are reloaded when they change.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, RwLock, Weak};
+use std::time::Duration;
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::Identity;
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    /// One or more trusted CA certificates.
+    pub ca: PathBuf,
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+impl TlsFiles {
+    /// Returns the paths in a generated credentials directory.
+    pub fn from_directory(directory: &Path) -> TlsFiles {
+        TlsFiles {
+            ca: directory.join("ca.pem"),
+            certificate: directory.join("certificate.pem"),
+            key: directory.join("key.pem"),
+        }
+    }
+
+    fn read_contents(&self) -> io::Result<PemContents> {
+        let read_file = |path: &Path| {
+            std::fs::read(path)
+                .map_err(|error| io::Error::new(error.kind(), format!("cannot read {path:?}: {error}")))
+        };
+        Ok(PemContents {
+            ca: read_file(&self.ca)?,
+            certificate: read_file(&self.certificate)?,
+            key: read_file(&self.key)?,
+        })
+    }
+}
+
+#[derive(PartialEq, Eq)]
+struct PemContents {
+    ca: Vec<u8>,
+    certificate: Vec<u8>,
+    key: Vec<u8>,
+}
+
+struct Credentials {
+    identity: Identity,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+/// The latest valid contents of a [`TlsFiles`]. Cloning is cheap.
+#[derive(Clone)]
+pub struct TlsContext(Arc<RwLock<Credentials>>);
+
+impl TlsContext {
+    /// Reads `files`, and starts a thread that polls them until the last clone is dropped. A handshake
+    /// therefore never waits for the disk.
+    pub fn load(files: &TlsFiles) -> io::Result<TlsContext> {
+        let contents = files.read_contents()?;
+        let credentials = Arc::new(RwLock::new(parse_credentials(files, &contents)?));
+        let (files, weak_credentials) = (files.clone(), Arc::downgrade(&credentials));
+        std::thread::Builder::new()
+            .name("tls-reload".into())
+            .spawn(move || poll_files(&files, contents, &weak_credentials))?;
+        Ok(TlsContext(credentials))
+    }
+
+    /// Returns the identity in this side's certificate.
+    pub fn get_identity(&self) -> Identity {
+        self.0.read().unwrap().identity
+    }
+
+    pub fn get_connector(&self) -> TlsConnector {
+        self.0.read().unwrap().connector.clone()
+    }
+
+    pub(crate) fn get_acceptor(&self) -> TlsAcceptor {
+        self.0.read().unwrap().acceptor.clone()
+    }
+}
+
+impl std::fmt::Debug for TlsContext {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_tuple("TlsContext").field(&self.get_identity()).finish()
+    }
+}
+
+/// Files that are missing, half written or mismatched leave the previous credentials in use.
+fn poll_files(files: &TlsFiles, mut previous: PemContents, credentials: &Weak<RwLock<Credentials>>) {
+    loop {
+        std::thread::sleep(RELOAD_INTERVAL);
+        let Some(credentials) = credentials.upgrade() else { return };
+        let Some(contents) = files.read_contents().ok().filter(|contents| *contents != previous) else {
+            continue;
+        };
+        match parse_credentials(files, &contents) {
+            Ok(reloaded) => {
+                *credentials.write().unwrap() = reloaded;
+                tracing::info!(certificate = ?files.certificate, "reloaded the TLS files");
+            }
+            Err(error) => tracing::warn!(%error, "the previous TLS credentials stay in use"),
+        }
+        previous = contents;
+    }
+}
+
+fn parse_credentials(files: &TlsFiles, contents: &PemContents) -> io::Result<Credentials> {
+    let mut roots = RootCertStore::empty();
+    for certificate in parse_certificates(&files.ca, &contents.ca)? {
+        roots.add(certificate).map_err(|error| describe_invalid_file(&files.ca, error))?;
+    }
+    let chain = parse_certificates(&files.certificate, &contents.certificate)?;
+    let identity =
+        parse_identity(&chain[0]).map_err(|error| describe_invalid_file(&files.certificate, error))?;
+    let key = PrivateKeyDer::from_pem_slice(&contents.key)
+        .map_err(|error| describe_invalid_file(&files.key, error))?;
+    build_credentials(identity, Arc::new(roots), chain, key)
+        .map_err(|error| describe_invalid_file(&files.key, error))
+}
+
+/// Session resumption is off, so every connection is verified against the current CA file.
+fn build_credentials(
+    identity: Identity,
+    roots: Arc<RootCertStore>,
+    chain: Vec<CertificateDer<'static>>,
+    key: PrivateKeyDer<'static>,
+) -> Result<Credentials, Box<dyn std::error::Error>> {
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, which docs/security.md states")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+    let mut server = ServerConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(chain.clone(), key.clone_key())?;
+    server.send_tls13_tickets = 0;
+    let client = ClientConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_root_certificates(roots)
+        .with_client_auth_cert(chain, key)?;
+    Ok(Credentials { identity, connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+}
+
+/// Returns at least one certificate.
+fn parse_certificates(path: &Path, pem: &[u8]) -> io::Result<Vec<CertificateDer<'static>>> {
+    match CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>() {
+        Ok(certificates) if certificates.is_empty() => Err(describe_invalid_file(path, "no PEM certificate")),
+        result => result.map_err(|error| describe_invalid_file(path, error)),
+    }
+}
+
+pub(crate) fn parse_identity(certificate: &CertificateDer<'_>) -> Result<Identity, String> {
+    let certificate = webpki::EndEntityCert::try_from(certificate).map_err(|error| error.to_string())?;
+    let identities: Vec<_> = certificate.valid_dns_names().filter_map(Identity::from_dns_name).collect();
+    match identities[..] {
+        [identity] => Ok(identity),
+        _ => Err(format!(
+            "the certificate has {} identities; expected one DNS name such as {}",
+            identities.len(),
+            Identity::ReadOnly.to_dns_name()
+        )),
+    }
+}
+
+fn describe_invalid_file(path: &Path, reason: impl std::fmt::Display) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, format!("invalid TLS file {path:?}: {reason}"))
+}
