@@ -1,0 +1,120 @@
+//! The public handle of a running cluster.
+
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+
+use crate::cgroup::DiskLimits;
+use crate::cluster::Cluster;
+use crate::lock_mutex;
+use crate::namespaces::Namespaces;
+use crate::node::{Node, NodeDescription, NodeStatistics, UnexpectedExit};
+use crate::node_config::write_configs;
+use crate::schedule::{FaultEvent, FaultLog, Schedule, Transition, run_transition};
+use crate::settings::TestbedSettings;
+use crate::setup::{Setup, Unenforced};
+
+/// A running cluster. Dropping it, or the termination of this process by any signal, kills the
+/// nodes and removes everything except their logs and configuration files.
+pub struct Testbed {
+    cluster: Arc<Cluster>,
+    nodes: Vec<NodeDescription>,
+    generator_cores: Vec<usize>,
+    unenforced: Vec<Unenforced>,
+    disk_limits: DiskLimits,
+    schedule: Mutex<Option<Schedule>>,
+    fault_log: Arc<Mutex<FaultLog>>,
+}
+
+impl Testbed {
+    /// Starts the nodes on cores from the calling thread's affinity mask, with every limit except
+    /// the disk limits in force. Does not wait until they are ready.
+    pub fn start(namespaces: Namespaces, settings: TestbedSettings) -> Result<Self> {
+        settings.validate()?;
+        let mut setup = Setup { namespaces, settings: &settings, unenforced: Vec::new() };
+        let (cluster, generator_cores) = setup.create_cluster()?;
+        let nodes: Vec<_> = cluster.nodes.iter().map(|node| node.description.clone()).collect();
+        write_configs(&nodes, &settings.environment)?;
+        cluster.nodes.iter().try_for_each(Node::start_process)?;
+        Ok(Self {
+            cluster: Arc::new(cluster),
+            nodes,
+            generator_cores,
+            unenforced: setup.unenforced,
+            disk_limits: DiskLimits::from(&settings.environment),
+            schedule: Mutex::default(),
+            fault_log: Arc::default(),
+        })
+    }
+
+    pub fn get_nodes(&self) -> &[NodeDescription] {
+        &self.nodes
+    }
+
+    /// Returns the cores that no node uses, or all cores if `cores_per_node` is unenforced.
+    pub fn get_generator_cores(&self) -> &[usize] {
+        &self.generator_cores
+    }
+
+    pub fn get_unenforced(&self) -> &[Unenforced] {
+        &self.unenforced
+    }
+
+    pub fn apply_disk_limits(&self) -> Result<()> {
+        self.cluster.set_disk_limits(self.disk_limits)
+    }
+
+    pub fn remove_disk_limits(&self) -> Result<()> {
+        self.cluster.set_disk_limits(DiskLimits::default())
+    }
+
+    /// Removes a fault from the schedule. Has no effect on a fault that has already started.
+    pub fn skip_fault(&self, fault_index: usize) {
+        lock_mutex(&self.fault_log).skipped_faults.insert(fault_index);
+    }
+
+    /// Starts the fault schedule in the background, with `at_s` counted from `origin`.
+    pub fn start_faults(&self, origin: Instant) -> Result<()> {
+        let mut schedule = lock_mutex(&self.schedule);
+        ensure!(
+            schedule.is_none() && self.cluster.get_active_faults().is_empty(),
+            "faults are scheduled or active; call restore_nodes before start_faults"
+        );
+        *schedule = Some(Schedule::start(self.cluster.clone(), self.fault_log.clone(), origin)?);
+        Ok(())
+    }
+
+    /// Cancels the part of the schedule that is not due yet; active faults stay in force.
+    /// Returns the error that ended the schedule, if any.
+    pub fn stop_faults(&self) -> Result<()> {
+        lock_mutex(&self.schedule).take().map_or(Ok(()), Schedule::stop)
+    }
+
+    /// Stops the schedule, removes the disk limits and reverts the active faults.
+    pub fn restore_nodes(&self) -> Result<()> {
+        self.stop_faults()?;
+        self.remove_disk_limits()?;
+        run_transition(&self.cluster, &self.fault_log, Transition::Revert, self.cluster.get_active_faults())
+    }
+
+    pub fn get_fault_events(&self) -> Vec<FaultEvent> {
+        lock_mutex(&self.fault_log).events.clone()
+    }
+
+    /// Returns one entry per node, in the order of [`Self::get_nodes`].
+    pub fn get_statistics(&self) -> Vec<NodeStatistics> {
+        self.cluster.nodes.iter().map(Node::get_statistics).collect()
+    }
+
+    /// Returns the exits that no fault caused. The testbed does not restart such a node.
+    pub fn get_unexpected_exits(&self) -> Vec<UnexpectedExit> {
+        self.cluster.nodes.iter().flat_map(Node::get_unexpected_exits).collect()
+    }
+}
+
+impl Drop for Testbed {
+    fn drop(&mut self) {
+        let _ = self.stop_faults();
+    }
+}
