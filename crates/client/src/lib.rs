@@ -1,10 +1,13 @@
 //! The zonemeta client: routing, batching, retries and listing.
 //!
-//! Applications use the asynchronous `Client`. It is a thin host around [`ClientCore`], which holds all
+//! Applications use the asynchronous [`Client`]. It is a thin host around [`ClientCore`], which holds all
 //! protocol logic and performs no I/O, so the deterministic simulator runs the same code.
 
 mod buckets;
+mod client;
 mod client_core;
+mod connection;
+mod driver;
 mod effects;
 mod listing;
 mod options;
@@ -13,7 +16,9 @@ mod tasks;
 mod timer_wheel;
 mod validation;
 
+pub use client::{Client, ClientConfig, Completion, Paginator, generate_request_id};
 pub use client_core::ClientCore;
 pub use effects::{ConnectionId, Disconnect, Effect, OperationId};
 pub use listing::ListingMerge;
 pub use options::{AttemptCounts, CoreSettings, Options, RetryPolicy};
+pub use zonemeta_transport::TlsContext as ClientTls;

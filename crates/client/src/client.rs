@@ -1,0 +1,207 @@
+//! The asynchronous client.
+
+use std::time::{Duration, Instant};
+
+use tokio::sync::{mpsc, oneshot};
+use zonemeta_protocol::{
+    BucketSummary, ClusterStatus, DeleteObject, Error, ErrorCode, ListObjects, Operation, Outcome, Output,
+    Page, PutObject, Record, RequestId, ShardId, ShardVerification, Written, build_uuid,
+};
+use zonemeta_transport::{PreciseTimer, read_clocks};
+
+use crate::driver::{Recipient, Submission, run_driver};
+use crate::{AttemptCounts, ClientTls, CoreSettings, Options};
+
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    pub core: CoreSettings,
+    /// The options of the typed methods.
+    pub options: Options,
+    pub tls: Option<ClientTls>,
+    /// For benchmarks: the zone of this client.
+    pub zone: Option<String>,
+    /// For benchmarks: the delay added to requests for nodes outside `zone`.
+    pub zone_round_trip: Duration,
+}
+
+impl ClientConfig {
+    /// `endpoints` holds the `host:port` of any nodes.
+    pub fn new(endpoints: Vec<String>) -> ClientConfig {
+        ClientConfig {
+            core: CoreSettings::new(endpoints),
+            options: Options::default(),
+            tls: None,
+            zone: None,
+            zone_round_trip: Duration::ZERO,
+        }
+    }
+}
+
+/// The result of [`Client::submit`].
+#[derive(Debug)]
+pub struct Completion {
+    pub tag: u64,
+    pub result: Result<Output, Error>,
+    pub attempts: AttemptCounts,
+    pub completed_at: Instant,
+}
+
+/// Clones share one driver task, with its connections and caches. The task stops when the last clone is
+/// dropped and its operations have finished. Dropping a future does not cancel its operation.
+#[derive(Clone, Debug)]
+pub struct Client {
+    /// The driver drains this queue continuously, and applies `max_outstanding_bytes`.
+    submissions: mpsc::UnboundedSender<Submission>,
+    options: Options,
+}
+
+/// Executes an operation with the default options, and unwraps the variant of its output.
+macro_rules! execute_typed {
+    ($client:expr, $operation:expr, $variant:path) => {
+        match $client.execute($operation, $client.options).await? {
+            $variant(value) => Ok(value),
+            output => unreachable!("expected {}, found {output:?}", stringify!($variant)),
+        }
+    };
+}
+
+impl Client {
+    /// Spawns the driver task. The client connects when the first operation needs it.
+    ///
+    /// # Panics
+    ///
+    /// Outside a tokio runtime with I/O and time enabled.
+    pub fn new(config: ClientConfig) -> Result<Client, Error> {
+        validate_endpoints(&config.core.endpoints)?;
+        let timer = PreciseTimer::new()
+            .map_err(|error| Error::new(ErrorCode::RetryLater, format!("cannot create a timer: {error}")))?;
+        let (submissions, receiver) = mpsc::unbounded_channel();
+        let options = config.options;
+        tokio::spawn(run_driver(config, timer, receiver));
+        Ok(Client { submissions, options })
+    }
+
+    pub async fn execute(&self, operation: Operation, options: Options) -> Result<Output, Error> {
+        let (sender, receiver) = oneshot::channel();
+        self.send_submission(Submission { operation, options, recipient: Recipient::Future(sender) });
+        receiver.await.unwrap_or_else(|_| {
+            Err(Error::new(ErrorCode::OutcomeUnknown, "the client's runtime stopped during the operation"))
+        })
+    }
+
+    /// Starts `operation` without a task or a future, from any thread. While the runtime runs, exactly one
+    /// [`Completion`] with `tag` is sent to `completions`.
+    pub fn submit(
+        &self,
+        operation: Operation,
+        options: Options,
+        tag: u64,
+        completions: &mpsc::UnboundedSender<Completion>,
+    ) {
+        let recipient = Recipient::Channel { tag, completions: completions.clone() };
+        self.send_submission(Submission { operation, options, recipient });
+    }
+
+    pub async fn create_bucket(&self, bucket: &str, stripe_count: Option<u16>) -> Result<(), Error> {
+        let operation = Operation::CreateBucket { bucket: bucket.to_owned(), stripe_count };
+        self.execute(operation, self.options).await.map(drop)
+    }
+
+    pub async fn delete_bucket(&self, bucket: &str) -> Result<(), Error> {
+        self.execute(Operation::DeleteBucket { bucket: bucket.to_owned() }, self.options).await.map(drop)
+    }
+
+    pub async fn list_buckets(&self) -> Result<Vec<BucketSummary>, Error> {
+        execute_typed!(self, Operation::ListBuckets, Output::Buckets)
+    }
+
+    pub async fn put_object(&self, request: PutObject) -> Result<Written, Error> {
+        execute_typed!(self, Operation::PutObject(request), Output::Written)
+    }
+
+    /// An absent key is [`ErrorCode::NoSuchKey`].
+    pub async fn get_object(&self, bucket: &str, key: &str) -> Result<Record, Error> {
+        let operation = Operation::GetObject { bucket: bucket.to_owned(), key: key.to_owned() };
+        execute_typed!(self, operation, Output::Record)
+    }
+
+    pub async fn delete_object(&self, request: DeleteObject) -> Result<Written, Error> {
+        execute_typed!(self, Operation::DeleteObject(request), Output::Written)
+    }
+
+    /// Returns one page.
+    pub async fn list_objects(&self, request: ListObjects) -> Result<Page, Error> {
+        execute_typed!(self, Operation::ListObjects(request), Output::Page)
+    }
+
+    pub fn paginate_objects(&self, request: ListObjects) -> Paginator {
+        Paginator { client: self.clone(), next_request: Some(request) }
+    }
+
+    /// Fences `request_id` if its write has not committed, so that the answer is final.
+    pub async fn get_outcome(&self, request_id: RequestId) -> Result<Outcome, Error> {
+        execute_typed!(self, Operation::GetOutcome { request_id }, Output::Outcome)
+    }
+
+    pub async fn locate_key(&self, bucket: &str, key: &str) -> Result<ShardId, Error> {
+        let operation = Operation::LocateKey { bucket: bucket.to_owned(), key: key.to_owned() };
+        execute_typed!(self, operation, Output::Shard)
+    }
+
+    pub async fn get_status(&self) -> Result<ClusterStatus, Error> {
+        execute_typed!(self, Operation::GetStatus, Output::Status)
+    }
+
+    pub async fn verify_shard(&self, shard_id: ShardId) -> Result<ShardVerification, Error> {
+        execute_typed!(self, Operation::VerifyShard { shard_id }, Output::Verification)
+    }
+
+    fn send_submission(&self, submission: Submission) {
+        if let Err(mpsc::error::SendError(submission)) = self.submissions.send(submission) {
+            let error = Error::new(ErrorCode::RetryLater, "the client's runtime has stopped");
+            submission.recipient.deliver_result(Err(error), AttemptCounts::default());
+        }
+    }
+}
+
+/// Follows the continuation tokens of a listing.
+#[derive(Debug)]
+pub struct Paginator {
+    client: Client,
+    next_request: Option<ListObjects>,
+}
+
+impl Paginator {
+    /// Returns `None` after the last page. After an error, the next call fetches the same page again.
+    pub async fn fetch_page(&mut self) -> Result<Option<Page>, Error> {
+        let Some(request) = &mut self.next_request else { return Ok(None) };
+        let page = self.client.list_objects(request.clone()).await?;
+        request.continuation_token.clone_from(&page.next_continuation_token);
+        self.next_request.take_if(|request| request.continuation_token.is_none());
+        Ok(Some(page))
+    }
+}
+
+/// Returns a new request ID for a write of `key`, to be stored before the write is sent.
+pub fn generate_request_id(bucket: &str, key: &str) -> RequestId {
+    let uuid = build_uuid(read_clocks().wall_ms, rand::random());
+    RequestId { uuid, bucket: bucket.to_owned(), key: key.to_owned() }
+}
+
+fn validate_endpoints(endpoints: &[String]) -> Result<(), Error> {
+    if endpoints.is_empty() {
+        return Err(Error::invalid_argument("endpoints is empty; expected at least one host:port"));
+    }
+    let is_valid = |endpoint: &str| {
+        let parts = endpoint.rsplit_once(':');
+        parts.is_some_and(|(host, port)| {
+            !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok()
+        })
+    };
+    match endpoints.iter().find(|endpoint| !is_valid(endpoint)) {
+        Some(endpoint) => {
+            Err(Error::invalid_argument(format!("endpoint is {endpoint:?}; expected host:port")))
+        }
+        None => Ok(()),
+    }
+}
