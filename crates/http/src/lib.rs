@@ -1,0 +1,87 @@
+//! The HTTP/JSON interface: `POST /v1/<operation>`, executed by the node's own client.
+//!
+//! The host owns the listener, TLS, the connection limit and the header timeout, and authenticates each
+//! request by inserting a [`Role`] extension.
+
+mod body;
+mod failure;
+mod origin;
+mod request;
+mod response;
+
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::request::Parts;
+use axum::http::{Method, StatusCode};
+use axum::response::Response;
+use axum::routing::any;
+use axum::{Router, middleware};
+use zonemeta_client::{Client, Options};
+use zonemeta_protocol::{Error, ErrorCode, Operation};
+use zonemeta_transport::Role;
+
+use crate::body::BodyReader;
+use crate::failure::{Failure, truncate_text};
+pub use crate::origin::reject_foreign_origin;
+pub use crate::request::{DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS};
+pub use crate::response::{ErrorBody, ErrorDetail, RecordBody, SuccessBody};
+
+const PATH_PREFIX: &str = "/v1/";
+
+struct Service {
+    client: Client,
+    body_reader: BodyReader,
+}
+
+/// Builds the API routes and the fallback. `is_loopback` says that the listener is bound to a loopback
+/// address, and restricts the `Host` header accordingly.
+pub fn build_router(client: Client, is_loopback: bool) -> Router {
+    let service = Arc::new(Service { client, body_reader: BodyReader::default() });
+    Router::new()
+        .route("/v1/{operation}", any(handle_operation))
+        .fallback(reject_unknown_path)
+        .layer(middleware::from_fn_with_state(is_loopback, reject_foreign_origin))
+        .with_state(service)
+}
+
+async fn handle_operation(
+    State(service): State<Arc<Service>>,
+    request: Request,
+) -> Result<Response, Failure> {
+    let (parts, body) = request.into_parts();
+    // The body is read before any rejection: closing a connection with unread data resets it, and the reset
+    // can discard the response. The reservation also covers the parsed operation, so it lasts until the end.
+    let (body, _reservation) = service.body_reader.read_body(body).await?;
+    let role = get_role(&parts)?;
+    validate_method(&parts.method)?;
+    let name = parts.uri.path().strip_prefix(PATH_PREFIX).unwrap_or_default();
+    let (operation, timeout) = request::parse_request(name, &body)?;
+    drop(body);
+    role.authorize_operation(&operation)?;
+    let key = match &operation {
+        Operation::GetObject { key, .. } => key.clone(),
+        _ => String::new(),
+    };
+    let output = service.client.execute(operation, Options::with_timeout(timeout)).await?;
+    Ok(response::build_response(StatusCode::OK, &SuccessBody::from_output(output, key)))
+}
+
+fn validate_method(method: &Method) -> Result<(), Failure> {
+    if method != Method::POST {
+        let message = format!("method is {}; expected POST", truncate_text(method.as_str()));
+        return Err(Failure::with_status(StatusCode::METHOD_NOT_ALLOWED, Error::invalid_argument(message)));
+    }
+    Ok(())
+}
+
+fn get_role(parts: &Parts) -> Result<Role, Error> {
+    let role = parts.extensions.get().copied();
+    role.ok_or_else(|| Error::new(ErrorCode::Unauthenticated, "the request has no valid client certificate"))
+}
+
+async fn reject_unknown_path(request: Request) -> Failure {
+    let message =
+        format!("path is {:?}; expected {PATH_PREFIX}<operation>", truncate_text(request.uri().path()));
+    Failure::with_status(StatusCode::NOT_FOUND, Error::invalid_argument(message))
+}

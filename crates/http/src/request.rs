@@ -1,0 +1,256 @@
+//! Parses JSON request bodies into operations. The client validates names, keys and content.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use zonemeta_protocol::limits::{MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, validate_range};
+use zonemeta_protocol::{
+    Condition, DeleteObject, Error, HexBytes, ListObjects, Location, ObjectContent, Operation, PutObject,
+    RequestId,
+};
+
+use crate::failure::truncate_text;
+
+pub const DEFAULT_TIMEOUT_MS: u64 = 5000;
+/// Bounds how long a request holds its memory.
+pub const MAX_TIMEOUT_MS: u64 = 600_000;
+
+type Parser = fn(&[u8]) -> Result<(Operation, Duration), Error>;
+
+const PARSERS: [(&str, Parser); 10] = [
+    ("create_bucket", parse_body::<CreateBucketRequest>),
+    ("delete_bucket", parse_body::<DeleteBucketRequest>),
+    ("list_buckets", parse_body::<ListBucketsRequest>),
+    ("put_object", parse_body::<PutObjectRequest>),
+    ("get_object", parse_body::<GetObjectRequest>),
+    ("delete_object", parse_body::<DeleteObjectRequest>),
+    ("list_objects", parse_body::<ListObjectsRequest>),
+    ("get_outcome", parse_body::<GetOutcomeRequest>),
+    ("locate_key", parse_body::<LocateKeyRequest>),
+    ("get_status", parse_body::<GetStatusRequest>),
+];
+
+/// Returns the operation called `name`, and its timeout.
+pub fn parse_request(name: &str, body: &[u8]) -> Result<(Operation, Duration), Error> {
+    let Some((_, parser)) = PARSERS.iter().find(|(candidate, _)| *candidate == name) else {
+        let names = PARSERS.map(|(name, _)| name).join(", ");
+        return Err(Error::invalid_argument(format!(
+            "operation is {:?}; expected one of {names}",
+            truncate_text(name)
+        )));
+    };
+    parser(body)
+}
+
+trait RequestBody: DeserializeOwned {
+    fn get_timeout_ms(&self) -> Option<u64>;
+    fn into_operation(self) -> Result<Operation, Error>;
+}
+
+fn parse_body<T: RequestBody>(body: &[u8]) -> Result<(Operation, Duration), Error> {
+    let request: T = decode_object(body)?;
+    let timeout_ms = request.get_timeout_ms().unwrap_or(DEFAULT_TIMEOUT_MS);
+    validate_range("timeout_ms", timeout_ms, 1, MAX_TIMEOUT_MS)?;
+    Ok((request.into_operation()?, Duration::from_millis(timeout_ms)))
+}
+
+fn decode_object<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
+    // Windows editors and PowerShell write a byte order mark, which RFC 8259 permits a parser to ignore.
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let body = match body.trim_ascii_start().first() {
+        None => b"{}",
+        Some(b'{') => body,
+        // Serde would also accept an array of the fields in order.
+        Some(byte) => {
+            let message =
+                format!("request body starts with '{}'; expected a JSON object", byte.escape_ascii());
+            return Err(Error::invalid_argument(message));
+        }
+    };
+    let mut deserializer = serde_json::Deserializer::from_slice(body);
+    let value = serde_path_to_error::deserialize(&mut deserializer).map_err(|error| {
+        let is_field_error = error.inner().is_data() && error.path().iter().len() > 0;
+        let parameter = if is_field_error { error.path().to_string() } else { "request body".to_owned() };
+        describe_json_error(&parameter, error.inner())
+    })?;
+    deserializer.end().map_err(|error| describe_json_error("request body", &error))?;
+    Ok(value)
+}
+
+fn describe_json_error(parameter: &str, error: &serde_json::Error) -> Error {
+    let problem = if error.is_data() { "is invalid" } else { "is not valid JSON" };
+    let detail = error.to_string();
+    Error::invalid_argument(format!("{} {problem}: {}", truncate_text(parameter), truncate_text(&detail)))
+}
+
+/// Defines a request body with the given fields and `timeout_ms`. `#[serde(flatten)]` cannot share that
+/// field, because it is incompatible with `deny_unknown_fields`.
+macro_rules! define_request {
+    ($name:ident { $($field:ident: $type:ty),* $(,)? } => $operation:expr) => {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct $name {
+            $($field: $type,)*
+            timeout_ms: Option<u64>,
+        }
+
+        impl RequestBody for $name {
+            fn get_timeout_ms(&self) -> Option<u64> {
+                self.timeout_ms
+            }
+
+            fn into_operation(self) -> Result<Operation, Error> {
+                let $name { $($field,)* .. } = self;
+                Ok($operation)
+            }
+        }
+    };
+}
+
+define_request! {
+    CreateBucketRequest { bucket: String, stripe_count: Option<u64>, versioning: Option<bool> } => {
+        if versioning == Some(true) {
+            return Err(Error::invalid_argument("versioning is true; versioned buckets are not supported"));
+        }
+        let stripe_count = narrow_integer("stripe_count", stripe_count, 1, MAX_STRIPE_COUNT)?;
+        Operation::CreateBucket { bucket, stripe_count }
+    }
+}
+
+define_request! { DeleteBucketRequest { bucket: String } => Operation::DeleteBucket { bucket } }
+
+define_request! { ListBucketsRequest {} => Operation::ListBuckets }
+
+define_request! {
+    PutObjectRequest {
+        bucket: String,
+        key: String,
+        size: u64,
+        checksum: HexBytes,
+        locations: Vec<Location>,
+        metadata: Option<BTreeMap<String, String>>,
+        request_id: Option<RequestId>,
+        if_version: Option<u64>,
+        if_absent: Option<bool>,
+    } => {
+        let content = ObjectContent { size, checksum, locations, metadata: metadata.unwrap_or_default() };
+        let condition = build_condition(if_version, if_absent.unwrap_or(false))?;
+        Operation::PutObject(PutObject { bucket, key, content, condition, request_id })
+    }
+}
+
+define_request! {
+    GetObjectRequest { bucket: String, key: String, version: Option<u64> } => {
+        reject_version(version)?;
+        Operation::GetObject { bucket, key }
+    }
+}
+
+define_request! {
+    DeleteObjectRequest {
+        bucket: String,
+        key: String,
+        request_id: Option<RequestId>,
+        if_version: Option<u64>,
+        version: Option<u64>,
+    } => {
+        reject_version(version)?;
+        let condition = build_condition(if_version, false)?;
+        Operation::DeleteObject(DeleteObject { bucket, key, condition, request_id })
+    }
+}
+
+define_request! {
+    ListObjectsRequest {
+        bucket: String,
+        prefix: Option<String>,
+        delimiter: Option<String>,
+        start_after: Option<String>,
+        max_keys: Option<u64>,
+        continuation_token: Option<String>,
+    } => Operation::ListObjects(ListObjects {
+        bucket,
+        prefix: prefix.unwrap_or_default(),
+        delimiter: delimiter.unwrap_or_default(),
+        start_after: start_after.unwrap_or_default(),
+        max_keys: narrow_integer("max_keys", max_keys, 0, MAX_PAGE_ENTRIES)?,
+        continuation_token,
+    })
+}
+
+define_request! { GetOutcomeRequest { request_id: RequestId } => Operation::GetOutcome { request_id } }
+
+define_request! { LocateKeyRequest { bucket: String, key: String } => Operation::LocateKey { bucket, key } }
+
+define_request! { GetStatusRequest {} => Operation::GetStatus }
+
+/// Checks the range before the conversion, so that the error names the limit and not the integer type.
+fn narrow_integer<T: Into<u64> + TryFrom<u64>>(
+    parameter: &str,
+    value: Option<u64>,
+    minimum: T,
+    maximum: T,
+) -> Result<Option<T>, Error> {
+    let Some(value) = value else { return Ok(None) };
+    validate_range(parameter, value, minimum.into(), maximum.into())?;
+    Ok(T::try_from(value).ok())
+}
+
+fn build_condition(if_version: Option<u64>, if_absent: bool) -> Result<Condition, Error> {
+    match (if_version, if_absent) {
+        (None, false) => Ok(Condition::None),
+        (None, true) => Ok(Condition::IfAbsent),
+        (Some(version), false) => Ok(Condition::IfVersion(version)),
+        (Some(version), true) => Err(Error::invalid_argument(format!(
+            "if_version is {version} and if_absent is true; expected at most one condition"
+        ))),
+    }
+}
+
+fn reject_version(version: Option<u64>) -> Result<(), Error> {
+    let Some(version) = version else { return Ok(()) };
+    Err(Error::invalid_argument(format!("version is {version}; addressing a version is not supported")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn get_error_message(name: &str, body: &str) -> String {
+        parse_request(name, body.as_bytes()).unwrap_err().message
+    }
+
+    #[test]
+    fn parse_empty_body_with_default_timeout() {
+        for body in ["", " \r\n", "{}", "\u{feff}{}", r#"{"timeout_ms": null}"#] {
+            let expected = (Operation::GetStatus, Duration::from_secs(5));
+            assert_eq!(parse_request("get_status", body.as_bytes()), Ok(expected));
+        }
+    }
+
+    #[test]
+    fn name_path_of_nested_parameter() {
+        let body = r#"{"locations": [{"volume_id": 1, "blob_id": "00"}, {"volume_id": 1, "blob_id": "xy"}]}"#;
+        let message = get_error_message("put_object", body);
+        assert!(message.starts_with("locations[1].blob_id is invalid"), "{message}");
+    }
+
+    #[test]
+    fn reject_bodies_that_are_not_one_object() {
+        for body in ["[5]", "null", "{", "{} {}", "{\"timeout_ms\": 1,}", "a=b"] {
+            let message = get_error_message("get_status", body);
+            assert!(message.starts_with("request body"), "{body}: {message}");
+        }
+    }
+
+    #[test]
+    fn bound_error_message_size() {
+        let text = "x".repeat(1 << 20);
+        for body in [format!(r#"{{"{text}": 1}}"#), format!(r#"{{"timeout_ms": "{text}"}}"#)] {
+            let message = get_error_message("get_status", &body);
+            assert!(message.len() < 1000 && message.contains("expected"), "{message}");
+        }
+    }
+}

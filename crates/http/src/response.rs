@@ -1,0 +1,92 @@
+//! The JSON response bodies. The command line prints the same ones with `--json`.
+
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use zonemeta_protocol::{
+    BucketSummary, CatalogEntry, ClusterStatus, Error, ErrorCode, ObjectContent, Outcome, Output, Page,
+    RequestId, ShardId, ShardVerification, Timestamp, Written,
+};
+
+/// Suggested with a `retry_later` error that carries no delay of its own.
+const DEFAULT_RETRY_AFTER_MS: u32 = 100;
+
+/// The body ends with a newline, so that it does not run into a terminal's prompt.
+pub fn build_response(status: StatusCode, body: &impl Serialize) -> Response {
+    let mut json = serde_json::to_vec(body).expect("every map in a response has string keys");
+    json.push(b'\n');
+    (status, [(header::CONTENT_TYPE, "application/json")], json).into_response()
+}
+
+#[derive(Debug, Serialize)]
+#[serde(untagged)]
+pub enum SuccessBody {
+    Empty {},
+    Buckets { buckets: Vec<BucketSummary> },
+    Written(Written),
+    Record(RecordBody),
+    Page(Page),
+    Outcome(Outcome),
+    Shard { shard_id: ShardId },
+    Status(ClusterStatus),
+    Verification(ShardVerification),
+    CatalogChanges { entries: Vec<CatalogEntry> },
+}
+
+#[derive(Debug, Serialize)]
+pub struct RecordBody {
+    pub key: String,
+    pub version: u64,
+    pub revision: u64,
+    #[serde(flatten)]
+    pub content: ObjectContent,
+    pub modified_at: Timestamp,
+}
+
+impl SuccessBody {
+    /// `key` is the requested key, which a record does not contain. Other outputs ignore it.
+    pub fn from_output(output: Output, key: String) -> SuccessBody {
+        match output {
+            Output::Done => SuccessBody::Empty {},
+            Output::Buckets(buckets) => SuccessBody::Buckets { buckets },
+            Output::Written(written) => SuccessBody::Written(written),
+            Output::Record(record) => SuccessBody::Record(RecordBody {
+                key,
+                version: record.version,
+                revision: record.revision,
+                content: record.content,
+                modified_at: record.modified_at,
+            }),
+            Output::Page(page) => SuccessBody::Page(page),
+            Output::Outcome(outcome) => SuccessBody::Outcome(outcome),
+            Output::Shard(shard_id) => SuccessBody::Shard { shard_id },
+            Output::Status(status) => SuccessBody::Status(status),
+            Output::Verification(verification) => SuccessBody::Verification(verification),
+            Output::CatalogChanges(entries) => SuccessBody::CatalogChanges { entries },
+        }
+    }
+}
+
+#[derive(Debug, Serialize)]
+pub struct ErrorBody {
+    pub error: ErrorDetail,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ErrorDetail {
+    pub code: ErrorCode,
+    pub message: String,
+    /// Present if and only if `code` is `retry_later`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub request_id: Option<RequestId>,
+}
+
+impl From<Error> for ErrorBody {
+    fn from(Error { code, message, retry_after_ms, request_id }: Error) -> ErrorBody {
+        let retry_after_ms =
+            (code == ErrorCode::RetryLater).then(|| retry_after_ms.unwrap_or(DEFAULT_RETRY_AFTER_MS));
+        ErrorBody { error: ErrorDetail { code, message, retry_after_ms, request_id } }
+    }
+}
