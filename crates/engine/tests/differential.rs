@@ -26,12 +26,12 @@ fn generate_batch(random: &mut SmallRng) -> WriteBatch {
 }
 
 /// Returns the rows of a seeded scan that seeks and stops, and whether it reached its end.
-fn run_scan(reader: &dyn RowReader, seed: u64) -> (Vec<(Vec<u8>, Vec<u8>)>, bool) {
+fn run_scan(reader: &dyn RowReader, seed: u64) -> (Vec<[Vec<u8>; 2]>, bool) {
     let mut random = SmallRng::seed_from_u64(seed);
     let (start, end) = (generate_key(&mut random), generate_key(&mut random));
     let mut rows = Vec::new();
     let result = reader.scan_fully(&start, &end, &mut |key, value| {
-        rows.push((key.to_vec(), value.to_vec()));
+        rows.push([key.to_vec(), value.to_vec()]);
         match random.random_range(0..40) {
             0 => ScanStep::Stop,
             1..6 => ScanStep::Seek([key, &[255]].concat()),

@@ -9,8 +9,8 @@ use rustix::io::Errno;
 
 use crate::{BLOCK_BYTES, DiskSpace, File, FileSystem};
 
-/// Writes of whole aligned blocks use `O_DIRECT` where the file system supports it: the page cache writes
-/// back a large folio whole, however little of it changed (journal/log.md).
+/// Writes of whole aligned blocks use `O_DIRECT` where the file system supports it. The log then evicts
+/// nothing from the page cache, and leaves no clean page that a failed sync did not store (journal/log.md).
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OsFileSystem;
 
