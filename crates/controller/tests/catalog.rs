@@ -1,0 +1,312 @@
+//! The controller on a `MemoryEngine`: the stored map, and the catalog's part in safety rule 11.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use zonemeta_controller::{CatalogCache, ControlMachine, MAX_DELETED_BUCKETS_PER_NAME};
+use zonemeta_protocol::ControlRequest::*;
+use zonemeta_protocol::*;
+use zonemeta_replication::*;
+use zonemeta_storage::Engine;
+use zonemeta_storage::memory::MemoryEngine;
+
+fn build_map(node_count: u16) -> Arc<ClusterMap> {
+    let build_node =
+        |id| NodeInfo { id: NodeId(id), zone: (id % 3).to_string(), address: format!("node{id}:7400") };
+    let nodes: Vec<NodeInfo> = (1..=node_count).map(build_node).collect();
+    Arc::new(zonemeta_placement::plan_initial_map(ClusterId(5), &nodes, 16).unwrap())
+}
+
+fn build_machine(node_count: u16, machine_state: &[u8]) -> ControlMachine {
+    ControlMachine::new(build_map(node_count), machine_state, Duration::from_secs(3600)).unwrap()
+}
+
+fn build_create(name: &str, creation_token: u64) -> ControlRequest {
+    CreateBucket { name: name.to_owned(), stripe_count: 16, creation_token }
+}
+
+struct Controller {
+    machine: ControlMachine,
+    machine_state: Bytes,
+    engine: MemoryEngine,
+    effects: MachineEffects,
+    now: Now,
+}
+
+impl Controller {
+    fn new(node_count: u16) -> Controller {
+        Controller {
+            machine: build_machine(node_count, &[]),
+            machine_state: Bytes::new(),
+            engine: MemoryEngine::default(),
+            effects: MachineEffects::default(),
+            now: Now::default(),
+        }
+    }
+
+    fn call_machine<T>(&mut self, call: impl FnOnce(&mut ControlMachine, &mut MachineContext<'_>) -> T) -> T {
+        let mut context = MachineContext {
+            now: self.now,
+            median_clock: MedianClock::default(),
+            is_disk_full: false,
+            engine: &self.engine,
+            effects: &mut self.effects,
+        };
+        call(&mut self.machine, &mut context)
+    }
+
+    fn change_leader(&mut self, node_count: u16) {
+        self.machine = build_machine(node_count, &self.machine_state);
+        self.effects = MachineEffects::default();
+    }
+
+    fn finish_reads(&mut self) {
+        while let Some(job) = self.effects.reads.pop() {
+            let output = job(&self.engine).unwrap();
+            self.call_machine(|machine, context| machine.handle_read_output(context, output)).unwrap();
+        }
+    }
+
+    fn submit_request(&mut self, request: ControlRequest) {
+        let request = ShardRequest::Control(request);
+        self.call_machine(|machine, context| machine.handle_request(context, Ticket(0), request)).unwrap();
+        self.finish_reads();
+    }
+
+    /// Returns whether there was a proposal.
+    fn commit_proposal(&mut self) -> bool {
+        let Some(proposal) = self.call_machine(|machine, context| machine.take_proposal(context)) else {
+            return false;
+        };
+        assert!(proposal.batch.0.len() < 1 << 20);
+        self.engine.write(&[proposal.batch]).unwrap();
+        self.machine_state = proposal.machine_state;
+        self.call_machine(|machine, context| machine.handle_applied(context)).unwrap();
+        true
+    }
+
+    fn execute_request(&mut self, request: ControlRequest) -> Result<ControlResponse, Rejection> {
+        self.submit_request(request);
+        while self.commit_proposal() {}
+        assert_eq!(self.effects.responses.len(), 1);
+        self.effects.responses.remove(0).1.map(|reply| match reply {
+            Reply::Control(response) => *response,
+            reply => panic!("reply is {reply:?}; expected a control response"),
+        })
+    }
+
+    fn fetch_entry(&mut self, request: ControlRequest) -> CatalogEntry {
+        match self.execute_request(request) {
+            Ok(ControlResponse::Entry(entry)) => entry,
+            result => panic!("result is {result:?}; expected an entry"),
+        }
+    }
+
+    fn fetch_page(&mut self, request: ControlRequest) -> Vec<CatalogEntry> {
+        match self.execute_request(request) {
+            Ok(ControlResponse::Entries(entries)) => entries,
+            result => panic!("result is {result:?}; expected entries"),
+        }
+    }
+
+    fn create_bucket(&mut self, name: &str, creation_token: u64) -> BucketId {
+        self.fetch_entry(build_create(name, creation_token)).current.unwrap().layout.bucket_id
+    }
+
+    fn run_deletion(&mut self, name: &str, bucket_id: BucketId, is_empty: bool) -> CatalogEntry {
+        let name = name.to_owned();
+        let entry = self.fetch_entry(BeginDeletion { name: name.clone(), bucket_id });
+        let attempt = entry.current.unwrap().deletion_attempt;
+        self.fetch_entry(DecideDeletion { name: name.clone(), bucket_id, attempt, is_empty });
+        self.fetch_entry(FinishDeletion { name, bucket_id, attempt })
+    }
+
+    /// Returns the operations that the ticks emit.
+    fn run_ticks(&mut self, tick_count: usize) -> Vec<Operation> {
+        for _ in 0..tick_count {
+            self.now.monotonic = self.now.monotonic + Duration::from_secs(1);
+            self.call_machine(|machine, context| machine.handle_tick(context)).unwrap();
+            self.finish_reads();
+        }
+        std::mem::take(&mut self.effects.operations)
+    }
+}
+
+#[test]
+fn stored_map_outlives_the_initial_map() {
+    let expected = Ok(ControlResponse::Map(ClusterMap::clone(&build_map(999))));
+    let mut controller = Controller::new(999);
+    controller.submit_request(GetMap);
+    assert!(controller.commit_proposal() && controller.effects.responses.is_empty());
+    // The first leader stored only a part of the map.
+    controller.change_leader(999);
+    assert_eq!(controller.execute_request(GetMap), expected);
+    controller.change_leader(3);
+    assert_eq!(controller.execute_request(GetMap), expected);
+}
+
+#[test]
+fn reads_never_expose_an_uncommitted_change() {
+    let mut controller = Controller::new(3);
+    controller.execute_request(GetMap).unwrap();
+    let get_bucket = GetBucket { name: "photos".to_owned() };
+    controller.submit_request(build_create("photos", 1));
+    controller.submit_request(get_bucket.clone());
+    controller.submit_request(ListBuckets { start_after: String::new() });
+    controller.submit_request(ListChanges { after_version: 0 });
+    assert!(controller.effects.responses.is_empty());
+    controller.change_leader(3);
+    assert_eq!(
+        controller.fetch_entry(get_bucket),
+        CatalogEntry { name: "photos".to_owned(), ..Default::default() }
+    );
+}
+
+#[test]
+fn rule_11_never_reuses_a_bucket_id() {
+    let mut controller = Controller::new(3);
+    let first_id = controller.create_bucket("photos", 1);
+    assert_eq!(controller.create_bucket("photos", 2), first_id);
+    let deleted_entry = controller.run_deletion("photos", first_id, true);
+    assert_eq!(deleted_entry.current, None);
+    controller.change_leader(3);
+    assert_eq!(
+        controller.fetch_entry(build_create("photos", 1)),
+        deleted_entry,
+        "a delayed duplicate has no effect"
+    );
+
+    let entry = controller.fetch_entry(build_create("photos", 3));
+    assert!(
+        entry.current.as_ref().unwrap().layout.bucket_id > first_id && entry.version > deleted_entry.version
+    );
+    assert_eq!(entry.deleted[0].layout.bucket_id, first_id);
+    assert_eq!(
+        controller.fetch_entry(BeginDeletion { name: "photos".to_owned(), bucket_id: first_id }),
+        entry
+    );
+}
+
+#[test]
+fn rule_11_keeps_the_first_decision_of_an_attempt() {
+    let mut controller = Controller::new(3);
+    let bucket_id = controller.create_bucket("photos", 1);
+    assert_eq!(controller.run_deletion("photos", bucket_id, false).current.unwrap().deletion_phase, None);
+    let name = "photos".to_owned();
+    let begin = BeginDeletion { name: name.clone(), bucket_id };
+    let build_decide =
+        |attempt, is_empty| DecideDeletion { name: name.clone(), bucket_id, attempt, is_empty };
+    let build_finish = |attempt| FinishDeletion { name: name.clone(), bucket_id, attempt };
+
+    let fencing_entry = controller.fetch_entry(begin.clone());
+    for request in [begin.clone(), build_decide(1, true), build_finish(1), build_finish(2)] {
+        assert_eq!(controller.fetch_entry(request), fencing_entry);
+    }
+    let aborting_entry = controller.fetch_entry(build_decide(2, false));
+    assert_eq!(aborting_entry.current.as_ref().unwrap().deletion_phase, Some(DeletionPhase::Aborting));
+    for request in [begin, build_decide(2, true), build_finish(1)] {
+        assert_eq!(controller.fetch_entry(request), aborting_entry);
+    }
+}
+
+#[test]
+fn rule_11_resumes_a_deletion_after_a_crash() {
+    let mut controller = Controller::new(3);
+    let bucket_id = controller.create_bucket("photos", 1);
+    controller.fetch_entry(BeginDeletion { name: "photos".to_owned(), bucket_id });
+    controller.change_leader(3);
+    assert_eq!(controller.run_ticks(2), []);
+    let resumption = Operation::ResumeBucketDeletion { bucket: "photos".to_owned(), bucket_id };
+    assert_eq!(controller.run_ticks(4), [resumption.clone(), resumption]);
+    controller.run_deletion("photos", bucket_id, true);
+    assert_eq!(controller.run_ticks(10), []);
+}
+
+#[test]
+fn resumptions_are_rate_limited_and_fair() {
+    let mut controller = Controller::new(3);
+    for index in 0..160 {
+        let name = format!("bucket{index}");
+        let bucket_id = controller.create_bucket(&name, 1);
+        controller.fetch_entry(BeginDeletion { name, bucket_id });
+    }
+    let mut counts: BTreeMap<String, usize> = BTreeMap::new();
+    for operation in controller.run_ticks(11) {
+        *counts.entry(format!("{operation:?}")).or_default() += 1;
+    }
+    assert_eq!(counts.into_values().collect::<Vec<_>>(), [1; 160]);
+}
+
+#[test]
+fn cache_and_listing_follow_a_large_catalog() {
+    let mut controller = Controller::new(3);
+    let names: Vec<String> = (0..2500).map(|index| format!("bucket{index:04}")).collect();
+    let bucket_ids: Vec<BucketId> = names.iter().map(|name| controller.create_bucket(name, 1)).collect();
+    let stale_page = controller.fetch_page(ListChanges { after_version: 0 });
+    let deleted_entry = controller.run_deletion(&names[0], bucket_ids[0], true);
+    controller.change_leader(3);
+
+    let mut cache = CatalogCache::default();
+    for expected_length in [1000, 1000, 500, 0] {
+        let page = controller.fetch_page(ListChanges { after_version: cache.get_version() });
+        assert_eq!(page.len(), expected_length);
+        cache.apply_changes(page);
+    }
+    cache.apply_changes(stale_page);
+    assert_eq!(
+        (cache.get_version(), cache.get_entry(&names[0])),
+        (deleted_entry.version, Some(&deleted_entry))
+    );
+    assert!(names.iter().all(|name| cache.get_entry(name).is_some()));
+
+    let mut listed_names: Vec<String> = Vec::new();
+    for _ in 0..4 {
+        let start_after = listed_names.last().cloned().unwrap_or_default();
+        listed_names
+            .extend(controller.fetch_page(ListBuckets { start_after }).into_iter().map(|entry| entry.name));
+    }
+    assert_eq!(listed_names, names[1..]);
+}
+
+#[test]
+fn entries_and_pages_stay_below_the_frame_limit() {
+    let largest_bucket = BucketInfo {
+        layout: BucketLayout { bucket_id: BucketId(u32::MAX), stripe_count: 1024 },
+        created_at: Timestamp(u64::MAX),
+        creation_token: u64::MAX,
+        deletion_attempt: u64::MAX,
+        deletion_phase: None,
+    };
+    let mut controller = Controller::new(3);
+    for version in 1..=20 {
+        let deleted = vec![largest_bucket.clone(); MAX_DELETED_BUCKETS_PER_NAME];
+        let entry = CatalogEntry { name: format!("bucket{version}"), version, current: None, deleted };
+        let key = row_keys::encode_shard_key(ShardId::CONTROLLER, &[b"\x03", entry.name.as_bytes()].concat());
+        let mut batch = zonemeta_storage::WriteBatchBuilder::default();
+        batch.put_row(&key, &codec::encode(&entry));
+        controller.engine.write(&[batch.take_batch()]).unwrap();
+    }
+    let page = controller.fetch_page(ListChanges { after_version: 0 });
+    assert!(!page.is_empty() && codec::encode(&page).len() < 1 << 20);
+    let result = controller.execute_request(build_create("bucket1", 1));
+    assert!(
+        matches!(result, Err(Rejection::InvalidArgument(message)) if message.contains("deleted buckets"))
+    );
+}
+
+#[test]
+fn invalid_requests_are_rejected() {
+    let mut controller = Controller::new(3);
+    let requests = [
+        build_create("UPPERCASE", 1),
+        CreateBucket { name: "photos".to_owned(), stripe_count: 0, creation_token: 1 },
+        CreateBucket { name: "photos".to_owned(), stripe_count: 1025, creation_token: 1 },
+        GetBucket { name: "x".repeat(64) },
+    ];
+    for request in requests {
+        assert!(matches!(controller.execute_request(request), Err(Rejection::InvalidArgument(_))));
+    }
+    assert_eq!(controller.fetch_page(ListChanges { after_version: 0 }), []);
+}

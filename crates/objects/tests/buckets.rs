@@ -1,0 +1,87 @@
+//! Safety rule 11: a shard's fences and tombstones.
+
+mod common;
+
+use common::*;
+use zonemeta_protocol::BucketState::{Deleted, Fenced, Open};
+use zonemeta_protocol::*;
+
+fn build_report(attempt: u64, state: BucketState, is_empty: bool) -> Answer {
+    Ok(Reply::BucketState { attempt, state, is_empty })
+}
+
+#[test]
+fn rule_11_checks_emptiness_after_in_flight_writes_are_applied() {
+    // The keys cover every stripe.
+    for index in 0..32 {
+        let mut shard = Shard::new();
+        let uuid = shard.generate_uuid();
+        shard.submit_request(build_put(&format!("key{index}"), uuid, &[]));
+        let fence = shard.submit_request(build_state_change(1, Fenced));
+        shard.run_until_idle();
+        assert_eq!(shard.take_answer(fence), build_report(1, Fenced, false));
+    }
+}
+
+#[test]
+fn rule_11_rejects_a_write_whose_lookup_spans_the_fence() {
+    let mut shard = Shard::new();
+    shard.set_miss_probability(1.0);
+    let uuid = shard.generate_uuid();
+    let write = shard.submit_request(build_put("key", uuid, &[]));
+    let delayed_job = shard.read_jobs.remove(0);
+    assert_eq!(shard.execute_request(build_state_change(1, Fenced)), build_report(1, Fenced, true));
+    shard.read_jobs.push(delayed_job);
+    shard.run_until_idle();
+    assert_eq!(shard.take_answer(write), Err(Rejection::BucketFenced));
+}
+
+#[test]
+fn rule_11_ignores_a_delayed_fence_or_reopening() {
+    let mut shard = Shard::new();
+    assert_eq!(shard.execute_request(build_state_change(1, Open)), build_report(1, Open, false));
+    assert_eq!(shard.execute_request(build_state_change(1, Fenced)), build_report(1, Open, false));
+    let (_, version) = shard.put_object("key", &[]);
+    assert_eq!(shard.execute_request(build_state_change(2, Fenced)), build_report(2, Fenced, false));
+    shard.change_leader();
+    assert_eq!(shard.execute_request(build_state_change(1, Open)), build_report(2, Fenced, false));
+    let uuid = shard.generate_uuid();
+    assert_eq!(shard.execute_request(build_delete("key", uuid)), Err(Rejection::BucketFenced));
+    assert_eq!(shard.execute_request(build_lookup("key", uuid)), build_answer(WriteOutcome::Aborted));
+    assert_eq!(shard.get_record("key").unwrap().version, version);
+}
+
+#[test]
+fn rule_11_keeps_a_tombstone_across_leaders() {
+    let mut shard = Shard::new();
+    let [recorded_uuid, unknown_uuid] = [(); 2].map(|()| shard.generate_uuid());
+    let recorded_answer = shard.execute_request(build_delete("key", recorded_uuid));
+    shard.submit_request(build_state_change(1, Deleted));
+    let early_get = shard.submit_request(build_get("key"));
+    assert_eq!(decode_record(shard.take_answer(early_get)), None);
+    shard.run_until_idle();
+    shard.change_leader();
+
+    let commit_count = shard.commit_count;
+    assert_eq!(shard.execute_request(build_state_change(2, Open)), build_report(1, Deleted, true));
+    assert_eq!(shard.execute_request(build_lookup("key", recorded_uuid)), recorded_answer);
+    let range = LAYOUT.iter_stripe_ranges().next().unwrap();
+    let scan =
+        ShardRequest::Scan(ScanRequest { range, prefix_length: 0, delimiter: String::new(), max_entries: 1 });
+    for request in
+        [build_get("key"), scan, build_put("key", unknown_uuid, &[]), build_lookup("key", unknown_uuid)]
+    {
+        assert_eq!(shard.execute_request(request), Err(Rejection::BucketDeleted));
+    }
+    assert_eq!(shard.commit_count, commit_count);
+}
+
+#[test]
+fn deletion_ignores_other_buckets() {
+    let mut shard = Shard::new();
+    shard.put_object("key", &[]);
+    let layout = BucketLayout { bucket_id: BucketId(8), stripe_count: 1024 };
+    let request = ShardRequest::SetBucketState { layout, attempt: 1, state: Fenced };
+    assert_eq!(shard.execute_request(request), build_report(1, Fenced, true));
+    shard.put_object("key", &[]);
+}

@@ -1,0 +1,295 @@
+//! Runs one `ObjectMachine` on a `MemoryEngine`, with explicit control over read jobs, commits and time.
+
+#![allow(dead_code, reason = "each test binary uses a subset")]
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use zonemeta_objects::rows::{GARBAGE_FAMILY, Garbage, StoredOutcome};
+use zonemeta_objects::{ObjectMachine, ObjectSettings};
+use zonemeta_protocol::*;
+use zonemeta_replication::*;
+use zonemeta_storage::memory::{EngineFaults, MemoryEngine};
+use zonemeta_storage::{Engine, RowReader, ScanStep, WriteBatch};
+
+pub const START_MS: u64 = 1_800_000_000_000;
+pub const RETENTION_MS: u64 = 3_600_000;
+pub const LAYOUT: BucketLayout = BucketLayout { bucket_id: BucketId(7), stripe_count: 4 };
+
+pub type Answer = Result<Reply, Rejection>;
+
+pub struct Shard {
+    pub engine: MemoryEngine,
+    pub descriptor: ShardDescriptor,
+    /// Takes effect at the next leader change.
+    pub settings: ObjectSettings,
+    pub now: Now,
+    pub median_clock: MedianClock,
+    pub is_disk_full: bool,
+    pub read_jobs: Vec<ReadJob>,
+    /// The outputs of jobs that have run and whose machine has not received them.
+    pub read_outputs: Vec<ReadOutput>,
+    pub proposals: VecDeque<Proposal>,
+    pub responses: BTreeMap<Ticket, Answer>,
+    pub commit_count: usize,
+    machine: ObjectMachine,
+    machine_state: Bytes,
+    last_ticket: u64,
+    uuid_count: u64,
+}
+
+impl Shard {
+    /// Returns a shard that covers every position and has loaded its bucket table.
+    pub fn new() -> Shard {
+        let range = PositionRange { start: Position::from_slot(0), end: Position::from_slot(SLOT_COUNT) };
+        let mut shard = Shard::with_range(range, 0);
+        assert_eq!(shard.get_record("unused"), None);
+        shard
+    }
+
+    pub fn with_range(range: PositionRange, seed: u64) -> Shard {
+        let descriptor = ShardDescriptor { id: ShardId(1), range, nodes: Vec::new() };
+        let settings = ObjectSettings { outcome_retention: Duration::from_millis(RETENTION_MS) };
+        Shard {
+            machine: ObjectMachine::new(&descriptor, &[], settings).unwrap(),
+            engine: MemoryEngine::new(seed),
+            descriptor,
+            settings,
+            now: Now { monotonic: MonotonicTime(0), wall_ms: START_MS },
+            median_clock: MedianClock { earliest_ms: START_MS, latest_ms: START_MS },
+            is_disk_full: false,
+            read_jobs: Vec::new(),
+            read_outputs: Vec::new(),
+            proposals: VecDeque::new(),
+            responses: BTreeMap::new(),
+            commit_count: 0,
+            machine_state: Bytes::new(),
+            last_ticket: 0,
+            uuid_count: 0,
+        }
+    }
+
+    fn call_machine<T>(&mut self, call: impl FnOnce(&mut ObjectMachine, &mut MachineContext<'_>) -> T) -> T {
+        let mut effects = MachineEffects::default();
+        let mut context = MachineContext {
+            now: self.now,
+            median_clock: self.median_clock,
+            is_disk_full: self.is_disk_full,
+            engine: &self.engine,
+            effects: &mut effects,
+        };
+        let result = call(&mut self.machine, &mut context);
+        self.read_jobs.extend(effects.reads);
+        for (ticket, answer) in effects.responses {
+            assert!(self.responses.insert(ticket, answer).is_none(), "{ticket:?} was answered twice");
+        }
+        result
+    }
+
+    pub fn submit_request(&mut self, request: ShardRequest) -> Ticket {
+        self.last_ticket += 1;
+        let ticket = Ticket(self.last_ticket);
+        self.call_machine(|machine, context| machine.handle_request(context, ticket, request)).unwrap();
+        ticket
+    }
+
+    pub fn take_proposals(&mut self) {
+        while let Some(proposal) = self.call_machine(|machine, context| machine.take_proposal(context)) {
+            self.proposals.push_back(proposal);
+        }
+    }
+
+    /// Writes the oldest proposal to the engine without telling the machine.
+    pub fn write_proposal(&mut self) -> WriteBatch {
+        let Proposal { batch, machine_state } = self.proposals.pop_front().expect("a proposal is in flight");
+        self.engine.write(std::slice::from_ref(&batch)).unwrap();
+        self.machine_state = machine_state;
+        self.commit_count += 1;
+        batch
+    }
+
+    pub fn report_applied(&mut self) {
+        self.call_machine(|machine, context| machine.handle_applied(context)).unwrap();
+    }
+
+    pub fn commit_proposals(&mut self) {
+        self.take_proposals();
+        while !self.proposals.is_empty() {
+            self.write_proposal();
+            self.report_applied();
+        }
+    }
+
+    pub fn run_read_job(&mut self, index: usize) {
+        self.read_outputs.push(self.read_jobs.remove(index)(&self.engine).unwrap());
+    }
+
+    pub fn deliver_read_output(&mut self, index: usize) {
+        let output = self.read_outputs.remove(index);
+        self.call_machine(|machine, context| machine.handle_read_output(context, output)).unwrap();
+    }
+
+    pub fn finish_reads(&mut self) {
+        while !self.read_jobs.is_empty() || !self.read_outputs.is_empty() {
+            if self.read_outputs.is_empty() {
+                self.run_read_job(0);
+            }
+            self.deliver_read_output(0);
+        }
+    }
+
+    pub fn run_until_idle(&mut self) {
+        loop {
+            self.finish_reads();
+            self.commit_proposals();
+            if self.read_jobs.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Loses everything that is not written to the engine.
+    pub fn change_leader(&mut self) {
+        self.machine = ObjectMachine::new(&self.descriptor, &self.machine_state, self.settings).unwrap();
+        self.proposals.clear();
+        self.read_jobs.clear();
+        self.read_outputs.clear();
+    }
+
+    pub fn set_wall_clocks(&mut self, wall_ms: u64) {
+        self.now.wall_ms = wall_ms;
+        self.median_clock = MedianClock { earliest_ms: wall_ms, latest_ms: wall_ms };
+    }
+
+    pub fn advance_time(&mut self, duration_ms: u64) {
+        self.now.monotonic = self.now.monotonic + Duration::from_millis(duration_ms);
+        self.set_wall_clocks(self.now.wall_ms + duration_ms);
+    }
+
+    pub fn send_tick(&mut self) {
+        self.call_machine(|machine, context| machine.handle_tick(context)).unwrap();
+    }
+
+    pub fn run_ticks(&mut self, tick_count: u64) {
+        for _ in 0..tick_count {
+            self.advance_time(1000);
+            self.send_tick();
+            self.run_until_idle();
+        }
+    }
+
+    pub fn set_miss_probability(&self, would_block_probability: f64) {
+        self.engine.set_faults(EngineFaults { would_block_probability, ..self.engine.get_faults() });
+    }
+
+    pub fn generate_uuid(&mut self) -> Uuid {
+        self.generate_uuid_at(self.now.wall_ms)
+    }
+
+    pub fn generate_uuid_at(&mut self, time_ms: u64) -> Uuid {
+        self.uuid_count += 1;
+        build_uuid(time_ms, u128::from(self.uuid_count).to_be_bytes()[6..].try_into().unwrap())
+    }
+
+    pub fn take_answer(&mut self, ticket: Ticket) -> Answer {
+        self.responses.remove(&ticket).unwrap_or_else(|| panic!("{ticket:?} is unanswered"))
+    }
+
+    pub fn execute_request(&mut self, request: ShardRequest) -> Answer {
+        let ticket = self.submit_request(request);
+        self.run_until_idle();
+        self.take_answer(ticket)
+    }
+
+    pub fn get_record(&mut self, key: &str) -> Option<Record> {
+        decode_record(self.execute_request(build_get(key)))
+    }
+
+    /// Returns the UUID and the version of an unconditional put.
+    pub fn put_object(&mut self, key: &str, locations: &[Location]) -> (Uuid, u64) {
+        let uuid = self.generate_uuid();
+        (uuid, get_version(self.execute_request(build_put(key, uuid, locations))))
+    }
+
+    pub fn list_rows(&self, family: u8) -> Vec<Vec<u8>> {
+        let mut values = Vec::new();
+        let mut collect_value = |_: &[u8], value: &[u8]| {
+            values.push(value.to_vec());
+            ScanStep::Continue
+        };
+        self.engine.scan_fully(&[family], &[family + 1], &mut collect_value).unwrap();
+        values
+    }
+
+    /// Returns the locations of all garbage rows, sorted.
+    pub fn list_garbage(&self) -> Vec<Location> {
+        let decode_row =
+            |value: Vec<u8>| codec::decode::<(StoredOutcome, Garbage)>(&value).unwrap().1.locations;
+        let mut locations: Vec<Location> =
+            self.list_rows(GARBAGE_FAMILY).into_iter().flat_map(decode_row).collect();
+        locations.sort();
+        locations
+    }
+}
+
+pub fn build_location(volume_id: u64) -> Location {
+    Location { volume_id, blob_id: b"blob"[..].into(), offset: None, length: None }
+}
+
+pub fn build_write(key: &str, uuid: Uuid, condition: Condition, mutation: Mutation) -> ShardRequest {
+    ShardRequest::Write(WriteRequest { position: LAYOUT.locate_key(key), uuid, condition, mutation })
+}
+
+pub fn build_mutation(locations: &[Location]) -> Mutation {
+    Mutation::Put(ObjectContent { locations: locations.to_vec(), ..ObjectContent::default() })
+}
+
+pub fn build_put(key: &str, uuid: Uuid, locations: &[Location]) -> ShardRequest {
+    build_write(key, uuid, Condition::None, build_mutation(locations))
+}
+
+pub fn build_create(key: &str, uuid: Uuid) -> ShardRequest {
+    build_write(key, uuid, Condition::IfAbsent, build_mutation(&[]))
+}
+
+pub fn build_delete(key: &str, uuid: Uuid) -> ShardRequest {
+    build_write(key, uuid, Condition::None, Mutation::Delete)
+}
+
+pub fn build_get(key: &str) -> ShardRequest {
+    ShardRequest::Get { position: LAYOUT.locate_key(key) }
+}
+
+pub fn build_lookup(key: &str, uuid: Uuid) -> ShardRequest {
+    ShardRequest::GetOutcome { position: LAYOUT.locate_key(key), uuid }
+}
+
+pub fn build_state_change(attempt: u64, state: BucketState) -> ShardRequest {
+    ShardRequest::SetBucketState { layout: LAYOUT, attempt, state }
+}
+
+pub fn build_answer(outcome: WriteOutcome) -> Answer {
+    Ok(Reply::Outcome(outcome))
+}
+
+#[track_caller]
+pub fn get_version(answer: Answer) -> u64 {
+    match answer {
+        Ok(Reply::Outcome(WriteOutcome::Committed { version, .. })) => version,
+        answer => panic!("answer is {answer:?}; expected a committed write"),
+    }
+}
+
+#[track_caller]
+pub fn decode_record(answer: Answer) -> Option<Record> {
+    let Ok(Reply::Record(record)) = answer else { panic!("answer is {answer:?}; expected a record") };
+    record.map(|bytes| codec::decode(&bytes).unwrap())
+}
+
+#[track_caller]
+pub fn assert_invalid(answer: Answer, expected_text: &str) {
+    let is_expected =
+        matches!(&answer, Err(Rejection::InvalidArgument(message)) if message.contains(expected_text));
+    assert!(is_expected, "answer is {answer:?}; expected an invalid argument with {expected_text:?}");
+}
