@@ -20,7 +20,8 @@ pub(crate) fn get_range(shard_index: usize, shard_count: usize) -> PositionRange
 /// Returns `shards`, each of which lists its leader first, in slot order.
 pub(crate) fn arrange_shards(zones: &[Vec<usize>], shards: &[Voters]) -> Vec<Voters> {
     let mut range_indexes: Vec<usize> = (0..shards.len()).collect();
-    range_indexes.sort_by_key(|index| index * STRIPE_COUNT % shards.len());
+    // The second key separates the leaders of buckets with 3 or 6 stripes in clusters of 3 or 9 nodes.
+    range_indexes.sort_by_key(|index| (index * STRIPE_COUNT % shards.len(), index % STRIPE_COUNT));
     let mut arranged_shards = shards.to_vec();
     for (range_index, voters) in range_indexes.into_iter().zip(interleave_leaders(zones, shards)) {
         arranged_shards[range_index] = voters;
