@@ -27,6 +27,8 @@ pub struct NodeConfig {
     /// Used only when the cluster bootstraps.
     pub shards_per_node: Option<usize>,
     pub cache_mib: Option<usize>,
+    /// The limit on the state engine's flush and compaction writes.
+    pub compaction_mib_s: Option<u64>,
     pub outcome_retention_s: Option<u64>,
     pub tls: Option<TlsConfig>,
     pub testing: Option<TestingConfig>,
@@ -74,6 +76,7 @@ impl NodeConfig {
             worker_count: None,
             shards_per_node: None,
             cache_mib: None,
+            compaction_mib_s: None,
             outcome_retention_s: None,
             tls: None,
             testing: None,
@@ -105,6 +108,7 @@ impl NodeConfig {
         validate_option("worker_count", self.worker_count, 1, 256)?;
         validate_option("shards_per_node", self.shards_per_node, 1, 1024)?;
         validate_option("cache_mib", self.cache_mib, 8, 1 << 24)?;
+        validate_option("compaction_mib_s", self.compaction_mib_s, 1, 1 << 20)?;
         validate_option("outcome_retention_s", self.outcome_retention_s, 1, 366 * 86_400)?;
         let zone_rtt_ms = self.get_zone_rtt_ms();
         ensure!((0.0..=1000.0).contains(&zone_rtt_ms), "zone_rtt_ms is {zone_rtt_ms}; expected 0 to 1000");
@@ -128,7 +132,7 @@ impl NodeConfig {
         self.testing.as_ref().and_then(|testing| testing.zone_rtt_ms).unwrap_or(0.0)
     }
 
-    fn find_node(&self, id: NodeId) -> Option<&NodeInfo> {
+    pub(crate) fn find_node(&self, id: NodeId) -> Option<&NodeInfo> {
         self.nodes.iter().find(|node| node.id == id)
     }
 
@@ -143,8 +147,12 @@ impl NodeConfig {
     }
 }
 
+pub(crate) fn validate_node_count(node_count: usize) -> anyhow::Result<()> {
+    validate_option("the number of nodes", Some(node_count), ZONE_COUNT, MAX_NODE_COUNT)
+}
+
 fn validate_nodes(nodes: &[NodeInfo]) -> anyhow::Result<()> {
-    validate_option("the number of nodes", Some(nodes.len()), ZONE_COUNT, MAX_NODE_COUNT)?;
+    validate_node_count(nodes.len())?;
     let (mut ids, mut addresses) = (BTreeSet::new(), BTreeSet::new());
     for NodeInfo { id, zone, address } in nodes {
         validate_option("nodes.id", Some(id.0), 1, u16::MAX)?;
