@@ -1,0 +1,84 @@
+# Request outcomes
+
+**Problem.** A retry must return the first result, and `not_committed` must be final, for an hour. At 1.5M
+writes/s that is 5.4 billion outcomes, too many for memory. A plain table of outcomes adds one lookup, one
+row and one later deletion to every write, on a node whose limit is its disk.
+
+## Where an outcome is stored
+
+The alternatives were compared by counting rows and lookups; only the last was built.
+
+| Option | Rows for a create, an overwrite | Lookups per write | Expiry |
+|---|---|---|---|
+| A row for each request, and one for garbage | 2, 3 | 2 | Deletes a row for every write |
+| ID in the record; one family for outcomes and garbage | 1, 2 | 2 | Rereads all uncollected garbage in each pass, or rewrites it |
+| Outcome rows keyed by time | 1, 2 | 2 | One range deletion, but a split must move rows |
+| **ID in the record; garbage in its own family; a filter** | 1, 2 | 1 | Reads only rows without garbage |
+
+A record starts with its request UUID and an 8-byte digest. When it is superseded, one row takes its outcome
+and its garbage. Deletes, failed conditions and fences write a row without garbage.
+
+Two families would cost three lookups per write. The filter removes two: the machine state holds the newest
+UUID time of any outcome row, and a leader keeps the 1,024 newest UUIDs that it has written. An ID above that
+time and outside that set has no row. The time alone would be defeated by one client whose clock is ahead.
+That still happens after a leader change, for at most five minutes.
+
+The state machine alone, on a stub engine: 200,000 requests with 33-byte keys, 3 locations and 64 bytes of
+metadata, one per proposal. Ranges are of three runs on a shared AMD EPYC machine, with the system allocator.
+
+| Request | CPU time | Lookups | Proposal bytes |
+|---|---|---|---|
+| Get | 0.11–0.13 µs | 1.00 | 0 |
+| Create | 0.9–1.2 µs | 1.00 | 272 |
+| Overwrite | 1.5–1.9 µs | 1.00 | 428 |
+| Delete | 1.5–2.0 µs | 1.00 | 296 |
+
+## Cache misses
+
+A read job can return a value that a later write has replaced. Instead of versioning reads, a miss blocks
+further writes to its key and copies the key's in-flight rows before the job starts. What the job reads then
+cannot change. A key whose record is in flight needs no job, so a hot key pipelines.
+
+## Expiry
+
+The leader advances shard time on each write and tick, and every proposal carries it. `Expired` waits until
+a horizon above the ID is committed, so an idle shard proposes only once a minute. Shard time never catches
+up: downtime, and up to a minute for each leader change, lengthen the retention of that shard for good.
+
+A sweep pass starts once a row has been expired for an eighth of the retention, so a young or idle shard
+reads nothing. It reads four rows for each one written. At 2,000 outcome rows/s with a 16 s retention, stored
+rows peaked at 1.25 times the unexpired ones (`sweep_keeps_up_with_the_write_rate`).
+
+The catalog does not purge deleted buckets by age. Its clock and a shard's differ, so a retry could miss its
+outcome in the old bucket and apply again in the new one.
+
+## Garbage
+
+A superseded location is garbage only if it shares no byte with a location of the new record. Comparing for
+equality would collect bytes 0–100 of a blob after an overwrite that references bytes 0–200.
+
+A later put can reference a location again after it became garbage. Finding that row would cost every put a
+scan, so whatever lists garbage must exclude the locations of the key's current record.
+
+## Do the tests detect bugs?
+
+Each bug was introduced alone. The model test (`crates/objects/tests/model.rs`) runs 200 seeds from 0.
+
+| Bug | Other failing tests | First failing model seed |
+|---|---|---|
+| No deduplication | 13 | 0 |
+| A lookup writes no fence | 4 | 0 |
+| A bucket fence is ignored | 2 | 0 |
+| A cache hit overtakes a miss on its key | 1 | 0 |
+| A read job replaces the in-flight record | 1 | 2 |
+| A duplicate is answered before the commit | 1 | 0 |
+| Emptiness is checked before the fence is applied | 1 | 0 |
+| The filter's time is not replicated | 7 | 0 |
+| `Expired` is answered before its horizon commits | 1 | None |
+| Shard time ignores the monotonic clock | 1 | None |
+| Shard time passes the median | 1 | None |
+| Retained locations become garbage | 2 | None |
+| A scan ignores the end of its shard | 2 | None |
+
+The model test has correct clocks, distinct locations and no scans, which the last four bugs need. The early
+`Expired` needs a retry of the same ID just after a leader change that loses the horizon.
