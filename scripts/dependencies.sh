@@ -57,14 +57,15 @@ install_build_dependencies() {
     install_rust
 }
 
-# The fault tests create network namespaces, firewall rules and ext4 file systems. One test runs the README's
-# curl example.
+# The fault tests create network namespaces, firewall rules and ext4 file systems. Other tests call the
+# HTTP API with curl.
 install_test_dependencies() {
     export PATH="$PATH:/usr/sbin:/sbin"
     local packages=()
     has_command nft || packages+=(nftables)
     has_command ip || packages+=(iproute2)
     has_command mkfs.ext4 || packages+=(e2fsprogs)
+    has_command setpriv || packages+=(util-linux)
     has_command curl || packages+=(curl)
     install_packages "${packages[@]}"
 }
