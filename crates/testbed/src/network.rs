@@ -16,12 +16,12 @@ use crate::namespaces::Namespaces;
 use crate::settings::{Action, Fault};
 
 /// Start of a range that neither Debian nor systemd allocates.
-const FIRST_USER_ID: usize = 60_600;
+const FIRST_USER_ID: u32 = 60_600;
 /// Creating the table first makes its deletion idempotent.
 const DELETE_TABLE: &str = "table ip testbed\ndelete table ip testbed\n";
 
-pub(crate) fn get_user_id(node_index: usize) -> usize {
-    FIRST_USER_ID + node_index
+pub(crate) fn get_user_id(node_index: usize) -> u32 {
+    FIRST_USER_ID + node_index as u32
 }
 
 /// Binds an abstract socket: a lock per network namespace that leaves no file behind.

@@ -64,7 +64,7 @@ pub(crate) struct Node {
     pub program: PathBuf,
     pub process_group: i32,
     /// Present if routing rules identify the node by user ID.
-    pub user_id: Option<usize>,
+    pub user_id: Option<u32>,
     /// Present if a fault slows the node's disk.
     pub sync_delay: Option<SyncDelay>,
     pub supervisor: Arc<Supervisor>,
@@ -102,6 +102,7 @@ impl Node {
         let directory = &self.description.data_directory;
         if !directory.exists() {
             fs::create_dir(directory)?;
+            std::os::unix::fs::chown(directory, self.user_id, None)?;
             File::open(directory)?.sync_all()?;
         }
         Ok(())

@@ -6,29 +6,82 @@ use crate::fixture::{Fixture, SILENCE_INTERVAL, send_command, wait_until};
 /// The kernel's throttle allows a short burst, so tests require this fraction of the ideal time.
 const MIN_TIME_FRACTION: f64 = 0.7;
 
-#[test]
-fn lose_only_unsynced_data_on_power_loss_of_all_zones() {
+/// Cuts the power of all zones and checks that synced data is kept and unsynced data is lost.
+/// Returns false, without the second check, if the kernel wrote dirty pages back beforehand.
+fn check_power_loss() -> bool {
     let faults = (0..3).map(|zone| format!("[[faults]]\nat_s = 0\nzone = {zone}\naction = 'kill'\n"));
     let fixture = Fixture::start(3, &faults.collect::<String>());
     if !fixture.check_enforced("faults[0].action") {
-        return;
+        return true;
     }
-    for index in 0..3 {
-        fixture.run_command(index, "write synced fdatasync 4096 4");
-        fixture.run_command(index, "write extended fsync 4096 1");
-        fixture.run_command(index, "write extended none 4096 4");
-        fixture.run_command(index, "write unsynced none 4096 4");
-        assert_eq!(fixture.query_node(index, "get_size unsynced"), "16384");
-    }
+    let run_on_all_nodes = |commands: &[&str]| {
+        for command in commands {
+            (0..3).for_each(|index| _ = fixture.run_command(index, command));
+        }
+    };
+    let get_write_bytes = || -> u64 {
+        fixture.testbed.get_statistics().iter().map(|node| node.disk.unwrap().write_bytes).sum()
+    };
+    run_on_all_nodes(&[
+        "zero overwritten 16384",
+        "write overwritten fdatasync 4096 1",
+        "write extended fsync 4096 1",
+        "write synced fdatasync 4096 4",
+    ]);
+    let synced_bytes = get_write_bytes();
+    run_on_all_nodes(&[
+        "write overwritten none 4096 4",
+        "write extended none 4096 4",
+        "write new none 4096 4",
+    ]);
     fixture.apply_faults();
+    // Each shutdown writes one block, the journal's superblock.
+    let is_without_writeback = get_write_bytes() <= synced_bytes + 3 * 4096;
     let events = fixture.testbed.get_fault_events();
-    assert_eq!(events.len(), 3);
-    assert!(events.iter().all(|event| event.started_at == events[0].started_at));
+    assert_eq!(events.iter().map(|event| event.started_at).collect::<Vec<_>>(), [events[0].started_at; 3]);
     fixture.testbed.restore_nodes().unwrap();
     for index in 0..3 {
-        assert_eq!(fixture.query_node(index, "get_size synced"), "16384");
-        assert_eq!(fixture.query_node(index, "get_size extended"), "4096");
-        assert_eq!(fixture.query_node(index, "get_size unsynced"), "0");
+        let sizes = ["synced", "overwritten", "extended", "new"]
+            .map(|name| fixture.query_node(index, &format!("get_size {name}")).parse::<usize>().unwrap());
+        assert!(sizes[0] == 16384 && sizes[1] >= 4096 && sizes[2] >= 4096, "synced data is lost: {sizes:?}");
+        if is_without_writeback {
+            assert_eq!(sizes, [16384, 4096, 4096, 0]);
+        }
+    }
+    is_without_writeback
+}
+
+#[test]
+fn lose_only_unsynced_data_on_power_loss_of_all_zones() {
+    // Memory reclaim in any cgroup of the machine can start writeback on all devices.
+    assert!((0..5).any(|_| check_power_loss()), "unsynced data reached the device in all 5 attempts");
+}
+
+#[test]
+fn keep_every_acknowledged_sync_when_power_is_lost_under_load() {
+    let fixture =
+        Fixture::start(3, "faults = [{ at_s = 0.5, zone = 0, action = 'kill', duration_s = 0.05 }]");
+    let write_until_failure = |writer_index: usize, stream| {
+        let names = (0..).map(|index| format!("file-{writer_index}-{index}"));
+        let is_acknowledged = |name: &String| {
+            let command = format!("write {name} fdatasync 4096 1");
+            send_command(&stream, &command, Duration::from_secs(5)).is_ok_and(|response| response == "ok")
+        };
+        names.take_while(is_acknowledged).collect::<Vec<_>>()
+    };
+    let names: Vec<_> = thread::scope(|scope| {
+        let writers = [0, 1, 2, 3].map(|index| {
+            let stream = fixture.connect_node(0);
+            scope.spawn(move || write_until_failure(index, stream))
+        });
+        wait_until("a write has started", || fixture.query_node(0, "get_size file-0-1") != "0");
+        fixture.testbed.start_faults(Instant::now()).unwrap();
+        writers.into_iter().flat_map(|writer| writer.join().unwrap()).collect()
+    });
+    wait_until("the node restarts", || fixture.testbed.get_fault_events().len() == 2);
+    assert!(!names.is_empty());
+    for name in names {
+        assert_eq!(fixture.query_node(0, &format!("get_size {name}")), "4096", "{name}");
     }
 }
 

@@ -88,6 +88,7 @@ fn execute_command(line: &str) -> Result<String> {
             drop(TcpStream::connect_timeout(&address.parse()?, Duration::from_millis(300))?)
         }
         ["write", name, method, size, count] => write_file(name, method, size.parse()?, count.parse()?)?,
+        ["zero", name, size] => fs::write(name, vec![0; size.parse()?])?,
         ["evict", name] => rustix::fs::fadvise(File::open(name)?, 0, None, rustix::fs::Advice::DontNeed)?,
         ["allocate", size_mib] => drop(std::hint::black_box(vec![1_u8; size_mib.parse::<usize>()? << 20])),
         ["spin", cpu_time_ms] => consume_cpu_time(Duration::from_millis(cpu_time_ms.parse()?)),
