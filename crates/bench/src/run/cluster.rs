@@ -1,0 +1,90 @@
+//! The cluster under test, and the client that observes it. That client's calls are not in the history.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail};
+use tokio::runtime::Runtime;
+use zonemeta_client::{Client, ClientConfig, Options};
+use zonemeta_protocol::{ClusterStatus, ErrorCode, Operation, Output, ShardStatus};
+use zonemeta_testbed::{Action, Fault, Testbed};
+
+const SERVICE_TIMEOUT: Duration = Duration::from_secs(120);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+
+pub struct Cluster<'a> {
+    /// `None` for an existing cluster.
+    pub testbed: Option<&'a Testbed>,
+    pub client: Client,
+    pub runtime: Runtime,
+    config: ClientConfig,
+}
+
+/// Iterates over the controller and the object shards.
+pub fn iter_groups(status: &ClusterStatus) -> impl Iterator<Item = &ShardStatus> {
+    std::iter::once(&status.controller).chain(&status.shards)
+}
+
+/// Returns the faults that are applied and not reverted. A restart has no duration.
+pub fn list_active_faults<'a>(testbed: &Testbed, faults: &'a [Fault]) -> Vec<&'a Fault> {
+    let mut indexes = BTreeSet::new();
+    for event in testbed.get_fault_events() {
+        if event.is_revert {
+            indexes.remove(&event.fault_index);
+        } else {
+            indexes.insert(event.fault_index);
+        }
+    }
+    indexes.into_iter().map(|index| &faults[index]).filter(|fault| fault.action != Action::Restart).collect()
+}
+
+impl<'a> Cluster<'a> {
+    pub fn new(mut config: ClientConfig, testbed: Option<&'a Testbed>) -> Result<Cluster<'a>> {
+        // The workload alone defines the retries.
+        config.core.has_retry_budget = false;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let client = runtime.block_on(async { Client::new(config.clone()) })?;
+        Ok(Cluster { testbed, client, runtime, config })
+    }
+
+    /// Returns the configurations of `client_count` clients, spread evenly over the zones.
+    pub fn build_configs(&self, client_count: usize) -> Vec<ClientConfig> {
+        let nodes = self.testbed.map(Testbed::get_nodes);
+        let build_config = |index: usize| ClientConfig {
+            zone: nodes.map(|nodes| nodes[index % nodes.len()].zone_name.clone()),
+            ..self.config.clone()
+        };
+        (0..client_count).map(build_config).collect()
+    }
+
+    pub async fn fetch_status(&self) -> Result<ClusterStatus, zonemeta_protocol::Error> {
+        match self.client.execute(Operation::GetStatus, Options::with_timeout(STATUS_TIMEOUT)).await? {
+            Output::Status(status) => Ok(status),
+            output => unreachable!("GetStatus returned {output:?}"),
+        }
+    }
+
+    /// Waits until the controller and every shard have a leader that serves requests.
+    pub fn wait_for_service(&self) -> Result<ClusterStatus> {
+        let deadline = Instant::now() + SERVICE_TIMEOUT;
+        loop {
+            let reason = match self.runtime.block_on(self.fetch_status()) {
+                Ok(status) => {
+                    let leaderless_group = iter_groups(&status).find(|shard| shard.leader.is_none());
+                    let Some(shard_id) = leaderless_group.map(|shard| shard.id) else { return Ok(status) };
+                    anyhow!("shard {shard_id} has no leader")
+                }
+                Err(error) if error.code == ErrorCode::RetryLater => error.into(),
+                Err(error) => return Err(error.into()),
+            };
+            if self.testbed.is_some_and(|testbed| testbed.get_unexpected_exits().len() > 1) {
+                bail!("{reason}, and several nodes have exited");
+            }
+            if Instant::now() > deadline {
+                bail!("{reason} after {SERVICE_TIMEOUT:?}");
+            }
+            std::thread::sleep(STATUS_INTERVAL);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Counts the elections after time 0 from the nodes' metrics.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use zonemeta_testbed::{Action, Fault, Testbed};
+
+const METRIC_NAME: &str = "zonemeta_elections_total";
+const MAX_RESPONSE_BYTES: u64 = 16 << 20;
+/// Ends before the next progress line, also if a node is silent.
+const SCRAPE_TIMEOUT: Duration = Duration::from_millis(800);
+const FIRST_SCRAPE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A node's counter restarts from 0 with its process. The elections that a process wins between its last
+/// scrape and its end are not counted.
+pub struct ElectionCounter<'a> {
+    testbed: &'a Testbed,
+    faults: &'a [Fault],
+    initial_count: u64,
+    /// By node index and the number of times that the node has been stopped.
+    counts: BTreeMap<(usize, usize), u64>,
+}
+
+impl<'a> ElectionCounter<'a> {
+    pub async fn start(testbed: &'a Testbed, faults: &'a [Fault]) -> Result<ElectionCounter<'a>> {
+        let mut counts = BTreeMap::new();
+        for (node_index, node) in testbed.get_nodes().iter().enumerate() {
+            let count = fetch_election_count(node.http_address, FIRST_SCRAPE_TIMEOUT).await;
+            counts
+                .insert((node_index, 0), count.with_context(|| format!("GET /metrics of node {}", node.id))?);
+        }
+        Ok(ElectionCounter { testbed, faults, initial_count: counts.values().sum(), counts })
+    }
+
+    pub fn count_elections(&self) -> u64 {
+        self.counts.values().sum::<u64>() - self.initial_count
+    }
+
+    pub async fn scrape_nodes(&mut self) {
+        let stop_counts = self.count_stops();
+        let addresses = self.testbed.get_nodes().iter().map(|node| node.http_address);
+        let scrapes: Vec<_> =
+            addresses.map(|address| tokio::spawn(fetch_election_count(address, SCRAPE_TIMEOUT))).collect();
+        let mut results = Vec::new();
+        for scrape in scrapes {
+            results.push(scrape.await);
+        }
+        // A response may belong to either process if the node was stopped meanwhile.
+        for (node_index, stop_count) in self.count_stops().into_iter().enumerate() {
+            if let Ok(Ok(count)) = results[node_index]
+                && stop_count == stop_counts[node_index]
+            {
+                let highest_count = self.counts.entry((node_index, stop_count)).or_default();
+                *highest_count = count.max(*highest_count);
+            }
+        }
+    }
+
+    /// Returns how often a fault has ended each node's process.
+    fn count_stops(&self) -> Vec<usize> {
+        let mut stop_counts = vec![0; self.testbed.get_nodes().len()];
+        for event in self.testbed.get_fault_events().iter().filter(|event| !event.is_revert) {
+            let fault = &self.faults[event.fault_index];
+            if matches!(fault.action, Action::Kill | Action::Wipe | Action::Restart) {
+                fault.get_targets(stop_counts.len()).into_iter().for_each(|index| stop_counts[index] += 1);
+            }
+        }
+        stop_counts
+    }
+}
+
+async fn fetch_election_count(address: SocketAddr, limit: Duration) -> Result<u64> {
+    let fetch_response = async {
+        let mut stream = TcpStream::connect(address).await?;
+        // With HTTP/1.0 the body is not chunked, and it ends with the connection.
+        stream.write_all(format!("GET /metrics HTTP/1.0\r\nHost: {address}\r\n\r\n").as_bytes()).await?;
+        let mut response = String::new();
+        stream.take(MAX_RESPONSE_BYTES).read_to_string(&mut response).await.map(|_| response)
+    };
+    let response = timeout(limit, fetch_response).await??;
+    // The metric may have one sample per label set.
+    let samples = response.lines().filter(|line| line.split([' ', '{']).next() == Some(METRIC_NAME));
+    samples
+        .filter_map(|line| line.rsplit(' ').next()?.parse::<u64>().ok())
+        .reduce(|sum, count| sum + count)
+        .with_context(|| format!("the response has no {METRIC_NAME}"))
+}

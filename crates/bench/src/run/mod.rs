@@ -1,0 +1,226 @@
+//! One run: preparation, the schedule, verification, the history check and the output files.
+
+mod cluster;
+mod elections;
+mod measurement;
+mod monitor;
+mod preparation;
+mod verification;
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use zonemeta_checker::CheckOptions;
+use zonemeta_client::{ClientConfig, ClientTls};
+use zonemeta_testbed::{Namespaces, Testbed, TestbedSettings};
+use zonemeta_transport::TlsFiles;
+
+use self::cluster::Cluster;
+use crate::arguments::{ClusterArguments, LoadArguments, RunPlan};
+use crate::dataset::{GroupDataset, build_datasets};
+use crate::generator::probes::ProbeKey;
+use crate::generator::{HistorySettings, Worker, create_workers, join_thread};
+use crate::report::{Report, Violation, write_json};
+use crate::workload::{ZONE_COUNT, scale_quantity};
+
+const HISTORY_DIRECTORY: &str = "history";
+const REPORT_FILE: &str = "report.json";
+const TIMELINE_FILE: &str = "timeline.svg";
+/// The operations in flight per node before and after the schedule: enough to fill the servers' batches.
+const PENDING_OPERATIONS_PER_NODE: usize = 512;
+
+/// The state that the stages of a run share.
+struct Run<'a> {
+    plan: &'a RunPlan,
+    cluster: &'a Cluster<'a>,
+    datasets: Vec<GroupDataset>,
+    load_workers: Vec<Worker>,
+    /// Has its own thread and clients, so that the load does not delay the probes.
+    probe_worker: Worker,
+    probe_keys: Vec<ProbeKey>,
+}
+
+/// Starts a cluster, runs `plan` on it and stops it.
+pub fn run_on_testbed(
+    plan: &RunPlan,
+    arguments: &ClusterArguments,
+    namespaces: Namespaces,
+) -> Result<Report> {
+    let program = match &arguments.server_program {
+        Some(program) => program.clone(),
+        None => std::env::current_exe()?.with_file_name("zonemeta"),
+    };
+    ensure!(
+        program.is_file(),
+        "server binary {} does not exist; run `cargo build --release`",
+        program.display()
+    );
+    let mut report = start_report(plan)?;
+    let settings = TestbedSettings {
+        program,
+        node_count: plan.node_count,
+        cores_per_node: arguments.cores_per_node.into(),
+        base_port: arguments.base_port,
+        output_directory: plan.output_directory.clone(),
+        environment: plan.workload.environment.clone(),
+        faults: plan.workload.faults.clone(),
+    };
+    report.server_cores = Some(settings.node_count * settings.cores_per_node);
+    let testbed = Testbed::start(namespaces, settings)?;
+    for unenforced in testbed.get_unenforced() {
+        eprintln!("unenforced: {unenforced}");
+        report.unenforced.push(unenforced.field.clone());
+    }
+    // The calling thread keeps its affinity, from which the next testbed takes its cores.
+    std::thread::scope(|scope| {
+        join_thread(scope.spawn(|| {
+            zonemeta_testbed::set_thread_affinity(testbed.get_generator_cores())?;
+            let endpoints = testbed.get_nodes().iter().map(|node| node.address.to_string()).collect();
+            let mut config = ClientConfig::new(endpoints);
+            config.zone_round_trip = Duration::from_secs_f64(plan.workload.environment.zone_rtt_ms / 1000.0);
+            execute_plan(plan, &Cluster::new(config, Some(&testbed))?, &mut report)
+        }))
+    })?;
+    for exit in testbed.get_unexpected_exits() {
+        report.errors.push(format!("node {} exited unexpectedly with {}", exit.node_id, exit.status));
+    }
+    drop(testbed);
+    finish_report(plan, report)
+}
+
+/// Runs a workload without its faults and environment.
+pub fn run_on_existing_cluster(arguments: &LoadArguments) -> Result<Report> {
+    let plan = arguments.build_plan()?;
+    let mut config = ClientConfig::new(arguments.endpoint.clone());
+    if let Some(directory) = &arguments.credentials {
+        config.tls = Some(ClientTls::load(&TlsFiles::from_directory(directory)).context("--credentials")?);
+    }
+    let mut report = start_report(&plan)?;
+    let environment = &plan.workload.environment;
+    let fields = [
+        ("environment.zone_rtt_ms", environment.zone_rtt_ms > 0.0),
+        ("environment.disk_mib_s", environment.disk_mib_s.is_some()),
+        ("environment.disk_iops", environment.disk_iops.is_some()),
+        ("environment.memory_mib", environment.memory_mib.is_some()),
+        ("faults", !plan.workload.faults.is_empty()),
+    ];
+    report.unenforced.extend(fields.iter().filter(|(_, is_set)| *is_set).map(|(field, _)| field.to_string()));
+    execute_plan(&plan, &Cluster::new(config, None)?, &mut report)?;
+    finish_report(&plan, report)
+}
+
+/// Checks the history of a run's output directory, or the history files in `directory` itself.
+pub fn check_history(directory: &Path) -> Result<zonemeta_checker::Report> {
+    let subdirectory = directory.join(HISTORY_DIRECTORY);
+    let directory = if subdirectory.is_dir() { &subdirectory } else { directory };
+    let started_at = Instant::now();
+    let report = zonemeta_checker::check_directory(directory, &CheckOptions::default(), count_cores())?;
+    eprintln!(
+        "checked {} events on {} keys in {:.1?}",
+        report.event_count,
+        report.key_count,
+        started_at.elapsed()
+    );
+    Ok(report)
+}
+
+/// Removes the history files of a run, and no other file.
+pub fn remove_history(output_directory: &Path) -> Result<()> {
+    for path in
+        zonemeta_checker::list_history_files(&output_directory.join(HISTORY_DIRECTORY)).unwrap_or_default()
+    {
+        remove_file(&path)?;
+    }
+    Ok(())
+}
+
+fn remove_file(path: &Path) -> Result<()> {
+    match std::fs::remove_file(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}
+
+/// Returns the number of cores in the calling thread's affinity mask.
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Removes the results of an earlier run, so that an interrupted run leaves none.
+fn start_report(plan: &RunPlan) -> Result<Report> {
+    let directory = &plan.output_directory;
+    std::fs::create_dir_all(directory)
+        .with_context(|| format!("cannot create --output-dir {}", directory.display()))?;
+    remove_file(&directory.join(REPORT_FILE))?;
+    remove_file(&directory.join(TIMELINE_FILE))?;
+    remove_history(directory)?;
+    Ok(Report {
+        overridden: plan.overridden.clone(),
+        workload: plan.workload_path.display().to_string(),
+        seed: plan.workload.seed,
+        node_count: plan.node_count,
+        ..Report::default()
+    })
+}
+
+fn finish_report(plan: &RunPlan, mut report: Report) -> Result<Report> {
+    match check_history(&plan.output_directory) {
+        Ok(check) => {
+            report.verification.event_count = check.event_count;
+            report.verification.history_violation_count = check.violation_count;
+            report.verification.inconclusive_key_count = check.inconclusive_key_count;
+            report.violations.extend(check.violations.into_iter().map(Violation::History));
+        }
+        Err(error) => report.errors.push(format!("{error:#}")),
+    }
+    let path = plan.output_directory.join(REPORT_FILE);
+    write_json(&path, &report)?;
+    report.print_summary();
+    println!("report: {}", path.display());
+    Ok(report)
+}
+
+/// A failure of a stage goes into `report.errors`, so that the history up to it is still checked.
+fn execute_plan(plan: &RunPlan, cluster: &Cluster, report: &mut Report) -> Result<()> {
+    let mut run = Run::new(plan, cluster)?;
+    if let Err(error) = run.execute_stages(report) {
+        report.errors.push(format!("{error:#}"));
+    }
+    run.load_workers.into_iter().chain([run.probe_worker]).try_for_each(Worker::finish_history)
+}
+
+impl<'a> Run<'a> {
+    fn new(plan: &'a RunPlan, cluster: &'a Cluster<'a>) -> Result<Run<'a>> {
+        let history_directory = plan.output_directory.join(HISTORY_DIRECTORY);
+        let history = HistorySettings { directory: &history_directory, origin: Instant::now() };
+        let client_count = scale_quantity(plan.workload.clients.count_per_node, plan.node_count) as usize;
+        // The fewest threads that give the busiest one the fewest clients.
+        let worker_count = client_count.div_ceil(client_count.div_ceil(count_cores()));
+        Ok(Run {
+            plan,
+            cluster,
+            datasets: build_datasets(&plan.workload, plan.node_count)?,
+            load_workers: create_workers(
+                "load",
+                worker_count,
+                &cluster.build_configs(client_count),
+                history,
+            )?,
+            probe_worker: create_workers("probes", 1, &cluster.build_configs(ZONE_COUNT), history)?.remove(0),
+            probe_keys: Vec::new(),
+        })
+    }
+
+    fn execute_stages(&mut self, report: &mut Report) -> Result<()> {
+        let status = self.cluster.wait_for_service().context("the cluster is not ready")?;
+        self.prepare_cluster(&status).context("preparation failed")?;
+        let object_counts = self.measure_schedule(report).context("the schedule failed")?;
+        self.verify_cluster(&status, &object_counts, report).context("verification failed")
+    }
+
+    /// Returns the limit on each load worker's operations in flight before and after the schedule.
+    fn get_max_pending_count(&self) -> usize {
+        (PENDING_OPERATIONS_PER_NODE * self.plan.node_count).div_ceil(self.load_workers.len())
+    }
+}

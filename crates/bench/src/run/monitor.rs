@@ -1,0 +1,127 @@
+//! Observes the cluster during the schedule: progress lines, resource usage and the guard on random wipes.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use rustix::time::ClockId;
+use tokio::time::{sleep, sleep_until, timeout_at};
+use zonemeta_testbed::{Action, NodeStatistics, Testbed};
+
+use super::cluster::{Cluster, iter_groups, list_active_faults};
+use super::elections::ElectionCounter;
+use crate::arguments::RunPlan;
+use crate::generator::load::{LoadContext, read_cpu_time};
+use crate::report::describe_fault;
+use crate::statistics::{Statistics, format_latency};
+use crate::workload::{OperationClass, ZONE_COUNT};
+
+/// A wipe is skipped or allowed this long before it is due.
+const WIPE_DECISION_LEAD_S: f64 = 0.5;
+/// After this long without a fault, every leader knows whether a follower's disk was replaced.
+const SETTLING_TIME: Duration = Duration::from_secs(3);
+
+/// What the schedule consumed.
+pub struct Usage {
+    pub generator_cpu_time: Duration,
+    pub election_count: Option<u64>,
+    pub nodes_at_start: Vec<NodeStatistics>,
+    pub nodes_at_end: Vec<NodeStatistics>,
+}
+
+pub struct Monitor<'a> {
+    cluster: &'a Cluster<'a>,
+    plan: &'a RunPlan,
+    elections: Option<ElectionCounter<'a>>,
+}
+
+impl<'a> Monitor<'a> {
+    pub fn new(cluster: &'a Cluster<'a>, plan: &'a RunPlan) -> Result<Monitor<'a>> {
+        let start_counter =
+            |testbed| cluster.runtime.block_on(ElectionCounter::start(testbed, &plan.workload.faults));
+        Ok(Monitor { cluster, plan, elections: cluster.testbed.map(start_counter).transpose()? })
+    }
+
+    /// Returns at the end of the schedule.
+    pub fn observe_schedule(self, context: &LoadContext) -> Usage {
+        let (cluster, plan) = (self.cluster, self.plan);
+        cluster.runtime.block_on(async {
+            tokio::join!(self.report_progress(context), guard_wipes(cluster, plan, context.origin)).0
+        })
+    }
+
+    async fn report_progress(mut self, context: &LoadContext<'_>) -> Usage {
+        let testbed = self.cluster.testbed;
+        let read_nodes = || testbed.map(Testbed::get_statistics).unwrap_or_default();
+        sleep_until(context.origin.into()).await;
+        let (nodes_at_start, start_cpu_time) = (read_nodes(), read_cpu_time(ClockId::ProcessCPUTime));
+        let (mut nodes_at_end, mut generator_cpu_time) = (Vec::new(), Duration::ZERO);
+        let mut printed_event_count = 0;
+        for second in 1..=self.plan.workload.count_seconds() {
+            let time_s = self.plan.workload.duration_s.min(second as f64);
+            sleep_until((context.origin + Duration::from_secs_f64(time_s)).into()).await;
+            nodes_at_end = read_nodes();
+            generator_cpu_time = read_cpu_time(ClockId::ProcessCPUTime) - start_cpu_time;
+            let events = testbed.map(Testbed::get_fault_events).unwrap_or_default();
+            for event in &events[printed_event_count..] {
+                let fault = describe_fault(&self.plan.workload.faults[event.fault_index]);
+                let step = if event.is_revert { "reverted" } else { "applied" };
+                eprintln!("{:7.1} s: {step} {fault}", (event.started_at - context.origin).as_secs_f64());
+            }
+            printed_event_count = events.len();
+            print_progress(time_s, context);
+            if let Some(elections) = &mut self.elections {
+                elections.scrape_nodes().await;
+            }
+        }
+        let election_count = self.elections.map(|elections| elections.count_elections());
+        Usage { generator_cpu_time, election_count, nodes_at_start, nodes_at_end }
+    }
+}
+
+fn print_progress(time_s: f64, context: &LoadContext) {
+    let recent = {
+        let mut measurements = context.measurements.lock().expect("no worker panicked");
+        std::mem::replace(&mut measurements.recent, Statistics::new(1))
+    };
+    let counts = recent.summarize_seconds(0..1, |_| true).counts;
+    let [write, lookup, list] = OperationClass::ALL
+        .map(|class| format_latency(recent.summarize_class(0..1, class).get_percentile_ms(990)));
+    eprintln!("{time_s:7.1} s: {counts}; p99 write {write}, lookup {lookup}, list {list}");
+}
+
+/// Skips a random wipe unless the node of the previous one is a voter again. Two empty disks can lose a
+/// committed write, which no promise covers.
+async fn guard_wipes(cluster: &Cluster<'_>, plan: &RunPlan, origin: Instant) {
+    let Some(testbed) = cluster.testbed.filter(|_| plan.has_random_faults) else { return };
+    let faults = &plan.workload.faults;
+    let mut previous_wipe_end = None;
+    for (index, wipe) in faults.iter().enumerate().filter(|(_, fault)| fault.action == Action::Wipe) {
+        let convert_time = |time_s: f64| origin + Duration::from_secs_f64(time_s.max(0.0));
+        if let Some(previous_end) = previous_wipe_end {
+            let deadline = convert_time(wipe.at_s - WIPE_DECISION_LEAD_S);
+            let recovery = wait_for_all_voters(cluster, testbed, plan, previous_end);
+            if timeout_at(deadline.into(), recovery).await.is_err() {
+                testbed.skip_fault(index);
+                continue;
+            }
+        }
+        previous_wipe_end = Some(convert_time(wipe.at_s + wipe.duration_s.unwrap_or(0.0)));
+    }
+}
+
+/// Returns once, after `start`, every group has a leader and a voter in each zone.
+async fn wait_for_all_voters(cluster: &Cluster<'_>, testbed: &Testbed, plan: &RunPlan, start: Instant) {
+    sleep_until(start.into()).await;
+    loop {
+        sleep(Duration::from_millis(500)).await;
+        let is_settled = list_active_faults(testbed, &plan.workload.faults).is_empty()
+            && testbed.get_fault_events().iter().all(|event| event.effective_at.elapsed() > SETTLING_TIME);
+        if is_settled
+            && let Ok(status) = cluster.fetch_status().await
+            && status.nodes.iter().all(|node| node.is_live)
+            && iter_groups(&status).all(|shard| shard.leader.is_some() && shard.voters.len() >= ZONE_COUNT)
+        {
+            return;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Before time 0: buckets, probe keys, the preload and the clients' connections.
+
+use std::time::Instant;
+
+use anyhow::{Result, bail};
+use rand::Rng;
+use zonemeta_protocol::{ClusterStatus, Condition, Operation};
+
+use super::Run;
+use crate::dataset::{derive_random, derive_seed, generate_content, iter_worker_objects};
+use crate::generator::probes::{ProbeKey, create_probe_keys, format_probe_bucket};
+use crate::generator::session::execute_operations;
+use crate::generator::{WorkerState, WriteBuilder, run_parallel_phase};
+
+/// A client caches this many buckets of each group before time 0, the most popular ones.
+const MAX_WARM_BUCKET_COUNT: usize = 256;
+
+impl Run<'_> {
+    pub(super) fn prepare_cluster(&mut self, status: &ClusterStatus) -> Result<()> {
+        self.create_buckets()?;
+        self.probe_keys = self.probe_worker.run_phase(async |worker| {
+            create_probe_keys(worker, &self.plan.bucket_prefix, status.shards.len()).await
+        })?;
+        self.preload_objects()?;
+        self.warm_clients()
+    }
+
+    fn create_buckets(&mut self) -> Result<()> {
+        let names = self.datasets.iter().flat_map(|dataset| &dataset.bucket_names);
+        // The checker takes every key to be absent until the history writes it.
+        let existing = self.cluster.runtime.block_on(self.cluster.client.list_buckets())?;
+        let probe_bucket = format_probe_bucket(&self.plan.bucket_prefix, 0);
+        let is_existing = |name: &&String| existing.binary_search_by(|bucket| bucket.name.cmp(name)).is_ok();
+        if let Some(name) = names.clone().chain([&probe_bucket]).find(is_existing) {
+            bail!("bucket {name:?} already exists; choose an unused --bucket-prefix");
+        }
+        let creations =
+            names.map(|name| Operation::CreateBucket { bucket: name.clone(), stripe_count: None });
+        let max_pending_count = self.get_max_pending_count();
+        self.probe_worker
+            .run_phase(async |worker| execute_operations(worker, 0, max_pending_count, creations).await)?;
+        Ok(())
+    }
+
+    fn preload_objects(&mut self) -> Result<()> {
+        let counts: Vec<u64> = self.datasets.iter().map(|dataset| dataset.preload_count).collect();
+        let object_count: u64 = counts.iter().sum();
+        eprintln!("preloading {object_count} objects");
+        let (started_at, max_pending_count) = (Instant::now(), self.get_max_pending_count());
+        let seeds: Vec<u64> = (self.datasets.iter())
+            .map(|dataset| derive_seed(self.plan.workload.seed, &format!("preload/{}", dataset.group.name)))
+            .collect();
+        let datasets = &self.datasets;
+        run_parallel_phase(&mut self.load_workers, async |worker: &mut WorkerState| {
+            let mut writes = WriteBuilder::new();
+            let objects = iter_worker_objects(&counts, worker.index, worker.worker_count);
+            let puts = objects.map(|(group_index, object_index)| {
+                let dataset = &datasets[group_index];
+                let (bucket, key) = dataset.locate_object(object_index);
+                let content_seed = derive_random(seeds[group_index], object_index).next_u64();
+                writes.build_put(
+                    bucket,
+                    key,
+                    generate_content(dataset.group.record, content_seed),
+                    Condition::None,
+                )
+            });
+            execute_operations(worker, 0, max_pending_count, puts).await
+        })?;
+        eprintln!("preloaded {object_count} objects in {:.1?}", started_at.elapsed());
+        Ok(())
+    }
+
+    /// Makes every client connect to every leader and cache the buckets, as a long-lived client has.
+    fn warm_clients(&mut self) -> Result<()> {
+        let buckets =
+            self.datasets.iter().flat_map(|dataset| dataset.bucket_names.iter().take(MAX_WARM_BUCKET_COUNT));
+        let gets: Vec<Operation> = buckets
+            .map(|bucket| Operation::GetObject { bucket: bucket.clone(), key: "warm-up".to_owned() })
+            .chain(self.probe_keys.iter().map(ProbeKey::build_get))
+            .collect();
+        let max_pending_count = self.get_max_pending_count();
+        let warm_worker = async |worker: &mut WorkerState| {
+            for client_index in 0..worker.clients.len() {
+                execute_operations(worker, client_index, max_pending_count, gets.iter().cloned()).await?;
+            }
+            Ok(())
+        };
+        run_parallel_phase(&mut self.load_workers, warm_worker)?;
+        self.probe_worker.run_phase(warm_worker)
+    }
+}

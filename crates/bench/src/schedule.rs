@@ -1,0 +1,171 @@
+//! The open-loop schedule: a function of the workload and the node count only.
+
+use std::ops::Range;
+
+use rand::distr::weighted::WeightedIndex;
+use rand::{Rng, RngExt, SeedableRng};
+use rand_distr::{Exp1, Zipf};
+
+use crate::dataset::{GroupDataset, Random, derive_seed};
+use crate::workload::{OperationKind, Popularity, Workload, scale_quantity};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ScheduledOperation {
+    /// From time 0.
+    pub time_ns: u64,
+    pub object_index: u64,
+    /// Determines the record of a put.
+    pub content_seed: u64,
+    pub client_index: u32,
+    pub group_index: u8,
+    pub kind: OperationKind,
+}
+
+/// An interval in which every group's rate is constant and the total is positive.
+struct RateInterval {
+    times_s: Range<f64>,
+    ops_per_s: f64,
+    groups: WeightedIndex<f64>,
+}
+
+struct GroupState {
+    /// Indexes into [`OperationKind::ALL`]. `None` for a group that is only preloaded.
+    kinds: Option<WeightedIndex<f64>>,
+    popularity: Popularity,
+    preload_count: u64,
+    /// Objects are created at the end and expired at the start, so the candidates are always contiguous.
+    candidates: Range<u64>,
+}
+
+/// Yields operations in order of time, in constant memory.
+pub struct Schedule {
+    random: Random,
+    /// The current interval is last.
+    intervals: Vec<RateInterval>,
+    groups: Vec<GroupState>,
+    time_s: f64,
+    node_count: usize,
+    client_count: u32,
+}
+
+impl Schedule {
+    pub fn new(workload: &Workload, datasets: &[GroupDataset], node_count: usize) -> Schedule {
+        let build_group = |dataset: &GroupDataset| {
+            let weights = OperationKind::ALL.map(|kind| dataset.group.mix.get(&kind).copied().unwrap_or(0.0));
+            GroupState {
+                kinds: WeightedIndex::new(weights).ok(),
+                popularity: dataset.group.popularity,
+                preload_count: dataset.preload_count,
+                candidates: 0..dataset.preload_count,
+            }
+        };
+        Schedule {
+            random: Random::seed_from_u64(derive_seed(workload.seed, "schedule")),
+            intervals: build_rate_intervals(workload, node_count),
+            groups: datasets.iter().map(build_group).collect(),
+            time_s: 0.0,
+            node_count,
+            client_count: scale_quantity(workload.clients.count_per_node, node_count) as u32,
+        }
+    }
+
+    /// Returns the number of objects of each group that are preloaded or scheduled for creation so far.
+    pub fn count_objects(&self) -> Vec<u64> {
+        self.groups.iter().map(|group| group.candidates.end).collect()
+    }
+
+    /// Advances to the next arrival and returns its group's index.
+    fn draw_arrival(&mut self) -> Option<usize> {
+        loop {
+            let interval = self.intervals.last()?;
+            // Poisson arrivals are memoryless, so the process may restart at an interval's start.
+            let gap_s = self.random.sample::<f64, _>(Exp1) / interval.ops_per_s;
+            let time_s = self.time_s.max(interval.times_s.start) + gap_s;
+            if time_s < interval.times_s.end {
+                self.time_s = time_s;
+                return Some(self.random.sample(&interval.groups));
+            }
+            self.intervals.pop();
+        }
+    }
+}
+
+impl Iterator for Schedule {
+    type Item = ScheduledOperation;
+
+    fn next(&mut self) -> Option<ScheduledOperation> {
+        let group_index = self.draw_arrival()?;
+        let (kind, object_index) = self.groups[group_index].draw_operation(self.node_count, &mut self.random);
+        Some(ScheduledOperation {
+            time_ns: (self.time_s * 1e9) as u64,
+            object_index,
+            content_seed: self.random.next_u64(),
+            client_index: self.random.random_range(0..self.client_count),
+            group_index: group_index as u8,
+            kind,
+        })
+    }
+}
+
+impl GroupState {
+    fn draw_operation(&mut self, node_count: usize, random: &mut Random) -> (OperationKind, u64) {
+        let kinds = self.kinds.as_ref().expect("a group with a positive weight has a mix");
+        let kind = OperationKind::ALL[random.sample(kinds)];
+        let object_index = match kind {
+            OperationKind::Create => None,
+            OperationKind::Expire => self.candidates.next(),
+            _ => self.draw_object(node_count, random),
+        };
+        object_index.map(|object_index| (kind, object_index)).unwrap_or_else(|| {
+            self.candidates.end += 1;
+            (OperationKind::Create, self.candidates.end - 1)
+        })
+    }
+
+    fn draw_object(&self, node_count: usize, random: &mut Random) -> Option<u64> {
+        let preloaded = self.candidates.start..self.preload_count;
+        match self.popularity {
+            Popularity::Zipf { exponent } => draw_newest_first(preloaded, exponent, random),
+            Popularity::Latest { exponent } => draw_newest_first(self.candidates.clone(), exponent, random),
+            Popularity::HotSet { keys_per_node, probability } if random.random_bool(probability) => {
+                let start = preloaded.end.saturating_sub(scale_quantity(keys_per_node, node_count));
+                draw_uniform(start.max(preloaded.start)..preloaded.end, random)
+            }
+            Popularity::Uniform {} | Popularity::HotSet { .. } => {
+                draw_uniform(self.candidates.clone(), random)
+            }
+        }
+    }
+}
+
+fn draw_uniform(indexes: Range<u64>, random: &mut Random) -> Option<u64> {
+    (!indexes.is_empty()).then(|| random.random_range(indexes))
+}
+
+fn draw_newest_first(indexes: Range<u64>, exponent: f64, random: &mut Random) -> Option<u64> {
+    let count = indexes.end.saturating_sub(indexes.start);
+    // `Zipf::new` fails for a count of 0.
+    let rank = random.sample(Zipf::new(count as f64, exponent).ok()?) as u64;
+    Some(indexes.end - rank.min(count))
+}
+
+/// Returns the intervals between phase boundaries, last first.
+fn build_rate_intervals(workload: &Workload, node_count: usize) -> Vec<RateInterval> {
+    let mut boundaries_s = vec![0.0, workload.duration_s];
+    let phase_boundaries_s = workload.phases.iter().flat_map(|phase| [phase.start_s, phase.end_s]);
+    boundaries_s.extend(phase_boundaries_s.filter(|&time_s| time_s < workload.duration_s));
+    boundaries_s.sort_by(f64::total_cmp);
+    boundaries_s.dedup();
+    let total_weight: f64 = workload.groups.iter().map(|group| group.weight).sum();
+    let rate_per_weight = scale_quantity(workload.ops_per_node, node_count) as f64 / total_weight;
+    let build_interval = |pair: &[f64]| {
+        let rates = workload
+            .groups
+            .iter()
+            .map(|group| rate_per_weight * group.weight * workload.get_rate_multiplier(group, pair[0]));
+        // `WeightedIndex::new` fails if every rate is 0.
+        let groups = WeightedIndex::new(rates).ok()?;
+        Some(RateInterval { times_s: pair[0]..pair[1], ops_per_s: groups.total_weight(), groups })
+    };
+    boundaries_s.windows(2).rev().filter_map(build_interval).collect()
+}

@@ -1,0 +1,74 @@
+//! Runs the binary against real nodes. It needs the `zonemeta` binary in the same target directory.
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Command, Output};
+
+use serde_json::Value;
+use zonemeta_checker::{Call, HistoryReader, HistoryWriter, ObjectCall, list_history_files};
+use zonemeta_protocol::MonotonicTime;
+
+use crate::edit_workload;
+
+fn run_bench(directory: &Path, arguments: &[&str]) -> Output {
+    Command::new(env!("CARGO_BIN_EXE_zonemeta-bench"))
+        .current_dir(directory)
+        .args(arguments)
+        .output()
+        .unwrap()
+}
+
+/// Adds a copy of a successful get that starts before any put.
+fn inject_uncommitted_read(history_directory: &Path) {
+    let mut reader = HistoryReader::open(&list_history_files(history_directory).unwrap()[0]).unwrap();
+    let mut event = std::iter::from_fn(|| reader.read_block().unwrap())
+        .flatten()
+        .find(|event| matches!(event.call, Call::Object { call: ObjectCall::Get { result: Ok(_) }, .. }))
+        .unwrap();
+    (event.invoked_at, event.completed_at) = (MonotonicTime(0), MonotonicTime(1));
+    let mut writer = HistoryWriter::create(history_directory, "injected").unwrap();
+    writer.append_event(&event).unwrap();
+    writer.finish().unwrap();
+}
+
+#[test]
+fn run_workload_through_zone_loss_and_check_history() {
+    let directory = tempfile::tempdir().unwrap();
+    let workload = edit_workload(&[], "[[faults]]\nat_s = 1\nzone = 0\naction = \"kill\"\n");
+    std::fs::write(directory.path().join("workload.toml"), workload).unwrap();
+    // Without root the nodes share the machine's network namespace.
+    let base_port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port().to_string();
+    let flags = "run workload.toml --nodes 3 --ops-per-node 200 --duration-s 6 --output-dir out --base-port";
+    let output =
+        run_bench(directory.path(), &flags.split(' ').chain([base_port.as_str()]).collect::<Vec<_>>());
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stderr, output.stdout].concat()));
+
+    let report: Value =
+        serde_json::from_slice(&std::fs::read(directory.path().join("out/report.json")).unwrap()).unwrap();
+    assert_eq!(report["violations"], serde_json::json!([]));
+    assert_eq!(report["overridden"], serde_json::json!(["duration_s", "ops_per_node"]));
+    assert_eq!((&report["server_cores"], &report["faults"][0]["action"]), (&3.into(), &"kill".into()));
+    assert_eq!(report["windows"].as_array().unwrap().len(), 2);
+    let sum_rows = |field: &str, operation: Option<&str>| -> u64 {
+        let rows = report["seconds"].as_array().unwrap().iter();
+        rows.filter(|row| operation.is_none_or(|name| row["operation"] == name))
+            .map(|row| row[field].as_u64().unwrap())
+            .sum()
+    };
+    let result_count: u64 =
+        ["succeeded", "retry_later", "timed_out"].map(|field| sum_rows(field, None)).iter().sum();
+    assert_eq!(result_count, sum_rows("offered", None));
+    assert!((3300..3900).contains(&result_count) && sum_rows("succeeded", None) > 0);
+    let probe_key_count = 3 * 16;
+    assert_eq!(
+        report["verification"]["read_back_key_count"],
+        3000 + sum_rows("offered", Some("create")) + probe_key_count
+    );
+    assert!(std::fs::read_to_string(directory.path().join("out/timeline.svg")).unwrap().contains("zone 0"));
+
+    assert!(run_bench(directory.path(), &["check", "out"]).status.success());
+    inject_uncommitted_read(&directory.path().join("out/history"));
+    let output = run_bench(directory.path(), &["check", "out"]);
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("bucket="));
+}
