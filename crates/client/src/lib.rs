@@ -21,4 +21,4 @@ pub use client_core::ClientCore;
 pub use effects::{ConnectionId, Disconnect, Effect, OperationId};
 pub use listing::ListingMerge;
 pub use options::{AttemptCounts, CoreSettings, Options, RetryPolicy};
-pub use zonemeta_transport::TlsContext as ClientTls;
+pub use zonemeta_transport::{TlsContext as ClientTls, TlsFiles};

@@ -111,8 +111,8 @@ mod tests {
             timers in prop::collection::vec((0..5000u64, any::<bool>()), 0..200),
         ) {
             let mut wheel = TimerWheel::new();
-            let keys: Vec<_> =
-                timers.iter().map(|&(tick, _)| wheel.insert_timer(MonotonicTime(tick * TICK_NS), tick)).collect();
+            let mut insert_timer = |tick| wheel.insert_timer(MonotonicTime(tick * TICK_NS), tick);
+            let keys: Vec<_> = timers.iter().map(|&(tick, _)| insert_timer(tick)).collect();
             let mut expected_ticks = Vec::new();
             for (key, &(tick, is_cancelled)) in keys.into_iter().zip(&timers) {
                 if is_cancelled {

@@ -11,6 +11,10 @@ use super::routes::RouteKey;
 use super::{CallKey, Failure, Owner, PeerIndex, RequestCopy, Router, build_retry_later};
 use crate::{ConnectionId, Disconnect, RetryPolicy};
 
+/// A node can reject for overload without being the leader, so a call then asks another replica.
+/// Asking after every rejection would add a redirect to every retry.
+const REJECTIONS_PER_PEER: u32 = 3;
+
 impl Router {
     pub fn handle_response(&mut self, connection: ConnectionId, response: Response) {
         let Some(peer) = self.peers.find_peer(connection) else { return };
@@ -180,7 +184,9 @@ impl Router {
         {
             call.options.max_attempts = 0;
         }
-        if call.route_key == RouteKey::AnyNode {
+        if call.route_key == RouteKey::AnyNode
+            || (call.attempts.rejected + 1).is_multiple_of(REJECTIONS_PER_PEER)
+        {
             self.rotate_peer(copy.call);
         }
         let message = format!("{} is overloaded", self.peers[copy.peer].address);

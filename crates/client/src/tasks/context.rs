@@ -28,6 +28,8 @@ pub(crate) struct Progress {
     /// The latest wait.
     pub wait: Wait,
     deadline: MonotonicTime,
+    /// The start of the first wait since the latest call.
+    waiting_since: Option<MonotonicTime>,
     timer: TimerKey,
     /// May include finished calls.
     calls: SmallVec<[CallKey; 2]>,
@@ -40,20 +42,22 @@ impl Progress {
             attempts: AttemptCounts::default(),
             wait: Wait::Map,
             deadline: now + options.timeout,
+            waiting_since: None,
             timer: TimerKey::default(),
             calls: SmallVec::new(),
         }
     }
 
-    /// A wait for a shared request lasts as long as the attempts of a request of its own could.
+    /// Consecutive waits for shared requests last as long as the attempts of one request could.
     pub fn start_wait(&mut self, router: &mut Router, key: OperationKey, wait: Wait) {
-        let duration = match wait {
-            Wait::Delay(duration) => duration,
+        let now = router.get_time();
+        let deadline = self.deadline.min(match wait {
+            Wait::Delay(duration) => now + duration,
             Wait::Map | Wait::Catalog => {
-                self.options.attempt_timeout.saturating_mul(self.options.max_attempts)
+                *self.waiting_since.get_or_insert(now)
+                    + self.options.attempt_timeout.saturating_mul(self.options.max_attempts)
             }
-        };
-        let deadline = self.deadline.min(router.get_time() + duration);
+        });
         self.wait = wait;
         self.timer = router.environment.timers.insert_timer(deadline, Timer::Operation(key));
     }
@@ -92,6 +96,7 @@ impl Context<'_> {
         options.timeout = options.timeout.min(self.get_remaining_time());
         let call = self.router.start_call(request, options, Owner::Operation { key: self.key, tag });
         self.progress.calls.push(call);
+        self.progress.waiting_since = None;
     }
 
     pub fn cancel_calls(&mut self) {

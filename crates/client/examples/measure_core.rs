@@ -1,0 +1,103 @@
+//! Measures the time that `ClientCore` spends per operation, with canned replies and no I/O.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Instant;
+
+use zonemeta_client::{ClientCore, CoreSettings, Effect, Options};
+use zonemeta_protocol::*;
+
+const OPERATION_COUNT: u64 = 2_000_000;
+const OUTSTANDING_COUNT: usize = 64;
+const NODE_COUNT: u16 = 9;
+const SHARD_COUNT: u32 = 144;
+
+fn main() {
+    let location = Location { volume_id: 1, blob_id: [1; 16][..].into(), ..Default::default() };
+    let content = ObjectContent {
+        size: 1 << 20,
+        checksum: [2; 32][..].into(),
+        locations: vec![location; 2],
+        metadata: [("user".to_owned(), "m".repeat(100))].into(),
+    };
+    let record = codec::encode(&Record { content: content.clone(), ..Default::default() }).into();
+    measure_operation("get", Reply::Record(Some(record)), |bucket, key| Operation::GetObject { bucket, key });
+    let committed = Reply::Outcome(WriteOutcome::Committed { version: 1, revision: 1 });
+    measure_operation("put", committed, |bucket, key| {
+        let content = content.clone();
+        Operation::PutObject(PutObject { bucket, key, content, condition: Condition::None, request_id: None })
+    });
+}
+
+/// The time includes building each operation.
+fn measure_operation(name: &str, shard_reply: Reply, build_operation: impl Fn(String, String) -> Operation) {
+    let mut core = ClientCore::new(CoreSettings::new(vec!["seed:1".into()]), 1);
+    let (mut requests, mut success_count) = (VecDeque::new(), 0);
+    let started_at = Instant::now();
+    for index in 0..OPERATION_COUNT {
+        let now = Now { monotonic: MonotonicTime(index * 100_000), wall_ms: 0 };
+        core.submit(
+            now,
+            build_operation("photos".into(), format!("users/{index:040}.jpg")),
+            Options::default(),
+        );
+        while let Some(effect) = core.poll_effect() {
+            match effect {
+                Effect::Send { connection, request } => requests.push_back((connection, request)),
+                Effect::Finished { result, .. } => success_count += u64::from(result.is_ok()),
+                Effect::Connect { .. } | Effect::Close { .. } => {}
+            }
+        }
+        while requests.len() > OUTSTANDING_COUNT || success_count == 0 {
+            let Some((connection, request)) = requests.pop_front() else { break };
+            let result = Ok(build_reply(request.body, &shard_reply));
+            core.handle_response(now, connection, Response { id: request.id, result });
+        }
+        core.handle_timers(now);
+    }
+    println!(
+        "{name}: {:?} per operation, {success_count} succeeded",
+        started_at.elapsed() / success_count as u32
+    );
+}
+
+fn build_reply(body: RequestBody, shard_reply: &Reply) -> Reply {
+    match body {
+        RequestBody::Shard(..) => shard_reply.clone(),
+        RequestBody::GetMap => Reply::Map(Arc::new(build_map())),
+        RequestBody::GetCachedBucket { name } => {
+            let layout = BucketLayout { bucket_id: BucketId(1), stripe_count: 16 };
+            let bucket = BucketInfo {
+                layout,
+                created_at: Timestamp(0),
+                creation_token: 0,
+                deletion_attempt: 0,
+                deletion_phase: None,
+            };
+            Reply::CachedBucket(Some(Box::new(CatalogEntry {
+                name,
+                current: Some(bucket),
+                ..Default::default()
+            })))
+        }
+        _ => Reply::Pong,
+    }
+}
+
+fn build_map() -> ClusterMap {
+    let build_bound = |index| Position::from_slot(index * SLOT_COUNT / SHARD_COUNT);
+    let build_shard = |index: u32| ShardDescriptor {
+        id: ShardId(u64::from(index) + 1),
+        range: PositionRange { start: build_bound(index), end: build_bound(index + 1) },
+        nodes: (0..3).map(|offset| NodeId((index as u16 + offset) % NODE_COUNT + 1)).collect(),
+    };
+    let build_node =
+        |id| NodeInfo { id: NodeId(id), zone: (id % 3).to_string(), address: format!("node-{id}:1") };
+    ClusterMap {
+        cluster_id: ClusterId(1),
+        version: 1,
+        nodes: (1..=NODE_COUNT).map(build_node).collect(),
+        controller: ShardDescriptor { id: ShardId::CONTROLLER, ..build_shard(0) },
+        shards: (0..SHARD_COUNT).map(build_shard).collect(),
+    }
+}

@@ -1,0 +1,197 @@
+use crate::harness::*;
+
+const DELETED: Result<Reply, Rejection> = Err(Rejection::BucketDeleted);
+
+#[test]
+fn confirm_missing_bucket_with_controller_read_that_started_after_operation() {
+    let mut harness = Harness::new();
+    let get = Operation::GetObject { bucket: "videos".into(), key: KEY.into() };
+    harness.submit(get.clone());
+    harness.submit(get.clone());
+    let node_lookup = harness.take_any_request();
+    harness.assert_idle();
+    harness.answer(&node_lookup, Ok(Reply::CachedBucket(None)));
+    let first_read = harness.take_request(1);
+    harness.assert_idle();
+
+    harness.submit(get);
+    let node_lookup = harness.take_any_request();
+    harness.answer(&node_lookup, Ok(Reply::CachedBucket(None)));
+    harness.assert_idle();
+    harness.answer(
+        &first_read,
+        Ok(build_entry_reply(CatalogEntry { name: "videos".into(), ..Default::default() })),
+    );
+    while !harness.results.is_empty() {
+        assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
+    }
+    // The bucket was created between the first read and the third operation.
+    let entry = CatalogEntry { name: "videos".into(), ..build_entry(&[], Some(5)) };
+    harness.answer_next(1, Ok(build_entry_reply(entry)));
+    assert!(harness.results.is_empty());
+    assert_eq!(harness.requests.back().unwrap().get_bucket_id(), 5);
+}
+
+#[test]
+fn limit_catalog_wait_to_attempts_of_operation() {
+    let mut harness = Harness::new();
+    let get = Operation::GetObject { bucket: "videos".into(), key: KEY.into() };
+    harness.submit_with_options(get, build_options(500, 4, RetryPolicy::Backoff));
+    harness.advance_time(2000);
+    assert!(harness.results[0].1.is_last_timed_out);
+    assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+    harness.advance_time(3000);
+    assert_eq!(harness.core.get_deadline(), None);
+}
+
+#[test]
+fn wait_while_catalog_still_shows_deleted_bucket() {
+    let mut harness = Harness::new();
+    harness.submit(build_get());
+    harness.answer_next(1, DELETED);
+    harness.answer_get_bucket(build_entry(&[], Some(1)));
+    harness.assert_idle();
+    harness.advance_time(25);
+    harness.answer_get_bucket(build_entry(&[1], None));
+    assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
+}
+
+#[test]
+fn read_from_recreated_bucket() {
+    let mut harness = Harness::new();
+    harness.submit(build_get());
+    harness.answer_next(1, DELETED);
+    harness.answer_get_bucket(build_entry(&[1, 2], Some(3)));
+    assert_eq!(harness.take_request(1).get_bucket_id(), 3);
+}
+
+#[test]
+fn visit_deleted_buckets_oldest_first_for_caller_request_id() {
+    let request_id = build_request_id();
+    for operation in [build_put(Some(request_id.clone())), Operation::GetOutcome { request_id }] {
+        let mut harness = Harness::new_warm(build_settings(), build_entry(&[1, 2], Some(3)));
+        harness.submit(operation);
+        for expected_bucket_id in [1, 2, 3] {
+            assert_eq!(harness.answer_next(1, DELETED).get_bucket_id(), expected_bucket_id);
+        }
+        harness.answer_get_bucket(build_entry(&[1, 2, 3, 4], Some(5)));
+        assert_eq!(harness.answer_next(1, Ok(COMMITTED)).get_bucket_id(), 4);
+        harness.take_output();
+        harness.assert_idle();
+    }
+}
+
+#[test]
+fn skip_earlier_deleted_buckets_for_generated_request_id() {
+    let mut harness = Harness::new_warm(build_settings(), build_entry(&[1, 2], Some(3)));
+    harness.submit(build_put(None));
+    assert_eq!(harness.take_request(1).get_bucket_id(), 3);
+}
+
+#[test]
+fn report_no_such_bucket_for_outcome_that_cannot_be_fenced() {
+    let mut harness = Harness::new();
+    harness.submit(Operation::GetOutcome { request_id: build_request_id() });
+    harness.answer_next(1, DELETED);
+    harness.answer_get_bucket(build_entry(&[1, 2], None));
+    assert_eq!(harness.answer_next(1, DELETED).get_bucket_id(), 2);
+    assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
+}
+
+#[test]
+fn take_tombstone_as_proof_that_ambiguous_write_never_commits() {
+    let mut harness = Harness::new();
+    harness.submit(build_put(None));
+    harness.answer_next(1, Err(Rejection::Indeterminate));
+    harness.answer_next(1, DELETED);
+    harness.answer_get_bucket(build_entry(&[1], None));
+    assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
+}
+
+#[test]
+fn keep_creation_token_across_retries() {
+    let mut harness = Harness::new();
+    harness.submit(Operation::CreateBucket { bucket: BUCKET.into(), stripe_count: None });
+    let first = harness.answer_next(1, Err(Rejection::Indeterminate));
+    let ShardRequest::Control(request @ ControlRequest::CreateBucket { creation_token, .. }) =
+        first.get_shard_request()
+    else {
+        panic!("{first:?}")
+    };
+    // Another client has already deleted the bucket that the first copy created.
+    let mut entry = build_entry(&[1, 2], None);
+    entry.deleted[1].creation_token = *creation_token;
+    harness.answer_control(request.clone(), entry);
+    assert_eq!(harness.take_output(), Output::Done);
+}
+
+#[test]
+fn report_bucket_exists_unless_delayed_copy_could_create_bucket() {
+    for (is_ambiguous, expected_code) in [(false, ErrorCode::BucketExists), (true, ErrorCode::OutcomeUnknown)]
+    {
+        let mut harness = Harness::new();
+        harness.submit(Operation::CreateBucket { bucket: BUCKET.into(), stripe_count: None });
+        harness.answer_next(1, if is_ambiguous { Err(Rejection::Indeterminate) } else { build_redirect(1) });
+        harness.answer_next(1, Ok(build_entry_reply(build_entry(&[], Some(1)))));
+        assert_eq!(harness.take_error().code, expected_code);
+    }
+}
+
+#[test]
+fn list_buckets_over_several_pages() {
+    let mut harness = Harness::new();
+    harness.submit(Operation::ListBuckets);
+    for (start_after, entries) in [("", vec![build_entry(&[], Some(1))]), (BUCKET, Vec::new())] {
+        let sent = harness.answer_next(1, Ok(Reply::Control(Box::new(ControlResponse::Entries(entries)))));
+        let expected = ControlRequest::ListBuckets { start_after: start_after.into() };
+        assert_eq!(sent.get_shard_request(), &ShardRequest::Control(expected));
+    }
+    let expected = BucketSummary { name: BUCKET.into(), stripe_count: 2, created_at: Timestamp(0) };
+    assert_eq!(harness.take_output(), Output::Buckets(vec![expected]));
+}
+
+#[test]
+fn bypass_cache_when_no_shard_is_asked() {
+    for operation in [build_list(0), Operation::LocateKey { bucket: BUCKET.into(), key: KEY.into() }] {
+        let mut harness = Harness::new();
+        harness.submit(operation.clone());
+        harness.answer_get_bucket(build_entry(&[], Some(1)));
+        harness.take_output();
+        harness.submit(operation);
+        harness.answer_get_bucket(build_entry(&[1], None));
+        assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
+    }
+}
+
+fn answer_empty_scan(harness: &mut Harness, sent: &Sent) {
+    let ShardRequest::Scan(scan) = sent.get_shard_request() else { panic!("{sent:?}") };
+    harness
+        .answer(sent, Ok(Reply::Scan(ScanResponse { entries: Vec::new(), reached: scan.range.end.clone() })));
+}
+
+#[test]
+fn fail_listing_when_one_shard_is_unavailable() {
+    let mut harness = Harness::new();
+    harness.submit(build_list(10));
+    let sent = harness.take_request(1);
+    answer_empty_scan(&mut harness, &sent);
+    harness.advance_time(5000);
+    assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+}
+
+#[test]
+fn restart_listing_in_recreated_bucket() {
+    let mut harness = Harness::new();
+    harness.submit(build_list(10));
+    harness.answer_next(1, DELETED);
+    let stale_scan = harness.take_request(1);
+    harness.answer_get_bucket(build_entry(&[1], Some(2)));
+    answer_empty_scan(&mut harness, &stale_scan);
+    for _ in 0..2 {
+        assert!(harness.results.is_empty());
+        let sent = harness.take_request(1);
+        assert_eq!(sent.get_bucket_id(), 2);
+        answer_empty_scan(&mut harness, &sent);
+    }
+    assert_eq!(harness.take_output(), Output::Page(Page::default()));
+}

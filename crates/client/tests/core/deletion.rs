@@ -1,0 +1,134 @@
+use BucketState::{Deleted, Fenced, Open};
+use DeletionPhase::{Aborting, Committing, Fencing};
+
+use crate::harness::*;
+
+const BUCKET_ID: BucketId = BucketId(1);
+
+fn build_attempt_entry(attempt: u64, phase: Option<DeletionPhase>) -> CatalogEntry {
+    let mut entry = build_entry(&[], Some(1));
+    let bucket = entry.current.as_mut().unwrap();
+    (bucket.deletion_attempt, bucket.deletion_phase) = (attempt, phase);
+    entry
+}
+
+fn start_deletion(entry: CatalogEntry) -> Harness {
+    let mut harness = Harness::new();
+    harness.submit(Operation::DeleteBucket { bucket: BUCKET.into() });
+    harness.answer_get_bucket(entry);
+    harness
+}
+
+impl Harness {
+    fn answer_begin(&mut self, entry: CatalogEntry) {
+        self.answer_control(
+            ControlRequest::BeginDeletion { name: BUCKET.into(), bucket_id: BUCKET_ID },
+            entry,
+        );
+    }
+
+    fn answer_decide(&mut self, attempt: u64, is_empty: bool, entry: CatalogEntry) {
+        let name = BUCKET.into();
+        self.answer_control(
+            ControlRequest::DecideDeletion { name, bucket_id: BUCKET_ID, attempt, is_empty },
+            entry,
+        );
+    }
+
+    fn answer_finish(&mut self, attempt: u64, entry: CatalogEntry) {
+        let name = BUCKET.into();
+        self.answer_control(ControlRequest::FinishDeletion { name, bucket_id: BUCKET_ID, attempt }, entry);
+    }
+
+    fn answer_shards(&mut self, attempt: u64, state: BucketState, is_empty_per_shard: [bool; 2]) {
+        let layout = BucketLayout { bucket_id: BUCKET_ID, stripe_count: 2 };
+        for (shard_id, is_empty) in (1..).zip(is_empty_per_shard) {
+            let sent = self.answer_next(1, Ok(Reply::BucketState { attempt, state, is_empty }));
+            let request = ShardRequest::SetBucketState { layout, attempt, state };
+            assert_eq!(sent.request.body, RequestBody::Shard(ShardId(shard_id), request));
+        }
+    }
+
+    fn abort_attempt(&mut self, attempt: u64) {
+        self.answer_shards(attempt, Fenced, [false, true]);
+        self.answer_decide(attempt, false, build_attempt_entry(attempt, Some(Aborting)));
+        self.answer_shards(attempt, Open, [false; 2]);
+        self.answer_finish(attempt, build_attempt_entry(attempt, None));
+    }
+}
+
+#[test]
+fn delete_empty_bucket() {
+    let mut harness = start_deletion(build_attempt_entry(0, None));
+    harness.answer_begin(build_attempt_entry(1, Some(Fencing)));
+    harness.answer_shards(1, Fenced, [true; 2]);
+    harness.answer_decide(1, true, build_attempt_entry(1, Some(Committing)));
+    harness.answer_shards(1, Deleted, [true; 2]);
+    assert!(harness.results.is_empty());
+    harness.answer_finish(1, build_entry(&[1], None));
+    assert_eq!(harness.take_output(), Output::Done);
+}
+
+#[test]
+fn reopen_bucket_that_is_not_empty() {
+    let mut harness = start_deletion(build_attempt_entry(0, None));
+    harness.answer_begin(build_attempt_entry(1, Some(Fencing)));
+    harness.abort_attempt(1);
+    assert_eq!(harness.take_error().code, ErrorCode::BucketNotEmpty);
+}
+
+#[test]
+fn begin_new_attempt_after_finishing_one_that_was_already_aborting() {
+    let mut harness = start_deletion(build_attempt_entry(0, None));
+    harness.answer_begin(build_attempt_entry(1, Some(Aborting)));
+    harness.answer_shards(1, Open, [false; 2]);
+    harness.answer_finish(1, build_attempt_entry(1, None));
+    harness.answer_begin(build_attempt_entry(2, Some(Fencing)));
+    harness.abort_attempt(2);
+    assert_eq!(harness.take_error().code, ErrorCode::BucketNotEmpty);
+}
+
+#[test]
+fn succeed_when_concurrent_deletion_commits_and_spare_recreated_bucket() {
+    let mut harness = start_deletion(build_attempt_entry(1, Some(Fencing)));
+    harness.answer_shards(1, Fenced, [true; 2]);
+    harness.answer_decide(1, true, build_entry(&[1], Some(2)));
+    assert_eq!(harness.take_output(), Output::Done);
+    harness.assert_idle();
+}
+
+#[test]
+fn report_no_such_bucket() {
+    assert_eq!(start_deletion(build_entry(&[1], None)).take_error().code, ErrorCode::NoSuchBucket);
+}
+
+#[test]
+fn report_outcome_unknown_after_attempt_has_begun() {
+    let mut harness = start_deletion(build_attempt_entry(0, None));
+    harness.answer_begin(build_attempt_entry(1, Some(Fencing)));
+    harness.advance_time(5000);
+    assert_eq!(harness.take_error().code, ErrorCode::OutcomeUnknown);
+}
+
+#[test]
+fn report_outcome_unknown_when_delayed_copy_could_begin_another_attempt() {
+    let mut harness = start_deletion(build_attempt_entry(0, None));
+    harness.answer_next(1, Err(Rejection::Indeterminate));
+    harness.answer_begin(build_attempt_entry(1, Some(Fencing)));
+    harness.abort_attempt(1);
+    assert_eq!(harness.take_error().code, ErrorCode::OutcomeUnknown);
+}
+
+#[test]
+fn resume_unfinished_attempt_and_never_begin_one() {
+    let mut harness = Harness::new();
+    for phase in [Some(Fencing), None] {
+        harness.submit(Operation::ResumeBucketDeletion { bucket: BUCKET.into(), bucket_id: BUCKET_ID });
+        harness.answer_get_bucket(build_attempt_entry(1, phase));
+        if phase.is_some() {
+            harness.abort_attempt(1);
+        }
+        assert_eq!(harness.take_output(), Output::Done);
+        harness.assert_idle();
+    }
+}

@@ -1,0 +1,226 @@
+use std::sync::Arc;
+
+use crate::harness::*;
+
+#[test]
+fn follow_redirect_within_attempt_and_remember_leader() {
+    let mut harness = Harness::new();
+    harness.submit_with_options(build_put(None), build_options(500, 1, RetryPolicy::Backoff));
+    harness.answer_next(1, build_redirect(3));
+    harness.answer_next(3, Ok(COMMITTED));
+    assert_eq!(harness.results[0].1, AttemptCounts::default());
+    assert!(matches!(harness.take_output(), Output::Written(Written { version: 7, .. })));
+
+    harness.submit(build_get());
+    harness.take_request(3);
+}
+
+#[test]
+fn delay_hops_of_redirect_cycle() {
+    let mut harness = Harness::new();
+    harness.submit_with_options(build_put(None), build_options(500, 1, RetryPolicy::Immediate));
+    let mut request_count = 0;
+    while let Some(sent) = harness.wait_for_request() {
+        request_count += 1;
+        assert!(request_count < 30);
+        harness.answer(&sent, build_redirect(sent.node % 2 + 1));
+    }
+    assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+}
+
+#[test]
+fn ask_every_replica_when_none_knows_leader() {
+    let mut harness = Harness::new();
+    harness.submit(build_get());
+    for node in [1, 2, 3] {
+        harness.answer_next(node, Err(Rejection::NotLeader { leader: None }));
+    }
+    assert_eq!(harness.wait_for_request().unwrap().node, 1);
+}
+
+#[test]
+fn resend_to_successor_after_250_ms_of_silence() {
+    let mut harness = Harness::new();
+    harness.silent_nodes.insert(1);
+    harness.submit_with_options(build_put(None), build_options(500, 1, RetryPolicy::Backoff));
+    let first = harness.take_request(1);
+    let second = harness.wait_for_request().unwrap();
+    assert_eq!((second.node, second.sent_at_ms - first.sent_at_ms), (2, 250));
+    assert_eq!(second.request.body, first.request.body);
+    assert_eq!(second.request.timeout_ms, 250);
+
+    harness.submit(build_get());
+    harness.take_request(2);
+    harness.answer(&second, Ok(COMMITTED));
+    assert!(matches!(harness.take_output(), Output::Written(_)));
+}
+
+#[test]
+fn accept_first_copy_from_paused_leader() {
+    let mut harness = Harness::new();
+    harness.silent_nodes.insert(1);
+    harness.submit(build_put(None));
+    let first = harness.take_request(1);
+    let second = harness.wait_for_request().unwrap();
+    harness.answer(&first, Ok(COMMITTED));
+    assert!(matches!(harness.take_output(), Output::Written(_)));
+    harness.answer(&second, Ok(COMMITTED));
+    harness.assert_idle();
+
+    harness.submit(build_get());
+    harness.take_request(1);
+}
+
+#[test]
+fn keep_waiting_for_slow_node_that_answers_pings() {
+    let mut harness = Harness::new();
+    harness.submit(build_put(None));
+    let sent = harness.take_request(1);
+    harness.advance_time(900);
+    harness.assert_idle();
+    harness.answer(&sent, Ok(COMMITTED));
+    assert!(matches!(harness.take_output(), Output::Written(_)));
+}
+
+#[test]
+fn suspect_no_node_after_pause_of_client() {
+    let mut harness = Harness::new();
+    harness.submit(build_put(None));
+    harness.take_request(1);
+    harness.now_ms += 600;
+    harness.advance_time(300);
+    harness.assert_idle();
+}
+
+#[test]
+fn ask_successor_again_after_redirect_to_suspect_node() {
+    let mut harness = Harness::new();
+    harness.silent_nodes.insert(1);
+    harness.submit(build_put(None));
+    harness.take_request(1);
+    let second = harness.wait_for_request().unwrap();
+    harness.answer(&second, build_redirect(1));
+    let third = harness.wait_for_request().unwrap();
+    assert_eq!(third.node, 2);
+    assert!(third.sent_at_ms - second.sent_at_ms <= 110, "{third:?}");
+}
+
+#[test]
+fn replace_silent_connection_and_follow_redirect_to_restarted_node() {
+    let mut harness = Harness::new();
+    harness.silent_nodes.insert(1);
+    harness.submit(build_get());
+    let first = harness.take_request(1);
+    let second = harness.wait_for_request().unwrap();
+    harness.answer(&second, Ok(Reply::Record(None)));
+    harness.advance_time(900);
+    assert!(!harness.connections.contains_key(&first.connection));
+
+    harness.submit(build_get());
+    harness.answer_next(2, build_redirect(1));
+    assert_ne!(harness.take_request(1).connection, first.connection);
+}
+
+#[test]
+fn resend_at_once_after_disconnect_and_ignore_ended_connection() {
+    let mut harness = Harness::new();
+    harness.submit(build_put(None));
+    let first = harness.take_request(1);
+    harness.disconnect(first.connection, Disconnect::Lost);
+    assert_eq!(harness.take_request(2).request.body, first.request.body);
+    harness.disconnect(first.connection, Disconnect::Lost);
+    harness.answer(&first, Ok(COMMITTED));
+    harness.assert_idle();
+}
+
+#[test]
+fn ask_other_replica_after_attempt_timeout() {
+    let mut harness = Harness::new();
+    harness.submit(build_get());
+    harness.take_request(1);
+    assert_eq!(harness.wait_for_request().unwrap().node, 2);
+}
+
+#[test]
+fn limit_dial_rate_while_cluster_is_down() {
+    let mut harness = Harness::new();
+    harness.silent_nodes.extend([1, 2, 3]);
+    (0..100).for_each(|_| {
+        harness.submit_with_options(build_put(None), build_options(1000, 1, RetryPolicy::Immediate))
+    });
+    let mut dial_count = 0;
+    for _ in 0..1001 {
+        while let Some((&connection, _)) = harness.connections.first_key_value() {
+            dial_count += 1;
+            assert!(dial_count <= 3 * 41);
+            harness.disconnect(connection, Disconnect::NeverConnected("connection refused".into()));
+        }
+        harness.advance_time(1);
+    }
+    assert_eq!(harness.results.len(), 100);
+    while !harness.results.is_empty() {
+        let error = harness.take_error();
+        assert!(
+            error.code == ErrorCode::RetryLater && error.message.contains("connection refused"),
+            "{error}"
+        );
+    }
+}
+
+#[test]
+fn fetch_map_from_second_seed_when_first_is_silent() {
+    let mut harness = Harness::new_cold(build_settings());
+    harness.silent_nodes.insert(0);
+    harness.submit(Operation::ListBuckets);
+    let first = harness.take_request(0);
+    let second = harness.wait_for_request().unwrap();
+    assert_ne!(first.connection, second.connection);
+    harness.answer(&second, Ok(Reply::Map(Arc::new(build_map()))));
+    harness.take_request(1);
+    assert_eq!(harness.connections.values().collect::<Vec<_>>(), [&1]);
+}
+
+#[test]
+fn report_refusal_of_every_seed() {
+    let mut harness = Harness::new_cold(build_settings());
+    harness.submit(build_put(None));
+    let refusal = Error::new(ErrorCode::Unauthenticated, "unknown issuer");
+    for _ in 0..2 {
+        let sent = harness.take_request(0);
+        harness.disconnect(sent.connection, Disconnect::Refused(refusal.clone()));
+    }
+    assert_eq!(harness.take_error(), refusal);
+}
+
+#[test]
+fn stop_all_activity_after_operation_times_out_without_map() {
+    let mut harness = Harness::new_cold(build_settings());
+    harness.silent_nodes.insert(0);
+    harness.submit(build_put(None));
+    harness.advance_time(5000);
+    assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+    harness.advance_time(3000);
+    assert_eq!(harness.core.get_deadline(), None);
+}
+
+#[test]
+fn refresh_map_after_wrong_shard() {
+    let mut harness = Harness::new();
+    harness.submit(build_get());
+    harness.answer_next(1, Err(Rejection::WrongShard));
+    let mut map = ClusterMap { version: 2, ..build_map() };
+    map.shards.iter_mut().for_each(|shard| shard.nodes.reverse());
+    harness.answer_next(1, Ok(Reply::Control(Box::new(ControlResponse::Map(map)))));
+    assert_eq!(harness.wait_for_request().unwrap().node, 3);
+}
+
+#[test]
+fn ask_other_replica_after_repeated_overload_rejections() {
+    let mut harness = Harness::new();
+    harness.submit(build_get());
+    for expected_node in [1, 1, 1, 2] {
+        let sent = harness.wait_for_request().unwrap();
+        assert_eq!(sent.node, expected_node);
+        harness.answer(&sent, Err(OVERLOADED));
+    }
+}

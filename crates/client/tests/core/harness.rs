@@ -1,0 +1,272 @@
+//! Three nodes, two shards and virtual time. The harness answers pings; tests answer everything else.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use zonemeta_client::*;
+pub use zonemeta_protocol::*;
+
+pub const BUCKET: &str = "photos";
+pub const KEY: &str = "cat.jpg";
+pub const COMMITTED: Reply = Reply::Outcome(WriteOutcome::Committed { version: 7, revision: 7 });
+pub const OVERLOADED: Rejection = Rejection::Overloaded { retry_after_ms: 0 };
+
+#[derive(Debug)]
+pub struct Sent {
+    /// 0 for a seed endpoint.
+    pub node: u16,
+    pub connection: ConnectionId,
+    pub request: Request,
+    pub sent_at_ms: u64,
+}
+
+impl Sent {
+    pub fn get_shard_request(&self) -> &ShardRequest {
+        let RequestBody::Shard(_, request) = &self.request.body else { panic!("unexpected {self:?}") };
+        request
+    }
+
+    pub fn get_bucket_id(&self) -> u32 {
+        let position = match self.get_shard_request() {
+            ShardRequest::Get { position } | ShardRequest::GetOutcome { position, .. } => position,
+            ShardRequest::Write(write) => &write.position,
+            ShardRequest::Scan(scan) => &scan.range.start,
+            request => panic!("unexpected {request:?}"),
+        };
+        position.split().unwrap().1.0
+    }
+}
+
+pub struct Harness {
+    pub core: ClientCore,
+    pub now_ms: u64,
+    /// These nodes do not answer pings.
+    pub silent_nodes: BTreeSet<u16>,
+    pub requests: VecDeque<Sent>,
+    pub results: VecDeque<(Result<Output, Error>, AttemptCounts)>,
+    /// The open connections and their nodes.
+    pub connections: BTreeMap<ConnectionId, u16>,
+}
+
+impl Harness {
+    /// The client knows neither the map nor a bucket.
+    pub fn new_cold(settings: CoreSettings) -> Harness {
+        Harness {
+            core: ClientCore::new(settings, 1),
+            now_ms: 1000,
+            silent_nodes: BTreeSet::new(),
+            requests: VecDeque::new(),
+            results: VecDeque::new(),
+            connections: BTreeMap::new(),
+        }
+    }
+
+    /// The client knows the map, and has cached `entry`.
+    pub fn new_warm(settings: CoreSettings, entry: CatalogEntry) -> Harness {
+        let mut harness = Harness::new_cold(settings);
+        harness.submit(build_get());
+        harness.answer_next(0, Ok(Reply::Map(Arc::new(build_map()))));
+        let lookup = harness.take_any_request();
+        harness.answer(&lookup, Ok(Reply::CachedBucket(Some(Box::new(entry)))));
+        harness.answer_next(1, Ok(Reply::Record(None)));
+        assert_eq!(harness.take_error().code, ErrorCode::NoSuchKey);
+        harness
+    }
+
+    /// The client has cached bucket ID 1.
+    pub fn new() -> Harness {
+        Harness::new_warm(build_settings(), build_entry(&[], Some(1)))
+    }
+
+    pub fn submit(&mut self, operation: Operation) {
+        self.submit_with_options(operation, Options::default());
+    }
+
+    pub fn submit_with_options(&mut self, operation: Operation, options: Options) {
+        self.core.submit(self.get_now(), operation, options);
+        self.drain_effects();
+    }
+
+    pub fn answer(&mut self, sent: &Sent, result: Result<Reply, Rejection>) {
+        self.core.handle_response(self.get_now(), sent.connection, Response { id: sent.request.id, result });
+        self.drain_effects();
+    }
+
+    /// Answers the oldest request, which must be for `node`.
+    #[track_caller]
+    pub fn answer_next(&mut self, node: u16, result: Result<Reply, Rejection>) -> Sent {
+        let sent = self.take_request(node);
+        self.answer(&sent, result);
+        sent
+    }
+
+    /// Answers the oldest request, which must be `expected`, with `entry`.
+    #[track_caller]
+    pub fn answer_control(&mut self, expected: ControlRequest, entry: CatalogEntry) {
+        let sent = self.take_any_request();
+        assert_eq!(sent.get_shard_request(), &ShardRequest::Control(expected));
+        self.answer(&sent, Ok(build_entry_reply(entry)));
+    }
+
+    #[track_caller]
+    pub fn answer_get_bucket(&mut self, entry: CatalogEntry) {
+        self.answer_control(ControlRequest::GetBucket { name: BUCKET.into() }, entry);
+    }
+
+    pub fn disconnect(&mut self, connection: ConnectionId, disconnect: Disconnect) {
+        self.connections.remove(&connection);
+        self.core.handle_disconnect(self.get_now(), connection, disconnect);
+        self.drain_effects();
+    }
+
+    /// Runs timers only when `get_deadline` asks for it.
+    pub fn advance_time(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.now_ms += 1;
+            if self.core.get_deadline().is_some_and(|deadline| deadline <= self.get_now().monotonic) {
+                self.core.handle_timers(self.get_now());
+                self.drain_effects();
+            }
+        }
+    }
+
+    #[track_caller]
+    pub fn take_request(&mut self, node: u16) -> Sent {
+        let sent = self.take_any_request();
+        assert_eq!(sent.node, node, "{sent:?}");
+        sent
+    }
+
+    #[track_caller]
+    pub fn take_any_request(&mut self) -> Sent {
+        self.requests.pop_front().expect("no request was sent")
+    }
+
+    /// Advances time until a request is sent. Returns `None` if an operation finishes first.
+    pub fn wait_for_request(&mut self) -> Option<Sent> {
+        let timeout_at_ms = self.now_ms + 60_000;
+        while self.requests.is_empty() && self.results.is_empty() {
+            assert!(self.now_ms < timeout_at_ms, "the client neither sends nor finishes");
+            self.advance_time(1);
+        }
+        self.requests.pop_front()
+    }
+
+    #[track_caller]
+    pub fn take_output(&mut self) -> Output {
+        self.results.pop_front().expect("no operation has finished").0.unwrap()
+    }
+
+    #[track_caller]
+    pub fn take_error(&mut self) -> Error {
+        self.results.pop_front().expect("no operation has finished").0.unwrap_err()
+    }
+
+    #[track_caller]
+    pub fn assert_idle(&self) {
+        assert!(
+            self.requests.is_empty() && self.results.is_empty(),
+            "{:?} {:?}",
+            self.requests,
+            self.results
+        );
+    }
+
+    pub fn get_now(&self) -> Now {
+        Now { monotonic: MonotonicTime(self.now_ms * 1_000_000), wall_ms: 1_800_000_000_000 + self.now_ms }
+    }
+
+    pub fn drain_effects(&mut self) {
+        while let Some(effect) = self.core.poll_effect() {
+            match effect {
+                Effect::Connect { connection, node, .. } => {
+                    self.connections.insert(connection, node.map_or(0, |node| node.id.0));
+                }
+                Effect::Close { connection } => drop(self.connections.remove(&connection)),
+                Effect::Finished { result, attempts, .. } => self.results.push_back((result, attempts)),
+                Effect::Send { connection, request } => {
+                    let node = self.connections[&connection];
+                    if request.body != RequestBody::Ping {
+                        self.requests.push_back(Sent { node, connection, request, sent_at_ms: self.now_ms });
+                    } else if !self.silent_nodes.contains(&node) {
+                        let response = Response { id: request.id, result: Ok(Reply::Pong) };
+                        self.core.handle_response(self.get_now(), connection, response);
+                    }
+                }
+            }
+        }
+    }
+}
+
+pub fn build_settings() -> CoreSettings {
+    CoreSettings::new(vec!["seed-1:1".into(), "seed-2:1".into()])
+}
+
+pub fn build_map() -> ClusterMap {
+    let build_shard = |id, start, end| ShardDescriptor {
+        id: ShardId(id),
+        range: PositionRange { start: Position::from_slot(start), end: Position::from_slot(end) },
+        nodes: [1, 2, 3].map(NodeId).into(),
+    };
+    let build_node =
+        |id| NodeInfo { id: NodeId(id), zone: format!("zone-{id}"), address: format!("node-{id}:1") };
+    ClusterMap {
+        cluster_id: ClusterId(1),
+        version: 1,
+        nodes: [1, 2, 3].map(build_node).into(),
+        controller: build_shard(0, 0, 0),
+        shards: vec![build_shard(1, 0, SLOT_COUNT / 2), build_shard(2, SLOT_COUNT / 2, SLOT_COUNT)],
+    }
+}
+
+/// Each bucket has two stripes, one in each shard.
+pub fn build_entry(deleted_ids: &[u32], current_id: Option<u32>) -> CatalogEntry {
+    let build_bucket = |id| BucketInfo {
+        layout: BucketLayout { bucket_id: BucketId(id), stripe_count: 2 },
+        created_at: Timestamp(0),
+        creation_token: 0,
+        deletion_attempt: 0,
+        deletion_phase: None,
+    };
+    CatalogEntry {
+        name: BUCKET.into(),
+        version: 2 * deleted_ids.len() as u64 + u64::from(current_id.is_some()),
+        current: current_id.map(build_bucket),
+        deleted: deleted_ids.iter().copied().map(build_bucket).collect(),
+    }
+}
+
+pub fn build_entry_reply(entry: CatalogEntry) -> Reply {
+    Reply::Control(Box::new(ControlResponse::Entry(entry)))
+}
+
+pub fn build_redirect(node: u16) -> Result<Reply, Rejection> {
+    Err(Rejection::NotLeader { leader: Some(NodeId(node)) })
+}
+
+pub fn build_request_id() -> RequestId {
+    RequestId { uuid: build_uuid(1_800_000_000_000, [1; 10]), bucket: BUCKET.into(), key: KEY.into() }
+}
+
+pub fn build_get() -> Operation {
+    Operation::GetObject { bucket: BUCKET.into(), key: KEY.into() }
+}
+
+pub fn build_put(request_id: Option<RequestId>) -> Operation {
+    let (bucket, key, content) = (BUCKET.into(), KEY.into(), ObjectContent::default());
+    Operation::PutObject(PutObject { bucket, key, content, condition: Condition::None, request_id })
+}
+
+pub fn build_list(max_keys: u32) -> Operation {
+    Operation::ListObjects(ListObjects {
+        bucket: BUCKET.into(),
+        max_keys: Some(max_keys),
+        ..Default::default()
+    })
+}
+
+pub fn build_options(attempt_timeout_ms: u64, max_attempts: u32, retry: RetryPolicy) -> Options {
+    let attempt_timeout = Duration::from_millis(attempt_timeout_ms);
+    Options { timeout: Duration::from_secs(60), attempt_timeout, max_attempts, retry }
+}

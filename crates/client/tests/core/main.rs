@@ -1,0 +1,9 @@
+//! Scripted tests of `ClientCore`: each test plays the nodes, on virtual time.
+
+mod buckets;
+mod deletion;
+mod failover;
+mod harness;
+mod outcomes;
+mod retries;
+mod status;

@@ -1,0 +1,115 @@
+use crate::harness::*;
+
+#[test]
+fn back_off_exponentially_until_max_attempts() {
+    let mut harness = Harness::new_warm(
+        CoreSettings { has_retry_budget: false, ..build_settings() },
+        build_entry(&[], Some(1)),
+    );
+    let mut max_delays_ms = [0; 7];
+    for _ in 0..50 {
+        harness.submit_with_options(build_put(None), build_options(500, 8, RetryPolicy::Backoff));
+        let mut previous = harness.answer_next(1, Err(OVERLOADED));
+        for max_delay_ms in &mut max_delays_ms {
+            let sent = harness.wait_for_request().unwrap();
+            assert_eq!(sent.request.body, previous.request.body);
+            *max_delay_ms = (*max_delay_ms).max(sent.sent_at_ms - previous.sent_at_ms);
+            harness.answer(&sent, Err(OVERLOADED));
+            previous = sent;
+        }
+        assert_eq!(
+            harness.results[0].1,
+            AttemptCounts { timed_out: 0, rejected: 8, is_last_timed_out: false }
+        );
+        assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+    }
+    for (max_delay_ms, limit_ms) in max_delays_ms.into_iter().zip([50, 100, 200, 400, 800, 1000, 1000]) {
+        assert!((limit_ms * 3 / 4..=limit_ms).contains(&max_delay_ms), "{max_delays_ms:?}");
+    }
+}
+
+#[test]
+fn wait_for_longer_hint_and_report_hint_beyond_timeout() {
+    let mut harness = Harness::new();
+    harness.submit(build_get());
+    let first = harness.answer_next(1, Err(Rejection::Overloaded { retry_after_ms: 700 }));
+    let second = harness.wait_for_request().unwrap();
+    assert_eq!(second.sent_at_ms - first.sent_at_ms, 700);
+    harness.answer(&second, Err(Rejection::Overloaded { retry_after_ms: 9000 }));
+    assert_eq!(harness.take_error().retry_after_ms, Some(9000));
+}
+
+#[test]
+fn retry_immediately_despite_hint() {
+    let mut harness = Harness::new();
+    harness.submit_with_options(build_get(), build_options(250, 3, RetryPolicy::Immediate));
+    harness.answer_next(1, Err(Rejection::Overloaded { retry_after_ms: 700 }));
+    harness.answer_next(1, Err(Rejection::Overloaded { retry_after_ms: 700 }));
+    let third = harness.take_request(1);
+    harness.advance_time(250);
+    assert_eq!(harness.results[0].1, AttemptCounts { timed_out: 1, rejected: 2, is_last_timed_out: true });
+    assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+    harness.answer(&third, Ok(Reply::Record(None)));
+    harness.assert_idle();
+}
+
+#[test]
+fn stop_retrying_when_budget_is_empty() {
+    for (retry, expected_failure_count) in [(RetryPolicy::Backoff, 200), (RetryPolicy::Immediate, 0)] {
+        let mut harness = Harness::new();
+        (0..300).for_each(|_| harness.submit_with_options(build_get(), build_options(500, 4, retry)));
+        (0..300).for_each(|_| drop(harness.answer_next(1, Err(OVERLOADED))));
+        assert_eq!(harness.results.len(), expected_failure_count);
+    }
+}
+
+#[test]
+fn reject_operations_beyond_max_outstanding_bytes() {
+    let settings = CoreSettings { max_outstanding_bytes: 10_000, ..build_settings() };
+    let mut harness = Harness::new_warm(settings, build_entry(&[], Some(1)));
+    while harness.results.is_empty() {
+        assert!(harness.requests.len() < 10);
+        harness.submit(build_put(None));
+    }
+    let error = harness.take_error();
+    assert!(error.code == ErrorCode::RetryLater && error.message.contains("max_outstanding_bytes=10000"));
+
+    harness.answer_next(1, Ok(COMMITTED));
+    harness.take_output();
+    harness.submit(build_put(None));
+    harness.submit_with_options(build_put(None), build_options(500, 1, RetryPolicy::Immediate));
+    assert!(harness.results.is_empty());
+}
+
+#[test]
+fn finish_operation_with_zero_timeouts() {
+    let mut harness = Harness::new();
+    harness.submit_with_options(build_put(None), Options::with_timeout(std::time::Duration::ZERO));
+    assert!(harness.wait_for_request().is_none());
+    assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+    harness.submit_with_options(build_put(None), build_options(0, u32::MAX, RetryPolicy::Immediate));
+    assert!(harness.wait_for_request().is_none());
+}
+
+#[test]
+fn reject_invalid_input_before_sending() {
+    let other_key_id = RequestId { key: "dog.jpg".into(), ..build_request_id() };
+    let cases = [
+        (Operation::GetObject { bucket: "A".into(), key: KEY.into() }, "bucket"),
+        (Operation::GetObject { bucket: BUCKET.into(), key: "k".repeat(1025) }, "1025"),
+        (Operation::CreateBucket { bucket: BUCKET.into(), stripe_count: Some(0) }, "stripe_count is 0"),
+        (build_put(Some(other_key_id)), "dog.jpg"),
+        (
+            Operation::GetOutcome { request_id: RequestId { uuid: Uuid::nil(), ..build_request_id() } },
+            "version",
+        ),
+        (build_list(1001), "max_keys is 1001"),
+    ];
+    let mut harness = Harness::new_cold(build_settings());
+    for (operation, expected_text) in cases {
+        harness.submit(operation);
+        let error = harness.take_error();
+        assert!(error.code == ErrorCode::InvalidArgument && error.message.contains(expected_text), "{error}");
+        harness.assert_idle();
+    }
+}

@@ -1,0 +1,63 @@
+use crate::harness::*;
+
+fn build_replica(shard_id: u64, term: u64, is_serving: bool, voters: &[u16]) -> ReplicaStatus {
+    ReplicaStatus {
+        shard_id: ShardId(shard_id),
+        term,
+        is_serving,
+        applied_index: 10 * term,
+        voters: voters.iter().copied().map(NodeId).collect(),
+        learners: Vec::new(),
+        verification: None,
+    }
+}
+
+#[test]
+fn merge_status_of_all_workers_while_node_is_silent() {
+    let mut harness = Harness::new();
+    harness.silent_nodes.insert(1);
+    harness.submit(Operation::GetStatus);
+    harness.take_request(1);
+    let replicas = vec![build_replica(1, 4, true, &[1, 2, 3]), build_replica(2, 4, false, &[1, 2, 3])];
+    harness.answer_next(2, Ok(Reply::Replicas { worker_count: 1, replicas }));
+    harness.answer_next(
+        3,
+        Ok(Reply::Replicas { worker_count: 2, replicas: vec![build_replica(1, 5, true, &[2, 3])] }),
+    );
+    let replicas = vec![build_replica(2, 5, false, &[2, 3])];
+    let sent = harness.answer_next(3, Ok(Reply::Replicas { worker_count: 2, replicas }));
+    assert_eq!(sent.request.body, RequestBody::GetReplicas { worker_index: 1 });
+    harness.advance_time(300);
+
+    let Output::Status(status) = harness.take_output() else { panic!("expected Status") };
+    assert_eq!(status.nodes.iter().map(|node| node.is_live).collect::<Vec<_>>(), [false, true, true]);
+    assert_eq!(status.shards.iter().map(|shard| shard.leader).collect::<Vec<_>>(), [Some(NodeId(3)), None]);
+    assert!(status.shards.iter().all(|shard| shard.voters == [NodeId(2), NodeId(3)]));
+    harness.assert_idle();
+}
+
+#[test]
+fn collect_only_digests_of_started_verification() {
+    let mut harness = Harness::new();
+    harness.submit(Operation::VerifyShard { shard_id: ShardId(1) });
+    let start = harness.answer_next(1, Ok(Reply::VerificationStarted { log_index: 9 }));
+    let build_digest = |log_index| Some(ReplicaDigest { log_index, row_count: 1, digest: 2 });
+    while let Some(sent) = harness.wait_for_request() {
+        let is_done = sent.node == 1 || (sent.node == 2 && sent.sent_at_ms > start.sent_at_ms + 200);
+        let verification = build_digest(if is_done { 9 } else { 4 });
+        let replicas = vec![ReplicaStatus { verification, ..build_replica(1, 1, false, &[]) }];
+        harness.answer(&sent, Ok(Reply::Replicas { worker_count: 1, replicas }));
+    }
+    let replicas = vec![(NodeId(1), build_digest(9)), (NodeId(2), build_digest(9)), (NodeId(3), None)];
+    assert_eq!(
+        harness.take_output(),
+        Output::Verification(ShardVerification { shard_id: ShardId(1), replicas })
+    );
+}
+
+#[test]
+fn reject_verification_of_unknown_shard() {
+    let mut harness = Harness::new();
+    harness.submit(Operation::VerifyShard { shard_id: ShardId(99) });
+    assert_eq!(harness.take_error().code, ErrorCode::InvalidArgument);
+}

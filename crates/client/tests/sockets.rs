@@ -1,0 +1,193 @@
+//! Runs the asynchronous client against mock nodes on loopback.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use zonemeta_client::{Client, ClientConfig, Options};
+use zonemeta_protocol::*;
+use zonemeta_transport::{TransportError, accept, create_frame_queue};
+
+/// Generous, because the tests check results and not speed.
+const OPTIONS: Options = Options::with_timeout(Duration::from_secs(60));
+
+#[derive(Clone, Copy, PartialEq)]
+enum Behavior {
+    Serve,
+    /// Answers nothing after the first shard request of a connection.
+    Hang,
+    /// Closes the connection at its first shard request.
+    Close,
+}
+
+/// Starts one node per behavior, in order of preference for leadership of the only shard.
+async fn start_nodes(behaviors: &[Behavior]) -> ClientConfig {
+    let (mut listeners, mut nodes) = (Vec::new(), Vec::new());
+    for id in 1..=behaviors.len() as u16 {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        nodes.push(NodeInfo { id: NodeId(id), zone: format!("zone-{id}"), address });
+        listeners.push(listener);
+    }
+    let range = PositionRange { start: Position::from_slot(0), end: Position::from_slot(SLOT_COUNT) };
+    let shard = ShardDescriptor { id: ShardId(1), range, nodes: nodes.iter().map(|node| node.id).collect() };
+    let controller = ShardDescriptor { id: ShardId::CONTROLLER, ..shard.clone() };
+    let map =
+        Arc::new(ClusterMap { cluster_id: ClusterId(1), version: 1, nodes, controller, shards: vec![shard] });
+    for (listener, &behavior) in listeners.into_iter().zip(behaviors) {
+        let map = Arc::clone(&map);
+        tokio::spawn(async move {
+            while let Ok((socket, _)) = listener.accept().await {
+                tokio::spawn(serve_connection(socket, Arc::clone(&map), behavior));
+            }
+        });
+    }
+    ClientConfig { options: OPTIONS, ..ClientConfig::new(vec![map.nodes[0].address.clone()]) }
+}
+
+async fn serve_connection(
+    socket: TcpStream,
+    map: Arc<ClusterMap>,
+    behavior: Behavior,
+) -> Result<(), TransportError> {
+    let hello = Hello { wire_version: WIRE_VERSION, cluster_id: Some(map.cluster_id), node_id: None };
+    let mut connection = accept(socket, &hello, None).await?;
+    let (sender, writer) = create_frame_queue(usize::MAX);
+    let answer_requests = async {
+        loop {
+            let request: Request = connection.reader.read_message().await?;
+            match (&request.body, behavior) {
+                (RequestBody::Shard(..), Behavior::Hang) => std::future::pending().await,
+                (RequestBody::Shard(..), Behavior::Close) => return Ok(()),
+                _ => sender
+                    .send_message(&Response { id: request.id, result: Ok(build_reply(request.body, &map)) })
+                    .unwrap(),
+            };
+        }
+    };
+    tokio::select! {
+        Err(error) = writer.write_frames(connection.write_half) => Err(error),
+        result = answer_requests => result,
+    }
+}
+
+/// A put commits with its size as the version. The bucket holds the keys "a", "b" and "c".
+fn build_reply(body: RequestBody, map: &Arc<ClusterMap>) -> Reply {
+    let layout = BucketLayout { bucket_id: BucketId(1), stripe_count: 1 };
+    match body {
+        RequestBody::Ping => Reply::Pong,
+        RequestBody::GetMap => Reply::Map(Arc::clone(map)),
+        RequestBody::GetCachedBucket { name } => {
+            let bucket = BucketInfo {
+                layout,
+                created_at: Timestamp(0),
+                creation_token: 0,
+                deletion_attempt: 0,
+                deletion_phase: None,
+            };
+            Reply::CachedBucket(Some(Box::new(CatalogEntry {
+                name,
+                version: 1,
+                current: Some(bucket),
+                deleted: Vec::new(),
+            })))
+        }
+        RequestBody::Shard(_, ShardRequest::Write(WriteRequest { mutation: Mutation::Put(content), .. })) => {
+            Reply::Outcome(WriteOutcome::Committed { version: content.size, revision: content.size })
+        }
+        RequestBody::Shard(_, ShardRequest::Scan(scan)) => {
+            let keys = ["a", "b", "c"].into_iter().filter(|key| scan.range.contains(&layout.locate_key(key)));
+            let entries = keys.map(|key| {
+                let (checksum, modified_at) = Default::default();
+                ListEntry::Object(ObjectSummary {
+                    key: key.into(),
+                    version: 1,
+                    size: 0,
+                    checksum,
+                    modified_at,
+                })
+            });
+            Reply::Scan(ScanResponse { entries: entries.collect(), reached: scan.range.end })
+        }
+        body => panic!("unexpected {body:?}"),
+    }
+}
+
+fn build_put(size: u64) -> PutObject {
+    let content = ObjectContent { size, ..Default::default() };
+    PutObject {
+        bucket: "photos".into(),
+        key: size.to_string(),
+        content,
+        condition: Condition::None,
+        request_id: None,
+    }
+}
+
+#[tokio::test]
+async fn complete_each_pipelined_operation_once_after_client_is_dropped() {
+    let client = Client::new(start_nodes(&[Behavior::Serve]).await).unwrap();
+    let (sender, mut completions) = mpsc::unbounded_channel();
+    (0..5000).for_each(|tag| client.submit(Operation::PutObject(build_put(tag)), OPTIONS, tag, &sender));
+    drop((client, sender));
+    let mut tags = Vec::new();
+    while let Some(completion) = completions.recv().await {
+        let Ok(Output::Written(written)) = completion.result else { panic!("{completion:?}") };
+        assert_eq!(written.version, completion.tag);
+        tags.push(completion.tag);
+    }
+    tags.sort_unstable();
+    assert!(tags.into_iter().eq(0..5000));
+}
+
+#[tokio::test]
+async fn fail_over_from_hung_and_closed_connections() {
+    let client = Client::new(start_nodes(&[Behavior::Hang, Behavior::Close, Behavior::Serve]).await).unwrap();
+    assert_eq!(client.put_object(build_put(7)).await.unwrap().version, 7);
+}
+
+#[tokio::test]
+async fn delay_requests_to_other_zones() {
+    let zone_round_trip = Duration::from_millis(30);
+    let config = ClientConfig {
+        zone: Some("zone-2".into()),
+        zone_round_trip,
+        ..start_nodes(&[Behavior::Serve]).await
+    };
+    let client = Client::new(config).unwrap();
+    client.put_object(build_put(1)).await.unwrap();
+    let started_at = Instant::now();
+    client.put_object(build_put(2)).await.unwrap();
+    assert!(started_at.elapsed() >= zone_round_trip);
+}
+
+#[tokio::test]
+async fn paginate_until_listing_is_complete() {
+    let client = Client::new(start_nodes(&[Behavior::Serve]).await).unwrap();
+    let request = ListObjects { bucket: "photos".into(), max_keys: Some(2), ..Default::default() };
+    let (mut paginator, mut pages) = (client.paginate_objects(request), Vec::new());
+    while let Some(page) = paginator.fetch_page().await.unwrap() {
+        pages.push(page.objects.into_iter().map(|object| object.key).collect::<String>());
+    }
+    assert_eq!(pages, ["ab", "c"]);
+}
+
+#[tokio::test]
+async fn name_unreachable_endpoint_in_error() {
+    // Bound but not listening, so that no other process can take the port.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let endpoint = socket.local_addr().unwrap().to_string();
+    let client = Client::new(ClientConfig::new(vec![endpoint.clone()])).unwrap();
+    let options = Options::with_timeout(Duration::from_millis(200));
+    let error = client.execute(Operation::PutObject(build_put(1)), options).await.unwrap_err();
+    assert!(error.code == ErrorCode::RetryLater && error.message.contains(&endpoint), "{error}");
+}
+
+#[tokio::test]
+async fn reject_malformed_endpoints() {
+    for endpoints in [vec![], vec!["localhost".into()], vec!["http://localhost:7400".into()]] {
+        assert_eq!(Client::new(ClientConfig::new(endpoints)).unwrap_err().code, ErrorCode::InvalidArgument);
+    }
+}
