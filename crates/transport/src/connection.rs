@@ -19,7 +19,8 @@ const MAX_HELLO_BYTES: usize = 256;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keepalive probes close an idle connection whose remote host has vanished.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
-const KEEPALIVE_PROBE_COUNT: u32 = 3;
+/// Closes an accepted connection whose remote end has stopped reading, or stopped answering probes.
+const ACCEPTED_USER_TIMEOUT: Duration = Duration::from_secs(40);
 /// The first two bytes of a TLS alert record and of a handshake record, as a little-endian integer.
 const TLS_RECORD_PREFIXES: [u16; 2] = [0x0315, 0x0316];
 
@@ -70,9 +71,7 @@ impl Default for DialOptions {
 /// Connects to the node at `address`, a `host:port`. With TLS, the remote certificate must be a node's.
 pub async fn dial(address: &str, hello: &Hello, options: &DialOptions) -> Result<Connection, TransportError> {
     let socket = connect_socket(address, options).await?;
-    configure_socket(&socket)?;
-    let user_timeout_ms = u32::try_from(options.user_timeout.as_millis()).unwrap_or(u32::MAX);
-    sockopt::set_tcp_user_timeout(&socket, user_timeout_ms).map_err(io::Error::from)?;
+    configure_socket(&socket, options.user_timeout)?;
     run_with_timeout("the handshake", options.handshake_timeout, async {
         let stream = match &options.tls {
             None => Stream::from_tcp(socket),
@@ -103,7 +102,7 @@ pub async fn accept(
 
 /// Like [`accept`], without the `Hello` exchange, for HTTP.
 pub async fn accept_stream(socket: TcpStream, tls: Option<&TlsContext>) -> Result<Stream, TransportError> {
-    configure_socket(&socket)?;
+    configure_socket(&socket, ACCEPTED_USER_TIMEOUT)?;
     let Some(tls) = tls else { return Ok(Stream::from_tcp(socket)) };
     run_with_timeout("the TLS handshake", HANDSHAKE_TIMEOUT, async {
         Stream::from_tls(tls.get_acceptor().accept(socket).await?.into())
@@ -156,12 +155,12 @@ async fn connect_socket(address: &str, options: &DialOptions) -> Result<TcpStrea
     Ok(socket)
 }
 
-fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+fn configure_socket(socket: &TcpStream, user_timeout: Duration) -> io::Result<()> {
     socket.set_nodelay(true)?;
+    sockopt::set_tcp_user_timeout(socket, u32::try_from(user_timeout.as_millis()).unwrap_or(u32::MAX))?;
     sockopt::set_socket_keepalive(socket, true)?;
     sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
-    sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
-    Ok(sockopt::set_tcp_keepcnt(socket, KEEPALIVE_PROBE_COUNT)?)
+    Ok(sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?)
 }
 
 /// Each side sends before it checks, so both can report a mismatch.

@@ -1,0 +1,71 @@
+//! The `Hello` exchange over loopback sockets. The TLS tests are in the server crate, which issues certificates.
+
+use tokio::io::AsyncWriteExt;
+use tokio::net::{TcpListener, TcpStream};
+use zonemeta_protocol::{ClusterId, Hello, NodeId, WIRE_VERSION};
+use zonemeta_transport::{Connection, DialOptions, Role, TransportError, accept, dial};
+
+type ConnectionResult = Result<Connection, TransportError>;
+
+fn build_hello(cluster_id: Option<u64>) -> Hello {
+    Hello { wire_version: WIRE_VERSION, cluster_id: cluster_id.map(ClusterId), node_id: Some(NodeId(1)) }
+}
+
+/// Returns the dialing side, then the accepting side.
+async fn connect_pair(dialer_hello: &Hello, acceptor_hello: &Hello) -> (ConnectionResult, ConnectionResult) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, options) = (listener.local_addr().unwrap().to_string(), DialOptions::default());
+    let accepted = async { accept(listener.accept().await.unwrap().0, acceptor_hello, None).await };
+    tokio::join!(dial(&address, dialer_hello, &options), accepted)
+}
+
+async fn open_socket_pair() -> (TcpStream, TcpStream) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    (socket, listener.accept().await.unwrap().0)
+}
+
+async fn send_greeting(greeting: &[u8]) -> TransportError {
+    let (mut socket, accepted) = open_socket_pair().await;
+    socket.write_all(greeting).await.unwrap();
+    accept(accepted, &build_hello(None), None).await.err().expect("the handshake must fail")
+}
+
+#[tokio::test]
+async fn accept_the_same_cluster_and_an_unknown_one() {
+    for cluster_id in [Some(7), None] {
+        let (dialed, accepted) = connect_pair(&build_hello(cluster_id), &build_hello(Some(7))).await;
+        assert_eq!(dialed.unwrap().remote_hello, build_hello(Some(7)));
+        let accepted = accepted.unwrap();
+        assert_eq!(
+            (accepted.remote_hello, accepted.remote_role),
+            (build_hello(cluster_id), Role::Administrator)
+        );
+    }
+}
+
+#[tokio::test]
+async fn refuse_another_cluster_on_both_sides() {
+    let (dialed, accepted) = connect_pair(&build_hello(Some(7)), &build_hello(Some(8))).await;
+    assert_eq!(dialed.err().unwrap().to_string(), "the remote cluster_id is 8; expected 7");
+    assert_eq!(accepted.err().unwrap().to_string(), "the remote cluster_id is 7; expected 8");
+}
+
+#[tokio::test]
+async fn report_another_wire_version_whatever_fields_follow() {
+    assert!(matches!(send_greeting(&[3, 0, 0, 0, 99, 0xFF, 0xFF]).await, TransportError::WireVersion(99)));
+}
+
+#[tokio::test]
+async fn refuse_an_http_request_and_a_malformed_hello() {
+    assert!(matches!(send_greeting(b"POST / HTTP/1.1\r\n").await, TransportError::FrameTooLarge { .. }));
+    let malformed = [2, 0, 0, 0, WIRE_VERSION as u8, 0xFF];
+    assert!(matches!(send_greeting(&malformed).await, TransportError::Malformed(_)));
+}
+
+#[tokio::test]
+async fn time_out_a_silent_dialer() {
+    let (_socket, accepted) = open_socket_pair().await;
+    tokio::time::pause();
+    assert!(matches!(accept(accepted, &build_hello(None), None).await, Err(TransportError::Timeout { .. })));
+}
