@@ -1,5 +1,7 @@
 //! The events of a client history, and their construction from protocol operations.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zonemeta_protocol::{
@@ -74,6 +76,13 @@ pub enum Failure {
     NoResult,
     /// The output does not belong to the operation, which is a violation.
     UnexpectedOutput,
+}
+
+impl Failure {
+    /// Whether a write with this failure may still take effect.
+    pub fn is_outcome_unknown(self) -> bool {
+        !matches!(self, Failure::Error(code) if code != ErrorCode::OutcomeUnknown)
+    }
 }
 
 /// Identifies the content of a put.
@@ -171,6 +180,27 @@ impl ObjectCall {
             ObjectCall::Write { result, .. } => result.err(),
             ObjectCall::Get { result } => result.err(),
             ObjectCall::GetOutcome { result, .. } => result.err(),
+        }
+    }
+}
+
+impl fmt::Display for ObjectCall {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            ObjectCall::Write { uuid, request, result } => {
+                match request.content {
+                    Some(content) => write!(formatter, "put_object content={:016x}", content.summary)?,
+                    None => write!(formatter, "delete_object")?,
+                }
+                write!(formatter, " condition={:?} uuid={uuid:?}: {result:?}", request.condition)
+            }
+            ObjectCall::Get { result: Ok(ReadRecord { version, content }) } => {
+                write!(formatter, "get_object: version={version} content={:016x}", content.summary)
+            }
+            ObjectCall::Get { result } => write!(formatter, "get_object: {result:?}"),
+            ObjectCall::GetOutcome { uuid, result } => {
+                write!(formatter, "get_outcome uuid={uuid}: {result:?}")
+            }
         }
     }
 }
