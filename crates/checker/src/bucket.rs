@@ -146,6 +146,14 @@ impl BucketTimeline {
         deleted_at.and_then(|time| self.creations.find_next(time)).is_some_and(|time| time <= interval.end)
     }
 
+    /// For a bucket that was absent at some time in `interval`, returns the time until which it certainly
+    /// remained absent, if that is after `interval`.
+    pub fn find_absence_end(&self, interval: Interval) -> Option<u64> {
+        // Nothing takes effect at `INFINITY`.
+        let created_at = self.creations.find_next(interval.start).unwrap_or(INFINITY - 1);
+        (created_at > interval.end).then_some(created_at)
+    }
+
     /// Checks that the bucket may have existed at some time in `interval`.
     pub fn check_existence(
         &self,

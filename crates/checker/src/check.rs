@@ -110,7 +110,8 @@ impl Checker<'_> {
         let tasks = pages.iter().zip(resolve_cursors(pages));
         let mut all_findings =
             map_parallel(tasks, self.thread_count, |(page, cursor)| index.check_page(page, cursor));
-        all_findings.extend(key_checker.timeline.events.iter().map(|event| index.check_bucket_event(event)));
+        let timeline = key_checker.timeline;
+        all_findings.extend(timeline.events.iter().map(|event| index.check_bucket_event(event, timeline)));
         for findings in all_findings {
             for (key_index, event) in findings.absent_reads {
                 keys[key_index].1.append_event(&event);

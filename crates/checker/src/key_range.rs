@@ -9,7 +9,7 @@ use std::ops::{ControlFlow, Range};
 use rustc_hash::FxHashMap;
 
 use crate::ViolationKind;
-use crate::bucket::{BucketEvent, BucketResult};
+use crate::bucket::{BucketEvent, BucketResult, BucketTimeline};
 use crate::collector::Conflict;
 use crate::interval::{HullTree, Interval};
 use crate::key::{KeyCall, KeyEvent, KeyLog};
@@ -76,11 +76,17 @@ impl<'a> KeyRangeIndex<'a> {
         KeyRangeIndex { keys, presence_hulls: HullTree::new(hulls), presence }
     }
 
-    pub fn check_bucket_event(&self, event: &BucketEvent) -> RangeFindings {
+    pub fn check_bucket_event(&self, event: &BucketEvent, timeline: &BucketTimeline) -> RangeFindings {
         let mut findings = RangeFindings::default();
         let range = 0..self.keys.len();
         if event.result.implies_absence() {
-            self.add_absent_reads(range, event.interval, &mut findings, |_| Some(KeyCall::BucketAbsent));
+            // The second read catches a put that is concurrent with the deletion, and so could follow the first.
+            let absence_end =
+                timeline.find_absence_end(event.interval).map(|end| Interval { start: end, end });
+            let call = KeyCall::BucketAbsent { call_interval: event.interval };
+            for interval in std::iter::once(event.interval).chain(absence_end) {
+                self.add_absent_reads(range.clone(), interval, &mut findings, |_| Some(call));
+            }
         } else if event.result == BucketResult::BucketNotEmpty
             && !self.may_contain_object(range, event.interval)
         {

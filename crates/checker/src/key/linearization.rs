@@ -176,7 +176,14 @@ impl<'a> Linearizer<'a> {
         let mut candidates = (2 * first_segment..=limit.state).rev();
         let Some(state) = candidates.find(|&state| self.may_satisfy(state, predicate, step.interval.end))
         else {
-            return Err(self.explain_predicate(step, first_segment, limit.step));
+            // If an unknown write explains `step`, it is the later read that is stale.
+            let is_later_read_stale =
+                limit.step.is_some_and(|later| matches!(later.action, Action::ReadWrite(_)))
+                    && self.may_satisfy(limit.state | 1, predicate, step.interval.end);
+            return Err(match is_later_read_stale {
+                true => self.explain_order(step, limit.state / 2, limit),
+                false => self.explain_predicate(step, first_segment, limit.step),
+            });
         };
         let last_segment = state / 2;
         let requires_general_delete = |segment: &Segment| {
@@ -276,7 +283,7 @@ fn classify_step(step: Step) -> (ViolationKind, &'static str) {
             ViolationKind::ListingMissingCommonPrefix,
             "the listing omitted the common prefix of a key that was present throughout",
         ),
-        (_, KeyCall::BucketAbsent) => {
+        (_, KeyCall::BucketAbsent { .. }) => {
             (ViolationKind::BucketEmptiness, "the bucket was deleted while the key was present")
         }
         (Action::ReadPredicate(Predicate::Absent), _) => {

@@ -25,8 +25,10 @@ pub enum KeyCall {
     Unlisted {
         has_common_prefix: bool,
     },
-    /// The key's bucket did not exist.
-    BucketAbsent,
+    /// The call in `call_interval` showed that the key's bucket did not exist.
+    BucketAbsent {
+        call_interval: Interval,
+    },
 }
 
 impl KeyEvent {
@@ -37,7 +39,9 @@ impl KeyEvent {
                 format!("list_objects: version={version} content={summary_digest:016x}")
             }
             KeyCall::Unlisted { .. } => "list_objects: absent".to_owned(),
-            KeyCall::BucketAbsent => "the bucket was deleted or absent".to_owned(),
+            KeyCall::BucketAbsent { call_interval } => {
+                return summarize_event(call_interval, "the bucket was deleted or absent");
+            }
         };
         summarize_event(self.interval, description)
     }

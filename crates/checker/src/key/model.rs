@@ -139,7 +139,7 @@ impl<'a> ModelBuilder<'a> {
             KeyCall::Listed { version, summary_digest } => (version, summary_digest, None),
             KeyCall::Object(ObjectCall::Get { result: Err(Failure::Error(ErrorCode::NoSuchKey)) })
             | KeyCall::Unlisted { .. }
-            | KeyCall::BucketAbsent => {
+            | KeyCall::BucketAbsent { .. } => {
                 self.add_predicate_read(event, Predicate::Absent);
                 return Ok(());
             }
