@@ -6,7 +6,7 @@ use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::{Exp1, Zipf};
 
-use crate::dataset::{GroupDataset, Random, derive_seed};
+use crate::dataset::{GroupDataset, Random, derive_random, derive_seed};
 use crate::workload::{OperationKind, Popularity, Workload, scale_quantity};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +35,13 @@ struct GroupState {
     preload_count: u64,
     /// Objects are created at the end and expired at the start, so the candidates are always contiguous.
     candidates: Range<u64>,
+}
+
+/// The distribution of an operation's object, over a range that is not empty. Sampling Zipf is most of the
+/// schedule's cost, so it is left to the worker that executes the operation.
+enum ObjectChoice {
+    Uniform(Range<u64>),
+    NewestFirst { indexes: Range<u64>, exponent: f64 },
 }
 
 /// Yields operations in order of time, in constant memory.
@@ -74,6 +81,26 @@ impl Schedule {
         self.groups.iter().map(|group| group.candidates.end).collect()
     }
 
+    /// Returns the next operation of a client that `is_included` accepts. The filter changes no operation.
+    pub fn find_operation(&mut self, is_included: impl Fn(u32) -> bool) -> Option<ScheduledOperation> {
+        loop {
+            let group_index = self.draw_arrival()?;
+            let (kind, choice) = self.groups[group_index].draw_operation(self.node_count, &mut self.random);
+            let content_seed = self.random.next_u64();
+            let client_index = self.random.random_range(0..self.client_count);
+            if is_included(client_index) {
+                return Some(ScheduledOperation {
+                    time_ns: (self.time_s * 1e9) as u64,
+                    object_index: choice.draw_object(&mut derive_random(content_seed, 0)),
+                    content_seed,
+                    client_index,
+                    group_index: group_index as u8,
+                    kind,
+                });
+            }
+        }
+    }
+
     /// Advances to the next arrival and returns its group's index.
     fn draw_arrival(&mut self) -> Option<usize> {
         loop {
@@ -90,63 +117,53 @@ impl Schedule {
     }
 }
 
-impl Iterator for Schedule {
-    type Item = ScheduledOperation;
-
-    fn next(&mut self) -> Option<ScheduledOperation> {
-        let group_index = self.draw_arrival()?;
-        let (kind, object_index) = self.groups[group_index].draw_operation(self.node_count, &mut self.random);
-        Some(ScheduledOperation {
-            time_ns: (self.time_s * 1e9) as u64,
-            object_index,
-            content_seed: self.random.next_u64(),
-            client_index: self.random.random_range(0..self.client_count),
-            group_index: group_index as u8,
-            kind,
+impl GroupState {
+    fn draw_operation(&mut self, node_count: usize, random: &mut Random) -> (OperationKind, ObjectChoice) {
+        let kinds = self.kinds.as_ref().expect("a group with a positive weight has a mix");
+        let kind = OperationKind::ALL[random.sample(kinds)];
+        let choice = match kind {
+            OperationKind::Create => None,
+            OperationKind::Expire => self.candidates.next().map(ObjectChoice::from_index),
+            _ => self.draw_choice(node_count, random),
+        };
+        choice.map(|choice| (kind, choice)).unwrap_or_else(|| {
+            self.candidates.end += 1;
+            (OperationKind::Create, ObjectChoice::from_index(self.candidates.end - 1))
         })
+    }
+
+    /// Returns `None` if no key is selectable.
+    fn draw_choice(&self, node_count: usize, random: &mut Random) -> Option<ObjectChoice> {
+        let (candidates, preloaded) = (self.candidates.clone(), self.candidates.start..self.preload_count);
+        let choice = match self.popularity {
+            Popularity::Zipf { exponent } => ObjectChoice::NewestFirst { indexes: preloaded, exponent },
+            Popularity::Latest { exponent } => ObjectChoice::NewestFirst { indexes: candidates, exponent },
+            Popularity::HotSet { keys_per_node, probability } if random.random_bool(probability) => {
+                let start = preloaded.end.saturating_sub(scale_quantity(keys_per_node, node_count));
+                ObjectChoice::Uniform(start.max(preloaded.start)..preloaded.end)
+            }
+            Popularity::Uniform {} | Popularity::HotSet { .. } => ObjectChoice::Uniform(candidates),
+        };
+        let (ObjectChoice::Uniform(indexes) | ObjectChoice::NewestFirst { indexes, .. }) = &choice;
+        (!indexes.is_empty()).then_some(choice)
     }
 }
 
-impl GroupState {
-    fn draw_operation(&mut self, node_count: usize, random: &mut Random) -> (OperationKind, u64) {
-        let kinds = self.kinds.as_ref().expect("a group with a positive weight has a mix");
-        let kind = OperationKind::ALL[random.sample(kinds)];
-        let object_index = match kind {
-            OperationKind::Create => None,
-            OperationKind::Expire => self.candidates.next(),
-            _ => self.draw_object(node_count, random),
-        };
-        object_index.map(|object_index| (kind, object_index)).unwrap_or_else(|| {
-            self.candidates.end += 1;
-            (OperationKind::Create, self.candidates.end - 1)
-        })
+impl ObjectChoice {
+    fn from_index(object_index: u64) -> ObjectChoice {
+        ObjectChoice::Uniform(object_index..object_index + 1)
     }
 
-    fn draw_object(&self, node_count: usize, random: &mut Random) -> Option<u64> {
-        let preloaded = self.candidates.start..self.preload_count;
-        match self.popularity {
-            Popularity::Zipf { exponent } => draw_newest_first(preloaded, exponent, random),
-            Popularity::Latest { exponent } => draw_newest_first(self.candidates.clone(), exponent, random),
-            Popularity::HotSet { keys_per_node, probability } if random.random_bool(probability) => {
-                let start = preloaded.end.saturating_sub(scale_quantity(keys_per_node, node_count));
-                draw_uniform(start.max(preloaded.start)..preloaded.end, random)
-            }
-            Popularity::Uniform {} | Popularity::HotSet { .. } => {
-                draw_uniform(self.candidates.clone(), random)
+    fn draw_object(self, random: &mut Random) -> u64 {
+        match self {
+            ObjectChoice::Uniform(indexes) => random.random_range(indexes),
+            ObjectChoice::NewestFirst { indexes, exponent } => {
+                let count = indexes.end - indexes.start;
+                let ranks = Zipf::new(count as f64, exponent).expect("the exponent is validated");
+                indexes.end - (random.sample(ranks) as u64).min(count)
             }
         }
     }
-}
-
-fn draw_uniform(indexes: Range<u64>, random: &mut Random) -> Option<u64> {
-    (!indexes.is_empty()).then(|| random.random_range(indexes))
-}
-
-fn draw_newest_first(indexes: Range<u64>, exponent: f64, random: &mut Random) -> Option<u64> {
-    let count = indexes.end.saturating_sub(indexes.start);
-    // `Zipf::new` fails for a count of 0.
-    let rank = random.sample(Zipf::new(count as f64, exponent).ok()?) as u64;
-    Some(indexes.end - rank.min(count))
 }
 
 /// Returns the intervals between phase boundaries, last first.

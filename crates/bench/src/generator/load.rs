@@ -83,8 +83,8 @@ pub async fn execute_schedule(worker: &mut WorkerState, context: &LoadContext<'_
         published_at: context.origin,
         summary: LoadSummary::default(),
     };
-    let operations =
-        schedule.by_ref().filter(|scheduled| scheduled.client_index as usize % worker_count == index);
+    let is_own_client = |client_index| client_index as usize % worker_count == index;
+    let operations = std::iter::from_fn(|| schedule.find_operation(is_own_client));
     for (position, scheduled) in operations.enumerate() {
         if position % MAX_BATCH_LENGTH == 0 {
             tokio::task::yield_now().await;

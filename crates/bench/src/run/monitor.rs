@@ -32,13 +32,16 @@ pub struct Monitor<'a> {
     cluster: &'a Cluster<'a>,
     plan: &'a RunPlan,
     elections: Option<ElectionCounter<'a>>,
+    printed_event_count: usize,
+    printed_exit_count: usize,
 }
 
 impl<'a> Monitor<'a> {
     pub fn new(cluster: &'a Cluster<'a>, plan: &'a RunPlan) -> Result<Monitor<'a>> {
         let start_counter =
             |testbed| cluster.runtime.block_on(ElectionCounter::start(testbed, &plan.workload.faults));
-        Ok(Monitor { cluster, plan, elections: cluster.testbed.map(start_counter).transpose()? })
+        let elections = cluster.testbed.map(start_counter).transpose()?;
+        Ok(Monitor { cluster, plan, elections, printed_event_count: 0, printed_exit_count: 0 })
     }
 
     /// Returns at the end of the schedule.
@@ -49,25 +52,35 @@ impl<'a> Monitor<'a> {
         })
     }
 
+    /// Prints the faults and the unexpected exits since the previous call.
+    fn print_events(&mut self, testbed: &Testbed, origin: Instant) {
+        for event in &testbed.get_fault_events()[self.printed_event_count..] {
+            let fault = describe_fault(&self.plan.workload.faults[event.fault_index]);
+            let step = if event.is_revert { "reverted" } else { "applied" };
+            eprintln!("{:7.1} s: {step} {fault}", (event.started_at - origin).as_secs_f64());
+            self.printed_event_count += 1;
+        }
+        for exit in &testbed.get_unexpected_exits()[self.printed_exit_count..] {
+            let time_s = (exit.detected_at - origin).as_secs_f64();
+            eprintln!("{time_s:7.1} s: node {} exited unexpectedly with {}", exit.node_id, exit.status);
+            self.printed_exit_count += 1;
+        }
+    }
+
     async fn report_progress(mut self, context: &LoadContext<'_>) -> Usage {
         let testbed = self.cluster.testbed;
         let read_nodes = || testbed.map(Testbed::get_statistics).unwrap_or_default();
         sleep_until(context.origin.into()).await;
         let (nodes_at_start, start_cpu_time) = (read_nodes(), read_cpu_time(ClockId::ProcessCPUTime));
         let (mut nodes_at_end, mut generator_cpu_time) = (Vec::new(), Duration::ZERO);
-        let mut printed_event_count = 0;
         for second in 1..=self.plan.workload.count_seconds() {
             let time_s = self.plan.workload.duration_s.min(second as f64);
             sleep_until((context.origin + Duration::from_secs_f64(time_s)).into()).await;
             nodes_at_end = read_nodes();
             generator_cpu_time = read_cpu_time(ClockId::ProcessCPUTime) - start_cpu_time;
-            let events = testbed.map(Testbed::get_fault_events).unwrap_or_default();
-            for event in &events[printed_event_count..] {
-                let fault = describe_fault(&self.plan.workload.faults[event.fault_index]);
-                let step = if event.is_revert { "reverted" } else { "applied" };
-                eprintln!("{:7.1} s: {step} {fault}", (event.started_at - context.origin).as_secs_f64());
+            if let Some(testbed) = testbed {
+                self.print_events(testbed, context.origin);
             }
-            printed_event_count = events.len();
             print_progress(time_s, context);
             if let Some(elections) = &mut self.elections {
                 elections.scrape_nodes().await;
@@ -84,8 +97,10 @@ fn print_progress(time_s: f64, context: &LoadContext) {
         std::mem::replace(&mut measurements.recent, Statistics::new(1))
     };
     let counts = recent.summarize_seconds(0..1, |_| true).counts;
-    let [write, lookup, list] = OperationClass::ALL
-        .map(|class| format_latency(recent.summarize_class(0..1, class).get_percentile_ms(990)));
+    let [write, lookup, list] = OperationClass::ALL.map(|class| match recent.summarize_class(0..1, class) {
+        summary if summary.counts.offered == 0 => "none".to_owned(),
+        summary => format_latency(summary.get_percentile_ms(990)),
+    });
     eprintln!("{time_s:7.1} s: {counts}; p99 write {write}, lookup {lookup}, list {list}");
 }
 

@@ -14,7 +14,8 @@ fn build_schedule(
 ) -> (Vec<GroupDataset>, Vec<ScheduledOperation>) {
     let workload = parse_workload(&edit_workload(replacements, suffix), NODE_COUNT).unwrap();
     let datasets = build_datasets(&workload, NODE_COUNT).unwrap();
-    let operations = Schedule::new(&workload, &datasets, NODE_COUNT).collect();
+    let mut schedule = Schedule::new(&workload, &datasets, NODE_COUNT);
+    let operations = std::iter::from_fn(|| schedule.find_operation(|_| true)).collect();
     (datasets, operations)
 }
 
@@ -44,6 +45,15 @@ fn derive_schedule_and_keys_from_seed_only() {
     assert_eq!(datasets[0].locate_object(5), same_datasets[0].locate_object(5));
     assert_ne!(operations[0], other_operations[0]);
     assert_ne!(datasets[0].locate_object(5), other_datasets[0].locate_object(5));
+}
+
+#[test]
+fn keep_operations_when_filtering_by_client() {
+    let (datasets, mut expected) = build_schedule(&[], "");
+    expected.retain(|operation| operation.client_index == 4);
+    let workload = parse_workload(&edit_workload(&[], ""), NODE_COUNT).unwrap();
+    let mut schedule = Schedule::new(&workload, &datasets, NODE_COUNT);
+    assert!(std::iter::from_fn(|| schedule.find_operation(|client_index| client_index == 4)).eq(expected));
 }
 
 #[test]
