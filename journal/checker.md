@@ -80,5 +80,6 @@ objects, and 1% of writes unknown.
 |---|---|---|---|
 | 80 | 8 | 36.7, 28.0, 27.5 s | 4.4 GiB |
 | 1 | 8 | 30.1, 29.1, 30.8 s | 4.6 GiB |
+| 80 | 1 | 126.8 s (one run) | 3.4 GiB |
 
 Each file is read by one thread, so a history should have at least as many files as the check has threads.
