@@ -1,1 +1,38 @@
 //! Node heartbeats, support epochs and disk witnesses.
+//!
+//! Each pair of nodes that share a shard exchanges [`Heartbeat`]s, whatever the number of shards. Nothing
+//! here waits for a disk or a worker. Heartbeats establish two things:
+//!
+//! - **Support.** A node that supports a peer promises, until the support expires, neither to vote nor to
+//!   campaign in shards where it has bound that peer's term to the support's epoch. Expired support never
+//!   resumes under the same epoch. Leaders build their read leases from these promises.
+//! - **Witnesses.** A node remembers how far each peer's log was durable. A peer whose disk has since lost
+//!   that position learns so before anyone accepts a message from it.
+
+mod heartbeat;
+mod peer;
+mod tracker;
+mod view;
+mod witness;
+
+use std::time::Duration;
+
+pub use heartbeat::*;
+pub use tracker::*;
+pub use view::*;
+pub use witness::*;
+
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+/// Support lasts this long from when the supporter sent the latest heartbeat that the peer echoed. Up to
+/// three heartbeat intervals pass before the holder learns of an extension, which leaves 325 ms for delays
+/// after the drift margin.
+pub const SUPPORT_DURATION: Duration = Duration::from_millis(500);
+/// The holder shortens support by this fraction. Leases are safe while monotonic clock rates differ by less.
+pub const DRIFT_MARGIN: f64 = 0.05;
+/// A worker that is silent for this long, or a log write that takes this long, is hung. A write can queue
+/// behind one sync before its own, so syncs of up to half of this are merely slow.
+pub const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Workers send a frame to each peer at least this often.
+pub const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
+/// A data connection that delivers no frame for this long is broken.
+pub const DATA_TIMEOUT: Duration = Duration::from_secs(2);

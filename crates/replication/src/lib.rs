@@ -1,6 +1,31 @@
 //! Multi-Raft: replicas, elections, leases, snapshots and replica replacement.
+//!
+//! A [`Replica`] wraps one raft-rs node. It performs no I/O: it reads and appends to its worker's
+//! [`Environment`]. Deviations from the Raft paper and from the usual way to host raft-rs:
+//!
+//! - Raft never ticks. Node-level support from `zonemeta-liveness` replaces heartbeats and election timeouts.
+//! - Reads use a lease built from that support. ReadIndex and the lease of raft-rs are unused, because the
+//!   first can return a stale index and the second checks no clock.
+//! - Snapshots are streamed outside raft-rs, which only learns that one has ended.
+//! - Messages and entries have their own encoding, so protobuf never parses network input.
 
+mod command;
+mod environment;
+mod log_record;
+mod log_store;
+mod membership;
+mod message;
+mod recovery;
+mod replica;
+mod replica_rows;
 pub mod row_keys;
 mod state_machine;
 
+pub use environment::*;
+pub use log_record::LogRecord;
+pub use membership::ReplicaId;
+pub use message::ShardMessage;
+pub use recovery::{LogReplay, RecoveredReplica};
+pub use replica::{JobOutput, LeaderHint, Replica};
+pub use replica_rows::{create_initial_replicas, has_replicas};
 pub use state_machine::*;

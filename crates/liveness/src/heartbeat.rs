@@ -1,0 +1,56 @@
+//! The inputs of liveness: heartbeats from peers and reports from local workers.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{ClusterId, MonotonicTime, NodeId};
+
+use crate::{Witness, WitnessList};
+
+/// One datagram. It may be lost, duplicated, reordered or delayed without limit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub cluster_id: ClusterId,
+    pub from: NodeId,
+    pub to: NodeId,
+    pub(crate) sender: Witness,
+    /// On the sender's clock. The receiver only echoes it.
+    pub(crate) sent_at: MonotonicTime,
+    pub(crate) wall_ms: u64,
+    /// Whether the sender's workers and log make progress, and the receiver's frames reach it.
+    pub(crate) is_healthy: bool,
+    pub(crate) disk: DiskCondition,
+    /// What the sender has seen of the receiver's disks.
+    pub(crate) witnesses: WitnessList,
+    pub(crate) echo: Option<Echo>,
+}
+
+/// Acknowledges the latest heartbeat received, which proves connectivity in both directions and that its
+/// witnesses were checked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Echo {
+    pub nonce: u64,
+    pub sent_at: MonotonicTime,
+    /// The support's epoch, and its duration from the arrival of the echoed heartbeat.
+    pub support: Option<(u64, Duration)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskCondition {
+    /// The recent time from submitting a log write to its sync.
+    pub sync_latency: Duration,
+    /// Whether too little space is left for new objects.
+    pub is_full: bool,
+}
+
+/// Sent by each worker every [`crate::HEARTBEAT_INTERVAL`]. Its arrival shows that the worker runs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct WorkerReport {
+    pub worker_index: usize,
+    pub log_sequence: u64,
+    /// When the worker submitted its oldest log write that is not synced yet.
+    pub unsynced_since: Option<MonotonicTime>,
+    pub disk: DiskCondition,
+    /// The senders of the frames received since the previous report.
+    pub senders: Vec<(NodeId, Witness)>,
+}

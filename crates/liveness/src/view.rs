@@ -1,0 +1,56 @@
+//! The immutable summary of liveness that workers read.
+
+use zonemeta_protocol::{MonotonicTime, NodeId};
+
+use crate::{DiskCondition, Incarnation, WitnessList};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Support {
+    pub epoch: u64,
+    /// On the local clock.
+    pub expires_at: MonotonicTime,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PeerView {
+    pub node_id: NodeId,
+    /// The incarnation that most recently passed the witness check in both directions. Frames from any other
+    /// are dropped.
+    pub incarnation: Option<Incarnation>,
+    /// The epoch under which this node supports the peer. Only a later view ends it: a worker never judges
+    /// its expiry by the clock, because the liveness thread may have extended it meanwhile.
+    pub granted_epoch: Option<u64>,
+    /// When `granted_epoch` began.
+    pub granted_since: MonotonicTime,
+    /// The peer's support for this node, which may have expired.
+    pub received_support: Option<Support>,
+    /// When the latest heartbeat that extended `granted_epoch` arrived.
+    pub heard_at: MonotonicTime,
+    /// The peer's wall clock minus the local monotonic clock.
+    pub wall_offset_ms: i64,
+    pub disk: DiskCondition,
+    pub witnesses: WitnessList,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LivenessView {
+    /// False until support granted before a restart has expired and peers have had time to object to the
+    /// disk. No replica sends or receives a message before then.
+    pub is_started: bool,
+    /// Increases when `is_started`, a peer's incarnation or a support epoch changes.
+    pub generation: u64,
+    pub disk: DiskCondition,
+    /// Sorted by node ID.
+    pub peers: Vec<PeerView>,
+}
+
+impl LivenessView {
+    pub fn find_peer(&self, node_id: NodeId) -> Option<&PeerView> {
+        self.peers.binary_search_by_key(&node_id, |peer| peer.node_id).ok().map(|index| &self.peers[index])
+    }
+
+    /// Returns the peer if this node supports it.
+    pub fn find_live_peer(&self, node_id: NodeId) -> Option<&PeerView> {
+        self.find_peer(node_id).filter(|peer| peer.granted_epoch.is_some())
+    }
+}

@@ -1,0 +1,81 @@
+//! Detection of a disk that lost writes after it had synced them.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use zonemeta_protocol::DiskId;
+
+const MAX_WITNESS_COUNT: usize = 4;
+const MAX_HISTORY_LENGTH: usize = 256;
+
+/// One run of a node on one disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incarnation {
+    pub disk_id: DiskId,
+    /// Counts the starts on the disk. A rolled-back disk repeats numbers.
+    pub number: u64,
+    /// Random, so it never repeats.
+    pub nonce: u64,
+}
+
+/// The claim that the log was durable up to `log_sequence` during `incarnation`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    pub incarnation: Incarnation,
+    pub log_sequence: u64,
+}
+
+/// The highest position seen in each of a peer's latest incarnations, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessList(SmallVec<[Witness; MAX_WITNESS_COUNT]>);
+
+impl WitnessList {
+    pub(crate) fn record_witness(&mut self, witness: Witness) {
+        match self.0.iter_mut().find(|known| known.incarnation == witness.incarnation) {
+            Some(known) => known.log_sequence = known.log_sequence.max(witness.log_sequence),
+            None => {
+                if self.0.len() >= MAX_WITNESS_COUNT {
+                    self.0.remove(0);
+                }
+                self.0.push(witness);
+            }
+        }
+    }
+}
+
+/// The log position at which each of a disk's latest incarnations started, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskHistory(Vec<Witness>);
+
+impl DiskHistory {
+    pub fn get_latest_start(&self) -> Option<Witness> {
+        self.0.last().copied()
+    }
+
+    /// Adds an incarnation. The history must be durable before a peer hears of it.
+    pub fn record_start(&mut self, disk_id: DiskId, nonce: u64, log_sequence: u64) -> Incarnation {
+        let number = self.0.last().map_or(1, |start| start.incarnation.number + 1);
+        if self.0.len() == MAX_HISTORY_LENGTH {
+            self.0.remove(0);
+        }
+        let incarnation = Incarnation { disk_id, number, nonce };
+        self.0.push(Witness { incarnation, log_sequence });
+        incarnation
+    }
+
+    /// Describes a witness that proves that this disk has lost synced writes, if `witnesses` has one.
+    pub(crate) fn find_objection(&self, witnesses: &WitnessList) -> Option<String> {
+        let oldest = self.0.first()?.incarnation;
+        witnesses.0.iter().find_map(|&Witness { incarnation, log_sequence }| {
+            if incarnation.disk_id != oldest.disk_id || incarnation.number < oldest.number {
+                return None;
+            }
+            let Some(index) = self.0.iter().position(|start| start.incarnation == incarnation) else {
+                return Some(format!("incarnation {}, which the disk does not record", incarnation.number));
+            };
+            let recovered_sequence = self.0.get(index + 1)?.log_sequence;
+            (log_sequence > recovered_sequence).then(|| {
+                format!("log sequence {log_sequence}, but the disk recovered only {recovered_sequence}")
+            })
+        })
+    }
+}

@@ -1,0 +1,19 @@
+//! The content of a log entry. The entry that a new leader appends is empty.
+
+use serde::{Deserialize, Serialize};
+
+use crate::membership::MembershipChange;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Command<'a> {
+    /// A [`crate::Proposal`].
+    ChangeRows {
+        #[serde(with = "serde_bytes")]
+        machine_state: &'a [u8],
+        #[serde(with = "serde_bytes")]
+        batch: &'a [u8],
+    },
+    ChangeMembership(MembershipChange),
+    /// Each replica computes a digest of its rows as of this entry.
+    Verify,
+}

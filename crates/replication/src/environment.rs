@@ -1,0 +1,127 @@
+//! What all replicas of one worker share: their inputs, their limits and the effects that they produce.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use zonemeta_liveness::LivenessView;
+use zonemeta_protocol::{DiskId, MonotonicTime, NodeId, Now, ShardId, codec};
+use zonemeta_storage::{Engine, StorageResult};
+
+use crate::{JobOutput, LogRecord, ShardMessage};
+
+#[derive(Clone, Debug)]
+pub struct ReplicationSettings {
+    /// Row bytes per snapshot message.
+    pub snapshot_chunk_bytes: usize,
+    /// The rate at which one worker sends snapshots, and the rate at which it receives them.
+    pub snapshot_bytes_per_second: u64,
+    /// How long a preferred node must have been live before leadership returns to it.
+    pub leader_return_delay: Duration,
+}
+
+impl Default for ReplicationSettings {
+    fn default() -> ReplicationSettings {
+        ReplicationSettings {
+            snapshot_chunk_bytes: 256 << 10,
+            snapshot_bytes_per_second: 8 << 20,
+            leader_return_delay: Duration::from_secs(3),
+        }
+    }
+}
+
+impl ReplicationSettings {
+    /// Returns the time that `size_bytes` of a snapshot take at the configured rate.
+    pub(crate) fn compute_snapshot_time(&self, size_bytes: usize) -> Duration {
+        Duration::from_secs_f64(size_bytes as f64 / self.snapshot_bytes_per_second as f64)
+    }
+}
+
+/// Runs on the background pool. Its output goes to [`crate::Replica::handle_job_output`].
+pub type ReplicaJob = Box<dyn FnOnce(&dyn Engine) -> StorageResult<JobOutput> + Send>;
+
+/// Spaces out uses of a resource. It allows a burst of one timer interval, so that the timer's granularity
+/// does not lower the rate.
+#[derive(Default)]
+pub(crate) struct Pacer {
+    available_at: MonotonicTime,
+}
+
+impl Pacer {
+    pub fn is_available(&self, now: MonotonicTime) -> bool {
+        self.available_at <= now + zonemeta_liveness::HEARTBEAT_INTERVAL
+    }
+
+    pub fn reserve_time(&mut self, now: MonotonicTime, duration: Duration) {
+        self.available_at = self.available_at.max(now) + duration;
+    }
+}
+
+pub struct Environment {
+    pub node_id: NodeId,
+    pub disk_id: DiskId,
+    pub settings: ReplicationSettings,
+    pub engine: Arc<dyn Engine>,
+    pub now: Now,
+    pub view: Arc<LivenessView>,
+    /// The latest result of [`Engine::get_write_pressure`].
+    pub write_pressure: f64,
+
+    pub messages: Vec<(NodeId, ShardMessage)>,
+    pub jobs: Vec<(ShardId, ReplicaJob)>,
+    /// Encoded [`LogRecord`]s that the worker submits as write number `log_write_number`.
+    pub log_buffer: Vec<u8>,
+    pub log_write_number: u64,
+    /// Elections won by this worker's replicas, including transfers.
+    pub election_count: u64,
+    /// Leadership transfers that this worker's replicas have started.
+    pub transfer_count: u64,
+
+    pub(crate) rng: SmallRng,
+    pub(crate) transfer_pacer: Pacer,
+    pub(crate) snapshot_send_pacer: Pacer,
+    pub(crate) snapshot_receive_pacer: Pacer,
+    /// Each snapshot being sent holds a clone, so the reference count limits their number.
+    pub(crate) snapshot_permit: Arc<()>,
+}
+
+impl Environment {
+    pub fn new(
+        node_id: NodeId,
+        disk_id: DiskId,
+        settings: ReplicationSettings,
+        engine: Arc<dyn Engine>,
+        view: Arc<LivenessView>,
+        seed: u64,
+    ) -> Environment {
+        Environment {
+            node_id,
+            disk_id,
+            settings,
+            engine,
+            now: Now::default(),
+            view,
+            write_pressure: 0.0,
+            messages: Vec::new(),
+            jobs: Vec::new(),
+            log_buffer: Vec::new(),
+            log_write_number: 1,
+            election_count: 0,
+            transfer_count: 0,
+            rng: SmallRng::seed_from_u64(seed),
+            transfer_pacer: Pacer::default(),
+            snapshot_send_pacer: Pacer::default(),
+            snapshot_receive_pacer: Pacer::default(),
+            snapshot_permit: Arc::new(()),
+        }
+    }
+
+    pub fn append_log_record(&mut self, record: &LogRecord) {
+        codec::encode_into(record, &mut self.log_buffer);
+    }
+
+    pub(crate) fn send_message(&mut self, message: ShardMessage) {
+        self.messages.push((message.to.get_node_id(), message));
+    }
+}

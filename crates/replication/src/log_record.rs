@@ -1,0 +1,83 @@
+//! What workers write to the shared log. One write holds the records of all of a worker's replicas.
+
+use bytes::Bytes;
+use raft::prelude::{Entry, EntryType, HardState};
+use serde::{Deserialize, Serialize};
+use zonemeta_liveness::WitnessList;
+use zonemeta_protocol::{NodeId, ShardId};
+
+use crate::ReplicaId;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct EntryId {
+    pub index: u64,
+    pub term: u64,
+}
+
+/// An entry in the log or in a message. Its index follows from its position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StoredEntry {
+    pub term: u64,
+    pub is_membership_change: bool,
+    pub data: Bytes,
+}
+
+impl StoredEntry {
+    pub fn build_entry(&self, index: u64) -> Entry {
+        self.clone().into_entry(index)
+    }
+
+    pub fn into_entry(self, index: u64) -> Entry {
+        let entry_type =
+            if self.is_membership_change { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
+        Entry { entry_type, term: self.term, index, data: self.data, ..Entry::default() }
+    }
+}
+
+impl From<Entry> for StoredEntry {
+    fn from(entry: Entry) -> StoredEntry {
+        let is_membership_change = entry.entry_type != EntryType::EntryNormal;
+        StoredEntry { term: entry.term, is_membership_change, data: entry.data }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct VoteState {
+    pub term: u64,
+    pub vote: u64,
+    /// Written with every append, so that a restarted replica knows of every committed membership change
+    /// except the last in its log.
+    pub commit_index: u64,
+}
+
+impl From<HardState> for VoteState {
+    fn from(state: HardState) -> VoteState {
+        VoteState { term: state.term, vote: state.vote, commit_index: state.commit }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum LogChange {
+    /// Replaces the entries from `first_index` on. `entries` is empty if only the vote changed.
+    Append { first_index: u64, entries: Vec<StoredEntry> },
+    /// Restates all entries after the applied one. Once the engine has flushed that entry, the replica
+    /// needs no earlier record.
+    Checkpoint { applied: EntryId, entries: Vec<StoredEntry> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaRecord {
+    pub(crate) shard_id: ShardId,
+    pub(crate) replica_id: ReplicaId,
+    pub(crate) vote_state: VoteState,
+    pub(crate) change: LogChange,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LogRecord {
+    Replica(ReplicaRecord),
+    /// Replaces the previous record of this kind.
+    Witnesses(Vec<(NodeId, WitnessList)>),
+    /// Tests that the disk of an idle worker still completes writes.
+    Probe,
+}

@@ -1,0 +1,134 @@
+//! A replica's retained entries. They are all in memory; the shared log is read only at recovery.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+
+use raft::prelude::{Entry, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+
+use crate::ReplicaId;
+use crate::log_record::{EntryId, StoredEntry};
+
+/// The memory that an entry uses beyond its data.
+const ENTRY_OVERHEAD_BYTES: usize = size_of::<StoredEntry>() + 48;
+
+#[derive(Debug, Default)]
+pub(crate) struct LogStore {
+    /// The entry before the first retained one.
+    base: EntryId,
+    entries: VecDeque<StoredEntry>,
+    size_bytes: usize,
+    /// Read once, when the raft-rs node is created.
+    pub initial_state: RaftState,
+    /// Followers whose next entry is no longer retained.
+    pub snapshot_requests: RefCell<Vec<ReplicaId>>,
+}
+
+impl LogStore {
+    pub fn new(base: EntryId) -> LogStore {
+        LogStore { base, ..LogStore::default() }
+    }
+
+    pub fn get_base(&self) -> EntryId {
+        self.base
+    }
+
+    pub fn get_last_index(&self) -> u64 {
+        self.base.index + self.entries.len() as u64
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    pub fn find_term(&self, index: u64) -> Option<u64> {
+        match index.checked_sub(self.base.index)? {
+            0 => Some(self.base.term),
+            offset => self.entries.get(offset as usize - 1).map(|entry| entry.term),
+        }
+    }
+
+    pub fn contains_entry(&self, id: EntryId) -> bool {
+        self.find_term(id.index) == Some(id.term)
+    }
+
+    pub fn iter_entries_after(&self, index: u64) -> impl Iterator<Item = &StoredEntry> {
+        self.entries.range((index - self.base.index) as usize..)
+    }
+
+    /// Replaces the entries from `first_index` on.
+    pub fn append_entries(&mut self, first_index: u64, entries: impl IntoIterator<Item = StoredEntry>) {
+        assert!(
+            self.base.index < first_index && first_index <= self.get_last_index() + 1,
+            "first_index {first_index} is outside the log from {} to {}",
+            self.base.index,
+            self.get_last_index()
+        );
+        for entry in self.entries.drain((first_index - self.base.index - 1) as usize..) {
+            self.size_bytes -= entry.data.len() + ENTRY_OVERHEAD_BYTES;
+        }
+        for entry in entries {
+            self.size_bytes += entry.data.len() + ENTRY_OVERHEAD_BYTES;
+            self.entries.push_back(entry);
+        }
+    }
+
+    /// Drops the entries up to and including `index`.
+    pub fn truncate_prefix(&mut self, index: u64) {
+        while self.base.index < index {
+            let entry = self.entries.pop_front().expect("index must not exceed the last entry's");
+            self.size_bytes -= entry.data.len() + ENTRY_OVERHEAD_BYTES;
+            self.base = EntryId { index: self.base.index + 1, term: entry.term };
+        }
+        if self.entries.capacity() > 4 * self.entries.len() + 1024 {
+            self.entries.shrink_to(2 * self.entries.len());
+        }
+    }
+}
+
+impl raft::Storage for LogStore {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial_state.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _context: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.base.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let max_size_bytes = max_size.into().unwrap_or(u64::MAX);
+        let mut size_bytes = 0;
+        let mut entries = Vec::new();
+        for (index, entry) in (low..high).zip(self.iter_entries_after(low - 1)) {
+            size_bytes += entry.data.len() as u64;
+            if size_bytes > max_size_bytes && !entries.is_empty() {
+                break;
+            }
+            entries.push(entry.build_entry(index));
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        let error = if index < self.base.index { StorageError::Compacted } else { StorageError::Unavailable };
+        self.find_term(index).ok_or_else(|| error.into())
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.get_last_index())
+    }
+
+    fn snapshot(&self, _request_index: u64, to: u64) -> raft::Result<Snapshot> {
+        self.snapshot_requests.borrow_mut().push(ReplicaId(to));
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

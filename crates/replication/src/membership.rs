@@ -1,0 +1,138 @@
+//! The replicas of a shard, and the steps that replace one.
+
+use raft::prelude::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{DiskId, NodeId};
+
+/// A Raft ID: a number that the shard never reuses, above the node ID in the low 16 bits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ReplicaId(pub(crate) u64);
+
+impl ReplicaId {
+    pub fn get_node_id(self) -> NodeId {
+        NodeId(self.0 as u16)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Role {
+    Voter,
+    Learner,
+    /// Votes only in the new half of a joint configuration.
+    Incoming,
+    /// Votes only in the old half of a joint configuration.
+    Outgoing,
+}
+
+/// A replica lives on one disk. A node that lost the disk has lost the replica's votes and
+/// acknowledgements, so it never uses that ID again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Member {
+    pub id: ReplicaId,
+    pub disk_id: DiskId,
+    pub role: Role,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum MembershipChange {
+    AddLearner {
+        node_id: NodeId,
+        disk_id: DiskId,
+    },
+    RemoveLearner(ReplicaId),
+    /// Both are in one zone, so each half of the joint configuration has one voter per zone.
+    EnterJoint {
+        learner: ReplicaId,
+        voter: ReplicaId,
+    },
+    LeaveJoint,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Membership {
+    pub members: Vec<Member>,
+    last_replica_number: u64,
+}
+
+impl Membership {
+    pub fn add_member(&mut self, node_id: NodeId, disk_id: DiskId, role: Role) -> ReplicaId {
+        self.last_replica_number += 1;
+        let id = ReplicaId(self.last_replica_number << 16 | u64::from(node_id.0));
+        self.members.push(Member { id, disk_id, role });
+        id
+    }
+
+    pub fn find_member(&self, id: ReplicaId) -> Option<&Member> {
+        self.members.iter().find(|member| member.id == id)
+    }
+
+    pub fn find_role(&self, role: Role) -> Option<&Member> {
+        self.members.iter().find(|member| member.role == role)
+    }
+
+    /// Iterates over the voters of both halves.
+    pub fn iter_voters(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.role != Role::Learner)
+    }
+
+    /// Returns the highest value that a majority of each half of the configuration reaches.
+    pub fn find_quorum_value<T: Ord + Copy>(&self, get_value: impl Fn(&Member) -> T) -> T {
+        let find_in_half = |excluded: Role| {
+            let mut values: Vec<T> =
+                self.iter_voters().filter(|member| member.role != excluded).map(&get_value).collect();
+            values.sort_unstable();
+            values[(values.len() - 1) / 2]
+        };
+        find_in_half(Role::Incoming).min(find_in_half(Role::Outgoing))
+    }
+
+    /// Applies `change`, and returns its equivalent for raft-rs.
+    pub fn apply_change(&mut self, change: MembershipChange) -> ConfChangeV2 {
+        let mut raft_change = ConfChangeV2::default();
+        let steps = match change {
+            MembershipChange::AddLearner { node_id, disk_id } => {
+                vec![(ConfChangeType::AddLearnerNode, self.add_member(node_id, disk_id, Role::Learner))]
+            }
+            MembershipChange::RemoveLearner(id) => {
+                self.members.retain(|member| member.id != id);
+                vec![(ConfChangeType::RemoveNode, id)]
+            }
+            MembershipChange::EnterJoint { learner, voter } => {
+                self.set_role(|member| member.id == learner, Role::Incoming);
+                self.set_role(|member| member.id == voter, Role::Outgoing);
+                raft_change.transition = ConfChangeTransition::Explicit;
+                vec![(ConfChangeType::AddNode, learner), (ConfChangeType::RemoveNode, voter)]
+            }
+            MembershipChange::LeaveJoint => {
+                self.members.retain(|member| member.role != Role::Outgoing);
+                self.set_role(|member| member.role == Role::Incoming, Role::Voter);
+                Vec::new()
+            }
+        };
+        for (change_type, id) in steps {
+            raft_change.changes.push(ConfChangeSingle { change_type, node_id: id.0, ..Default::default() });
+        }
+        raft_change
+    }
+
+    fn set_role(&mut self, is_selected: impl Fn(&Member) -> bool, role: Role) {
+        self.members.iter_mut().filter(|member| is_selected(member)).for_each(|member| member.role = role);
+    }
+
+    pub fn build_conf_state(&self) -> ConfState {
+        let list_ids = |roles: &[Role]| {
+            self.members
+                .iter()
+                .filter(|member| roles.contains(&member.role))
+                .map(|member| member.id.0)
+                .collect()
+        };
+        let is_joint = self.find_role(Role::Outgoing).is_some();
+        ConfState {
+            voters: list_ids(&[Role::Voter, Role::Incoming]),
+            voters_outgoing: if is_joint { list_ids(&[Role::Voter, Role::Outgoing]) } else { Vec::new() },
+            learners: list_ids(&[Role::Learner]),
+            ..ConfState::default()
+        }
+    }
+}

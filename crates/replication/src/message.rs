@@ -1,0 +1,166 @@
+//! The messages between the replicas of a shard. Any of them may be lost, duplicated or reordered.
+
+use bytes::Bytes;
+use raft::prelude::{Message, MessageType};
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{ShardDescriptor, ShardId};
+use zonemeta_storage::WriteBatch;
+
+use crate::ReplicaId;
+use crate::log_record::{EntryId, StoredEntry};
+use crate::membership::Membership;
+use crate::replica_rows::AppliedState;
+
+/// The context by which raft-rs marks the vote request of a transfer.
+const TRANSFER_CONTEXT: &[u8] = b"CampaignTransfer";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardMessage {
+    pub shard_id: ShardId,
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    pub(crate) body: Body,
+}
+
+impl ShardMessage {
+    /// Returns an upper estimate of the encoded size.
+    pub fn estimate_size_bytes(&self) -> usize {
+        128 + match &self.body {
+            Body::Raft(message) => message.entries.iter().map(|entry| entry.data.len() + 16).sum(),
+            Body::SnapshotOffer(_) => 4096,
+            Body::SnapshotChunk { batch, .. } => batch.0.len(),
+            _ => 0,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Raft(RaftMessage),
+    /// From a bound follower that has received a vote request: does the receiver still lead `term`?
+    CheckLeader {
+        term: u64,
+    },
+    /// The sender no longer leads `term`, so the receiver's binding to it is void.
+    Release {
+        term: u64,
+    },
+    /// From a replica that has no usable rows, or does not exist yet.
+    RequestSnapshot,
+    /// Part 0 of a snapshot.
+    SnapshotOffer(Box<SnapshotOffer>),
+    SnapshotChunk {
+        snapshot_id: u64,
+        part_number: u64,
+        batch: WriteBatch,
+        is_last: bool,
+    },
+    /// The receiver has stored `part_number`, and asks for the next part.
+    SnapshotAcknowledgement {
+        snapshot_id: u64,
+        part_number: u64,
+    },
+    /// The receiver has installed the snapshot, does not need it, or does not know it.
+    SnapshotEnd {
+        snapshot_id: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SnapshotOffer {
+    /// Random. It distinguishes two transfers of the same state.
+    pub snapshot_id: u64,
+    pub term: u64,
+    /// The entry before the first that the leader retains.
+    pub log_base: EntryId,
+    pub descriptor: ShardDescriptor,
+    pub membership: Membership,
+    pub applied: AppliedState,
+}
+
+/// The raft-rs messages that cross the network. Proposals are not among them: a write is evaluated in one
+/// term, and must not be appended in another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    Append,
+    AppendResponse,
+    #[default]
+    Heartbeat,
+    HeartbeatResponse,
+    PreVote,
+    PreVoteResponse,
+    Vote,
+    VoteResponse,
+    TimeoutNow,
+}
+
+/// In the order of [`Kind`].
+const MESSAGE_TYPES: [(Kind, MessageType); 9] = [
+    (Kind::Append, MessageType::MsgAppend),
+    (Kind::AppendResponse, MessageType::MsgAppendResponse),
+    (Kind::Heartbeat, MessageType::MsgHeartbeat),
+    (Kind::HeartbeatResponse, MessageType::MsgHeartbeatResponse),
+    (Kind::PreVote, MessageType::MsgRequestPreVote),
+    (Kind::PreVoteResponse, MessageType::MsgRequestPreVoteResponse),
+    (Kind::Vote, MessageType::MsgRequestVote),
+    (Kind::VoteResponse, MessageType::MsgRequestVoteResponse),
+    (Kind::TimeoutNow, MessageType::MsgTimeoutNow),
+];
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RaftMessage {
+    pub kind: Kind,
+    pub term: u64,
+    pub index: u64,
+    pub log_term: u64,
+    pub commit_index: u64,
+    pub commit_term: u64,
+    pub reject_hint: Option<u64>,
+    pub is_transfer: bool,
+    pub entries: Vec<StoredEntry>,
+    /// From a follower: the support epoch to which it has bound `term`.
+    pub bound_epoch: Option<u64>,
+    /// From a leader: every replica has the entries up to this index.
+    pub replicated_index: u64,
+}
+
+impl RaftMessage {
+    pub fn from_raft(message: Message) -> RaftMessage {
+        let &(kind, _) = MESSAGE_TYPES
+            .iter()
+            .find(|(_, message_type)| *message_type == message.msg_type)
+            .unwrap_or_else(|| panic!("{:?} must not be transmitted", message.msg_type));
+        RaftMessage {
+            kind,
+            term: message.term,
+            index: message.index,
+            log_term: message.log_term,
+            commit_index: message.commit,
+            commit_term: message.commit_term,
+            reject_hint: message.reject.then_some(message.reject_hint),
+            is_transfer: message.context == TRANSFER_CONTEXT,
+            entries: message.entries.into_iter().map(StoredEntry::from).collect(),
+            bound_epoch: None,
+            replicated_index: 0,
+        }
+    }
+
+    pub fn into_raft(self, from: ReplicaId, to: ReplicaId) -> Message {
+        let entries = self.entries.into_iter().zip(self.index.saturating_add(1)..);
+        Message {
+            msg_type: MESSAGE_TYPES[self.kind as usize].1,
+            from: from.0,
+            to: to.0,
+            term: self.term,
+            index: self.index,
+            log_term: self.log_term,
+            commit: self.commit_index,
+            commit_term: self.commit_term,
+            reject: self.reject_hint.is_some(),
+            reject_hint: self.reject_hint.unwrap_or(0),
+            context: Bytes::from_static(if self.is_transfer { TRANSFER_CONTEXT } else { &[] }),
+            entries: entries.map(|(entry, index)| entry.into_entry(index)).collect(),
+            ..Message::default()
+        }
+    }
+}

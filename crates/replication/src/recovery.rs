@@ -1,0 +1,115 @@
+//! Rebuilds replicas from the shared log and the engine.
+
+use std::collections::BTreeMap;
+
+use zonemeta_liveness::WitnessList;
+use zonemeta_protocol::{NodeId, ShardId, codec};
+use zonemeta_storage::{Engine, StorageError, StorageResult};
+
+use crate::ReplicaId;
+use crate::log_record::{LogChange, LogRecord, ReplicaRecord, VoteState};
+use crate::log_store::LogStore;
+use crate::replica_rows::{self, AppliedState, ReplicaHeader};
+
+pub struct RecoveredReplica {
+    pub(crate) header: ReplicaHeader,
+    pub(crate) applied: AppliedState,
+    pub(crate) vote_state: VoteState,
+    pub(crate) log: LogStore,
+}
+
+impl RecoveredReplica {
+    pub fn get_shard_id(&self) -> ShardId {
+        self.header.descriptor.id
+    }
+}
+
+/// Accumulates the retained writes of the shared log, in order.
+#[derive(Default)]
+pub struct LogReplay {
+    replicas: BTreeMap<(ShardId, ReplicaId), (VoteState, LogStore)>,
+    witnesses: BTreeMap<NodeId, WitnessList>,
+}
+
+impl LogReplay {
+    pub fn replay_write(&mut self, mut bytes: &[u8]) -> StorageResult<()> {
+        while !bytes.is_empty() {
+            let record;
+            (record, bytes) = codec::decode_prefix(bytes)?;
+            match record {
+                LogRecord::Replica(record) => self.replay_record(record)?,
+                LogRecord::Witnesses(witnesses) => self.witnesses = witnesses.into_iter().collect(),
+                LogRecord::Probe => {}
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get_witnesses(&self, node_id: NodeId) -> WitnessList {
+        self.witnesses.get(&node_id).cloned().unwrap_or_default()
+    }
+
+    fn replay_record(&mut self, record: ReplicaRecord) -> StorageResult<()> {
+        let key = (record.shard_id, record.replica_id);
+        match record.change {
+            LogChange::Checkpoint { applied, entries } => {
+                let (vote_state, log) = self.replicas.entry(key).or_default();
+                *vote_state = record.vote_state;
+                // Earlier entries are kept, because the engine may not have flushed `applied`.
+                if !log.contains_entry(applied) {
+                    *log = LogStore::new(applied);
+                }
+                log.append_entries(applied.index + 1, entries);
+            }
+            LogChange::Append { first_index, entries } => {
+                // The log is released only up to a checkpoint, which supersedes any append before it.
+                let Some((vote_state, log)) = self.replicas.get_mut(&key) else { return Ok(()) };
+                *vote_state = record.vote_state;
+                if first_index <= log.get_base().index || first_index > log.get_last_index() + 1 {
+                    return Err(StorageError::Corruption(format!(
+                        "shard {} appends at index {first_index} to a log that ends at {}",
+                        record.shard_id,
+                        log.get_last_index()
+                    )));
+                }
+                log.append_entries(first_index, entries);
+            }
+        }
+        Ok(())
+    }
+
+    /// Joins the replayed log with the replicas in `engine`. Fails if the engine has lost flushed writes.
+    pub fn recover_replicas(mut self, engine: &dyn Engine) -> StorageResult<Vec<RecoveredReplica>> {
+        let mut replicas = Vec::new();
+        for (header, applied) in replica_rows::load_replicas(engine)? {
+            let shard_id = header.descriptor.id;
+            let (mut vote_state, mut log) =
+                self.replicas.remove(&(shard_id, header.replica_id)).unwrap_or_default();
+            self.replicas.retain(|&key, _| key.0 != shard_id || key.1 > header.replica_id);
+            if log.get_base().index > applied.entry.index {
+                return Err(StorageError::Corruption(format!(
+                    "shard {shard_id} has applied index {}, but its log starts after {}",
+                    applied.entry.index,
+                    log.get_base().index
+                )));
+            }
+            // The engine is ahead of the log after bootstrap, or after a crash that follows a snapshot.
+            if !log.contains_entry(applied.entry) {
+                log = LogStore::new(applied.entry);
+            }
+            if vote_state.term < applied.entry.term {
+                vote_state = VoteState { term: applied.entry.term, ..VoteState::default() };
+            }
+            vote_state.commit_index =
+                vote_state.commit_index.clamp(applied.entry.index, log.get_last_index());
+            replicas.push(RecoveredReplica { header, applied, vote_state, log });
+        }
+        // A replica that the engine lacks was still receiving its first snapshot, unless its log has entries.
+        match self.replicas.iter().find(|(_, (_, log))| log.get_last_index() > 0) {
+            Some(((shard_id, _), _)) => {
+                Err(StorageError::Corruption(format!("shard {shard_id} is in the log but not in the engine")))
+            }
+            None => Ok(replicas),
+        }
+    }
+}

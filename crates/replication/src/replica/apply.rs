@@ -1,0 +1,81 @@
+//! Applies committed entries to the engine.
+
+use bytes::Bytes;
+use raft::prelude::Entry;
+use zonemeta_protocol::codec;
+use zonemeta_storage::{StorageResult, WriteBatch, WriteBatchBuilder};
+
+use super::Replica;
+use crate::Environment;
+use crate::command::Command;
+use crate::log_record::EntryId;
+use crate::membership::MembershipChange;
+
+impl Replica {
+    /// Returns how many of `entries` are proposals of the current term.
+    pub(super) fn apply_entries(
+        &mut self,
+        environment: &mut Environment,
+        entries: Vec<Entry>,
+    ) -> StorageResult<usize> {
+        if entries.is_empty() || self.header.installing_index.is_some() {
+            return Ok(0);
+        }
+        let mut proposal_count = 0;
+        let mut batches = Vec::with_capacity(entries.len() + 1);
+        for entry in entries {
+            let expected_index = self.applied.entry.index + 1;
+            assert_eq!(entry.index, expected_index, "shard {} skipped an entry", self.get_shard_id());
+            self.applied.entry = EntryId { index: entry.index, term: entry.term };
+            if entry.data.is_empty() {
+                continue;
+            }
+            match codec::decode(&entry.data)? {
+                Command::ChangeRows { machine_state, batch } => {
+                    self.applied.machine_state = Bytes::copy_from_slice(machine_state);
+                    batches.push(WriteBatch(entry.data.slice_ref(batch)));
+                    proposal_count += usize::from(entry.term == self.node.raft.term);
+                }
+                Command::ChangeMembership(change) => {
+                    batches.push(self.apply_membership_change(environment, change))
+                }
+                Command::Verify => {
+                    self.write_applied_rows(environment, &mut batches)?;
+                    self.start_digest(environment);
+                }
+            }
+        }
+        self.write_applied_rows(environment, &mut batches)?;
+        self.node.advance_apply_to(self.applied.entry.index);
+        Ok(proposal_count)
+    }
+
+    fn write_applied_rows(
+        &self,
+        environment: &Environment,
+        batches: &mut Vec<WriteBatch>,
+    ) -> StorageResult<()> {
+        let mut builder = WriteBatchBuilder::default();
+        self.applied.put_row(self.get_shard_id(), &mut builder);
+        batches.push(builder.take_batch());
+        environment.engine.write(batches)?;
+        batches.clear();
+        Ok(())
+    }
+
+    fn apply_membership_change(
+        &mut self,
+        environment: &mut Environment,
+        change: MembershipChange,
+    ) -> WriteBatch {
+        tracing::debug!(shard_id = self.get_shard_id().0, ?change, "applying a membership change");
+        let raft_change = self.header.membership.apply_change(change);
+        if let Err(error) = self.node.apply_conf_change(&raft_change) {
+            panic!("shard {} cannot apply {change:?}: {error}", self.get_shard_id());
+        }
+        self.update_followers(environment);
+        let mut builder = WriteBatchBuilder::default();
+        self.header.put_row(&mut builder);
+        builder.take_batch()
+    }
+}

@@ -1,0 +1,207 @@
+//! Bindings, votes and campaigns.
+//!
+//! A follower binds its leader's term to the epoch of its node's support for the leader's node. While bound,
+//! it neither votes nor campaigns. The binding ends with the epoch, with a release from the leader, with a
+//! transfer, or when a later term has a leader. Every unbound voter campaigns, the successor first.
+
+use std::time::Duration;
+
+use raft::StateRole;
+use rand::RngExt;
+use zonemeta_liveness::SUPPORT_DURATION;
+use zonemeta_protocol::{MonotonicTime, NodeId};
+
+use super::Replica;
+use crate::message::{Body, Kind, RaftMessage};
+use crate::{Environment, ReplicaId};
+
+/// The time that an election is given, apart from its log syncs.
+const CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+
+#[derive(Clone, Copy)]
+pub(super) struct Binding {
+    pub leader: ReplicaId,
+    term: u64,
+    epoch: u64,
+}
+
+/// The survivors of a failure notice it up to a heartbeat interval apart. The later one keeps the earlier
+/// one's request, so that the election needs no retry.
+struct DeferredVote {
+    candidate: ReplicaId,
+    message: RaftMessage,
+    received_at: MonotonicTime,
+}
+
+#[derive(Default)]
+pub(super) struct Election {
+    pub binding: Option<Binding>,
+    deferred_vote: Option<DeferredVote>,
+    campaign_at: Option<MonotonicTime>,
+    campaign_count: u32,
+}
+
+impl Election {
+    pub fn find_bound_epoch(&self, leader: ReplicaId, term: u64) -> Option<u64> {
+        self.binding
+            .filter(|binding| binding.leader == leader && binding.term == term)
+            .map(|binding| binding.epoch)
+    }
+}
+
+impl Replica {
+    /// `leader` leads the current term.
+    pub(super) fn bind_to_leader(&mut self, environment: &mut Environment, leader: ReplicaId) {
+        let term = self.node.raft.term;
+        let epoch = environment.view.find_peer(leader.get_node_id()).and_then(|peer| peer.granted_epoch);
+        let binding = epoch.map(|epoch| Binding { leader, term, epoch });
+        if self.election.binding.is_none_or(|previous| previous.term != term) {
+            self.election.deferred_vote = None;
+        }
+        self.election.binding = binding;
+        if binding.is_some() {
+            self.election.campaign_at = None;
+            self.election.campaign_count = 0;
+        }
+    }
+
+    /// Ends the binding if its epoch has ended. An unbound replica starts its campaigns afresh, because the
+    /// set of live voters has changed.
+    pub(super) fn review_binding(&mut self, environment: &mut Environment) {
+        match self.election.binding {
+            Some(binding) => {
+                let peer = environment.view.find_peer(binding.leader.get_node_id());
+                if peer.and_then(|peer| peer.granted_epoch) != Some(binding.epoch) {
+                    self.end_binding(environment);
+                }
+            }
+            None if self.election.campaign_at.is_none() => self.schedule_first_campaign(environment, None),
+            None => self.election.campaign_count = 0,
+        }
+    }
+
+    fn end_binding(&mut self, environment: &mut Environment) {
+        let failed_node = self.election.binding.take().map(|binding| binding.leader.get_node_id());
+        self.schedule_first_campaign(environment, failed_node);
+        if let Some(vote) = self.election.deferred_vote.take()
+            && environment.now.monotonic - vote.received_at < SUPPORT_DURATION
+        {
+            self.handle_vote_request(environment, vote.candidate, vote.message);
+        }
+    }
+
+    fn schedule_first_campaign(&mut self, environment: &mut Environment, failed_node: Option<NodeId>) {
+        let successor = self.header.descriptor.nodes.iter().copied().find(|&node_id| {
+            node_id == environment.node_id
+                || (Some(node_id) != failed_node && self.is_voter_node_live(environment, node_id))
+        });
+        self.election.campaign_count = 0;
+        if successor == Some(environment.node_id) {
+            self.start_campaign(environment);
+        } else {
+            self.delay_campaign(environment);
+        }
+    }
+
+    pub(super) fn handle_vote_request(
+        &mut self,
+        environment: &mut Environment,
+        from: ReplicaId,
+        message: RaftMessage,
+    ) {
+        if message.is_transfer {
+            // The leader of the previous term ordered this election, and gave up its lease before.
+            self.election.binding.take_if(|binding| binding.term < message.term);
+        } else if self.has_lease(environment) {
+            return self.node.ping();
+        }
+        if let Some(binding) = self.election.binding {
+            self.send_body(environment, binding.leader, Body::CheckLeader { term: binding.term });
+            let received_at = environment.now.monotonic;
+            self.election.deferred_vote = Some(DeferredVote { candidate: from, message, received_at });
+            return;
+        }
+        let is_candidate_behind = !self.node.raft.raft_log.is_up_to_date(message.index, message.log_term);
+        let is_pre_vote = message.kind == Kind::PreVote;
+        self.step_raft(environment, from, message);
+        // A candidate with a shorter log cannot win this vote, so waiting for it would only lose time.
+        let raft = &self.node.raft;
+        let is_undecided = raft.state == StateRole::Follower && self.election.campaign_count == 0;
+        if is_pre_vote && is_candidate_behind && is_undecided {
+            self.start_campaign(environment);
+        }
+    }
+
+    /// A replica that has stepped down never leads the same term again, so the answer is final.
+    pub(super) fn handle_leader_check(&mut self, environment: &mut Environment, from: ReplicaId, term: u64) {
+        if self.leadership.is_none() || self.node.raft.term != term {
+            self.send_body(environment, from, Body::Release { term });
+        }
+    }
+
+    pub(super) fn handle_release(&mut self, environment: &mut Environment, from: ReplicaId, term: u64) {
+        if self.election.find_bound_epoch(from, term).is_some() {
+            self.end_binding(environment);
+        }
+    }
+
+    pub(super) fn handle_transfer_order(
+        &mut self,
+        environment: &mut Environment,
+        from: ReplicaId,
+        message: RaftMessage,
+    ) {
+        if message.term == self.node.raft.term && self.header.installing_index.is_none() {
+            self.election.binding = None;
+            self.step_raft(environment, from, message);
+            self.delay_campaign(environment);
+        }
+    }
+
+    pub(super) fn tick_campaign(&mut self, environment: &mut Environment) -> bool {
+        if self.election.binding.is_some() {
+            return false;
+        }
+        match self.election.campaign_at {
+            None => self.delay_campaign(environment),
+            Some(campaign_at) if campaign_at <= environment.now.monotonic => self.start_campaign(environment),
+            Some(_) => {}
+        }
+        self.election.campaign_at.is_some()
+    }
+
+    /// A vote or a vote request has just left, after its sync. The election's time counts from here, so a
+    /// slow disk does not restart it.
+    pub(super) fn restart_campaign_timer(&mut self, environment: &mut Environment) {
+        if self.election.campaign_at.is_some() && self.node.raft.leader_id == raft::INVALID_ID {
+            self.delay_campaign(environment);
+        }
+    }
+
+    fn start_campaign(&mut self, environment: &mut Environment) {
+        let is_eligible = self.node.raft.promotable() && self.header.installing_index.is_none();
+        if !is_eligible || !self.has_live_quorum(environment) {
+            self.election.campaign_at = None;
+            return;
+        }
+        if self.unsynced.is_empty() {
+            self.node.campaign().expect("a campaign has no error case");
+            self.election.campaign_count += 1;
+        }
+        self.delay_campaign(environment);
+    }
+
+    pub(super) fn delay_campaign(&mut self, environment: &mut Environment) {
+        let backoff = 1 << self.election.campaign_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
+        let timeout = (CAMPAIGN_TIMEOUT * backoff + self.estimate_election_sync_time(environment))
+            .mul_f64(environment.rng.random_range(1.0..1.5));
+        self.election.campaign_at = Some(environment.now.monotonic + timeout);
+    }
+
+    /// The candidate's sync and the voter's are sequential.
+    pub(super) fn estimate_election_sync_time(&self, environment: &Environment) -> Duration {
+        let peer_latencies = self.iter_live_voters(environment).map(|peer| peer.disk.sync_latency);
+        2 * peer_latencies.fold(environment.view.disk.sync_latency, Duration::max).min(Duration::from_secs(5))
+    }
+}

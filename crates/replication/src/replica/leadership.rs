@@ -1,0 +1,183 @@
+//! The leader's state, its read lease, and retransmission to its followers.
+
+use std::time::Duration;
+
+use zonemeta_protocol::MonotonicTime;
+
+use super::Replica;
+use super::snapshot_sender::SnapshotSender;
+use super::transfer::Transfer;
+use crate::membership::Member;
+use crate::message::RaftMessage;
+use crate::{Environment, ReplicaId};
+
+/// A follower that is behind and has acknowledged nothing for this long gets a Raft heartbeat.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(100);
+
+pub(super) struct Follower {
+    pub member: Member,
+    /// The support epoch to which the follower has bound this term.
+    bound_epoch: Option<u64>,
+    /// The follower's matched index when the retransmission timer started, and that time.
+    waiting_since: Option<(u64, MonotonicTime)>,
+    pub needs_snapshot: bool,
+    pub snapshot_sender: Option<SnapshotSender>,
+}
+
+impl Follower {
+    /// Returns when the follower's promise not to vote ends, or `None` if it is not bound to its node's
+    /// latest support.
+    pub fn find_promise_expiry(&self, environment: &Environment) -> Option<MonotonicTime> {
+        let support = environment.view.find_peer(self.member.id.get_node_id())?.received_support?;
+        (self.bound_epoch == Some(support.epoch)).then_some(support.expires_at)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Leadership {
+    pub followers: Vec<Follower>,
+    /// A cached lower bound. Promises only get longer, so only a membership change resets it.
+    lease_expires_at: MonotonicTime,
+    pub transfer: Option<Transfer>,
+}
+
+impl Leadership {
+    pub fn find_follower(&self, id: ReplicaId) -> Option<&Follower> {
+        self.followers.iter().find(|follower| follower.member.id == id)
+    }
+
+    pub fn find_follower_mut(&mut self, id: ReplicaId) -> Option<&mut Follower> {
+        self.followers.iter_mut().find(|follower| follower.member.id == id)
+    }
+
+    /// The transfer order may be delayed without limit and still force an election, so this lasts for the
+    /// rest of the term.
+    fn has_ordered_transfer(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| transfer.is_ordered)
+    }
+}
+
+impl Replica {
+    /// Returns the term if this replica leads it and has applied all entries of earlier terms.
+    pub fn get_serving_term(&self) -> Option<u64> {
+        let term = self.node.raft.term;
+        let is_leading =
+            self.leadership.as_ref().is_some_and(|leadership| !leadership.has_ordered_transfer());
+        (is_leading && self.applied.entry.term == term).then_some(term)
+    }
+
+    /// Whether no other replica can have been elected by `environment.now`.
+    pub fn has_lease(&mut self, environment: &Environment) -> bool {
+        let Some(leadership) =
+            self.leadership.as_mut().filter(|leadership| !leadership.has_ordered_transfer())
+        else {
+            return false;
+        };
+        if leadership.lease_expires_at <= environment.now.monotonic {
+            leadership.lease_expires_at = self.header.membership.find_quorum_value(|member| {
+                if member.id == self.header.replica_id {
+                    return MonotonicTime(u64::MAX);
+                }
+                let follower = leadership.find_follower(member.id);
+                follower.and_then(|follower| follower.find_promise_expiry(environment)).unwrap_or_default()
+            });
+        }
+        environment.now.monotonic < leadership.lease_expires_at
+    }
+
+    pub(super) fn get_matched_index(&self, id: ReplicaId) -> u64 {
+        self.node.raft.prs().get(id.0).map_or(0, |progress| progress.matched)
+    }
+
+    /// Whether only entries in flight separate the follower from the commit index.
+    pub(super) fn is_caught_up(&self, id: ReplicaId) -> bool {
+        let matched_index = self.get_matched_index(id);
+        matched_index >= self.node.store().get_base().index
+            && matched_index + super::MAX_INFLIGHT_APPEND_COUNT as u64 >= self.node.raft.raft_log.committed
+    }
+
+    /// Makes the followers match the membership.
+    pub(super) fn update_followers(&mut self, environment: &mut Environment) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let membership = &self.header.membership;
+        leadership.lease_expires_at = MonotonicTime::default();
+        leadership.followers.retain(|follower| membership.find_member(follower.member.id).is_some());
+        for &member in membership.members.iter().filter(|member| member.id != self.header.replica_id) {
+            match leadership.find_follower_mut(member.id) {
+                Some(follower) => follower.member = member,
+                None => leadership.followers.push(Follower {
+                    member,
+                    bound_epoch: None,
+                    waiting_since: None,
+                    needs_snapshot: false,
+                    snapshot_sender: None,
+                }),
+            }
+        }
+        self.restart_replication(environment);
+    }
+
+    pub(super) fn record_binding(
+        &mut self,
+        environment: &Environment,
+        from: ReplicaId,
+        message: &RaftMessage,
+    ) {
+        let leadership = self.leadership.as_mut().filter(|_| message.term == self.node.raft.term);
+        // A reordered response must not replace a binding to the latest epoch.
+        if let Some(follower) = leadership.and_then(|leadership| leadership.find_follower_mut(from))
+            && message.bound_epoch.is_some()
+            && follower.find_promise_expiry(environment).is_none()
+        {
+            follower.bound_epoch = message.bound_epoch;
+        }
+    }
+
+    /// Stops streaming entries to failed followers, and contacts live ones that must bind again.
+    pub(super) fn restart_replication(&mut self, environment: &Environment) {
+        let Some(leadership) = &self.leadership else { return };
+        let mut has_unbound_follower = false;
+        for follower in &leadership.followers {
+            if Self::find_live_member(environment, &follower.member).is_none() {
+                self.node.report_unreachable(follower.member.id.0);
+            } else if follower.find_promise_expiry(environment).is_none() {
+                has_unbound_follower = true;
+            }
+        }
+        if has_unbound_follower {
+            self.node.ping();
+        }
+    }
+
+    /// Returns whether a live follower lacks an entry, the commit index or a binding.
+    pub(super) fn retransmit_entries(&mut self, environment: &Environment) -> bool {
+        let Some(leadership) = &mut self.leadership else { return false };
+        let (raft, now) = (&self.node.raft, environment.now.monotonic);
+        let mut has_timed_out = false;
+        for follower in &mut leadership.followers {
+            let progress = raft.prs().get(follower.member.id.0).expect("every member has a progress");
+            let is_behind = progress.matched < raft.raft_log.last_index()
+                || progress.committed_index < raft.raft_log.committed
+                || follower.find_promise_expiry(environment).is_none();
+            if !is_behind || Self::find_live_member(environment, &follower.member).is_none() {
+                follower.waiting_since = None;
+                continue;
+            }
+            match follower.waiting_since {
+                Some((matched, since)) if matched == progress.matched => {
+                    if now - since < RETRANSMISSION_TIMEOUT {
+                        continue;
+                    }
+                    has_timed_out = true;
+                }
+                _ => {}
+            }
+            follower.waiting_since = Some((progress.matched, now));
+        }
+        let is_waiting = leadership.followers.iter().any(|follower| follower.waiting_since.is_some());
+        if has_timed_out {
+            self.node.ping();
+        }
+        is_waiting
+    }
+}

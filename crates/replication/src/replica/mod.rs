@@ -1,0 +1,268 @@
+//! One replica of one shard: its state, and the dispatch of its inputs.
+//!
+//! Call [`Replica::advance`] after any other method that takes `&mut self`.
+
+mod apply;
+mod election;
+mod leadership;
+mod persistence;
+mod replacement;
+mod snapshot_receiver;
+mod snapshot_sender;
+mod status;
+mod transfer;
+mod verification;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use raft::prelude::{Entry, EntryType, HardState};
+use raft::{Config, RaftState, RawNode, StateRole};
+use zonemeta_protocol::{ReplicaDigest, ShardDescriptor, ShardId, codec};
+use zonemeta_storage::StorageResult;
+
+use self::election::Election;
+use self::leadership::Leadership;
+use self::persistence::UnsyncedReady;
+use self::snapshot_receiver::SnapshotReceiver;
+use self::snapshot_sender::Chunk;
+pub use self::status::LeaderHint;
+use crate::command::Command;
+use crate::log_store::LogStore;
+use crate::message::{Body, Kind, RaftMessage};
+use crate::replica_rows::{AppliedState, ReplicaHeader};
+use crate::{Environment, Proposal, RecoveredReplica, ReplicaId, ShardMessage};
+
+/// With [`MAX_APPEND_BYTES`], bounds the bytes in flight to one follower at 1 MiB, plus oversized entries.
+const MAX_INFLIGHT_APPEND_COUNT: usize = 16;
+const MAX_APPEND_BYTES: u64 = 64 << 10;
+
+/// The result of a [`crate::ReplicaJob`].
+pub struct JobOutput(JobResult);
+
+enum JobResult {
+    ChunkRead { snapshot_id: u64, chunk: Chunk },
+    SnapshotFlushed,
+    Verified(ReplicaDigest),
+}
+
+pub struct Replica {
+    header: ReplicaHeader,
+    applied: AppliedState,
+    node: RawNode<LogStore>,
+    unsynced: VecDeque<UnsyncedReady>,
+    election: Election,
+    /// Present exactly while raft-rs is in the leader state.
+    leadership: Option<Leadership>,
+    snapshot_receiver: Option<SnapshotReceiver>,
+    /// Every replica has the entries up to this index, so none will ask for them.
+    replicated_index: u64,
+    verification: Option<ReplicaDigest>,
+}
+
+impl Replica {
+    pub fn new(environment: &mut Environment, recovered: RecoveredReplica) -> Replica {
+        let RecoveredReplica { header, applied, vote_state, mut log } = recovered;
+        let hard_state = HardState {
+            term: vote_state.term,
+            vote: vote_state.vote,
+            commit: vote_state.commit_index,
+            ..HardState::default()
+        };
+        log.initial_state = RaftState::new(hard_state, header.membership.build_conf_state());
+        let config = Config {
+            id: header.replica_id.0,
+            applied: applied.entry.index,
+            max_size_per_msg: MAX_APPEND_BYTES,
+            max_inflight_msgs: MAX_INFLIGHT_APPEND_COUNT,
+            pre_vote: true,
+            // Without ticks, `check_quorum` would make followers ignore vote requests forever.
+            check_quorum: false,
+            // Followers learn the commit index from the next append, or from a retransmission when idle.
+            skip_bcast_commit: true,
+            ..Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let node = RawNode::new(&config, log, &logger).expect("the Raft configuration is valid");
+        let mut replica = Replica {
+            header,
+            applied,
+            node,
+            unsynced: VecDeque::new(),
+            election: Election::default(),
+            leadership: None,
+            snapshot_receiver: None,
+            replicated_index: 0,
+            verification: None,
+        };
+        // After a snapshot, `vote_state` may hold a vote that is not durable yet.
+        replica.write_checkpoint(environment);
+        replica.wait_for_log_write(environment);
+        replica
+    }
+
+    pub fn get_descriptor(&self) -> &ShardDescriptor {
+        &self.header.descriptor
+    }
+
+    pub fn get_replica_id(&self) -> ReplicaId {
+        self.header.replica_id
+    }
+
+    pub fn get_applied_index(&self) -> u64 {
+        self.applied.entry.index
+    }
+
+    pub fn get_machine_state(&self) -> &Bytes {
+        &self.applied.machine_state
+    }
+
+    fn get_shard_id(&self) -> ShardId {
+        self.header.descriptor.id
+    }
+
+    /// Requires [`Replica::get_serving_term`] to be the term in which `proposal` was evaluated.
+    pub fn propose_changes(&mut self, proposal: &Proposal) {
+        self.propose_command(&Command::ChangeRows {
+            machine_state: &proposal.machine_state,
+            batch: &proposal.batch.0,
+        });
+    }
+
+    /// Appends directly, because a `MsgPropose` would parse membership changes as protobuf, and would be
+    /// forwarded if this replica were not the leader. Returns the entry's index.
+    fn propose_command(&mut self, command: &Command) -> u64 {
+        assert!(
+            self.get_serving_term().is_some(),
+            "shard {} proposed while not serving",
+            self.get_shard_id()
+        );
+        let raft = &mut self.node.raft;
+        let index = raft.raft_log.last_index() + 1;
+        let mut entry = Entry { data: codec::encode(command).into_boxed_slice().into(), ..Entry::default() };
+        if matches!(command, Command::ChangeMembership(_)) {
+            entry.entry_type = EntryType::EntryConfChangeV2;
+            raft.pending_conf_index = index;
+        }
+        assert!(raft.append_entry(&mut [entry]), "the size of uncommitted entries has no limit");
+        raft.bcast_append();
+        index
+    }
+
+    /// `message.to` must be this replica.
+    pub fn handle_message(
+        &mut self,
+        environment: &mut Environment,
+        message: ShardMessage,
+    ) -> StorageResult<()> {
+        let from = message.from;
+        match message.body {
+            Body::Raft(message) => self.handle_raft_message(environment, from, message),
+            Body::CheckLeader { term } => self.handle_leader_check(environment, from, term),
+            Body::Release { term } => self.handle_release(environment, from, term),
+            Body::RequestSnapshot => self.handle_snapshot_request(environment, from),
+            Body::SnapshotOffer(offer) => self.handle_snapshot_offer(environment, from, *offer)?,
+            Body::SnapshotChunk { snapshot_id, part_number, batch, is_last } => {
+                self.handle_snapshot_chunk(environment, from, snapshot_id, part_number, batch, is_last)?;
+            }
+            Body::SnapshotAcknowledgement { snapshot_id, part_number } => {
+                self.handle_snapshot_acknowledgement(environment, snapshot_id, part_number);
+            }
+            Body::SnapshotEnd { snapshot_id } => self.end_snapshot(snapshot_id),
+        }
+        Ok(())
+    }
+
+    fn handle_raft_message(&mut self, environment: &mut Environment, from: ReplicaId, message: RaftMessage) {
+        match message.kind {
+            Kind::PreVote | Kind::Vote => self.handle_vote_request(environment, from, message),
+            Kind::Append | Kind::Heartbeat => self.handle_leader_message(environment, from, message),
+            Kind::TimeoutNow => self.handle_transfer_order(environment, from, message),
+            Kind::AppendResponse | Kind::HeartbeatResponse => {
+                self.record_binding(environment, from, &message);
+                self.step_raft(environment, from, message);
+            }
+            Kind::PreVoteResponse | Kind::VoteResponse => self.step_raft(environment, from, message),
+        }
+    }
+
+    fn handle_leader_message(
+        &mut self,
+        environment: &mut Environment,
+        from: ReplicaId,
+        mut message: RaftMessage,
+    ) {
+        if self.header.installing_index.is_some() {
+            // The term and the binding still advance.
+            message = RaftMessage { kind: Kind::Heartbeat, term: message.term, ..RaftMessage::default() };
+            self.send_body(environment, from, Body::RequestSnapshot);
+        }
+        let (term, replicated_index) = (message.term, message.replicated_index);
+        self.step_raft(environment, from, message);
+        if self.node.raft.term == term {
+            self.replicated_index = self.replicated_index.max(replicated_index);
+            self.bind_to_leader(environment, from);
+        }
+    }
+
+    fn step_raft(&mut self, environment: &mut Environment, from: ReplicaId, message: RaftMessage) {
+        // The only possible error is a response from a replica that has left the configuration.
+        let _ = self.node.step(message.into_raft(from, self.header.replica_id));
+        self.update_role(environment);
+    }
+
+    /// Keeps `leadership` consistent with the state of raft-rs.
+    fn update_role(&mut self, environment: &mut Environment) {
+        let (shard_id, term) = (self.get_shard_id().0, self.node.raft.term);
+        match (self.node.raft.state == StateRole::Leader, self.leadership.is_some()) {
+            (true, false) => {
+                tracing::debug!(shard_id, term, "became leader");
+                environment.election_count += 1;
+                self.election = Election::default();
+                self.leadership = Some(Leadership::default());
+                self.update_followers(environment);
+            }
+            (false, true) => {
+                tracing::debug!(shard_id, term, "stepped down");
+                self.leadership = None;
+                self.delay_campaign(environment);
+            }
+            _ => {}
+        }
+    }
+
+    /// Call when the generation of the liveness view has changed.
+    pub fn handle_liveness_change(&mut self, environment: &mut Environment) {
+        if self.leadership.is_some() {
+            self.restart_replication(environment);
+        } else {
+            self.review_binding(environment);
+        }
+    }
+
+    /// Runs the timers. Returns whether any is still needed; if not, none is until the next input.
+    pub fn handle_tick(&mut self, environment: &mut Environment) -> bool {
+        if self.leadership.is_none() {
+            return self.tick_campaign(environment) | self.acknowledge_snapshot_part(environment);
+        }
+        self.retransmit_entries(environment)
+            | self.tick_snapshots(environment)
+            | self.replace_lost_replica(environment)
+            | self.tick_transfer(environment)
+    }
+
+    pub fn handle_job_output(&mut self, environment: &mut Environment, output: JobOutput) {
+        match output.0 {
+            JobResult::ChunkRead { snapshot_id, chunk } => {
+                self.handle_chunk_read(environment, snapshot_id, chunk)
+            }
+            JobResult::SnapshotFlushed => self.finish_installation(environment),
+            JobResult::Verified(digest) => self.record_digest(digest),
+        }
+    }
+
+    fn send_body(&self, environment: &mut Environment, to: ReplicaId, body: Body) {
+        let (shard_id, from) = (self.get_shard_id(), self.header.replica_id);
+        environment.send_message(ShardMessage { shard_id, from, to, body });
+    }
+}

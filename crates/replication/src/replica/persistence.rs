@@ -1,0 +1,133 @@
+//! Turns the output of raft-rs into log records and messages, in the order that durability requires.
+
+use raft::prelude::Message;
+use zonemeta_storage::StorageResult;
+
+use super::Replica;
+use crate::log_record::{LogChange, ReplicaRecord, StoredEntry};
+use crate::message::{Body, RaftMessage};
+use crate::{Environment, LogRecord, ReplicaId};
+
+/// Output of raft-rs that takes effect once log write `write_number` is synced.
+pub(super) struct UnsyncedReady {
+    write_number: u64,
+    ready_number: u64,
+    messages: Vec<Message>,
+}
+
+impl Replica {
+    /// Emits pending log records and messages, and applies committed entries. Returns how many of those were
+    /// proposals of the current term.
+    pub fn advance(&mut self, environment: &mut Environment) -> StorageResult<usize> {
+        let mut proposal_count = 0;
+        while self.node.has_ready() {
+            let mut ready = self.node.ready();
+            // A leader's appends leave before its own write is synced.
+            self.send_raft_messages(environment, ready.take_messages());
+            let (committed_entries, messages) =
+                (ready.take_committed_entries(), ready.take_persisted_messages());
+            let (ready_number, must_sync) = (ready.number(), ready.must_sync());
+            if must_sync {
+                let entries = ready.take_entries();
+                let log = self.node.mut_store();
+                let first_index = entries.first().map_or(log.get_last_index() + 1, |entry| entry.index);
+                let entries: Vec<StoredEntry> = entries.into_iter().map(StoredEntry::from).collect();
+                log.append_entries(first_index, entries.iter().cloned());
+                self.write_log_record(environment, LogChange::Append { first_index, entries });
+            }
+            self.node.advance_append_async(ready);
+            if must_sync {
+                let write_number = environment.log_write_number;
+                self.unsynced.push_back(UnsyncedReady { write_number, ready_number, messages });
+            } else if let Some(previous) = self.unsynced.back_mut() {
+                // These messages may acknowledge the previous write again.
+                previous.ready_number = ready_number;
+                previous.messages.extend(messages);
+            } else {
+                self.finish_ready(environment, ready_number, messages);
+            }
+            proposal_count += self.apply_entries(environment, committed_entries)?;
+        }
+        self.collect_snapshot_requests(environment);
+        self.truncate_replicated_entries();
+        Ok(proposal_count)
+    }
+
+    /// Holds back all later messages until the log write being built is synced.
+    pub(super) fn wait_for_log_write(&mut self, environment: &Environment) {
+        let write_number = environment.log_write_number;
+        self.unsynced.push_back(UnsyncedReady { write_number, ready_number: 0, messages: Vec::new() });
+    }
+
+    pub fn has_unsynced_writes(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
+    /// The worker's log writes up to `write_number` are durable.
+    pub fn handle_log_synced(&mut self, environment: &mut Environment, write_number: u64) {
+        while let Some(ready) = self.unsynced.pop_front_if(|ready| ready.write_number <= write_number) {
+            self.finish_ready(environment, ready.ready_number, ready.messages);
+            if self.unsynced.is_empty() {
+                self.restart_campaign_timer(environment);
+            }
+        }
+    }
+
+    fn finish_ready(&mut self, environment: &mut Environment, ready_number: u64, messages: Vec<Message>) {
+        self.node.on_persist_ready(ready_number);
+        self.send_raft_messages(environment, messages);
+    }
+
+    fn send_raft_messages(&self, environment: &mut Environment, messages: Vec<Message>) {
+        for message in messages {
+            let to = ReplicaId(message.to);
+            let mut message = RaftMessage::from_raft(message);
+            message.bound_epoch = self.election.find_bound_epoch(to, message.term);
+            message.replicated_index = self.replicated_index;
+            self.send_body(environment, to, Body::Raft(message));
+        }
+    }
+
+    /// Restates the replica in the log. Call only directly after [`Replica::advance`].
+    pub fn write_checkpoint(&self, environment: &mut Environment) {
+        let applied = self.applied.entry;
+        let entries = self.node.store().iter_entries_after(applied.index).cloned().collect();
+        self.write_log_record(environment, LogChange::Checkpoint { applied, entries });
+    }
+
+    fn write_log_record(&self, environment: &mut Environment, change: LogChange) {
+        environment.append_log_record(&LogRecord::Replica(ReplicaRecord {
+            shard_id: self.get_shard_id(),
+            replica_id: self.header.replica_id,
+            vote_state: self.node.raft.hard_state().into(),
+            change,
+        }));
+    }
+
+    fn truncate_replicated_entries(&mut self) {
+        if self.leadership.is_some() {
+            let matched_index = self.node.raft.prs().iter().map(|(_, progress)| progress.matched).min();
+            let replicated_index = matched_index.unwrap_or(0).min(self.node.raft.raft_log.committed);
+            self.replicated_index = self.replicated_index.max(replicated_index);
+        }
+        let index = self.replicated_index.min(self.find_truncation_limit());
+        self.node.mut_store().truncate_prefix(index);
+    }
+
+    /// A snapshot in transit is useless without the entries that follow it.
+    fn find_truncation_limit(&self) -> u64 {
+        self.iter_snapshot_indexes().fold(self.applied.entry.index, u64::min)
+    }
+
+    /// Returns the memory that retained entries use.
+    pub fn get_log_size_bytes(&self) -> usize {
+        self.node.store().get_size_bytes()
+    }
+
+    /// Drops applied entries although a follower lacks them; it will need a snapshot. Only `is_forced` also
+    /// drops the entries that follow a snapshot in transit.
+    pub fn truncate_log(&mut self, is_forced: bool) {
+        let index = if is_forced { self.applied.entry.index } else { self.find_truncation_limit() };
+        self.node.mut_store().truncate_prefix(index);
+    }
+}

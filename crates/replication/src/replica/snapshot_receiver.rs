@@ -1,0 +1,210 @@
+//! Installs a snapshot directly into the engine, and creates the replica if it is new.
+//!
+//! A replica erases its rows only if it lacks the snapshot's entry, which is committed. A majority without it
+//! then holds everything that it erases, and it could not have won an election anyway.
+
+use zonemeta_storage::{StorageResult, WriteBatch, WriteBatchBuilder};
+
+use super::{JobOutput, JobResult, Replica};
+use crate::log_record::{EntryId, VoteState};
+use crate::log_store::LogStore;
+use crate::message::{Body, Kind, RaftMessage, SnapshotOffer};
+use crate::replica_rows::{AppliedState, ReplicaHeader};
+use crate::{Environment, RecoveredReplica, ReplicaId, ReplicaJob, ShardMessage, row_keys};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// The acknowledgement of the latest part waits for the pacer or for the engine.
+    Throttled,
+    Acknowledged,
+    /// All rows are written, and the engine is making them durable.
+    Flushing,
+}
+
+pub(super) struct SnapshotReceiver {
+    leader: ReplicaId,
+    offer: SnapshotOffer,
+    part_number: u64,
+    phase: Phase,
+}
+
+impl Replica {
+    /// Handles a message for a replica that this node does not have. Returns the replica if the message
+    /// creates it; it then replaces any replica of the shard with a lower ID.
+    pub fn handle_message_for_missing_replica(
+        environment: &mut Environment,
+        message: ShardMessage,
+    ) -> StorageResult<Option<Replica>> {
+        let ShardMessage { shard_id, from, to, body } = message;
+        let reply = match body {
+            Body::SnapshotOffer(offer) => return Self::create_from_offer(environment, from, to, *offer),
+            Body::Raft(RaftMessage { kind: Kind::Append | Kind::Heartbeat, .. }) => Body::RequestSnapshot,
+            Body::SnapshotChunk { snapshot_id, .. } => Body::SnapshotEnd { snapshot_id },
+            _ => return Ok(None),
+        };
+        environment.send_message(ShardMessage { shard_id, from: to, to: from, body: reply });
+        Ok(None)
+    }
+
+    fn create_from_offer(
+        environment: &mut Environment,
+        leader: ReplicaId,
+        replica_id: ReplicaId,
+        offer: SnapshotOffer,
+    ) -> StorageResult<Option<Replica>> {
+        if offer.membership.find_member(replica_id).is_none_or(|member| member.disk_id != environment.disk_id)
+        {
+            return Ok(None);
+        }
+        let header = ReplicaHeader {
+            replica_id,
+            descriptor: offer.descriptor.clone(),
+            membership: offer.membership.clone(),
+            installing_index: Some(0),
+        };
+        let (applied, vote_state, log) = (AppliedState::default(), VoteState::default(), LogStore::default());
+        let mut replica = Replica::new(environment, RecoveredReplica { header, applied, vote_state, log });
+        replica.handle_snapshot_offer(environment, leader, offer)?;
+        Ok(Some(replica))
+    }
+
+    pub(super) fn handle_snapshot_offer(
+        &mut self,
+        environment: &mut Environment,
+        leader: ReplicaId,
+        offer: SnapshotOffer,
+    ) -> StorageResult<()> {
+        let heartbeat = RaftMessage { kind: Kind::Heartbeat, term: offer.term, ..RaftMessage::default() };
+        self.handle_leader_message(environment, leader, heartbeat);
+        match &mut self.snapshot_receiver {
+            Some(receiver) if receiver.phase == Phase::Flushing => return Ok(()),
+            Some(receiver) if receiver.offer.snapshot_id == offer.snapshot_id => {
+                self.repeat_acknowledgement(environment);
+                return Ok(());
+            }
+            _ => {}
+        }
+        if offer.term != self.node.raft.term || !self.needs_snapshot(&offer) {
+            self.send_body(environment, leader, Body::SnapshotEnd { snapshot_id: offer.snapshot_id });
+            return Ok(());
+        }
+        self.header.installing_index = Some(offer.applied.entry.index);
+        let mut builder = WriteBatchBuilder::default();
+        self.header.put_row(&mut builder);
+        self.applied.put_row(self.get_shard_id(), &mut builder);
+        for (start, end) in row_keys::list_spans(&offer.descriptor) {
+            builder.delete_range(&start, &end);
+        }
+        environment.engine.write(&[builder.take_batch()])?;
+        self.snapshot_receiver =
+            Some(SnapshotReceiver { leader, offer, part_number: 0, phase: Phase::Throttled });
+        self.acknowledge_snapshot_part(environment);
+        Ok(())
+    }
+
+    fn needs_snapshot(&self, offer: &SnapshotOffer) -> bool {
+        let log = &self.node.raft.raft_log;
+        let has_entry =
+            |entry: EntryId| log.committed >= entry.index || log.match_term(entry.index, entry.term);
+        match self.header.installing_index {
+            // The log has not grown since it lacked that entry. It may hold a delayed offer's entry and
+            // acknowledged ones after it, which an installation would discard.
+            Some(installing_index) => offer.applied.entry.index >= installing_index,
+            None => !has_entry(offer.log_base) && !has_entry(offer.applied.entry),
+        }
+    }
+
+    pub(super) fn handle_snapshot_chunk(
+        &mut self,
+        environment: &mut Environment,
+        leader: ReplicaId,
+        snapshot_id: u64,
+        part_number: u64,
+        batch: WriteBatch,
+        is_last: bool,
+    ) -> StorageResult<()> {
+        let receiver =
+            self.snapshot_receiver.as_mut().filter(|receiver| receiver.offer.snapshot_id == snapshot_id);
+        let Some(receiver) = receiver else {
+            self.send_body(environment, leader, Body::SnapshotEnd { snapshot_id });
+            return Ok(());
+        };
+        if part_number > receiver.part_number + 1 {
+            // A duplicate of the offer restarted a transfer that had advanced.
+            self.send_body(environment, leader, Body::SnapshotEnd { snapshot_id });
+            return Ok(());
+        }
+        if part_number <= receiver.part_number {
+            self.repeat_acknowledgement(environment);
+            return Ok(());
+        }
+        let duration = environment.settings.compute_snapshot_time(batch.0.len());
+        environment.snapshot_receive_pacer.reserve_time(environment.now.monotonic, duration);
+        receiver.part_number = part_number;
+        receiver.phase = if is_last { Phase::Flushing } else { Phase::Throttled };
+        let mut builder = WriteBatchBuilder::default();
+        if is_last {
+            let shard_id = self.header.descriptor.id;
+            build_header(self.header.replica_id, &receiver.offer).put_row(&mut builder);
+            receiver.offer.applied.put_row(shard_id, &mut builder);
+            let job: ReplicaJob =
+                Box::new(|engine| engine.flush().map(|()| JobOutput(JobResult::SnapshotFlushed)));
+            environment.jobs.push((shard_id, job));
+        }
+        environment.engine.write(&[batch, builder.take_batch()])?;
+        self.acknowledge_snapshot_part(environment);
+        Ok(())
+    }
+
+    fn repeat_acknowledgement(&mut self, environment: &mut Environment) {
+        if let Some(receiver) = &mut self.snapshot_receiver
+            && receiver.phase == Phase::Acknowledged
+        {
+            receiver.phase = Phase::Throttled;
+        }
+        self.acknowledge_snapshot_part(environment);
+    }
+
+    /// Returns whether the acknowledgement must still wait.
+    pub(super) fn acknowledge_snapshot_part(&mut self, environment: &mut Environment) -> bool {
+        let Some(receiver) =
+            self.snapshot_receiver.as_mut().filter(|receiver| receiver.phase == Phase::Throttled)
+        else {
+            return false;
+        };
+        // Snapshots stop at half the pressure that stops client writes.
+        if environment.write_pressure >= 0.5
+            || !environment.snapshot_receive_pacer.is_available(environment.now.monotonic)
+        {
+            return true;
+        }
+        receiver.phase = Phase::Acknowledged;
+        let (leader, snapshot_id, part_number) =
+            (receiver.leader, receiver.offer.snapshot_id, receiver.part_number);
+        self.send_body(environment, leader, Body::SnapshotAcknowledgement { snapshot_id, part_number });
+        false
+    }
+
+    /// The snapshot is durable, so the replica may now claim its entries. It restarts with an empty log, and
+    /// keeps its vote and its binding.
+    pub(super) fn finish_installation(&mut self, environment: &mut Environment) {
+        let receiver = self.snapshot_receiver.take_if(|receiver| receiver.phase == Phase::Flushing);
+        let Some(SnapshotReceiver { leader, offer, .. }) = receiver else { return };
+        let entry = offer.applied.entry;
+        tracing::debug!(shard_id = self.get_shard_id().0, log_index = entry.index, "installed a snapshot");
+        let recovered = RecoveredReplica {
+            header: build_header(self.header.replica_id, &offer),
+            applied: offer.applied,
+            vote_state: VoteState { commit_index: entry.index, ..self.node.raft.hard_state().into() },
+            log: LogStore::new(entry),
+        };
+        let election = std::mem::take(&mut self.election);
+        *self = Replica { election, ..Replica::new(environment, recovered) };
+        self.send_body(environment, leader, Body::SnapshotEnd { snapshot_id: offer.snapshot_id });
+    }
+}
+
+fn build_header(replica_id: ReplicaId, offer: &SnapshotOffer) -> ReplicaHeader {
+    let (descriptor, membership) = (offer.descriptor.clone(), offer.membership.clone());
+    ReplicaHeader { replica_id, descriptor, membership, installing_index: None }
+}

@@ -1,0 +1,125 @@
+//! What a replica knows about the other replicas of its shard.
+
+use std::time::Duration;
+
+use zonemeta_liveness::PeerView;
+use zonemeta_protocol::{DiskId, NodeId, ReplicaStatus};
+
+use super::Replica;
+use crate::membership::{Member, Role};
+use crate::{Environment, MedianClock};
+
+/// A leader's node that has been silent for three heartbeats has probably failed.
+const SUSPICION_TIMEOUT: Duration = Duration::from_millis(150);
+
+/// Where a replica that cannot serve a request expects it to be served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeaderHint {
+    Known(NodeId),
+    /// An election, a transfer or a lease renewal is likely to end soon.
+    Pending,
+    /// This replica is cut off from the others, so waiting here is useless.
+    Unknown,
+}
+
+impl Replica {
+    pub fn get_leader_hint(&self, environment: &Environment) -> LeaderHint {
+        let is_responsive = |peer: &PeerView| environment.now.monotonic - peer.heard_at < SUSPICION_TIMEOUT;
+        let leader = self.election.binding.map(|binding| binding.leader.get_node_id());
+        match leader.and_then(|node_id| environment.view.find_live_peer(node_id)) {
+            Some(peer) if is_responsive(peer) => LeaderHint::Known(peer.node_id),
+            _ if self.iter_live_voters(environment).any(is_responsive) => LeaderHint::Pending,
+            _ => LeaderHint::Unknown,
+        }
+    }
+
+    /// Returns the member's node if it is supported and still has the member's disk.
+    pub(super) fn find_live_member<'a>(
+        environment: &'a Environment,
+        member: &Member,
+    ) -> Option<&'a PeerView> {
+        let peer = environment.view.find_live_peer(member.id.get_node_id())?;
+        (peer.incarnation?.disk_id == member.disk_id).then_some(peer)
+    }
+
+    /// Returns the disk of the member's node if it is not the member's disk.
+    pub(super) fn find_replacement_disk(environment: &Environment, member: &Member) -> Option<DiskId> {
+        let peer = environment.view.find_peer(member.id.get_node_id())?;
+        Some(peer.incarnation?.disk_id).filter(|&disk_id| disk_id != member.disk_id)
+    }
+
+    /// Excludes this replica.
+    pub(super) fn iter_live_voters<'a>(
+        &'a self,
+        environment: &'a Environment,
+    ) -> impl Iterator<Item = &'a PeerView> {
+        self.header.membership.iter_voters().filter_map(|voter| Self::find_live_member(environment, voter))
+    }
+
+    pub(super) fn is_voter_node_live(&self, environment: &Environment, node_id: NodeId) -> bool {
+        self.iter_live_voters(environment).any(|peer| peer.node_id == node_id)
+    }
+
+    /// Ignores disk IDs: a replica that has not applied a replacement yet learns of it by campaigning.
+    pub(super) fn has_live_quorum(&self, environment: &Environment) -> bool {
+        self.header.membership.find_quorum_value(|member| {
+            member.id == self.header.replica_id
+                || environment.view.find_live_peer(member.id.get_node_id()).is_some()
+        })
+    }
+
+    pub fn get_median_clock(&self, environment: &Environment) -> MedianClock {
+        let monotonic_ms = environment.now.monotonic.0 / 1_000_000;
+        let local_ms = environment.now.wall_ms;
+        let mut peer_clocks = self
+            .iter_live_voters(environment)
+            .map(|peer| monotonic_ms.saturating_add_signed(peer.wall_offset_ms));
+        match (peer_clocks.next(), peer_clocks.next()) {
+            (Some(first_ms), Some(second_ms)) => {
+                let median_ms = local_ms.clamp(first_ms.min(second_ms), first_ms.max(second_ms));
+                MedianClock { earliest_ms: median_ms, latest_ms: median_ms }
+            }
+            (Some(peer_ms), None) => {
+                MedianClock { earliest_ms: local_ms.min(peer_ms), latest_ms: local_ms.max(peer_ms) }
+            }
+            _ => MedianClock { earliest_ms: 0, latest_ms: local_ms },
+        }
+    }
+
+    pub fn is_disk_full(&self, environment: &Environment) -> bool {
+        environment.view.disk.is_full || self.iter_live_voters(environment).any(|peer| peer.disk.is_full)
+    }
+
+    /// Whether this replica has its rows and votes in both halves of its configuration.
+    pub fn is_voter(&self) -> bool {
+        let member = self.header.membership.find_member(self.header.replica_id);
+        self.header.installing_index.is_none() && member.is_some_and(|member| member.role == Role::Voter)
+    }
+
+    pub fn get_status(&mut self, environment: &Environment) -> ReplicaStatus {
+        let is_serving = self.get_serving_term().is_some() && self.has_lease(environment);
+        let list_nodes = |roles: &[Role]| {
+            let members = self.header.membership.members.iter().filter(|member| {
+                let is_local = member.id.get_node_id() == environment.node_id;
+                let is_lost = if is_local {
+                    member.disk_id != environment.disk_id
+                } else {
+                    Self::find_replacement_disk(environment, member).is_some()
+                };
+                roles.contains(&member.role) && !is_lost
+            });
+            let mut node_ids: Vec<NodeId> = members.map(|member| member.id.get_node_id()).collect();
+            node_ids.sort_unstable();
+            node_ids
+        };
+        ReplicaStatus {
+            shard_id: self.get_shard_id(),
+            term: self.node.raft.term,
+            is_serving,
+            applied_index: self.applied.entry.index,
+            voters: list_nodes(&[Role::Voter, Role::Outgoing]),
+            learners: list_nodes(&[Role::Learner, Role::Incoming]),
+            verification: self.verification,
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Returns leadership to the most preferred voter that can take it.
+//!
+//! The leader first stops accepting requests and finishes those in progress, so that none ends with an
+//! unknown outcome. It then gives up its lease and orders the target to campaign.
+
+use std::time::Duration;
+
+use zonemeta_protocol::MonotonicTime;
+
+use super::Replica;
+use crate::membership::Role;
+use crate::{Environment, ReplicaId};
+
+/// The time allowed for each of the two phases, apart from log syncs.
+const PHASE_TIMEOUT: Duration = Duration::from_millis(200);
+/// The interval between two transfers from one worker.
+const TRANSFER_INTERVAL: Duration = Duration::from_millis(100);
+/// The pause of a worker's transfers after one has timed out.
+const FAILURE_BACKOFF: Duration = Duration::from_secs(2);
+
+pub(super) struct Transfer {
+    target: ReplicaId,
+    deadline: MonotonicTime,
+    pub is_ordered: bool,
+}
+
+impl Replica {
+    /// Whether new requests must wait for a transfer.
+    pub fn is_transferring(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| leadership.transfer.is_some())
+    }
+
+    /// Returns whether a transfer is in progress or due later.
+    pub(super) fn tick_transfer(&mut self, environment: &mut Environment) -> bool {
+        let now = environment.now.monotonic;
+        if self.is_transferring() {
+            self.expire_transfer(environment);
+            return true;
+        }
+        let Some(target) = self.find_preferred_voter(environment) else { return false };
+        if environment.transfer_pacer.is_available(now) && self.can_transfer_to(environment, target) {
+            environment.transfer_pacer.reserve_time(now, TRANSFER_INTERVAL);
+            self.set_transfer(environment, target, false);
+        }
+        true
+    }
+
+    fn set_transfer(&mut self, environment: &Environment, target: ReplicaId, is_ordered: bool) {
+        let deadline =
+            environment.now.monotonic + PHASE_TIMEOUT + self.estimate_election_sync_time(environment);
+        if let Some(leadership) = &mut self.leadership {
+            leadership.transfer = Some(Transfer { target, deadline, is_ordered });
+        }
+    }
+
+    fn expire_transfer(&mut self, environment: &mut Environment) {
+        let now = environment.now.monotonic;
+        let Some(leadership) = &mut self.leadership else { return };
+        let Some(transfer) = leadership.transfer.take_if(|transfer| transfer.deadline <= now) else { return };
+        environment.transfer_pacer.reserve_time(now, FAILURE_BACKOFF);
+        if transfer.is_ordered {
+            // The order may still arrive, so this term can have no lease again.
+            let term = self.node.raft.term;
+            self.node.raft.become_follower(term, raft::INVALID_ID);
+            self.update_role(environment);
+        }
+    }
+
+    /// Call while a transfer is in progress and no request is.
+    pub fn order_transfer(&mut self, environment: &mut Environment) {
+        let transfer = self.leadership.as_ref().and_then(|leadership| leadership.transfer.as_ref());
+        let Some(&Transfer { target, is_ordered: false, .. }) = transfer else { return };
+        let last_index = self.node.raft.raft_log.last_index();
+        if self.applied.entry.index == last_index && self.get_matched_index(target) == last_index {
+            self.set_transfer(environment, target, true);
+            self.node.raft.send_timeout_now(target.0);
+            environment.transfer_count += 1;
+        }
+    }
+
+    fn find_preferred_voter(&self, environment: &Environment) -> Option<ReplicaId> {
+        let preferred_nodes =
+            self.header.descriptor.nodes.iter().take_while(|&&id| id != environment.node_id);
+        preferred_nodes.copied().find_map(|node_id| {
+            let member = self.header.membership.members.iter().find(|member| {
+                member.id.get_node_id() == node_id
+                    && member.role == Role::Voter
+                    && Self::find_live_member(environment, member).is_some()
+            });
+            member.map(|member| member.id)
+        })
+    }
+
+    fn can_transfer_to(&mut self, environment: &Environment, target: ReplicaId) -> bool {
+        let now = environment.now.monotonic;
+        let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(target));
+        let is_bound = follower.and_then(|follower| follower.find_promise_expiry(environment)) > Some(now);
+        let peer = environment.view.find_live_peer(target.get_node_id());
+        let is_stable =
+            peer.is_some_and(|peer| now - peer.granted_since >= environment.settings.leader_return_delay);
+        is_bound
+            && is_stable
+            && self.is_caught_up(target)
+            && self.get_serving_term().is_some()
+            && !self.node.raft.has_pending_conf()
+            && self.has_lease(environment)
+    }
+}

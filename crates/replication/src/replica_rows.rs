@@ -1,0 +1,103 @@
+//! A replica's own rows in the engine. They are written atomically with the rows that they describe.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{DiskId, NodeId, ShardDescriptor, ShardId, codec};
+use zonemeta_storage::{Engine, ScanStep, StorageError, StorageResult, WriteBatchBuilder};
+
+use crate::ReplicaId;
+use crate::log_record::EntryId;
+use crate::membership::{Membership, Role};
+use crate::row_keys::REPLICA_FAMILY;
+
+const HEADER_SUFFIX: u8 = 0;
+const APPLIED_SUFFIX: u8 = 1;
+/// Initial voters start after this entry. A replica at index 0 has never had rows.
+const INITIAL_ENTRY: EntryId = EntryId { index: 1, term: 1 };
+
+/// Changes rarely.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ReplicaHeader {
+    pub replica_id: ReplicaId,
+    pub descriptor: ShardDescriptor,
+    pub membership: Membership,
+    /// Set while the rows are an incomplete snapshot of this log index. The replica then votes, but neither
+    /// campaigns, appends nor applies.
+    pub installing_index: Option<u64>,
+}
+
+/// Changes with every entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct AppliedState {
+    pub entry: EntryId,
+    pub machine_state: Bytes,
+}
+
+fn encode_row_key(shard_id: ShardId, suffix: u8) -> [u8; 10] {
+    let mut key = [REPLICA_FAMILY; 10];
+    key[1..9].copy_from_slice(&shard_id.0.to_be_bytes());
+    key[9] = suffix;
+    key
+}
+
+impl ReplicaHeader {
+    pub fn put_row(&self, builder: &mut WriteBatchBuilder) {
+        builder.put_row(&encode_row_key(self.descriptor.id, HEADER_SUFFIX), &codec::encode(self));
+    }
+}
+
+impl AppliedState {
+    pub fn put_row(&self, shard_id: ShardId, builder: &mut WriteBatchBuilder) {
+        builder.put_row(&encode_row_key(shard_id, APPLIED_SUFFIX), &codec::encode(self));
+    }
+}
+
+/// Returns the state of every replica in `engine`. Blocks.
+pub(crate) fn load_replicas(engine: &dyn Engine) -> StorageResult<Vec<(ReplicaHeader, AppliedState)>> {
+    let mut encoded_headers = Vec::new();
+    engine.scan_fully(&[REPLICA_FAMILY], &[REPLICA_FAMILY + 1], &mut |key, value| {
+        if key.last() == Some(&HEADER_SUFFIX) {
+            encoded_headers.push(value.to_vec());
+        }
+        ScanStep::Continue
+    })?;
+    let load_replica = |encoded_header: &Vec<u8>| {
+        let header: ReplicaHeader = codec::decode(encoded_header)?;
+        let shard_id = header.descriptor.id;
+        let applied = engine
+            .get(&encode_row_key(shard_id, APPLIED_SUFFIX))?
+            .ok_or_else(|| StorageError::Corruption(format!("shard {shard_id} has no applied index")))?;
+        Ok((header, codec::decode(&applied)?))
+    };
+    encoded_headers.iter().map(load_replica).collect()
+}
+
+pub fn has_replicas(engine: &dyn Engine) -> StorageResult<bool> {
+    Ok(!load_replicas(engine)?.is_empty())
+}
+
+/// Durably creates the voters that `node_id` holds at bootstrap. `get_disk_id` returns the disk with which
+/// a node consented to the bootstrap. Blocks.
+pub fn create_initial_replicas<'a>(
+    engine: &dyn Engine,
+    node_id: NodeId,
+    descriptors: impl Iterator<Item = &'a ShardDescriptor>,
+    get_disk_id: impl Fn(NodeId) -> DiskId,
+) -> StorageResult<()> {
+    let mut builder = WriteBatchBuilder::default();
+    for descriptor in descriptors {
+        let mut membership = Membership::default();
+        let ids: Vec<ReplicaId> = descriptor
+            .nodes
+            .iter()
+            .map(|&id| membership.add_member(id, get_disk_id(id), Role::Voter))
+            .collect();
+        let Some(replica_id) = ids.into_iter().find(|id| id.get_node_id() == node_id) else { continue };
+        ReplicaHeader { replica_id, descriptor: descriptor.clone(), membership, installing_index: None }
+            .put_row(&mut builder);
+        AppliedState { entry: INITIAL_ENTRY, machine_state: Bytes::new() }
+            .put_row(descriptor.id, &mut builder);
+    }
+    engine.write(&[builder.take_batch()])?;
+    engine.flush()
+}
