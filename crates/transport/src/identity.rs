@@ -6,7 +6,8 @@ use zonemeta_protocol::{ControlRequest, Error, ErrorCode, NodeId, Operation, Req
 
 /// A DNS name in every node certificate and in no other. Dialers verify it in place of the host name.
 pub const NODE_SERVER_NAME: &str = "node.zonemeta.invalid";
-const IDENTITY_SUFFIX: &str = ".zonemeta.invalid";
+/// Ends each DNS name that states an [`Identity`].
+pub const IDENTITY_SUFFIX: &str = ".zonemeta.invalid";
 
 /// Each role may do everything that the roles before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -17,7 +17,7 @@ pub use connection::{Connection, DialOptions, ReadHalf, Stream, WriteHalf, accep
 pub use error::TransportError;
 pub use frame_reader::FrameReader;
 pub use frame_writer::{FrameSender, FrameWriter, SendError, create_frame_queue};
-pub use identity::{Identity, NODE_SERVER_NAME, Role};
+pub use identity::{IDENTITY_SUFFIX, Identity, NODE_SERVER_NAME, Role};
 pub use tls::{TlsContext, TlsFiles};
 
 /// The largest frame that a client accepts from a node.
