@@ -29,6 +29,10 @@ pub struct Witness {
 pub struct WitnessList(SmallVec<[Witness; MAX_WITNESS_COUNT]>);
 
 impl WitnessList {
+    pub fn iter(&self) -> impl Iterator<Item = &Witness> {
+        self.0.iter()
+    }
+
     pub(crate) fn record_witness(&mut self, witness: Witness) {
         match self.0.iter_mut().find(|known| known.incarnation == witness.incarnation) {
             Some(known) => known.log_sequence = known.log_sequence.max(witness.log_sequence),

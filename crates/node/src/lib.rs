@@ -1,1 +1,27 @@
 //! Sans-I/O composition of one node.
+//!
+//! [`open_node`] recovers a disk into the parts that a host runs: the workers, the log writer and liveness.
+//! The server runs each on its own thread, and the simulator runs the same parts on virtual time.
+
+mod admission;
+mod checkpoint;
+mod disk;
+mod effect;
+mod join;
+mod log_writer;
+mod open;
+mod peer_frame;
+mod service;
+mod settings;
+mod shard;
+mod worker;
+
+pub use disk::Disk;
+pub use effect::*;
+pub use join::{JOIN_INTERVAL, Joiner};
+pub use log_writer::LogWriter;
+pub use open::{Node, OpenEngine, Opened, open_node};
+pub use peer_frame::{MAX_PEER_FRAME_BYTES, PeerFrame};
+pub use settings::NodeSettings;
+pub use worker::{Worker, WorkerStatistics, get_worker_index};
+pub use zonemeta_replication::ReplicationSettings;

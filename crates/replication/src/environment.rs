@@ -9,7 +9,7 @@ use zonemeta_liveness::LivenessView;
 use zonemeta_protocol::{DiskId, MonotonicTime, NodeId, Now, ShardId, codec};
 use zonemeta_storage::{Engine, StorageResult};
 
-use crate::{JobOutput, LogRecord, ShardMessage};
+use crate::{JobOutput, LogRecord, ReplicaId, ShardMessage};
 
 #[derive(Clone, Debug)]
 pub struct ReplicationSettings {
@@ -69,7 +69,7 @@ pub struct Environment {
     pub write_pressure: f64,
 
     pub messages: Vec<(NodeId, ShardMessage)>,
-    pub jobs: Vec<(ShardId, ReplicaJob)>,
+    pub jobs: Vec<(ShardId, ReplicaId, ReplicaJob)>,
     /// Encoded [`LogRecord`]s that the worker submits as write number `log_write_number`.
     pub log_buffer: Vec<u8>,
     pub log_write_number: u64,

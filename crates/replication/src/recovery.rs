@@ -19,6 +19,23 @@ pub struct RecoveredReplica {
 }
 
 impl RecoveredReplica {
+    /// `applied` is ahead of `log` and `vote_state` after bootstrap or a snapshot.
+    pub(crate) fn new(
+        header: ReplicaHeader,
+        applied: AppliedState,
+        mut vote_state: VoteState,
+        mut log: LogStore,
+    ) -> RecoveredReplica {
+        if !log.contains_entry(applied.entry) {
+            log = LogStore::new(applied.entry);
+        }
+        if vote_state.term < applied.entry.term {
+            vote_state = VoteState { term: applied.entry.term, ..VoteState::default() };
+        }
+        vote_state.commit_index = vote_state.commit_index.clamp(applied.entry.index, log.get_last_index());
+        RecoveredReplica { header, applied, vote_state, log }
+    }
+
     pub fn get_shard_id(&self) -> ShardId {
         self.header.descriptor.id
     }
@@ -83,8 +100,7 @@ impl LogReplay {
         let mut replicas = Vec::new();
         for (header, applied) in replica_rows::load_replicas(engine)? {
             let shard_id = header.descriptor.id;
-            let (mut vote_state, mut log) =
-                self.replicas.remove(&(shard_id, header.replica_id)).unwrap_or_default();
+            let (vote_state, log) = self.replicas.remove(&(shard_id, header.replica_id)).unwrap_or_default();
             self.replicas.retain(|&key, _| key.0 != shard_id || key.1 > header.replica_id);
             if log.get_base().index > applied.entry.index {
                 return Err(StorageError::Corruption(format!(
@@ -93,16 +109,7 @@ impl LogReplay {
                     log.get_base().index
                 )));
             }
-            // The engine is ahead of the log after bootstrap, or after a crash that follows a snapshot.
-            if !log.contains_entry(applied.entry) {
-                log = LogStore::new(applied.entry);
-            }
-            if vote_state.term < applied.entry.term {
-                vote_state = VoteState { term: applied.entry.term, ..VoteState::default() };
-            }
-            vote_state.commit_index =
-                vote_state.commit_index.clamp(applied.entry.index, log.get_last_index());
-            replicas.push(RecoveredReplica { header, applied, vote_state, log });
+            replicas.push(RecoveredReplica::new(header, applied, vote_state, log));
         }
         // A replica that the engine lacks was still receiving its first snapshot, unless its log has entries.
         match self.replicas.iter().find(|(_, (_, log))| log.get_last_index() > 0) {

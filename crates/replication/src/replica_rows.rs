@@ -21,9 +21,9 @@ pub(crate) struct ReplicaHeader {
     pub replica_id: ReplicaId,
     pub descriptor: ShardDescriptor,
     pub membership: Membership,
-    /// Set while the rows are an incomplete snapshot of this log index. The replica then votes, but neither
+    /// Set while the rows are an incomplete snapshot. The replica then votes, but neither
     /// campaigns, appends nor applies.
-    pub installing_index: Option<u64>,
+    pub is_installing: bool,
 }
 
 /// Changes with every entry.
@@ -93,7 +93,7 @@ pub fn create_initial_replicas<'a>(
             .map(|&id| membership.add_member(id, get_disk_id(id), Role::Voter))
             .collect();
         let Some(replica_id) = ids.into_iter().find(|id| id.get_node_id() == node_id) else { continue };
-        ReplicaHeader { replica_id, descriptor: descriptor.clone(), membership, installing_index: None }
+        ReplicaHeader { replica_id, descriptor: descriptor.clone(), membership, is_installing: false }
             .put_row(&mut builder);
         AppliedState { entry: INITIAL_ENTRY, machine_state: Bytes::new() }
             .put_row(descriptor.id, &mut builder);

@@ -18,7 +18,7 @@ impl Replica {
         environment: &mut Environment,
         entries: Vec<Entry>,
     ) -> StorageResult<usize> {
-        if entries.is_empty() || self.header.installing_index.is_some() {
+        if entries.is_empty() || self.header.is_installing {
             return Ok(0);
         }
         let mut proposal_count = 0;

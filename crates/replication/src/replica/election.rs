@@ -152,7 +152,7 @@ impl Replica {
         from: ReplicaId,
         message: RaftMessage,
     ) {
-        if message.term == self.node.raft.term && self.header.installing_index.is_none() {
+        if message.term == self.node.raft.term && !self.header.is_installing {
             self.election.binding = None;
             self.step_raft(environment, from, message);
             self.delay_campaign(environment);
@@ -180,7 +180,7 @@ impl Replica {
     }
 
     fn start_campaign(&mut self, environment: &mut Environment) {
-        let is_eligible = self.node.raft.promotable() && self.header.installing_index.is_none();
+        let is_eligible = self.node.raft.promotable() && !self.header.is_installing;
         if !is_eligible || !self.has_live_quorum(environment) {
             self.election.campaign_at = None;
             return;

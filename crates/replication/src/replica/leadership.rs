@@ -68,21 +68,25 @@ impl Replica {
 
     /// Whether no other replica can have been elected by `environment.now`.
     pub fn has_lease(&mut self, environment: &Environment) -> bool {
-        let Some(leadership) =
-            self.leadership.as_mut().filter(|leadership| !leadership.has_ordered_transfer())
-        else {
-            return false;
-        };
-        if leadership.lease_expires_at <= environment.now.monotonic {
-            leadership.lease_expires_at = self.header.membership.find_quorum_value(|member| {
-                if member.id == self.header.replica_id {
-                    return MonotonicTime(u64::MAX);
-                }
-                let follower = leadership.find_follower(member.id);
-                follower.and_then(|follower| follower.find_promise_expiry(environment)).unwrap_or_default()
-            });
+        let now = environment.now.monotonic;
+        if self.leadership.as_ref().is_some_and(|leadership| leadership.lease_expires_at <= now) {
+            let expires_at = self.compute_lease_expiry(environment);
+            self.leadership.iter_mut().for_each(|leadership| leadership.lease_expires_at = expires_at);
         }
-        environment.now.monotonic < leadership.lease_expires_at
+        self.leadership
+            .as_ref()
+            .is_some_and(|leadership| !leadership.has_ordered_transfer() && now < leadership.lease_expires_at)
+    }
+
+    pub(super) fn compute_lease_expiry(&self, environment: &Environment) -> MonotonicTime {
+        let Some(leadership) = &self.leadership else { return MonotonicTime::default() };
+        self.header.membership.find_quorum_value(|member| {
+            if member.id == self.header.replica_id {
+                return MonotonicTime(u64::MAX);
+            }
+            let follower = leadership.find_follower(member.id);
+            follower.and_then(|follower| follower.find_promise_expiry(environment)).unwrap_or_default()
+        })
     }
 
     pub(super) fn get_matched_index(&self, id: ReplicaId) -> u64 {

@@ -192,7 +192,7 @@ impl Replica {
         from: ReplicaId,
         mut message: RaftMessage,
     ) {
-        if self.header.installing_index.is_some() {
+        if self.header.is_installing {
             // The term and the binding still advance.
             message = RaftMessage { kind: Kind::Heartbeat, term: message.term, ..RaftMessage::default() };
             self.send_body(environment, from, Body::RequestSnapshot);

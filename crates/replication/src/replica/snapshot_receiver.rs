@@ -60,7 +60,7 @@ impl Replica {
             replica_id,
             descriptor: offer.descriptor.clone(),
             membership: offer.membership.clone(),
-            installing_index: Some(0),
+            is_installing: true,
         };
         let (applied, vote_state, log) = (AppliedState::default(), VoteState::default(), LogStore::default());
         let mut replica = Replica::new(environment, RecoveredReplica { header, applied, vote_state, log });
@@ -88,7 +88,7 @@ impl Replica {
             self.send_body(environment, leader, Body::SnapshotEnd { snapshot_id: offer.snapshot_id });
             return Ok(());
         }
-        self.header.installing_index = Some(offer.applied.entry.index);
+        self.header.is_installing = true;
         let mut builder = WriteBatchBuilder::default();
         self.header.put_row(&mut builder);
         self.applied.put_row(self.get_shard_id(), &mut builder);
@@ -106,12 +106,11 @@ impl Replica {
         let log = &self.node.raft.raft_log;
         let has_entry =
             |entry: EntryId| log.committed >= entry.index || log.match_term(entry.index, entry.term);
-        match self.header.installing_index {
-            // The log has not grown since it lacked that entry. It may hold a delayed offer's entry and
-            // acknowledged ones after it, which an installation would discard.
-            Some(installing_index) => offer.applied.entry.index >= installing_index,
-            None => !has_entry(offer.log_base) && !has_entry(offer.applied.entry),
+        if self.header.is_installing {
+            // The log no longer has the entries that would follow an older snapshot.
+            return offer.applied.entry.index >= self.node.store().get_base().index;
         }
+        !has_entry(offer.log_base) && !has_entry(offer.applied.entry)
     }
 
     pub(super) fn handle_snapshot_chunk(
@@ -149,7 +148,7 @@ impl Replica {
             receiver.offer.applied.put_row(shard_id, &mut builder);
             let job: ReplicaJob =
                 Box::new(|engine| engine.flush().map(|()| JobOutput(JobResult::SnapshotFlushed)));
-            environment.jobs.push((shard_id, job));
+            environment.jobs.push((shard_id, self.header.replica_id, job));
         }
         environment.engine.write(&[batch, builder.take_batch()])?;
         self.acknowledge_snapshot_part(environment);
@@ -185,19 +184,16 @@ impl Replica {
         false
     }
 
-    /// The snapshot is durable, so the replica may now claim its entries. It restarts with an empty log, and
-    /// keeps its vote and its binding.
+    /// The snapshot is durable, so the replica may now claim its entries. It keeps its vote and its
+    /// binding, and any acknowledged entries that follow the snapshot.
     pub(super) fn finish_installation(&mut self, environment: &mut Environment) {
         let receiver = self.snapshot_receiver.take_if(|receiver| receiver.phase == Phase::Flushing);
         let Some(SnapshotReceiver { leader, offer, .. }) = receiver else { return };
         let entry = offer.applied.entry;
         tracing::debug!(shard_id = self.get_shard_id().0, log_index = entry.index, "installed a snapshot");
-        let recovered = RecoveredReplica {
-            header: build_header(self.header.replica_id, &offer),
-            applied: offer.applied,
-            vote_state: VoteState { commit_index: entry.index, ..self.node.raft.hard_state().into() },
-            log: LogStore::new(entry),
-        };
+        let header = build_header(self.header.replica_id, &offer);
+        let (vote_state, log) = (self.node.raft.hard_state().into(), std::mem::take(self.node.mut_store()));
+        let recovered = RecoveredReplica::new(header, offer.applied, vote_state, log);
         let election = std::mem::take(&mut self.election);
         *self = Replica { election, ..Replica::new(environment, recovered) };
         self.send_body(environment, leader, Body::SnapshotEnd { snapshot_id: offer.snapshot_id });
@@ -206,5 +202,5 @@ impl Replica {
 
 fn build_header(replica_id: ReplicaId, offer: &SnapshotOffer) -> ReplicaHeader {
     let (descriptor, membership) = (offer.descriptor.clone(), offer.membership.clone());
-    ReplicaHeader { replica_id, descriptor, membership, installing_index: None }
+    ReplicaHeader { replica_id, descriptor, membership, is_installing: false }
 }

@@ -95,8 +95,6 @@ impl Replica {
     }
 
     pub(super) fn handle_snapshot_request(&mut self, environment: &mut Environment, id: ReplicaId) {
-        // The snapshot must include an entry of this term, so that it is later than any of an earlier leader.
-        let is_serving = self.get_serving_term().is_some();
         let Some(follower) = self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(id))
         else {
             return;
@@ -104,7 +102,7 @@ impl Replica {
         follower.needs_snapshot = follower.snapshot_sender.is_none()
             && Self::find_live_member(environment, &follower.member).is_some();
         let has_permit = Arc::strong_count(&environment.snapshot_permit) <= MAX_CONCURRENT_SNAPSHOT_COUNT;
-        if !(follower.needs_snapshot && is_serving && has_permit) {
+        if !(follower.needs_snapshot && has_permit) {
             return;
         }
         let (shard_id, log_index) = (self.header.descriptor.id, self.applied.entry.index);
@@ -152,7 +150,7 @@ impl Replica {
             let chunk = read_chunk(&*reader, remaining_spans, chunk_bytes)?;
             Ok(JobOutput(JobResult::ChunkRead { snapshot_id, chunk }))
         });
-        environment.jobs.push((shard_id, job));
+        environment.jobs.push((shard_id, self.header.replica_id, job));
     }
 
     pub(super) fn handle_chunk_read(

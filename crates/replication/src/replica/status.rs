@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zonemeta_liveness::PeerView;
-use zonemeta_protocol::{DiskId, NodeId, ReplicaStatus};
+use zonemeta_protocol::{DiskId, MonotonicTime, NodeId, ReplicaStatus};
 
 use super::Replica;
 use crate::membership::{Member, Role};
@@ -82,7 +82,7 @@ impl Replica {
             (Some(peer_ms), None) => {
                 MedianClock { earliest_ms: local_ms.min(peer_ms), latest_ms: local_ms.max(peer_ms) }
             }
-            _ => MedianClock { earliest_ms: 0, latest_ms: local_ms },
+            _ => MedianClock { earliest_ms: 0, latest_ms: u64::MAX },
         }
     }
 
@@ -93,11 +93,11 @@ impl Replica {
     /// Whether this replica has its rows and votes in both halves of its configuration.
     pub fn is_voter(&self) -> bool {
         let member = self.header.membership.find_member(self.header.replica_id);
-        self.header.installing_index.is_none() && member.is_some_and(|member| member.role == Role::Voter)
+        !self.header.is_installing && member.is_some_and(|member| member.role == Role::Voter)
     }
 
-    pub fn get_status(&mut self, environment: &Environment) -> ReplicaStatus {
-        let is_serving = self.get_serving_term().is_some() && self.has_lease(environment);
+    pub fn get_status(&self, environment: &Environment, now: MonotonicTime) -> ReplicaStatus {
+        let is_serving = self.get_serving_term().is_some() && now < self.compute_lease_expiry(environment);
         let list_nodes = |roles: &[Role]| {
             let members = self.header.membership.members.iter().filter(|member| {
                 let is_local = member.id.get_node_id() == environment.node_id;

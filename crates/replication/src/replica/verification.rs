@@ -36,7 +36,7 @@ impl Replica {
             let digest = ReplicaDigest { log_index: applied.entry.index, row_count, digest: hasher.digest() };
             Ok(JobOutput(JobResult::Verified(digest)))
         });
-        environment.jobs.push((self.get_shard_id(), job));
+        environment.jobs.push((self.get_shard_id(), self.header.replica_id, job));
     }
 
     pub(super) fn record_digest(&mut self, digest: ReplicaDigest) {

@@ -1,0 +1,101 @@
+//! A worker's progress in the shared log, and the checkpoints that let the log be released.
+//!
+//! A checkpoint restates every replica in the log and flushes the engine. Once both are durable, the worker
+//! needs no earlier log record, however idle or busy each shard is.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zonemeta_protocol::MonotonicTime;
+use zonemeta_storage::LogPosition;
+
+struct Checkpoint {
+    write_number: u64,
+    /// No later than the sequence at which that write is synced.
+    sequence: u64,
+    is_flushed: bool,
+}
+
+pub(crate) struct LogProgress {
+    position: LogPosition,
+    /// The number and submission time of each write that is not synced yet.
+    unsynced: VecDeque<(u64, MonotonicTime)>,
+    synced_number: u64,
+    submitted_at: MonotonicTime,
+    sync_latency: Duration,
+    checkpoint_bytes: u64,
+    /// All workers count the whole log's bytes, so their checkpoints share one engine flush.
+    checkpoint_count: u64,
+    checkpoint: Option<Checkpoint>,
+}
+
+impl LogProgress {
+    pub fn new(position: LogPosition, checkpoint_bytes: u64) -> LogProgress {
+        LogProgress {
+            position,
+            unsynced: VecDeque::new(),
+            synced_number: 0,
+            submitted_at: MonotonicTime::default(),
+            sync_latency: Duration::ZERO,
+            checkpoint_bytes,
+            checkpoint_count: 0,
+            checkpoint: None,
+        }
+    }
+
+    pub fn get_sequence(&self) -> u64 {
+        self.position.sequence
+    }
+
+    pub fn get_submission_time(&self) -> MonotonicTime {
+        self.submitted_at
+    }
+
+    pub fn find_oldest_unsynced_time(&self) -> Option<MonotonicTime> {
+        self.unsynced.front().map(|&(_, submitted_at)| submitted_at)
+    }
+
+    /// Includes the age of a write in progress, so a disk that has just become slow shows at once.
+    pub fn estimate_sync_latency(&self, now: MonotonicTime) -> Duration {
+        self.find_oldest_unsynced_time().map_or(Duration::ZERO, |since| now - since).max(self.sync_latency)
+    }
+
+    pub fn record_submission(&mut self, now: MonotonicTime, write_number: u64) {
+        self.unsynced.push_back((write_number, now));
+        self.submitted_at = now;
+    }
+
+    pub fn record_sync(&mut self, now: MonotonicTime, write_number: u64, position: LogPosition) {
+        if let Some(submitted_at) = self.find_oldest_unsynced_time() {
+            // The estimate rises at once and decays by half per sync.
+            self.sync_latency = (now - submitted_at).max(self.sync_latency / 2);
+        }
+        while self.unsynced.pop_front_if(|&mut (number, _)| number <= write_number).is_some() {}
+        self.synced_number = write_number;
+        self.position = position;
+    }
+
+    /// Returns whether a checkpoint is due. If so, its records must go into write `write_number`.
+    pub fn begin_checkpoint(&mut self, write_number: u64) -> bool {
+        let checkpoint_count = self.position.total_bytes / self.checkpoint_bytes;
+        if self.checkpoint.is_some() || checkpoint_count == self.checkpoint_count {
+            return false;
+        }
+        self.checkpoint_count = checkpoint_count;
+        self.checkpoint =
+            Some(Checkpoint { write_number, sequence: self.position.sequence + 1, is_flushed: false });
+        true
+    }
+
+    pub fn record_flush(&mut self) {
+        self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.is_flushed = true);
+    }
+
+    /// Returns the lowest sequence that the worker needs, if a checkpoint has just become durable.
+    pub fn finish_checkpoint(&mut self) -> Option<u64> {
+        let is_durable = |checkpoint: &mut Checkpoint| {
+            checkpoint.is_flushed && checkpoint.write_number <= self.synced_number
+        };
+        self.checkpoint.take_if(is_durable).map(|checkpoint| checkpoint.sequence)
+    }
+}

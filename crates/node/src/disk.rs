@@ -1,0 +1,139 @@
+//! The data directory and its identity file.
+//!
+//! The log and the engine live in a subdirectory named after the disk ID. Abandoning a damaged disk is
+//! therefore one atomic write of a new ID, after which the node is a node with an empty disk. The suspect
+//! data stays until every replica has been rebuilt.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use zonemeta_liveness::DiskHistory;
+use zonemeta_protocol::{ClusterMap, DiskId, NodeId, codec};
+use zonemeta_storage::{DiskSpace, FileSystem, StorageError, StorageResult};
+
+/// Covers the identity file, the log records and the rows.
+const FORMAT_VERSION: u32 = 1;
+const IDENTITY_FILE_NAME: &str = "identity";
+const DISK_DIRECTORY_PREFIX: &str = "disk-";
+
+/// The outcome of the cluster's one bootstrap.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Genesis {
+    pub map: ClusterMap,
+    /// The disk with which each node consented. Only that disk creates the node's initial voters.
+    pub disk_ids: BTreeMap<NodeId, DiskId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub node_id: NodeId,
+    pub disk_id: DiskId,
+    pub genesis: Option<Arc<Genesis>>,
+    pub history: DiskHistory,
+}
+
+#[derive(Clone)]
+pub struct Disk {
+    pub(crate) fs: Arc<dyn FileSystem>,
+    directory: PathBuf,
+    pub(crate) identity: Identity,
+    /// The ID that [`Disk::abandon`] switches to.
+    spare_disk_id: DiskId,
+}
+
+impl Disk {
+    /// A missing or corrupt identity file is replaced by one with the first of `random_ids`.
+    pub(crate) fn open(
+        fs: Arc<dyn FileSystem>,
+        directory: PathBuf,
+        node_id: NodeId,
+        random_ids: [u64; 2],
+    ) -> StorageResult<Disk> {
+        fs.create_directory(&directory)?;
+        let [disk_id, spare_disk_id] = random_ids.map(DiskId);
+        let identity = Identity { node_id, disk_id, genesis: None, history: DiskHistory::default() };
+        let mut disk = Disk { fs, directory, identity, spare_disk_id };
+        match disk.read_identity() {
+            Ok(identity) if identity.node_id != node_id => {
+                let message = format!(
+                    "{} belongs to node {}; the configured id is {node_id}",
+                    disk.directory.display(),
+                    identity.node_id
+                );
+                return Err(io::Error::new(io::ErrorKind::InvalidInput, message).into());
+            }
+            Ok(identity) => disk.identity = identity,
+            Err(StorageError::Corruption(reason)) => tracing::error!(reason, "replacing the identity file"),
+            Err(StorageError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+        // A process that crashed may have left its last identity visible but not durable.
+        disk.write_identity()?;
+        Ok(disk)
+    }
+
+    /// The file is a CRC-32 of the rest, the format version and the encoded identity.
+    fn read_identity(&self) -> StorageResult<Identity> {
+        let path = self.directory.join(IDENTITY_FILE_NAME);
+        let bytes = self.fs.read_file(&path)?;
+        let (_, body) = bytes
+            .split_first_chunk()
+            .filter(|(checksum, body)| u32::from_le_bytes(**checksum) == crc32fast::hash(body))
+            .ok_or_else(|| StorageError::Corruption(format!("{} fails its checksum", path.display())))?;
+        let (version, encoded_identity): (u32, _) = codec::decode_prefix(body)?;
+        if version != FORMAT_VERSION {
+            let message =
+                format!("{} has version {version}; this build reads {FORMAT_VERSION}", path.display());
+            return Err(StorageError::UnsupportedFormat(message));
+        }
+        Ok(codec::decode(encoded_identity)?)
+    }
+
+    pub(crate) fn write_identity(&self) -> StorageResult<()> {
+        let body = codec::encode(&(FORMAT_VERSION, &self.identity));
+        let bytes = [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat();
+        Ok(self.fs.replace_file(&self.directory.join(IDENTITY_FILE_NAME), &bytes)?)
+    }
+
+    /// Makes the next [`crate::open_node`] start with an empty log and engine under a new disk ID.
+    pub fn abandon(&self) -> StorageResult<()> {
+        let identity = Identity {
+            disk_id: self.spare_disk_id,
+            history: DiskHistory::default(),
+            ..self.identity.clone()
+        };
+        Disk { identity, ..self.clone() }.write_identity()
+    }
+
+    pub fn get_disk_id(&self) -> DiskId {
+        self.identity.disk_id
+    }
+
+    /// Returns the directory of the log and the engine.
+    pub fn get_disk_directory(&self) -> PathBuf {
+        self.directory.join(format!("{DISK_DIRECTORY_PREFIX}{:016x}", self.identity.disk_id.0))
+    }
+
+    pub(crate) fn list_abandoned_directories(&self) -> StorageResult<Vec<PathBuf>> {
+        let names = self.fs.list_directory(&self.directory)?.into_iter();
+        let paths = names
+            .filter(|name| name.starts_with(DISK_DIRECTORY_PREFIX))
+            .map(|name| self.directory.join(name));
+        Ok(paths.filter(|path| *path != self.get_disk_directory()).collect())
+    }
+
+    pub(crate) fn remove_abandoned_directories(&self) -> StorageResult<()> {
+        for path in self.list_abandoned_directories()? {
+            tracing::info!(path = %path.display(), "every replica is rebuilt; removing the abandoned data");
+            self.fs.remove_directory(&path)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn get_space(&self) -> StorageResult<DiskSpace> {
+        Ok(self.fs.get_space(&self.directory)?)
+    }
+}

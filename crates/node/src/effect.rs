@@ -1,0 +1,105 @@
+//! The inputs and effects that pass between a worker and its host.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use zonemeta_liveness::{LivenessView, WorkerReport};
+use zonemeta_protocol::{Error, MonotonicTime, NodeId, Operation, Output, Request, Response, ShardId};
+use zonemeta_replication::{JobOutput, ReadOutput, ReplicaId};
+use zonemeta_storage::{DiskSpace, Engine, LogPosition, StorageResult};
+
+use crate::PeerFrame;
+
+/// Chosen by the host.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+#[derive(Debug)]
+pub enum Input {
+    /// The host has checked the caller's permission. `received_at` is when it read the request.
+    Request {
+        connection: ConnectionId,
+        request: Request,
+        size_bytes: usize,
+        received_at: MonotonicTime,
+    },
+    Peer {
+        from: NodeId,
+        frame: PeerFrame,
+    },
+    Liveness(Arc<LivenessView>),
+    /// This worker's log writes up to `number` are durable.
+    LogSynced {
+        number: u64,
+        position: LogPosition,
+    },
+    Completion(Completion),
+    OperationResult(Result<Output, Error>),
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    /// Exactly one per request.
+    Respond { connection: ConnectionId, response: Response },
+    /// The host may drop the frame.
+    Send { to: NodeId, frame: PeerFrame },
+    /// For [`crate::LogWriter::append`], in order.
+    AppendLog { number: u64, record: Bytes },
+    /// For [`crate::LogWriter::release`].
+    ReleaseLog { sequence: u64 },
+    /// Its completion returns to the same worker.
+    Run(Job),
+    /// For the node's own client. Its result returns to the same worker.
+    RunOperation(Operation),
+    /// For [`zonemeta_liveness::Liveness::handle_report`].
+    Report(WorkerReport),
+}
+
+type JobFunction = dyn FnOnce(&dyn Engine) -> StorageResult<JobResult> + Send;
+
+/// Work that may block on the disk.
+pub struct Job {
+    is_foreground: bool,
+    function: Box<JobFunction>,
+}
+
+impl Job {
+    pub(crate) fn new(
+        is_foreground: bool,
+        function: impl FnOnce(&dyn Engine) -> StorageResult<JobResult> + Send + 'static,
+    ) -> Job {
+        Job { is_foreground, function: Box::new(function) }
+    }
+
+    /// Whether a request waits for the job. Other jobs may block for seconds, and need their own threads.
+    pub fn is_foreground(&self) -> bool {
+        self.is_foreground
+    }
+
+    pub fn run(self, engine: &dyn Engine) -> Completion {
+        Completion((self.function)(engine))
+    }
+}
+
+pub struct Completion(pub(crate) StorageResult<JobResult>);
+
+pub(crate) enum JobResult {
+    Read { shard_id: ShardId, term: u64, output: ReadOutput },
+    Replica { shard_id: ShardId, replica_id: ReplicaId, output: JobOutput },
+    CheckpointFlushed,
+    DiskSpace(DiskSpace),
+    Done,
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Job").field("is_foreground", &self.is_foreground).finish_non_exhaustive()
+    }
+}
+
+impl fmt::Debug for Completion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Completion").field("error", &self.0.as_ref().err()).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,149 @@
+//! How a node with an empty disk finds its cluster, or helps to bootstrap it.
+//!
+//! The initial node with the lowest ID coordinates. It creates the cluster only when every other initial node
+//! has consented to its current proposal, and a node that belongs to a cluster never consents. A node that
+//! consents to a new proposal changes its nonce, so an answer from an earlier coordinator, delayed while that
+//! one lost its disk, cannot start a second cluster.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{ClusterId, DiskId, NodeId};
+use zonemeta_storage::StorageResult;
+
+use crate::disk::{Disk, Genesis};
+use crate::peer_frame::FrameBody;
+use crate::{NodeSettings, PeerFrame};
+
+pub const JOIN_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum JoinMessage {
+    Proposal {
+        nonce: u64,
+    },
+    /// `consent` is the nonce of a proposal.
+    Request {
+        nonce: u64,
+        disk_id: DiskId,
+        consent: Option<u64>,
+    },
+    /// From a member of the cluster. `nonce` is the request's.
+    Response {
+        nonce: u64,
+        genesis: Arc<Genesis>,
+    },
+}
+
+impl JoinMessage {
+    pub fn into_frame(self) -> PeerFrame {
+        PeerFrame(FrameBody::Join(self))
+    }
+}
+
+pub struct Joiner {
+    settings: NodeSettings,
+    disk: Disk,
+    rng: SmallRng,
+    nonce: u64,
+    /// False if the directory holds data without an identity. Then a cluster exists, and a new one would
+    /// erase that data.
+    may_bootstrap: bool,
+    consent: Option<u64>,
+    /// On the coordinator: the disks of the nodes that have consented.
+    consents: BTreeMap<NodeId, DiskId>,
+}
+
+impl Joiner {
+    pub(crate) fn new(settings: NodeSettings, disk: Disk, mut rng: SmallRng) -> StorageResult<Joiner> {
+        let may_bootstrap = disk.list_abandoned_directories()?.is_empty();
+        let consents = BTreeMap::from([(settings.node_id, disk.get_disk_id())]);
+        Ok(Joiner { settings, disk, nonce: rng.random(), rng, may_bootstrap, consent: None, consents })
+    }
+
+    /// Once this is true, [`crate::open_node`] returns a member.
+    pub fn is_joined(&self) -> bool {
+        self.disk.identity.genesis.is_some()
+    }
+
+    fn find_coordinator(&self) -> Option<NodeId> {
+        self.settings.initial_nodes.iter().map(|node| node.id).min()
+    }
+
+    /// Call every [`JOIN_INTERVAL`].
+    pub fn handle_tick(&mut self) -> Vec<(NodeId, PeerFrame)> {
+        let nodes = &self.settings.initial_nodes;
+        // Any member can answer, and the coordinator may be down.
+        let random_node = nodes[self.rng.random_range(0..nodes.len())].id;
+        let targets = self.find_coordinator().into_iter().chain([random_node]);
+        let mut frames: Vec<_> =
+            targets.filter(|&id| id != self.settings.node_id).map(|id| (id, self.build_request())).collect();
+        if self.may_bootstrap && self.find_coordinator() == Some(self.settings.node_id) {
+            let pending_nodes = nodes.iter().filter(|node| !self.consents.contains_key(&node.id));
+            frames.extend(
+                pending_nodes.map(|node| (node.id, JoinMessage::Proposal { nonce: self.nonce }.into_frame())),
+            );
+        }
+        frames
+    }
+
+    fn build_request(&self) -> PeerFrame {
+        JoinMessage::Request { nonce: self.nonce, disk_id: self.disk.get_disk_id(), consent: self.consent }
+            .into_frame()
+    }
+
+    /// Blocks on the disk when the node joins.
+    pub fn handle_frame(
+        &mut self,
+        from: NodeId,
+        frame: PeerFrame,
+    ) -> StorageResult<Vec<(NodeId, PeerFrame)>> {
+        let (FrameBody::Join(message), false) = (frame.0, self.is_joined()) else { return Ok(Vec::new()) };
+        match message {
+            JoinMessage::Proposal { nonce }
+                if self.may_bootstrap && self.find_coordinator() == Some(from) =>
+            {
+                if self.consent.replace(nonce) != Some(nonce) {
+                    self.nonce = self.rng.random();
+                }
+                return Ok(vec![(from, self.build_request())]);
+            }
+            JoinMessage::Request { disk_id, consent, .. } if consent == Some(self.nonce) => {
+                self.consents.insert(from, disk_id);
+                if self.settings.initial_nodes.iter().all(|node| self.consents.contains_key(&node.id)) {
+                    self.bootstrap_cluster()?;
+                }
+            }
+            JoinMessage::Response { nonce, genesis } if nonce == self.nonce => self.join_cluster(genesis)?,
+            _ => {}
+        }
+        Ok(Vec::new())
+    }
+
+    fn bootstrap_cluster(&mut self) -> StorageResult<()> {
+        let NodeSettings { initial_nodes, shards_per_node, .. } = &self.settings;
+        let map = zonemeta_placement::plan_initial_map(
+            ClusterId(self.rng.random()),
+            initial_nodes,
+            *shards_per_node,
+        )
+        .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error.message))?;
+        self.join_cluster(Arc::new(Genesis { map, disk_ids: self.consents.clone() }))
+    }
+
+    fn join_cluster(&mut self, genesis: Arc<Genesis>) -> StorageResult<()> {
+        let node_id = self.settings.node_id;
+        if genesis.map.find_node(node_id).is_none() {
+            let message = format!("id is {node_id}, but cluster {} has no such node", genesis.map.cluster_id);
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message).into());
+        }
+        tracing::info!(cluster_id = genesis.map.cluster_id.0, "joined the cluster");
+        self.disk.identity.genesis = Some(genesis);
+        self.disk.write_identity()
+    }
+}

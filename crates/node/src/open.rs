@@ -1,0 +1,138 @@
+//! Starts a node from its disk. Everything here blocks.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use zonemeta_liveness::Liveness;
+use zonemeta_protocol::ClusterMap;
+use zonemeta_replication::{Environment, LogReplay, create_initial_replicas, has_replicas};
+use zonemeta_storage::{Engine, FileSystem, SharedLog, StorageError, StorageResult};
+
+use crate::disk::Genesis;
+use crate::peer_frame::find_shard_worker;
+use crate::worker::NodeContext;
+use crate::{Disk, Joiner, LogWriter, NodeSettings, Worker};
+
+/// Opens the engine in a directory, and creates it if the directory is empty.
+pub type OpenEngine<'a> = &'a dyn Fn(&Path) -> StorageResult<Arc<dyn Engine>>;
+
+#[expect(clippy::large_enum_variant, reason = "a node has one, briefly")]
+pub enum Opened {
+    Joining(Joiner),
+    Member(Box<Node>),
+}
+
+pub struct Node {
+    pub map: Arc<ClusterMap>,
+    pub liveness: Liveness,
+    pub workers: Vec<Worker>,
+    pub log: LogWriter,
+    pub engine: Arc<dyn Engine>,
+    pub disk: Disk,
+}
+
+/// Recovers the data directory. If it is corrupt, the node abandons it and starts empty. `seed` must differ
+/// at every call.
+pub fn open_node(
+    settings: &NodeSettings,
+    fs: Arc<dyn FileSystem>,
+    open_engine: OpenEngine,
+    seed: u64,
+) -> StorageResult<Opened> {
+    zonemeta_placement::validate_nodes(&settings.initial_nodes)
+        .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error.message))?;
+    let mut rng = SmallRng::seed_from_u64(seed);
+    loop {
+        let disk = Disk::open(fs.clone(), settings.data_directory.clone(), settings.node_id, rng.random())?;
+        let Some(genesis) = disk.identity.genesis.clone() else {
+            return Joiner::new(settings.clone(), disk, rng).map(Opened::Joining);
+        };
+        let is_new_disk = disk.identity.history.get_latest_start().is_none()
+            && genesis.disk_ids.get(&settings.node_id) != Some(&disk.get_disk_id());
+        match recover_node(settings, disk.clone(), genesis, open_engine, &mut rng) {
+            Err(StorageError::Corruption(reason)) if !is_new_disk => {
+                tracing::error!(reason, "the disk is corrupt; rebuilding its replicas from their peers");
+                disk.abandon()?;
+            }
+            result => return result.map(|node| Opened::Member(Box::new(node))),
+        }
+    }
+}
+
+fn recover_node(
+    settings: &NodeSettings,
+    mut disk: Disk,
+    genesis: Arc<Genesis>,
+    open_engine: OpenEngine,
+    rng: &mut SmallRng,
+) -> StorageResult<Node> {
+    let (node_id, disk_id, worker_count) = (settings.node_id, disk.get_disk_id(), settings.worker_count);
+    let [engine_directory, log_directory] =
+        ["engine", "log"].map(|name| disk.get_disk_directory().join(name));
+    disk.fs.create_directory(&engine_directory)?;
+    disk.fs.create_directory(&log_directory)?;
+    let engine = open_engine(&engine_directory)?;
+    let mut replay = LogReplay::default();
+    let log = SharedLog::open(disk.fs.clone(), &log_directory, settings.log, &mut |bytes| {
+        replay.replay_write(bytes)
+    })?;
+    let position = log.get_position();
+
+    match disk.identity.history.get_latest_start() {
+        Some(start) if position.sequence < start.log_sequence => {
+            let (sequence, expected) = (position.sequence, start.log_sequence);
+            return Err(StorageError::Corruption(format!(
+                "the log ends at {sequence}; it had reached {expected}"
+            )));
+        }
+        None if genesis.disk_ids.get(&node_id) == Some(&disk_id) && !has_replicas(&*engine)? => {
+            create_initial_replicas(&*engine, node_id, genesis.map.iter_groups(), |id| {
+                genesis.disk_ids[&id]
+            })?;
+        }
+        _ => {}
+    }
+
+    let groups = genesis.map.iter_groups().filter(|group| group.nodes.contains(&node_id));
+    let peer_ids = groups.flat_map(|group| &group.nodes).filter(|&&id| id != node_id);
+    let peers: BTreeMap<_, _> = peer_ids.map(|&id| (id, replay.get_witnesses(id))).collect();
+    let mut replicas: Vec<Vec<_>> = (0..worker_count).map(|_| Vec::new()).collect();
+    for replica in replay.recover_replicas(&*engine)? {
+        replicas[find_shard_worker(replica.get_shard_id(), worker_count)].push(replica);
+    }
+
+    let incarnation = disk.identity.history.record_start(disk_id, rng.random(), position.sequence);
+    disk.write_identity()?;
+    let liveness =
+        Liveness::new(genesis.map.cluster_id, node_id, disk.identity.history.clone(), peers, worker_count);
+    let map = Arc::new(override_addresses(genesis.map.clone(), settings));
+    let context = Arc::new(NodeContext {
+        settings: settings.clone(),
+        genesis,
+        map: map.clone(),
+        disk: disk.clone(),
+        incarnation,
+        incomplete_worker_count: AtomicUsize::new(worker_count),
+    });
+    let create_worker = |(index, replicas)| {
+        let (settings, view) = (settings.replication.clone(), liveness.get_view());
+        let environment = Environment::new(node_id, disk_id, settings, engine.clone(), view, rng.random());
+        Worker::new(index, context.clone(), environment, position, replicas)
+    };
+    let workers = replicas.into_iter().enumerate().map(create_worker).collect();
+    Ok(Node { map, liveness, workers, log: LogWriter::new(log, worker_count), engine, disk })
+}
+
+fn override_addresses(mut map: ClusterMap, settings: &NodeSettings) -> ClusterMap {
+    for node in &mut map.nodes {
+        if let Some(configured) = settings.initial_nodes.iter().find(|configured| configured.id == node.id) {
+            node.address.clone_from(&configured.address);
+        }
+    }
+    map
+}

@@ -1,0 +1,50 @@
+//! The unit that one node sends to another. It batches the messages of all shards.
+
+use serde::{Deserialize, Serialize};
+use zonemeta_liveness::Witness;
+use zonemeta_protocol::ShardId;
+use zonemeta_replication::ShardMessage;
+
+use crate::join::JoinMessage;
+
+/// A frame ends with the message that takes it past this size.
+pub(crate) const TARGET_PEER_FRAME_BYTES: usize = 256 << 10;
+/// Leaves room for an entry with the largest record and the largest superseded record.
+pub const MAX_PEER_FRAME_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerFrame(pub(crate) FrameBody);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum FrameBody {
+    /// `sender` covers every vote and acknowledgement in `messages`, so a node that relies on one has
+    /// witnessed its log position. A frame without messages is a keepalive.
+    Replication {
+        sender: Witness,
+        messages: Vec<ShardMessage>,
+    },
+    Join(JoinMessage),
+}
+
+pub(crate) fn find_shard_worker(shard_id: ShardId, worker_count: usize) -> usize {
+    (shard_id.0 % worker_count as u64) as usize
+}
+
+impl PeerFrame {
+    /// Returns each worker's part of the frame, with the worker's index.
+    pub fn split_by_worker(self, worker_count: usize) -> Vec<(usize, PeerFrame)> {
+        match self.0 {
+            FrameBody::Replication { sender, messages } if worker_count > 1 && !messages.is_empty() => {
+                let mut parts = vec![Vec::new(); worker_count];
+                for message in messages {
+                    parts[find_shard_worker(message.shard_id, worker_count)].push(message);
+                }
+                let parts = parts.into_iter().enumerate().filter(|(_, messages)| !messages.is_empty());
+                parts
+                    .map(|(index, messages)| (index, PeerFrame(FrameBody::Replication { sender, messages })))
+                    .collect()
+            }
+            body => vec![(0, PeerFrame(body))],
+        }
+    }
+}

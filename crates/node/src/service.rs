@@ -1,0 +1,118 @@
+//! A leader's state machine for one term, with the requests that it has not answered yet.
+
+use rustc_hash::FxHashMap;
+use zonemeta_controller::ControlMachine;
+use zonemeta_objects::{ObjectMachine, ObjectSettings};
+use zonemeta_protocol::{Rejection, Reply, ShardId, ShardRequest};
+use zonemeta_replication::{Environment, MachineContext, MachineEffects, Replica, StateMachine, Ticket};
+use zonemeta_storage::StorageResult;
+
+use crate::admission::{Caller, Outbox};
+use crate::effect::JobResult;
+use crate::worker::NodeContext;
+use crate::{Effect, Job};
+
+pub(crate) struct Service {
+    pub term: u64,
+    machine: Box<dyn StateMachine>,
+    machine_effects: MachineEffects,
+    callers: FxHashMap<Ticket, Caller>,
+    next_ticket: u64,
+    /// The log index that each verification request waits for.
+    verifications: Vec<(u64, Ticket)>,
+}
+
+impl Service {
+    pub fn new(node: &NodeContext, replica: &Replica, term: u64) -> StorageResult<Service> {
+        let (descriptor, state) = (replica.get_descriptor(), replica.get_machine_state());
+        let outcome_retention = node.settings.outcome_retention;
+        let machine: Box<dyn StateMachine> = if descriptor.id == ShardId::CONTROLLER {
+            Box::new(ControlMachine::new(node.map.clone(), state, outcome_retention)?)
+        } else {
+            Box::new(ObjectMachine::new(descriptor, state, ObjectSettings { outcome_retention })?)
+        };
+        Ok(Service {
+            term,
+            machine,
+            machine_effects: MachineEffects::default(),
+            callers: FxHashMap::default(),
+            next_ticket: 0,
+            verifications: Vec::new(),
+        })
+    }
+
+    pub fn has_callers(&self) -> bool {
+        !self.callers.is_empty()
+    }
+
+    /// The lease must be valid at `environment.now`.
+    pub fn handle_request(
+        &mut self,
+        environment: &Environment,
+        replica: &mut Replica,
+        outbox: &mut Outbox,
+        caller: Caller,
+        request: ShardRequest,
+    ) -> StorageResult<()> {
+        let ticket = Ticket(self.next_ticket);
+        self.next_ticket += 1;
+        self.callers.insert(ticket, caller);
+        if matches!(request, ShardRequest::StartVerification) {
+            self.verifications.push((replica.propose_verification(), ticket));
+            return Ok(());
+        }
+        self.call_machine(environment, replica, outbox, |machine, context| {
+            machine.handle_request(context, ticket, request)
+        })
+    }
+
+    /// Runs `call` and passes on the machine's effects.
+    pub fn call_machine<T>(
+        &mut self,
+        environment: &Environment,
+        replica: &Replica,
+        outbox: &mut Outbox,
+        call: impl FnOnce(&mut dyn StateMachine, &mut MachineContext<'_>) -> T,
+    ) -> T {
+        let mut context = MachineContext {
+            now: environment.now,
+            median_clock: replica.get_median_clock(environment),
+            is_disk_full: replica.is_disk_full(environment),
+            engine: &*environment.engine,
+            effects: &mut self.machine_effects,
+        };
+        let result = call(&mut *self.machine, &mut context);
+        let MachineEffects { responses, reads, operations } = &mut self.machine_effects;
+        for (log_index, ticket) in
+            self.verifications.extract_if(.., |(index, _)| *index <= replica.get_applied_index())
+        {
+            responses.push((ticket, Ok(Reply::VerificationStarted { log_index })));
+        }
+        for (ticket, response) in responses.drain(..) {
+            // The caller is gone if it was dismissed while the lease had lapsed.
+            if let Some(caller) = self.callers.remove(&ticket) {
+                outbox.answer_caller(caller, response);
+            }
+        }
+        let (shard_id, term) = (replica.get_descriptor().id, self.term);
+        for read in reads.drain(..) {
+            let job =
+                Job::new(true, move |engine| Ok(JobResult::Read { shard_id, term, output: read(engine)? }));
+            outbox.effects.push(Effect::Run(job));
+        }
+        outbox.effects.extend(operations.drain(..).map(Effect::RunOperation));
+        result
+    }
+
+    /// Sends every caller elsewhere. A mutation may have been proposed, so its outcome is unknown.
+    pub fn dismiss_callers(&mut self, outbox: &mut Outbox) {
+        for (_, caller) in self.callers.drain() {
+            let rejection = if caller.is_mutation {
+                Rejection::Indeterminate
+            } else {
+                Rejection::NotLeader { leader: None }
+            };
+            outbox.answer_caller(caller, Err(rejection));
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! The settings of a node.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use zonemeta_protocol::{NodeId, NodeInfo};
+use zonemeta_replication::ReplicationSettings;
+use zonemeta_storage::LogOptions;
+
+#[derive(Clone, Debug)]
+pub struct NodeSettings {
+    pub node_id: NodeId,
+    /// The nodes with which the cluster bootstraps. Their addresses override the stored ones.
+    pub initial_nodes: Vec<NodeInfo>,
+    pub data_directory: PathBuf,
+    pub worker_count: usize,
+    /// Used only at bootstrap.
+    pub shards_per_node: usize,
+    pub outcome_retention: Duration,
+    /// Log bytes between two checkpoints. It bounds the replay at a restart, whatever one shard does.
+    pub checkpoint_bytes: u64,
+    /// Memory for entries that a follower still lacks. Beyond it, the follower needs a snapshot.
+    pub retained_log_bytes: usize,
+    /// Puts are refused when less is free. Defaults to 5% of the disk, between 256 MiB and 4 GiB.
+    pub min_free_bytes: Option<u64>,
+    pub log: LogOptions,
+    pub replication: ReplicationSettings,
+}
+
+impl NodeSettings {
+    pub fn new(node_id: NodeId, initial_nodes: Vec<NodeInfo>, data_directory: PathBuf) -> NodeSettings {
+        NodeSettings {
+            node_id,
+            initial_nodes,
+            data_directory,
+            worker_count: 1,
+            shards_per_node: 16,
+            outcome_retention: Duration::from_secs(3600),
+            checkpoint_bytes: 64 << 20,
+            retained_log_bytes: 256 << 20,
+            min_free_bytes: None,
+            log: LogOptions::default(),
+            replication: ReplicationSettings::default(),
+        }
+    }
+}

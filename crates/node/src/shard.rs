@@ -1,0 +1,178 @@
+//! One shard on one worker: its replica, its service while it leads, and requests that wait for a leader.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zonemeta_protocol::{MonotonicTime, Rejection, ShardRequest};
+use zonemeta_replication::{Environment, LeaderHint, ReadOutput, Replica};
+use zonemeta_storage::StorageResult;
+
+use crate::admission::{Caller, Outbox};
+use crate::service::Service;
+use crate::worker::NodeContext;
+
+/// A request waits this long for an election before its client tries another replica, because an election
+/// that this replica expects may be one that it cannot take part in.
+pub(crate) const MAX_HOLD_TIME: Duration = Duration::from_millis(250);
+
+pub(crate) struct AdmittedRequest {
+    pub caller: Caller,
+    pub request: ShardRequest,
+    pub hold_until: MonotonicTime,
+}
+
+pub(crate) struct Shard {
+    pub replica: Replica,
+    /// Always of the replica's serving term when a request, a read or a proposal reaches it.
+    service: Option<Service>,
+    held: VecDeque<AdmittedRequest>,
+    /// Whether [`Shard::advance`] is due.
+    pub is_dirty: bool,
+}
+
+impl Shard {
+    pub fn new(replica: Replica) -> Shard {
+        Shard { replica, service: None, held: VecDeque::new(), is_dirty: false }
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.service.is_some()
+    }
+
+    fn drop_stale_service(&mut self, outbox: &mut Outbox) {
+        let term = self.replica.get_serving_term();
+        if let Some(mut service) = self.service.take_if(|service| Some(service.term) != term) {
+            service.dismiss_callers(outbox);
+        }
+    }
+
+    /// Serves, redirects or holds the request.
+    pub fn handle_request(
+        &mut self,
+        environment: &Environment,
+        outbox: &mut Outbox,
+        admitted: AdmittedRequest,
+    ) -> StorageResult<()> {
+        self.drop_stale_service(outbox);
+        if let Some(service) = &mut self.service
+            && !self.replica.is_transferring()
+            && self.replica.has_lease(environment)
+        {
+            return service.handle_request(
+                environment,
+                &mut self.replica,
+                outbox,
+                admitted.caller,
+                admitted.request,
+            );
+        }
+        let leader = match self.replica.get_leader_hint(environment) {
+            LeaderHint::Known(node_id) => Some(node_id),
+            LeaderHint::Pending if environment.now.monotonic < admitted.hold_until => {
+                self.held.push_back(admitted);
+                return Ok(());
+            }
+            LeaderHint::Pending | LeaderHint::Unknown => None,
+        };
+        outbox.answer_caller(admitted.caller, Err(Rejection::NotLeader { leader }));
+        Ok(())
+    }
+
+    pub fn handle_read_output(
+        &mut self,
+        environment: &Environment,
+        outbox: &mut Outbox,
+        term: u64,
+        output: ReadOutput,
+    ) -> StorageResult<()> {
+        self.drop_stale_service(outbox);
+        let Some(service) = self.service.as_mut().filter(|service| service.term == term) else {
+            return Ok(());
+        };
+        service.call_machine(environment, &self.replica, outbox, |machine, context| {
+            machine.handle_read_output(context, output)
+        })
+    }
+
+    /// Returns whether the shard needs the next tick too.
+    pub fn handle_tick(&mut self, environment: &mut Environment, outbox: &mut Outbox) -> bool {
+        let has_timer = self.replica.handle_tick(environment);
+        let Some(service) = self.service.as_mut().filter(|service| service.has_callers()) else {
+            return has_timer || !self.held.is_empty();
+        };
+        // Another replica may lead by now, and this one would never hear of it.
+        if !self.replica.has_lease(environment) {
+            service.dismiss_callers(outbox);
+        }
+        true
+    }
+
+    /// Gives the state machine its tick.
+    pub fn tick_machine(&mut self, environment: &Environment, outbox: &mut Outbox) -> StorageResult<()> {
+        self.drop_stale_service(outbox);
+        let is_active = !self.replica.is_transferring() && self.replica.has_lease(environment);
+        let Some(service) = self.service.as_mut().filter(|_| is_active) else { return Ok(()) };
+        service
+            .call_machine(environment, &self.replica, outbox, |machine, context| machine.handle_tick(context))
+    }
+
+    /// Applies what has committed, serves what has become possible, and proposes what has been evaluated.
+    pub fn advance(
+        &mut self,
+        node: &NodeContext,
+        environment: &mut Environment,
+        outbox: &mut Outbox,
+    ) -> StorageResult<()> {
+        self.is_dirty = false;
+        self.apply_entries(node, environment, outbox)?;
+        // Held requests share one fate, apart from their deadlines, so the first that is held again ends this.
+        while let Some(admitted) = self.held.pop_front() {
+            let held_count = self.held.len();
+            self.handle_request(environment, outbox, admitted)?;
+            if self.held.len() > held_count {
+                self.held.rotate_right(1);
+                break;
+            }
+        }
+        let Some(service) = &mut self.service else { return Ok(()) };
+        while let Some(proposal) =
+            service.call_machine(environment, &self.replica, outbox, |machine, context| {
+                machine.take_proposal(context)
+            })
+        {
+            self.replica.propose_changes(&proposal);
+        }
+        if !service.has_callers() {
+            self.replica.order_transfer(environment);
+        }
+        self.apply_entries(node, environment, outbox)
+    }
+
+    fn apply_entries(
+        &mut self,
+        node: &NodeContext,
+        environment: &mut Environment,
+        outbox: &mut Outbox,
+    ) -> StorageResult<()> {
+        let proposal_count = self.replica.advance(environment)?;
+        self.drop_stale_service(outbox);
+        match (&mut self.service, self.replica.get_serving_term()) {
+            (Some(service), _) if proposal_count > 0 => {
+                service.call_machine(environment, &self.replica, outbox, |machine, context| {
+                    (0..proposal_count).try_for_each(|_| machine.handle_applied(context))
+                })?;
+            }
+            (None, Some(term)) => self.service = Some(Service::new(node, &self.replica, term)?),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Answers every request before the replica is replaced.
+    pub fn close(mut self, outbox: &mut Outbox) {
+        self.service.iter_mut().for_each(|service| service.dismiss_callers(outbox));
+        for admitted in self.held {
+            outbox.answer_caller(admitted.caller, Err(Rejection::NotLeader { leader: None }));
+        }
+    }
+}

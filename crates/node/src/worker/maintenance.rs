@@ -1,0 +1,208 @@
+//! A worker's periodic work.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use zonemeta_liveness::{DiskCondition, HEARTBEAT_INTERVAL, WorkerReport};
+use zonemeta_protocol::{Error, MonotonicTime, Operation, Output, ShardId};
+use zonemeta_replication::LogRecord;
+use zonemeta_storage::{DiskSpace, StorageResult};
+
+use super::{NodeContext, Worker};
+use crate::effect::JobResult;
+use crate::peer_frame::find_shard_worker;
+use crate::{Effect, Job};
+
+const SLOW_TICK_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a worker that is writing its log anyway adds the witnesses.
+const WITNESS_INTERVAL: Duration = Duration::from_millis(100);
+/// A catalog request whose result is not recognized, such as an error, is repeated after this long.
+const CATALOG_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Maintenance {
+    tick_at: MonotonicTime,
+    slow_tick_at: MonotonicTime,
+    witnesses_written_at: MonotonicTime,
+    catalog_request_at: MonotonicTime,
+    is_measuring_space: bool,
+    is_disk_full: bool,
+    /// The shards for which the map expects a voter on this worker.
+    expected_shards: Vec<ShardId>,
+    pub has_all_voters: bool,
+}
+
+impl Maintenance {
+    pub fn new(worker_index: usize, node: &NodeContext) -> Maintenance {
+        let groups = node.map.iter_groups().filter(|group| {
+            group.nodes.contains(&node.settings.node_id)
+                && find_shard_worker(group.id, node.settings.worker_count) == worker_index
+        });
+        Maintenance { expected_shards: groups.map(|group| group.id).collect(), ..Maintenance::default() }
+    }
+}
+
+impl Worker {
+    pub fn get_deadline(&self) -> MonotonicTime {
+        self.maintenance.tick_at
+    }
+
+    pub(super) fn handle_tick(&mut self) -> StorageResult<()> {
+        let now = self.environment.now.monotonic;
+        self.maintenance.tick_at = now + HEARTBEAT_INTERVAL;
+        self.environment.write_pressure = self.environment.engine.get_write_pressure()?;
+        self.send_report();
+        if self.environment.view.is_started {
+            self.tick_shards()?;
+        }
+        self.limit_retained_log();
+        self.check_voters();
+        if now >= self.maintenance.slow_tick_at {
+            self.maintenance.slow_tick_at = now + SLOW_TICK_INTERVAL;
+            self.handle_slow_tick()?;
+        }
+        if self.index == 0 {
+            self.send_keepalives();
+            let is_log_busy = now - self.log.get_submission_time() < HEARTBEAT_INTERVAL;
+            if is_log_busy && now - self.maintenance.witnesses_written_at >= WITNESS_INTERVAL {
+                self.write_witnesses();
+            }
+        }
+        Ok(())
+    }
+
+    fn tick_shards(&mut self) -> StorageResult<()> {
+        for shard_id in std::mem::take(&mut self.active_shards) {
+            let shard = self.shards.get_mut(&shard_id).expect("shards are never removed");
+            let has_timer = shard.handle_tick(&mut self.environment, &mut self.outbox);
+            // Advancing through `dirty_shards` would make the shard active again.
+            shard.advance(&self.node, &mut self.environment, &mut self.outbox)?;
+            if has_timer {
+                self.update_shard(shard_id, |_, _, _| ());
+            } else if shard.replica.has_unsynced_writes() {
+                self.unsynced_shards.insert(shard_id);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_slow_tick(&mut self) -> StorageResult<()> {
+        let leaders: Vec<ShardId> =
+            self.shards.iter().filter(|(_, shard)| shard.is_leader()).map(|(&id, _)| id).collect();
+        for shard_id in leaders {
+            self.update_shard(shard_id, |shard, environment, outbox| shard.tick_machine(environment, outbox))
+                .transpose()?;
+        }
+        self.write_witnesses();
+        if self.index != 0 {
+            return Ok(());
+        }
+        if !std::mem::replace(&mut self.maintenance.is_measuring_space, true) {
+            let node = self.node.clone();
+            self.outbox
+                .effects
+                .push(Effect::Run(Job::new(false, move |_| node.disk.get_space().map(JobResult::DiskSpace))));
+        }
+        if self.environment.view.is_started
+            && self.environment.now.monotonic >= self.maintenance.catalog_request_at
+        {
+            self.request_catalog_changes();
+        }
+        Ok(())
+    }
+
+    fn send_report(&mut self) {
+        let sync_latency = self.log.estimate_sync_latency(self.environment.now.monotonic);
+        self.outbox.effects.push(Effect::Report(WorkerReport {
+            worker_index: self.index,
+            log_sequence: self.log.get_sequence(),
+            unsynced_since: self.log.find_oldest_unsynced_time(),
+            disk: DiskCondition { sync_latency, is_full: self.maintenance.is_disk_full },
+            senders: std::mem::take(&mut self.senders),
+        }));
+    }
+
+    /// Worker 0 persists the witnesses. Other workers write a probe, so that each notices a hung disk and a
+    /// due checkpoint even when it is idle.
+    pub(super) fn write_witnesses(&mut self) {
+        self.maintenance.witnesses_written_at = self.environment.now.monotonic;
+        let record = if self.index == 0 {
+            LogRecord::Witnesses(
+                self.environment
+                    .view
+                    .peers
+                    .iter()
+                    .map(|peer| (peer.node_id, peer.witnesses.clone()))
+                    .collect(),
+            )
+        } else {
+            LogRecord::Probe
+        };
+        self.environment.append_log_record(&record);
+    }
+
+    /// Truncates the largest logs first, so that the fewest followers need a snapshot.
+    fn limit_retained_log(&mut self) {
+        let max_bytes = self.node.settings.retained_log_bytes / self.node.settings.worker_count;
+        let mut size_bytes: usize =
+            self.shards.values().map(|shard| shard.replica.get_log_size_bytes()).sum();
+        if size_bytes <= max_bytes {
+            return;
+        }
+        let is_forced = size_bytes > max_bytes.saturating_mul(2).max(64 << 20);
+        let mut replicas: Vec<_> = self.shards.values_mut().map(|shard| &mut shard.replica).collect();
+        replicas.sort_by_key(|replica| replica.get_log_size_bytes());
+        while let Some(replica) = replicas.pop().filter(|_| size_bytes > max_bytes) {
+            size_bytes -= replica.get_log_size_bytes();
+            replica.truncate_log(is_forced);
+            size_bytes += replica.get_log_size_bytes();
+        }
+    }
+
+    /// The last worker to hold all of its voters removes the data of abandoned disks.
+    fn check_voters(&mut self) {
+        let is_voter = |shard_id| self.shards.get(shard_id).is_some_and(|shard| shard.replica.is_voter());
+        // Replicas of a rolled-back disk look complete until a peer objects.
+        let view = &self.environment.view;
+        let is_accepted = view.is_started && view.peers.iter().any(|peer| peer.received_support.is_some());
+        if self.maintenance.has_all_voters
+            || !is_accepted
+            || !self.maintenance.expected_shards.iter().all(is_voter)
+        {
+            return;
+        }
+        self.maintenance.has_all_voters = true;
+        if self.node.incomplete_worker_count.fetch_sub(1, Ordering::AcqRel) == 1 {
+            let node = self.node.clone();
+            let job =
+                Job::new(false, move |_| node.disk.remove_abandoned_directories().map(|()| JobResult::Done));
+            self.outbox.effects.push(Effect::Run(job));
+        }
+    }
+
+    pub(super) fn handle_disk_space(&mut self, DiskSpace { total_bytes, available_bytes }: DiskSpace) {
+        let default_bytes = (total_bytes / 20).clamp((256 << 20).min(total_bytes / 4), 4 << 30);
+        let min_free_bytes = self.node.settings.min_free_bytes.unwrap_or(default_bytes);
+        let is_disk_full = available_bytes < min_free_bytes;
+        if is_disk_full && !self.maintenance.is_disk_full {
+            tracing::warn!(available_bytes, min_free_bytes, "the disk is nearly full; refusing puts");
+        }
+        self.maintenance.is_disk_full = is_disk_full;
+        self.maintenance.is_measuring_space = false;
+    }
+
+    fn request_catalog_changes(&mut self) {
+        self.maintenance.catalog_request_at = self.environment.now.monotonic + CATALOG_RETRY_INTERVAL;
+        let operation = Operation::ListCatalogChanges { after_version: self.catalog.get_version() };
+        self.outbox.effects.push(Effect::RunOperation(operation));
+    }
+
+    pub(super) fn handle_operation_result(&mut self, result: Result<Output, Error>) {
+        let Ok(Output::CatalogChanges(changes)) = result else { return };
+        self.maintenance.catalog_request_at = self.environment.now.monotonic;
+        if !changes.is_empty() {
+            self.catalog.apply_changes(changes);
+            self.request_catalog_changes();
+        }
+    }
+}

@@ -1,0 +1,250 @@
+//! A worker owns a set of shards and never blocks. This file holds its state and its two entry points.
+
+mod maintenance;
+mod peers;
+mod requests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use rustc_hash::FxHashMap;
+use zonemeta_controller::CatalogCache;
+use zonemeta_liveness::{Incarnation, LivenessView, Witness};
+use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, Now, ReplicaStatus, ShardId};
+use zonemeta_replication::{Environment, RecoveredReplica, Replica};
+use zonemeta_storage::{LogPosition, StorageResult};
+
+use self::maintenance::Maintenance;
+pub use self::requests::get_worker_index;
+use crate::admission::Outbox;
+use crate::checkpoint::LogProgress;
+use crate::disk::Genesis;
+use crate::effect::JobResult;
+use crate::shard::Shard;
+use crate::{Disk, Effect, Input, Job, NodeSettings};
+
+/// What the workers of a node share.
+pub(crate) struct NodeContext {
+    pub settings: NodeSettings,
+    pub genesis: Arc<Genesis>,
+    pub map: Arc<ClusterMap>,
+    pub disk: Disk,
+    pub incarnation: Incarnation,
+    /// The workers that do not hold all of their voters yet.
+    pub incomplete_worker_count: AtomicUsize,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WorkerStatistics {
+    /// Whether the node has passed its startup checks and the worker holds all of its voters.
+    pub is_ready: bool,
+    /// Elections won since the start, including transfers.
+    pub election_count: u64,
+    /// Leadership transfers ordered since the start.
+    pub transfer_count: u64,
+    pub leader_count: u64,
+    pub replica_count: u64,
+}
+
+pub struct Worker {
+    index: usize,
+    node: Arc<NodeContext>,
+    environment: Environment,
+    outbox: Outbox,
+    shards: FxHashMap<ShardId, Shard>,
+    /// Shards that have had an input since they last advanced.
+    dirty_shards: Vec<ShardId>,
+    /// Shards that get the next tick. An idle shard is not among them.
+    active_shards: BTreeSet<ShardId>,
+    /// Shards that wait for a log sync.
+    unsynced_shards: BTreeSet<ShardId>,
+    log: LogProgress,
+    /// The senders of frames since the last report.
+    senders: Vec<(NodeId, Witness)>,
+    frame_sent_at: BTreeMap<NodeId, MonotonicTime>,
+    /// Used by worker 0.
+    catalog: CatalogCache,
+    maintenance: Maintenance,
+}
+
+impl Worker {
+    pub(crate) fn new(
+        index: usize,
+        node: Arc<NodeContext>,
+        mut environment: Environment,
+        position: LogPosition,
+        replicas: Vec<RecoveredReplica>,
+    ) -> Worker {
+        let shards = replicas
+            .into_iter()
+            .map(|recovered| {
+                (recovered.get_shard_id(), Shard::new(Replica::new(&mut environment, recovered)))
+            })
+            .collect();
+        let mut worker = Worker {
+            index,
+            log: LogProgress::new(position, node.settings.checkpoint_bytes),
+            maintenance: Maintenance::new(index, &node),
+            node,
+            environment,
+            outbox: Outbox::default(),
+            shards,
+            dirty_shards: Vec::new(),
+            active_shards: BTreeSet::new(),
+            unsynced_shards: BTreeSet::new(),
+            senders: Vec::new(),
+            frame_sent_at: BTreeMap::new(),
+            catalog: CatalogCache::default(),
+        };
+        worker.update_all_shards(|_, _| ());
+        worker
+    }
+
+    /// `now` must be read after `input` arrived, because the lease is checked at `now`. After an error the
+    /// node stops; after [`zonemeta_storage::StorageError::Corruption`] it also abandons its disk.
+    pub fn handle_input(&mut self, now: Now, input: Input) -> StorageResult<()> {
+        self.environment.now = now;
+        match input {
+            Input::Request { connection, request, size_bytes, received_at } => {
+                self.handle_request(connection, request, size_bytes, received_at)?;
+            }
+            Input::Peer { from, frame } => self.handle_frame(from, frame)?,
+            Input::Liveness(view) => self.handle_view(view),
+            Input::LogSynced { number, position } => self.handle_log_synced(number, position),
+            Input::Completion(completion) => self.handle_job_result(completion.0?)?,
+            Input::OperationResult(result) => self.handle_operation_result(result),
+        }
+        Ok(())
+    }
+
+    /// Call after each group of inputs, and at [`Worker::get_deadline`]. The larger the group, the fewer
+    /// entries, frames and log writes its requests need.
+    pub fn collect_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> StorageResult<()> {
+        self.environment.now = now;
+        self.advance_shards()?;
+        if now.monotonic >= self.get_deadline() {
+            self.handle_tick()?;
+            self.advance_shards()?;
+        }
+        self.drive_checkpoint();
+        self.send_frames();
+        self.submit_log_write();
+        effects.append(&mut self.outbox.effects);
+        Ok(())
+    }
+
+    pub fn get_statistics(&self) -> WorkerStatistics {
+        WorkerStatistics {
+            is_ready: self.environment.view.is_started && self.maintenance.has_all_voters,
+            election_count: self.environment.election_count,
+            transfer_count: self.environment.transfer_count,
+            leader_count: self.shards.values().filter(|shard| shard.is_leader()).count() as u64,
+            replica_count: self.shards.len() as u64,
+        }
+    }
+
+    pub fn list_replicas(&self, now: Now) -> Vec<ReplicaStatus> {
+        self.shards.values().map(|shard| shard.replica.get_status(&self.environment, now.monotonic)).collect()
+    }
+
+    /// Runs `update` on the shard if this worker has it, and schedules the shard to advance.
+    fn update_shard<T>(
+        &mut self,
+        shard_id: ShardId,
+        update: impl FnOnce(&mut Shard, &mut Environment, &mut Outbox) -> T,
+    ) -> Option<T> {
+        let shard = self.shards.get_mut(&shard_id)?;
+        if !std::mem::replace(&mut shard.is_dirty, true) {
+            self.dirty_shards.push(shard_id);
+        }
+        Some(update(shard, &mut self.environment, &mut self.outbox))
+    }
+
+    fn update_all_shards(&mut self, update: impl Fn(&mut Replica, &mut Environment)) {
+        for shard_id in self.shards.keys().copied().collect::<Vec<_>>() {
+            self.update_shard(shard_id, |shard, environment, _| update(&mut shard.replica, environment));
+        }
+    }
+
+    fn handle_view(&mut self, view: Arc<LivenessView>) {
+        let has_changed = view.generation != self.environment.view.generation && view.is_started;
+        self.environment.view = view;
+        if has_changed {
+            self.update_all_shards(Replica::handle_liveness_change);
+        }
+    }
+
+    fn handle_log_synced(&mut self, number: u64, position: LogPosition) {
+        self.log.record_sync(self.environment.now.monotonic, number, position);
+        for shard_id in std::mem::take(&mut self.unsynced_shards) {
+            self.update_shard(shard_id, |shard, environment, _| {
+                shard.replica.handle_log_synced(environment, number)
+            });
+        }
+    }
+
+    fn handle_job_result(&mut self, result: JobResult) -> StorageResult<()> {
+        match result {
+            JobResult::Read { shard_id, term, output } => {
+                self.update_shard(shard_id, |shard, environment, outbox| {
+                    shard.handle_read_output(environment, outbox, term, output)
+                })
+                .transpose()?;
+            }
+            JobResult::Replica { shard_id, replica_id, output } => {
+                self.update_shard(shard_id, |shard, environment, _| {
+                    if shard.replica.get_replica_id() == replica_id {
+                        shard.replica.handle_job_output(environment, output);
+                    }
+                });
+            }
+            JobResult::CheckpointFlushed => self.log.record_flush(),
+            JobResult::DiskSpace(space) => self.handle_disk_space(space),
+            JobResult::Done => {}
+        }
+        Ok(())
+    }
+
+    fn advance_shards(&mut self) -> StorageResult<()> {
+        for shard_id in self.dirty_shards.drain(..) {
+            let shard = self.shards.get_mut(&shard_id).expect("shards are never removed");
+            shard.advance(&self.node, &mut self.environment, &mut self.outbox)?;
+            self.active_shards.insert(shard_id);
+            if shard.replica.has_unsynced_writes() {
+                self.unsynced_shards.insert(shard_id);
+            }
+        }
+        for (shard_id, replica_id, job) in self.environment.jobs.drain(..) {
+            let job = Job::new(false, move |engine| {
+                Ok(JobResult::Replica { shard_id, replica_id, output: job(engine)? })
+            });
+            self.outbox.effects.push(Effect::Run(job));
+        }
+        Ok(())
+    }
+
+    fn drive_checkpoint(&mut self) {
+        if let Some(sequence) = self.log.finish_checkpoint() {
+            self.outbox.effects.push(Effect::ReleaseLog { sequence });
+        }
+        if self.log.begin_checkpoint(self.environment.log_write_number) {
+            self.shards.values().for_each(|shard| shard.replica.write_checkpoint(&mut self.environment));
+            self.write_witnesses();
+            let job = Job::new(false, |engine| engine.flush().map(|()| JobResult::CheckpointFlushed));
+            self.outbox.effects.push(Effect::Run(job));
+        }
+    }
+
+    fn submit_log_write(&mut self) {
+        if self.environment.log_buffer.is_empty() {
+            return;
+        }
+        let number = self.environment.log_write_number;
+        self.environment.log_write_number += 1;
+        self.log.record_submission(self.environment.now.monotonic, number);
+        let record = bytes::Bytes::copy_from_slice(&self.environment.log_buffer);
+        self.environment.log_buffer.clear();
+        self.outbox.effects.push(Effect::AppendLog { number, record });
+    }
+}

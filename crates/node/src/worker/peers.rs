@@ -1,0 +1,110 @@
+//! Receives and sends peer frames.
+
+use zonemeta_liveness::{KEEPALIVE_INTERVAL, Witness};
+use zonemeta_protocol::NodeId;
+use zonemeta_replication::{Replica, ShardMessage};
+use zonemeta_storage::StorageResult;
+
+use super::Worker;
+use crate::join::JoinMessage;
+use crate::peer_frame::{FrameBody, TARGET_PEER_FRAME_BYTES};
+use crate::shard::Shard;
+use crate::{Effect, PeerFrame};
+
+impl Worker {
+    pub(super) fn handle_frame(&mut self, from: NodeId, frame: PeerFrame) -> StorageResult<()> {
+        match frame.0 {
+            FrameBody::Replication { sender, messages } => {
+                // Any other incarnation is dead, or has not passed the witness check in both directions.
+                let peer = self.environment.view.find_peer(from);
+                if peer.and_then(|peer| peer.incarnation) != Some(sender.incarnation) {
+                    return Ok(());
+                }
+                self.record_sender(from, sender);
+                if self.environment.view.is_started {
+                    messages.into_iter().try_for_each(|message| self.handle_message(from, message))?;
+                }
+            }
+            FrameBody::Join(JoinMessage::Request { nonce, .. }) => {
+                let frame = JoinMessage::Response { nonce, genesis: self.node.genesis.clone() }.into_frame();
+                self.outbox.effects.push(Effect::Send { to: from, frame });
+            }
+            FrameBody::Join(_) => {}
+        }
+        Ok(())
+    }
+
+    fn record_sender(&mut self, from: NodeId, sender: Witness) {
+        match self
+            .senders
+            .iter_mut()
+            .find(|(id, known)| *id == from && known.incarnation == sender.incarnation)
+        {
+            Some((_, known)) => known.log_sequence = known.log_sequence.max(sender.log_sequence),
+            None => self.senders.push((from, sender)),
+        }
+    }
+
+    fn handle_message(&mut self, from: NodeId, message: ShardMessage) -> StorageResult<()> {
+        if message.from.get_node_id() != from || message.to.get_node_id() != self.environment.node_id {
+            return Ok(());
+        }
+        let shard_id = message.shard_id;
+        let local_id = self.shards.get(&shard_id).map(|shard| shard.replica.get_replica_id());
+        if local_id == Some(message.to) {
+            self.update_shard(shard_id, |shard, environment, _| {
+                shard.replica.handle_message(environment, message)
+            })
+            .transpose()?;
+        } else if local_id < Some(message.to)
+            && let Some(replica) =
+                Replica::handle_message_for_missing_replica(&mut self.environment, message)?
+        {
+            if let Some(replaced) = self.shards.insert(shard_id, Shard::new(replica)) {
+                replaced.close(&mut self.outbox);
+            }
+            self.update_shard(shard_id, |_, _, _| ());
+        }
+        Ok(())
+    }
+
+    /// Sends the replicas' messages, in one frame per peer unless they are large.
+    pub(super) fn send_frames(&mut self) {
+        let mut messages = std::mem::take(&mut self.environment.messages);
+        messages.sort_by_key(|&(to, _)| to);
+        let mut pending = messages.drain(..).peekable();
+        while let Some(&(to, _)) = pending.peek() {
+            let (mut batch, mut size_bytes) = (Vec::new(), 0);
+            while let Some((_, message)) =
+                pending.next_if(|(next, _)| *next == to && size_bytes < TARGET_PEER_FRAME_BYTES)
+            {
+                size_bytes += message.estimate_size_bytes();
+                batch.push(message);
+            }
+            self.send_frame(to, batch);
+        }
+        drop(pending);
+        self.environment.messages = messages;
+    }
+
+    pub(super) fn send_keepalives(&mut self) {
+        let now = self.environment.now.monotonic;
+        for peer in &self.environment.view.clone().peers {
+            if self
+                .frame_sent_at
+                .get(&peer.node_id)
+                .is_none_or(|&sent_at| now - sent_at >= KEEPALIVE_INTERVAL)
+            {
+                self.send_frame(peer.node_id, Vec::new());
+            }
+        }
+    }
+
+    fn send_frame(&mut self, to: NodeId, messages: Vec<ShardMessage>) {
+        let sender = Witness { incarnation: self.node.incarnation, log_sequence: self.log.get_sequence() };
+        self.frame_sent_at.insert(to, self.environment.now.monotonic);
+        self.outbox
+            .effects
+            .push(Effect::Send { to, frame: PeerFrame(FrameBody::Replication { sender, messages }) });
+    }
+}
