@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use rcgen::KeyPair;
 use zonemeta_protocol::{NodeId, NodeInfo};
-use zonemeta_transport::{Identity, TlsFiles};
+use zonemeta_transport::{IDENTITY_SUFFIX, Identity, TlsFiles};
 
 use crate::certificates::{CertificateAuthority, generate_secret};
 use crate::config::{split_address, validate_node_count};
@@ -123,6 +123,11 @@ fn build_configs(hosts: &[HostSpec]) -> anyhow::Result<Vec<NodeConfig>> {
     let TlsFiles { ca, certificate, key } = TlsFiles::from_directory(Path::new(""));
     let tls = TlsConfig { ca, certificate, key, heartbeat_key: HEARTBEAT_KEY_FILE.into() };
     let build_config = |(node, host): (&NodeInfo, &HostSpec)| {
+        ensure!(
+            !host.host.to_ascii_lowercase().ends_with(IDENTITY_SUFFIX),
+            "host is {:?}; names under {IDENTITY_SUFFIX} are reserved for identities",
+            host.host
+        );
         let http_address = format_address(&host.host, host.http_port);
         ensure!(
             !tcp_addresses.contains(&http_address),

@@ -1,8 +1,39 @@
-//! Threads, sockets, HTTP and metrics of one node.
+//! Hosts one sans-I/O node on threads, sockets and a disk.
+//!
+//! | Thread | Work |
+//! |---|---|
+//! | `worker-N` | One worker, its connections to peers, and a share of the accepted connections |
+//! | `log` | Group commit of all workers' log records |
+//! | `read-N`, `background-N` | Cache misses and scans; flushes and snapshots |
+//! | `liveness` | Heartbeats over UDP |
+//! | `http` | HTTP, metrics and the node's own client |
+//! | main | Recovery, joining, then accepting connections |
 
 mod certificates;
+mod client_connections;
 mod config;
 mod generate;
+mod heartbeat_codec;
+mod heartbeat_socket;
+mod host;
+mod http_thread;
+mod inbox;
+mod incoming;
+mod job_pool;
+mod join;
+mod listener;
+mod liveness_thread;
+mod log_limiter;
+mod log_thread;
+mod member;
+mod metrics;
+mod peer_connections;
+mod process;
+mod resources;
+mod startup;
+mod termination;
+mod worker_thread;
 
 pub use config::{NodeConfig, TestingConfig, TlsConfig};
 pub use generate::{GeneratedCluster, HostSpec, generate_cluster, renew_certificates};
+pub use startup::run_node;

@@ -1,0 +1,136 @@
+//! Sends and receives heartbeats without ever blocking, on the socket or on name resolution.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use crossbeam_channel::{Receiver, Sender};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use zonemeta_liveness::Heartbeat;
+use zonemeta_protocol::{MonotonicTime, NodeId, NodeInfo};
+use zonemeta_transport::read_monotonic_clock;
+
+use crate::heartbeat_codec::HeartbeatCodec;
+use crate::host::Environment;
+use crate::process::spawn_thread;
+
+const MAX_DATAGRAM_BYTES: usize = 1 << 16;
+/// A flood of datagrams cannot keep the thread from sending its own.
+const MAX_DATAGRAMS_PER_ROUND: usize = 256;
+const RESOLUTION_INTERVAL: Duration = Duration::from_secs(2);
+
+struct Destination {
+    /// `None` until the peer's name has resolved.
+    address: Option<SocketAddr>,
+    delay: Duration,
+}
+
+pub(crate) struct HeartbeatSocket {
+    socket: UdpSocket,
+    codec: HeartbeatCodec,
+    environment: Arc<Environment>,
+    destinations: BTreeMap<NodeId, Destination>,
+    resolutions: Receiver<(NodeId, SocketAddr)>,
+    /// In order of send time, because every injected delay is the same.
+    delayed: VecDeque<(MonotonicTime, SocketAddr, Vec<u8>)>,
+    buffer: Vec<u8>,
+}
+
+pub(crate) fn bind_heartbeat_socket(address: SocketAddr) -> anyhow::Result<UdpSocket> {
+    let socket = UdpSocket::bind(address).with_context(|| format!("cannot listen on {address} (UDP)"))?;
+    socket.set_nonblocking(true)?;
+    Ok(socket)
+}
+
+impl HeartbeatSocket {
+    pub fn new(
+        socket: UdpSocket,
+        codec: HeartbeatCodec,
+        environment: Arc<Environment>,
+        peer_ids: impl Iterator<Item = NodeId>,
+    ) -> anyhow::Result<HeartbeatSocket> {
+        let (mut destinations, mut named_peers) = (BTreeMap::new(), Vec::new());
+        for peer_id in peer_ids {
+            let peer = environment.config.find_node(peer_id);
+            let peer =
+                peer.with_context(|| format!("node {peer_id} of the cluster is missing from [[nodes]]"))?;
+            let address = peer.address.parse().ok();
+            named_peers.extend(address.is_none().then(|| peer.clone()));
+            destinations.insert(
+                peer_id,
+                Destination { address, delay: environment.config.get_send_delay(&peer.zone) },
+            );
+        }
+        let (sender, resolutions) = crossbeam_channel::bounded(named_peers.len());
+        if !named_peers.is_empty() {
+            let is_ipv6 = socket.local_addr()?.is_ipv6();
+            spawn_thread("resolver".into(), move || resolve_peers(&named_peers, is_ipv6, &sender))?;
+        }
+        let (delayed, buffer) = (VecDeque::new(), vec![0; MAX_DATAGRAM_BYTES]);
+        Ok(HeartbeatSocket { socket, codec, environment, destinations, resolutions, delayed, buffer })
+    }
+
+    /// Passes the authentic heartbeats that have arrived to `handle_heartbeat`.
+    pub fn receive_heartbeats(&mut self, mut handle_heartbeat: impl FnMut(Heartbeat)) {
+        for _ in 0..MAX_DATAGRAMS_PER_ROUND {
+            let Ok(size_bytes) = self.socket.recv(&mut self.buffer) else { return };
+            match self.codec.decode_datagram(&self.buffer[..size_bytes]) {
+                Some(heartbeat) => handle_heartbeat(heartbeat),
+                None => _ = self.environment.metrics.refused_heartbeats.inc(),
+            }
+        }
+    }
+
+    /// Also sends the delayed datagrams that are due. A failed send is a lost heartbeat.
+    pub fn send_heartbeats(&mut self, heartbeats: &[Heartbeat]) {
+        for (peer_id, address) in self.resolutions.try_iter() {
+            self.destinations.entry(peer_id).and_modify(|destination| destination.address = Some(address));
+        }
+        let now = read_monotonic_clock();
+        for heartbeat in heartbeats {
+            let Some(&Destination { address: Some(address), delay }) = self.destinations.get(&heartbeat.to)
+            else {
+                continue;
+            };
+            let datagram = self.codec.encode_datagram(heartbeat);
+            if delay.is_zero() {
+                _ = self.socket.send_to(&datagram, address);
+            } else {
+                self.delayed.push_back((now + delay, address, datagram));
+            }
+        }
+        while let Some((_, address, datagram)) = self.delayed.pop_front_if(|(send_at, ..)| *send_at <= now) {
+            _ = self.socket.send_to(&datagram, address);
+        }
+    }
+
+    /// Returns when a datagram arrives or is due to be sent, and no later than `deadline`.
+    pub fn wait_for_datagram(&self, deadline: MonotonicTime) -> anyhow::Result<()> {
+        let deadline = self.delayed.front().map_or(deadline, |&(send_at, ..)| send_at.min(deadline));
+        let timeout = Timespec::try_from(deadline - read_monotonic_clock())?;
+        match poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&timeout)) {
+            Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),
+            Err(error) => Err(error).context("cannot poll the heartbeat socket"),
+        }
+    }
+}
+
+/// A peer whose name fails to resolve keeps its previous address.
+fn resolve_peers(
+    peers: &[NodeInfo],
+    is_ipv6: bool,
+    resolutions: &Sender<(NodeId, SocketAddr)>,
+) -> anyhow::Result<()> {
+    loop {
+        for peer in peers {
+            let mut addresses = peer.address.to_socket_addrs().into_iter().flatten();
+            match addresses.find(|address| address.is_ipv6() == is_ipv6) {
+                Some(address) => resolutions.send((peer.id, address))?,
+                None => tracing::warn!("cannot resolve {:?}, the address of node {}", peer.address, peer.id),
+            }
+        }
+        std::thread::sleep(RESOLUTION_INTERVAL);
+    }
+}

@@ -1,0 +1,46 @@
+//! The state that a node's threads share.
+
+use std::sync::Arc;
+
+use zonemeta_protocol::{ClusterId, Hello, WIRE_VERSION};
+use zonemeta_transport::TlsContext;
+
+use crate::NodeConfig;
+use crate::client_connections::ClientRegistry;
+use crate::inbox::Inbox;
+use crate::log_limiter::LogLimiter;
+use crate::metrics::Metrics;
+
+/// Lasts as long as the process.
+pub(crate) struct Environment {
+    pub config: NodeConfig,
+    pub tls: Option<TlsContext>,
+    pub metrics: Metrics,
+    pub max_client_count: usize,
+    pub log_limiter: LogLimiter,
+}
+
+/// Lasts for one phase: joining, or membership. Connections do not outlive it, so a member's peer frames
+/// always travel on a connection whose `Hello` named its cluster.
+pub(crate) struct Host {
+    pub environment: Arc<Environment>,
+    pub hello: Hello,
+    /// By worker index.
+    pub inboxes: Vec<Inbox>,
+    pub clients: ClientRegistry,
+}
+
+impl Host {
+    pub fn new(environment: Arc<Environment>, cluster_id: Option<ClusterId>, worker_count: usize) -> Host {
+        Host {
+            hello: Hello { wire_version: WIRE_VERSION, cluster_id, node_id: Some(environment.config.id) },
+            inboxes: (0..worker_count).map(|_| Inbox::default()).collect(),
+            clients: ClientRegistry::default(),
+            environment,
+        }
+    }
+
+    pub fn get_metrics(&self) -> &Metrics {
+        &self.environment.metrics
+    }
+}

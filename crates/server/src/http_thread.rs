@@ -1,0 +1,113 @@
+//! The HTTP listener and the node's own client, on a thread of their own.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Router, middleware};
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::sync::Semaphore;
+use zonemeta_client::{Client, ClientConfig};
+use zonemeta_transport::accept_stream;
+
+use crate::host::Environment;
+use crate::listener::{AcceptedSocket, accept_sockets};
+use crate::process::{build_runtime, spawn_thread};
+
+/// Also closes an idle connection.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+/// Limits the request line and headers.
+const MAX_BUFFER_BYTES: usize = 64 << 10;
+const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+struct HttpServer {
+    environment: Arc<Environment>,
+    router: Router,
+    connection_permits: Semaphore,
+}
+
+/// Starts the thread and returns the client that it drives.
+pub(crate) fn start_http(environment: Arc<Environment>, listener: TcpListener) -> anyhow::Result<Client> {
+    let runtime = build_runtime()?;
+    let client = {
+        let _context = runtime.enter();
+        Client::new(build_client_config(&environment))?
+    };
+    let is_loopback = listener.local_addr()?.ip().is_loopback();
+    let router = Router::new()
+        .route("/metrics", get(get_metrics))
+        .route("/health", get(get_health))
+        .route_layer(middleware::from_fn_with_state(is_loopback, zonemeta_http::reject_foreign_origin))
+        .with_state(environment.clone())
+        .merge(zonemeta_http::build_router(client.clone(), is_loopback));
+    let connection_permits = Semaphore::new(environment.max_client_count);
+    let server = Arc::new(HttpServer { environment, router, connection_permits });
+    spawn_thread("http".into(), move || {
+        runtime.block_on(accept_sockets(&listener, |socket| {
+            _ = tokio::spawn(server.clone().serve_connection(socket))
+        }))
+    })?;
+    Ok(client)
+}
+
+/// The node's own address comes first, so that a starting cluster does not converge on one seed.
+fn build_client_config(environment: &Environment) -> ClientConfig {
+    let mut nodes = environment.config.nodes.clone();
+    let own_index = nodes.iter().position(|node| node.id == environment.config.id);
+    nodes.rotate_left(own_index.unwrap_or(0));
+    let endpoints = nodes.into_iter().map(|node| node.address).collect();
+    ClientConfig { tls: environment.tls.clone(), ..ClientConfig::new(endpoints) }
+}
+
+impl HttpServer {
+    async fn serve_connection(self: Arc<Self>, socket: AcceptedSocket) {
+        let (environment, remote_address) = (&self.environment, socket.remote_address);
+        let stream =
+            match socket.run_handshake(|socket| accept_stream(socket, environment.tls.as_ref())).await {
+                Ok(stream) => stream,
+                Err(error) => {
+                    environment.metrics.failed_handshakes.inc();
+                    return environment.log_limiter.log_connection_error(remote_address, &error);
+                }
+            };
+        let Ok(_permit) = self.connection_permits.try_acquire() else {
+            let message =
+                format!("closed an HTTP connection at the limit of {}", environment.max_client_count);
+            return environment.log_limiter.log_warning(message);
+        };
+        let (role, router) = (stream.get_role(), TowerToHyperService::new(self.router.clone()));
+        let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
+            environment.metrics.http_requests.inc();
+            request.extensions_mut().insert(role);
+            router.call(request)
+        });
+        let result = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADER_TIMEOUT)
+            .max_buf_size(MAX_BUFFER_BYTES)
+            .writev(false)
+            .serve_connection(TokioIo::new(tokio::io::join(stream.read_half, stream.write_half)), service)
+            .await;
+        if let Err(error) = result {
+            tracing::debug!("the HTTP connection with {remote_address} ended: {error}");
+        }
+    }
+}
+
+async fn get_metrics(State(environment): State<Arc<Environment>>) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], environment.metrics.encode_text())
+}
+
+async fn get_health(State(environment): State<Arc<Environment>>) -> impl IntoResponse {
+    match environment.metrics.is_ready() {
+        true => (StatusCode::OK, "ready\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    }
+}

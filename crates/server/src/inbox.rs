@@ -1,0 +1,168 @@
+//! The inputs that wait for one worker.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+
+use tokio::sync::Notify;
+use zonemeta_liveness::LivenessView;
+use zonemeta_node::Input;
+
+/// About 15,000 small requests. The worker's own admission control normally rejects long before this.
+const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// Reached only while the worker is stalled, because every round takes all peer frames.
+const MAX_PEER_BYTES: usize = 32 << 20;
+/// Bounds how long a backlog of requests delays peer frames and completions.
+const MAX_REQUESTS_PER_ROUND: usize = 1024;
+/// Charged per input on top of its encoded size.
+const INPUT_OVERHEAD_BYTES: usize = size_of::<Input>();
+
+#[derive(Default)]
+struct Queues {
+    /// Peer frames and completions. The worker bounds the completions, one for each of its effects.
+    priority_inputs: Vec<Input>,
+    peer_bytes: usize,
+    requests: VecDeque<Input>,
+    request_bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    queues: Mutex<Queues>,
+    /// Separate from `queues`, so that the liveness thread never waits behind a batch of inputs.
+    view: Mutex<Option<Arc<LivenessView>>>,
+    has_urgent_view: AtomicBool,
+    input_arrived: Notify,
+}
+
+impl Inbox {
+    /// Moves a prefix of `requests` into the inbox. What remains did not fit.
+    pub fn push_requests(&self, requests: &mut VecDeque<Input>) {
+        let mut queues = self.queues.lock().unwrap();
+        while queues.request_bytes < MAX_REQUEST_BYTES
+            && let Some(request) = requests.pop_front()
+        {
+            queues.request_bytes += get_request_bytes(&request);
+            queues.requests.push_back(request);
+        }
+        drop(queues);
+        self.input_arrived.notify_one();
+    }
+
+    /// Returns false if the frame was dropped because the inbox is full.
+    pub fn push_peer_frame(&self, input: Input, size_bytes: usize) -> bool {
+        let mut queues = self.queues.lock().unwrap();
+        if queues.peer_bytes >= MAX_PEER_BYTES {
+            return false;
+        }
+        queues.peer_bytes += size_bytes + INPUT_OVERHEAD_BYTES;
+        queues.priority_inputs.push(input);
+        drop(queues);
+        self.input_arrived.notify_one();
+        true
+    }
+
+    pub fn push_completions(&self, inputs: impl IntoIterator<Item = Input>) {
+        self.queues.lock().unwrap().priority_inputs.extend(inputs);
+        self.input_arrived.notify_one();
+    }
+
+    /// Replaces a view that the worker has not taken. Only an urgent view wakes it.
+    pub fn publish_view(&self, view: Arc<LivenessView>, is_urgent: bool) {
+        *self.view.lock().unwrap() = Some(view);
+        if is_urgent {
+            self.has_urgent_view.store(true, Ordering::SeqCst);
+            self.input_arrived.notify_one();
+        }
+    }
+
+    pub fn has_inputs(&self) -> bool {
+        let queues = self.queues.lock().unwrap();
+        !queues.priority_inputs.is_empty()
+            || !queues.requests.is_empty()
+            || self.has_urgent_view.load(Ordering::SeqCst)
+    }
+
+    pub async fn wait_for_inputs(&self) {
+        while !self.has_inputs() {
+            self.input_arrived.notified().await;
+        }
+    }
+
+    /// Fills `inputs`, which is empty, with one round of inputs. The view comes first, and is at least as
+    /// recent as any view that was published before one of the other inputs arrived.
+    pub fn take_inputs(&self, inputs: &mut Vec<Input>) {
+        let mut queues = self.queues.lock().unwrap();
+        std::mem::swap(&mut queues.priority_inputs, inputs);
+        queues.peer_bytes = 0;
+        let (first_request_index, request_count) =
+            (inputs.len(), queues.requests.len().min(MAX_REQUESTS_PER_ROUND));
+        inputs.extend(queues.requests.drain(..request_count));
+        queues.request_bytes -= inputs[first_request_index..].iter().map(get_request_bytes).sum::<usize>();
+        drop(queues);
+
+        self.has_urgent_view.store(false, Ordering::SeqCst);
+        let view = self.view.lock().unwrap().take();
+        if let Some(view) = view {
+            inputs.insert(0, Input::Liveness(view));
+        }
+    }
+}
+
+fn get_request_bytes(input: &Input) -> usize {
+    match input {
+        Input::Request { size_bytes, .. } => size_bytes + INPUT_OVERHEAD_BYTES,
+        _ => unreachable!("the request queue holds only requests"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zonemeta_node::ConnectionId;
+    use zonemeta_protocol::{MonotonicTime, Output, Request, RequestBody};
+
+    use super::*;
+
+    fn build_requests(request_count: u64, size_bytes: usize) -> VecDeque<Input> {
+        let build_request = |id| Input::Request {
+            connection: ConnectionId(1),
+            request: Request { id, timeout_ms: 1, body: RequestBody::Ping },
+            size_bytes,
+            received_at: MonotonicTime(0),
+        };
+        (0..request_count).map(build_request).collect()
+    }
+
+    #[test]
+    fn refuse_requests_beyond_the_byte_limit_until_a_round_frees_space() {
+        let inbox = Inbox::default();
+        let mut requests = build_requests(6, MAX_REQUEST_BYTES / 4);
+        inbox.push_requests(&mut requests);
+        assert_eq!(requests.len(), 2);
+        inbox.take_inputs(&mut Vec::new());
+        inbox.push_requests(&mut requests);
+        assert!(requests.is_empty());
+    }
+
+    #[test]
+    fn deliver_the_view_and_completions_before_a_backlog_of_requests() {
+        let inbox = Inbox::default();
+        inbox.push_requests(&mut build_requests(100_000, 10));
+        inbox.push_completions([Input::OperationResult(Ok(Output::Done))]);
+        inbox.publish_view(Arc::default(), false);
+        let mut inputs = Vec::new();
+        inbox.take_inputs(&mut inputs);
+        assert!(matches!(inputs[..2], [Input::Liveness(_), Input::OperationResult(_)]));
+        assert_eq!(inputs.len(), 2 + MAX_REQUESTS_PER_ROUND);
+    }
+
+    #[test]
+    fn wake_only_for_an_urgent_view() {
+        let inbox = Inbox::default();
+        inbox.publish_view(Arc::default(), false);
+        assert!(!inbox.has_inputs());
+        inbox.publish_view(Arc::default(), true);
+        inbox.publish_view(Arc::default(), false);
+        assert!(inbox.has_inputs());
+    }
+}

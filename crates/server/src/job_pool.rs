@@ -1,0 +1,49 @@
+//! Threads for the jobs that may block on the disk.
+
+use std::sync::Arc;
+
+use crossbeam_channel::Sender;
+use zonemeta_node::{Input, Job};
+use zonemeta_storage::Engine;
+
+use crate::host::Host;
+use crate::process::spawn_thread;
+
+/// The jobs of a batch share one wakeup in each direction, and run one after another. A larger batch would
+/// leave the disk's queue short when reads miss the page cache.
+const MAX_BATCH_JOB_COUNT: usize = 16;
+
+/// The queue needs no bound of its own, because each worker bounds its outstanding jobs.
+#[derive(Clone)]
+pub(crate) struct JobPool(Sender<(usize, Vec<Job>)>);
+
+impl JobPool {
+    pub fn start(
+        name: &str,
+        thread_count: usize,
+        host: &Arc<Host>,
+        engine: &Arc<dyn Engine>,
+    ) -> anyhow::Result<JobPool> {
+        let (sender, receiver) = crossbeam_channel::unbounded::<(usize, Vec<Job>)>();
+        for thread_index in 0..thread_count {
+            let (receiver, host, engine) = (receiver.clone(), host.clone(), engine.clone());
+            spawn_thread(format!("{name}-{thread_index}"), move || {
+                for (worker_index, jobs) in receiver {
+                    let completions: Vec<_> =
+                        jobs.into_iter().map(|job| Input::Completion(job.run(&*engine))).collect();
+                    host.inboxes[worker_index].push_completions(completions);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(JobPool(sender))
+    }
+
+    pub fn submit_jobs(&self, worker_index: usize, jobs: impl IntoIterator<Item = Job>) {
+        let mut jobs = jobs.into_iter().peekable();
+        while jobs.peek().is_some() {
+            let batch = jobs.by_ref().take(MAX_BATCH_JOB_COUNT).collect();
+            self.0.send((worker_index, batch)).expect("pool threads never exit");
+        }
+    }
+}

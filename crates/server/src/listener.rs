@@ -1,0 +1,87 @@
+//! Binds sockets and accepts connections, for both interfaces.
+
+use std::collections::VecDeque;
+use std::net::{SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tokio::sync::oneshot;
+use zonemeta_transport::TransportError;
+
+const LISTEN_BACKLOG: i32 = 4096;
+/// Per listener. Beyond it the oldest handshake is cancelled, so stalled ones cannot lock out a peer.
+pub(crate) const MAX_HANDSHAKE_COUNT: usize = 512;
+/// Gives other tasks time to release descriptors.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// Resolves `address`, the value of `parameter`. Without TLS it must be a loopback address.
+pub(crate) fn resolve_listen_address(
+    parameter: &str,
+    address: &str,
+    has_tls: bool,
+) -> anyhow::Result<SocketAddr> {
+    let describe_error = || format!("cannot resolve {parameter} {address:?}");
+    let resolved = address.to_socket_addrs().with_context(describe_error)?;
+    let resolved = resolved.min_by_key(SocketAddr::is_ipv6).with_context(describe_error)?;
+    ensure!(
+        has_tls || resolved.ip().is_loopback(),
+        "{parameter} is {address:?}, which is not a loopback address, and [tls] is missing; \
+         generate a configuration with `zonemeta admin init`"
+    );
+    Ok(resolved)
+}
+
+pub(crate) fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address} (TCP)"))?;
+    rustix::net::listen(&listener, LISTEN_BACKLOG)?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
+/// A connection that is not authenticated yet, and not bound to a runtime.
+pub(crate) struct AcceptedSocket {
+    pub remote_address: SocketAddr,
+    socket: TcpStream,
+    cancellation: oneshot::Receiver<()>,
+}
+
+impl AcceptedSocket {
+    /// Registers the socket with the current runtime and runs `handshake` on it.
+    pub async fn run_handshake<T, F: Future<Output = Result<T, TransportError>>>(
+        self,
+        handshake: impl FnOnce(tokio::net::TcpStream) -> F,
+    ) -> Result<T, TransportError> {
+        tokio::select! {
+            biased;
+            result = handshake(tokio::net::TcpStream::from_std(self.socket)?) => result,
+            _ = self.cancellation => Err(TransportError::Closed),
+        }
+    }
+}
+
+/// Passes each new connection to `handle_socket`. Returns only if `listener` cannot be registered.
+pub(crate) async fn accept_sockets(
+    listener: &TcpListener,
+    mut handle_socket: impl FnMut(AcceptedSocket),
+) -> anyhow::Result<()> {
+    let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
+    let mut handshakes = VecDeque::<oneshot::Sender<()>>::new();
+    loop {
+        let accepted = listener.accept().await;
+        match accepted.and_then(|(socket, remote_address)| Ok((socket.into_std()?, remote_address))) {
+            Ok((socket, remote_address)) => {
+                handshakes.retain(|handshake| !handshake.is_closed());
+                if handshakes.len() == MAX_HANDSHAKE_COUNT {
+                    handshakes.pop_front();
+                }
+                let (handshake, cancellation) = oneshot::channel();
+                handshakes.push_back(handshake);
+                handle_socket(AcceptedSocket { remote_address, socket, cancellation });
+            }
+            Err(error) => {
+                tracing::debug!("cannot accept a connection: {error}");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}

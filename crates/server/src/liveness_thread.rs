@@ -1,0 +1,45 @@
+//! Drives [`Liveness`]. This thread does not log, because standard error may be a file on a stalled disk.
+
+use crossbeam_channel::Receiver;
+use zonemeta_liveness::{Liveness, WorkerReport};
+use zonemeta_transport::read_clocks;
+
+use crate::heartbeat_socket::HeartbeatSocket;
+use crate::host::Host;
+use crate::termination::Terminator;
+
+/// Runs ahead of saturated workers. A real-time policy would let a flood of datagrams starve them.
+const NICE_VALUE: i32 = -15;
+
+/// Reports do not wake the thread: it runs at least once per heartbeat interval.
+pub(crate) fn run_liveness(
+    mut liveness: Liveness,
+    mut socket: HeartbeatSocket,
+    reports: &Receiver<WorkerReport>,
+    host: &Host,
+    terminator: &Terminator,
+) -> anyhow::Result<()> {
+    // This needs CAP_SYS_NICE. Without it, the scheduler still favors a thread that mostly sleeps.
+    _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICE_VALUE);
+    let handle_reports = |liveness: &mut Liveness| {
+        reports.try_iter().for_each(|report| liveness.handle_report(read_clocks(), report));
+    };
+    loop {
+        socket.receive_heartbeats(|heartbeat| {
+            handle_reports(&mut liveness);
+            liveness.handle_heartbeat(read_clocks(), heartbeat);
+        });
+        handle_reports(&mut liveness);
+        let output = liveness.poll(read_clocks());
+        if let Some(objection) = output.objection {
+            terminator.abandon_disk(&objection);
+        }
+        terminator.park_if_stopping();
+        // The view goes first, so that no reaction of a peer to these heartbeats reaches a worker before it.
+        if let Some(view) = output.view {
+            host.inboxes.iter().for_each(|inbox| inbox.publish_view(view.clone(), output.is_urgent));
+        }
+        socket.send_heartbeats(&output.heartbeats);
+        socket.wait_for_datagram(liveness.get_deadline())?;
+    }
+}

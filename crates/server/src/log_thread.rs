@@ -1,0 +1,71 @@
+//! Group commit: everything that queued during one sync shares the next.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use bytes::Bytes;
+use crossbeam_channel::Receiver;
+use zonemeta_node::{Input, LogWriter};
+use zonemeta_storage::StorageResult;
+
+use crate::host::Host;
+use crate::termination::Terminator;
+
+/// The queue of these needs no bound of its own, because each worker bounds its unsynced bytes.
+pub(crate) enum LogCommand {
+    Append { worker_index: usize, number: u64, record: Bytes },
+    Release { worker_index: usize, sequence: u64 },
+}
+
+#[derive(Default)]
+struct Group {
+    records: Vec<Bytes>,
+    /// The number of each worker's last record.
+    numbers: BTreeMap<usize, u64>,
+    releases: Vec<(usize, u64)>,
+}
+
+pub(crate) fn run_log(
+    mut log: LogWriter,
+    commands: &Receiver<LogCommand>,
+    host: &Host,
+    terminator: &Terminator,
+) {
+    for first_command in commands {
+        let mut group = Group::default();
+        std::iter::once(first_command)
+            .chain(commands.try_iter())
+            .for_each(|command| group.add_command(command));
+        terminator.park_if_stopping();
+        if let Err(error) = group.commit(&mut log, host) {
+            terminator.handle_storage_error(error);
+        }
+    }
+}
+
+impl Group {
+    fn add_command(&mut self, command: LogCommand) {
+        match command {
+            LogCommand::Append { worker_index, number, record } => {
+                self.records.push(record);
+                self.numbers.insert(worker_index, number);
+            }
+            LogCommand::Release { worker_index, sequence } => self.releases.push((worker_index, sequence)),
+        }
+    }
+
+    /// Releases come last: one may depend on a record before it, and a later release is always safe.
+    fn commit(self, log: &mut LogWriter, host: &Host) -> StorageResult<()> {
+        if !self.records.is_empty() {
+            let started_at = Instant::now();
+            let position = log.append(&self.records)?;
+            let metrics = host.get_metrics();
+            metrics.log_sync_seconds.observe(started_at.elapsed().as_secs_f64());
+            metrics.log_bytes.inc_by(self.records.iter().map(|record| record.len() as u64).sum());
+            for (worker_index, number) in self.numbers {
+                host.inboxes[worker_index].push_completions([Input::LogSynced { number, position }]);
+            }
+        }
+        self.releases.into_iter().try_for_each(|(worker_index, sequence)| log.release(worker_index, sequence))
+    }
+}

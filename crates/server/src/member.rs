@@ -1,0 +1,97 @@
+//! Starts the threads of a node that belongs to a cluster.
+
+use std::net::{TcpListener, UdpSocket};
+use std::sync::Arc;
+
+use tokio::runtime::Handle;
+use zonemeta_client::Client;
+use zonemeta_node::{Node, Worker};
+
+use crate::heartbeat_codec::HeartbeatCodec;
+use crate::heartbeat_socket::HeartbeatSocket;
+use crate::host::{Environment, Host};
+use crate::incoming::serve_connection;
+use crate::job_pool::JobPool;
+use crate::listener::accept_sockets;
+use crate::liveness_thread::run_liveness;
+use crate::log_thread::run_log;
+use crate::process::{build_runtime, spawn_thread};
+use crate::termination::Terminator;
+use crate::worker_thread::{WorkerDriver, WorkerServices};
+
+/// The number of concurrent disk reads per worker.
+const READ_THREADS_PER_WORKER: usize = 8;
+/// A flush blocks one of these threads for seconds.
+const MIN_BACKGROUND_THREAD_COUNT: usize = 4;
+/// Several seconds of reports.
+const QUEUED_REPORTS_PER_WORKER: usize = 128;
+
+/// The bound sockets of the native protocol and of heartbeats.
+pub(crate) struct NodeSockets {
+    pub listener: TcpListener,
+    pub heartbeat_socket: UdpSocket,
+    pub heartbeat_codec: HeartbeatCodec,
+}
+
+/// The calling thread accepts connections and assigns them to the workers in turn. Returns only on an error.
+pub(crate) fn run_member(
+    node: Node,
+    environment: Arc<Environment>,
+    sockets: NodeSockets,
+    client: Client,
+) -> anyhow::Result<()> {
+    let Node { map, liveness, workers, log, engine, disk } = node;
+    let worker_count = workers.len();
+    tracing::info!(cluster_id = %map.cluster_id, worker_count, "serving as a member of the cluster");
+    let host = Arc::new(Host::new(environment.clone(), Some(map.cluster_id), worker_count));
+    let terminator = Arc::new(Terminator::new(disk));
+
+    let (log_sender, commands) = crossbeam_channel::unbounded();
+    let (log_host, log_terminator) = (host.clone(), terminator.clone());
+    spawn_thread("log".into(), move || {
+        run_log(log, &commands, &log_host, &log_terminator);
+        Ok(())
+    })?;
+
+    let (report_sender, reports) = crossbeam_channel::bounded(QUEUED_REPORTS_PER_WORKER * worker_count);
+    let view = liveness.get_view();
+    let peer_ids = view.peers.iter().map(|peer| peer.node_id);
+    let socket =
+        HeartbeatSocket::new(sockets.heartbeat_socket, sockets.heartbeat_codec, environment, peer_ids)?;
+    let (liveness_host, liveness_terminator) = (host.clone(), terminator.clone());
+    spawn_thread("liveness".into(), move || {
+        run_liveness(liveness, socket, &reports, &liveness_host, &liveness_terminator)
+    })?;
+
+    let services = WorkerServices {
+        read_pool: JobPool::start("read", READ_THREADS_PER_WORKER * worker_count, &host, &engine)?,
+        background_pool: JobPool::start(
+            "background",
+            MIN_BACKGROUND_THREAD_COUNT.max(worker_count),
+            &host,
+            &engine,
+        )?,
+        host: host.clone(),
+        terminator,
+        log: log_sender,
+        reports: report_sender,
+        client,
+    };
+    let runtimes = start_workers(workers, &services)?;
+    let mut runtimes = runtimes.iter().cycle();
+    build_runtime()?.block_on(accept_sockets(&sockets.listener, |socket| {
+        runtimes.next().expect("a node has a worker").spawn(serve_connection(host.clone(), socket));
+    }))
+}
+
+fn start_workers(workers: Vec<Worker>, services: &WorkerServices) -> anyhow::Result<Vec<Handle>> {
+    let start_worker = |(worker_index, worker)| {
+        let runtime = build_runtime()?;
+        let handle = runtime.handle().clone();
+        // A spawned task queues behind the readers that were woken before it; a `block_on` future would not.
+        let task = runtime.spawn(WorkerDriver::new(worker, worker_index, services.clone()).run_worker());
+        spawn_thread(format!("worker-{worker_index}"), move || Ok(runtime.block_on(task)?))?;
+        Ok(handle)
+    };
+    workers.into_iter().enumerate().map(start_worker).collect()
+}

@@ -1,0 +1,129 @@
+//! The node's Prometheus metrics and readiness. No label names a shard, a bucket or a client.
+
+use std::sync::Mutex;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+use zonemeta_liveness::STALL_TIMEOUT;
+use zonemeta_node::WorkerStatistics;
+use zonemeta_protocol::{MonotonicTime, Rejection};
+use zonemeta_transport::read_monotonic_clock;
+
+pub(crate) struct Metrics {
+    pub requests: Counter,
+    pub http_requests: Counter,
+    pub client_connections: Gauge,
+    pub client_received_bytes: Counter,
+    pub client_sent_bytes: Counter,
+    pub peer_received_bytes: Counter,
+    pub peer_sent_bytes: Counter,
+    pub dropped_peer_frames: Counter,
+    pub failed_handshakes: Counter,
+    pub refused_heartbeats: Counter,
+    pub log_bytes: Counter,
+    pub log_sync_seconds: Histogram,
+    rejections: Family<[(&'static str, &'static str); 1], Counter>,
+    elections: Counter,
+    transfers: Counter,
+    leaders: Gauge,
+    replicas: Gauge,
+    ready: Gauge,
+    /// Each worker's latest statistics and their time.
+    workers: Mutex<Vec<Option<(MonotonicTime, WorkerStatistics)>>>,
+    registry: Registry,
+}
+
+fn register_metric<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}
+
+impl Metrics {
+    pub fn new() -> Metrics {
+        let mut registry = Registry::with_prefix("zonemeta");
+        let log_sync_seconds = Histogram::new(exponential_buckets(0.000_125, 2.0, 16));
+        registry.register("log_sync_seconds", "Duration of one log write and sync", log_sync_seconds.clone());
+        let rejections = register_metric(&mut registry, "rejections", "Native requests that were not served");
+        let [client_connections, leaders, replicas, ready] = [
+            ("client_connections", "Open native connections from clients"),
+            ("leaders", "Shards that this node leads"),
+            ("replicas", "Shards of which this node has a replica"),
+            ("ready", "1 if /health answers 200"),
+        ]
+        .map(|(name, help)| register_metric(&mut registry, name, help));
+        let mut register_counter = |name, help| register_metric::<Counter>(&mut registry, name, help);
+        Metrics {
+            requests: register_counter("requests", "Native requests received"),
+            http_requests: register_counter("http_requests", "HTTP requests received"),
+            client_received_bytes: register_counter("client_received_bytes", "Size of native requests"),
+            client_sent_bytes: register_counter("client_sent_bytes", "Size of native responses"),
+            peer_received_bytes: register_counter("peer_received_bytes", "Size of peer frames received"),
+            peer_sent_bytes: register_counter("peer_sent_bytes", "Size of peer frames queued for sending"),
+            dropped_peer_frames: register_counter("dropped_peer_frames", "Peer frames that were not queued"),
+            failed_handshakes: register_counter("failed_handshakes", "Connections that failed TLS or Hello"),
+            refused_heartbeats: register_counter("refused_heartbeats", "Forged or malformed heartbeats"),
+            log_bytes: register_counter("log_bytes", "Size of the records appended to the log"),
+            elections: register_counter("elections", "Elections that this node won, including transfers"),
+            transfers: register_counter("transfers", "Leadership transfers that this node ordered"),
+            log_sync_seconds,
+            rejections,
+            client_connections,
+            leaders,
+            replicas,
+            ready,
+            workers: Mutex::default(),
+            registry,
+        }
+    }
+
+    pub fn count_rejection(&self, rejection: &Rejection) {
+        let reason = match rejection {
+            Rejection::NotLeader { .. } => "not_leader",
+            Rejection::Indeterminate => "indeterminate",
+            Rejection::Overloaded { .. } => "overloaded",
+            Rejection::WrongShard => "wrong_shard",
+            Rejection::BucketFenced => "bucket_fenced",
+            Rejection::BucketDeleted => "bucket_deleted",
+            Rejection::InsufficientStorage => "insufficient_storage",
+            Rejection::InvalidArgument(_) => "invalid_argument",
+            Rejection::PermissionDenied(_) => "permission_denied",
+        };
+        self.rejections.get_or_create(&[("reason", reason)]).inc();
+    }
+
+    pub fn set_worker_count(&self, worker_count: usize) {
+        self.workers.lock().unwrap().resize_with(worker_count, || None);
+    }
+
+    pub fn record_worker(&self, worker_index: usize, statistics: WorkerStatistics) {
+        let mut workers = self.workers.lock().unwrap();
+        let (_, previous) = workers[worker_index].unwrap_or_default();
+        self.elections.inc_by(statistics.election_count - previous.election_count);
+        self.transfers.inc_by(statistics.transfer_count - previous.transfer_count);
+        self.leaders.inc_by(statistics.leader_count as i64 - previous.leader_count as i64);
+        self.replicas.inc_by(statistics.replica_count as i64 - previous.replica_count as i64);
+        workers[worker_index] = Some((read_monotonic_clock(), statistics));
+    }
+
+    /// Whether every worker has recently reported that it is ready.
+    pub fn is_ready(&self) -> bool {
+        let now = read_monotonic_clock();
+        let workers = self.workers.lock().unwrap();
+        let is_worker_ready = |(reported_at, statistics): &(MonotonicTime, WorkerStatistics)| {
+            statistics.is_ready && now - *reported_at < STALL_TIMEOUT
+        };
+        !workers.is_empty() && workers.iter().all(|worker| worker.as_ref().is_some_and(is_worker_ready))
+    }
+
+    pub fn encode_text(&self) -> String {
+        self.ready.set(self.is_ready().into());
+        let mut text = String::new();
+        prometheus_client::encoding::prometheus_text::encode(&mut text, &self.registry)
+            .expect("writing to a String cannot fail");
+        text
+    }
+}

@@ -1,0 +1,122 @@
+//! What the machine offers: cores, memory, file descriptors and the data directory.
+
+use std::fs::{File, TryLockError};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use zonemeta_engine::EngineOptions;
+use zonemeta_node::NodeSettings;
+use zonemeta_storage::{FileSystem, OsFileSystem};
+
+use crate::NodeConfig;
+
+/// The rest is for memtables, indexes, replication buffers and the page cache.
+const CACHE_MEMORY_DIVISOR: u64 = 4;
+const MAX_CLIENT_COUNT: u64 = 16_384;
+/// A killed process holds its lock until the kernel has finished its writes.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+pub(crate) fn build_node_settings(config: &NodeConfig) -> NodeSettings {
+    let mut settings = NodeSettings::new(config.id, config.nodes.clone(), config.data_directory.clone());
+    settings.worker_count =
+        config.worker_count.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    settings.shards_per_node = config.shards_per_node.unwrap_or(settings.shards_per_node);
+    settings.min_free_bytes = config.min_free_mib.map(|min_free_mib| min_free_mib << 20);
+    settings.outcome_retention =
+        config.outcome_retention_s.map_or(settings.outcome_retention, Duration::from_secs);
+    settings
+}
+
+pub(crate) fn build_engine_options(config: &NodeConfig, worker_count: usize) -> EngineOptions {
+    let default_cache_bytes = || (read_memory_limit() / CACHE_MEMORY_DIVISOR) as usize;
+    let default_bytes_per_second = EngineOptions::default().background_bytes_per_second * worker_count as u64;
+    EngineOptions {
+        cache_bytes: config.cache_mib.map_or_else(default_cache_bytes, |cache_mib| cache_mib << 20),
+        background_thread_count: worker_count.div_ceil(2),
+        background_bytes_per_second: config
+            .compaction_mib_s
+            .map_or(default_bytes_per_second, |mib| mib << 20),
+    }
+}
+
+/// Returns the physical memory or the lowest cgroup limit, in bytes.
+fn read_memory_limit() -> u64 {
+    let system = rustix::system::sysinfo();
+    let physical_bytes = system.totalram as u64 * u64::from(system.mem_unit);
+    let memberships = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    read_cgroup_limit(Path::new("/sys/fs/cgroup"), &memberships).unwrap_or(u64::MAX).min(physical_bytes)
+}
+
+/// `memberships` has lines of `hierarchy:controllers:path`. The controllers are empty for cgroup v2.
+fn read_cgroup_limit(root: &Path, memberships: &str) -> Option<u64> {
+    let read_limit = |line: &str| {
+        let (controllers, path) = line.split_once(':')?.1.split_once(':')?;
+        let (mount, file_name) = match controllers {
+            "" => (root.to_owned(), "memory.max"),
+            "memory" => (root.join("memory"), "memory.limit_in_bytes"),
+            _ => return None,
+        };
+        Path::new(path.trim_start_matches('/'))
+            .ancestors()
+            .filter_map(|group| {
+                std::fs::read_to_string(mount.join(group).join(file_name)).ok()?.trim().parse().ok()
+            })
+            .min()
+    };
+    memberships.lines().filter_map(read_limit).min()
+}
+
+/// Raises `RLIMIT_NOFILE` to its hard limit, and returns how many client connections each interface may
+/// hold. Half of the descriptors remain for the state engine, peers and handshakes.
+pub(crate) fn raise_descriptor_limit() -> usize {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!("cannot raise RLIMIT_NOFILE to {maximum:?}: {error}");
+    }
+    (getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4).min(MAX_CLIENT_COUNT) as usize
+}
+
+/// Creates `path` if it is missing and locks it until the result is dropped. The lock is on the directory
+/// itself, so removing its files does not release it.
+pub(crate) fn lock_data_directory(path: &Path) -> anyhow::Result<File> {
+    let directory = OsFileSystem
+        .create_directory(path)
+        .and_then(|()| File::open(path))
+        .with_context(|| format!("cannot open data_directory {path:?}"))?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match directory.try_lock() {
+            Ok(()) => return Ok(directory),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                std::thread::sleep(LOCK_RETRY_DELAY)
+            }
+            Err(TryLockError::WouldBlock) => bail!("data_directory {path:?} is locked by another process"),
+            Err(TryLockError::Error(error)) => bail!("cannot lock data_directory {path:?}: {error}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_the_lowest_limit_among_a_cgroup_and_its_ancestors() {
+        let root = tempfile::tempdir().unwrap();
+        for (path, limit) in [
+            ("a/b/memory.max", "max\n"),
+            ("a/memory.max", "4096\n"),
+            ("memory/c/memory.limit_in_bytes", "512\n"),
+        ] {
+            let path = root.path().join(path);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, limit).unwrap();
+        }
+        assert_eq!(read_cgroup_limit(root.path(), "0::/a/b\n"), Some(4096));
+        assert_eq!(read_cgroup_limit(root.path(), "5:cpu:/a\n4:memory:/c\n0::/\n"), Some(512));
+        assert_eq!(read_cgroup_limit(root.path(), "0::/\n"), None);
+    }
+}

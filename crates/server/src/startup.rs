@@ -1,0 +1,88 @@
+//! From a configuration to a running node.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use zonemeta_client::Client;
+use zonemeta_engine::RocksEngine;
+use zonemeta_node::{Opened, open_node};
+use zonemeta_storage::{Engine, OsFileSystem};
+use zonemeta_transport::{Identity, TlsContext};
+
+use crate::NodeConfig;
+use crate::certificates::generate_secret;
+use crate::heartbeat_codec::HeartbeatCodec;
+use crate::heartbeat_socket::bind_heartbeat_socket;
+use crate::host::Environment;
+use crate::http_thread::start_http;
+use crate::join::join_cluster;
+use crate::listener::{bind_listener, resolve_listen_address};
+use crate::log_limiter::LogLimiter;
+use crate::member::{NodeSockets, run_member};
+use crate::metrics::Metrics;
+use crate::process::{exit_with_error, install_handlers};
+use crate::resources::{
+    build_engine_options, build_node_settings, lock_data_directory, raise_descriptor_limit,
+};
+
+/// Runs a node in this process, and returns only if the configuration, the data directory's lock or a socket
+/// is unusable. Call it outside any tokio runtime.
+///
+/// From then on the node owns the process. It exits with status 0 on SIGTERM or SIGINT and with status 1
+/// after logging an error, aborts on a panic, and executes its own command again after abandoning a disk.
+pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
+    config.validate()?;
+    let has_tls = config.tls.is_some();
+    let listen_address = resolve_listen_address("listen_address", config.get_listen_address(), has_tls)?;
+    let http_address = resolve_listen_address("http_address", &config.http_address, has_tls)?;
+    let (tls, heartbeat_codec) = load_credentials(&config)?;
+    let _lock = lock_data_directory(&config.data_directory)?;
+    let http_listener = bind_listener(http_address)?;
+    let sockets = NodeSockets {
+        listener: bind_listener(listen_address)?,
+        heartbeat_socket: bind_heartbeat_socket(listen_address)?,
+        heartbeat_codec,
+    };
+
+    install_handlers()?;
+    tracing::info!(node_id = %config.id, %listen_address, %http_address, has_tls, "starting");
+    let environment = Arc::new(Environment {
+        config,
+        tls,
+        metrics: Metrics::new(),
+        max_client_count: raise_descriptor_limit(),
+        log_limiter: LogLimiter::default(),
+    });
+    let client = start_http(environment.clone(), http_listener)?;
+    open_and_serve(environment, sockets, client).map_err(|error| exit_with_error(error))
+}
+
+fn load_credentials(config: &NodeConfig) -> anyhow::Result<(Option<TlsContext>, HeartbeatCodec)> {
+    let Some(files) = &config.tls else { return Ok((None, HeartbeatCodec::default())) };
+    let tls = TlsContext::load(&files.to_files())?;
+    let (identity, expected) = (tls.get_identity(), Identity::Node(config.id));
+    ensure!(
+        identity == expected,
+        "tls.certificate {:?} is for {identity}; expected {expected}",
+        files.certificate
+    );
+    Ok((Some(tls), HeartbeatCodec::load(&files.heartbeat_key)?))
+}
+
+fn open_and_serve(environment: Arc<Environment>, sockets: NodeSockets, client: Client) -> anyhow::Result<()> {
+    let settings = build_node_settings(&environment.config);
+    let engine_options = build_engine_options(&environment.config, settings.worker_count);
+    environment.metrics.set_worker_count(settings.worker_count);
+    let open_engine =
+        |path: &Path| Ok(Arc::new(RocksEngine::open(path, &engine_options)?) as Arc<dyn Engine>);
+    loop {
+        let seed = u64::from_le_bytes(generate_secret()?);
+        let opened = open_node(&settings, Arc::new(OsFileSystem), &open_engine, seed)
+            .with_context(|| format!("cannot open data_directory {:?}", settings.data_directory))?;
+        match opened {
+            Opened::Joining(joiner) => join_cluster(joiner, &environment, &sockets.listener)?,
+            Opened::Member(node) => return run_member(*node, environment, sockets, client),
+        }
+    }
+}
