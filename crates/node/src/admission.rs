@@ -32,6 +32,10 @@ pub(crate) struct Outbox {
     pub effects: Vec<Effect>,
     mutation_bytes: usize,
     read_bytes: usize,
+    /// The records in `effects`. They count as reads until the host takes them.
+    response_bytes: usize,
+    /// Follows large records at once and decays with each small one. It prices a get before it is read.
+    record_bytes: usize,
 }
 
 pub(crate) struct Arrival {
@@ -54,12 +58,13 @@ impl Outbox {
         let is_mutation = request.is_mutation();
         let response_bytes = match request {
             ShardRequest::Scan(scan) => scan.max_entries.min(1000) as usize * SCAN_ENTRY_BYTES,
+            ShardRequest::Get { .. } => self.record_bytes,
             _ => 0,
         };
         let cost_bytes = arrival.size_bytes + response_bytes + REQUEST_OVERHEAD_BYTES;
         let (used_bytes, max_bytes) = match is_mutation {
             true => (&mut self.mutation_bytes, if write_pressure < 1.0 { MAX_MUTATION_BYTES } else { 0 }),
-            false => (&mut self.read_bytes, MAX_READ_BYTES),
+            false => (&mut self.read_bytes, MAX_READ_BYTES.saturating_sub(self.response_bytes)),
         };
         if *used_bytes >= max_bytes || now - arrival.received_at > MAX_QUEUE_DELAY.min(arrival.timeout) {
             let rejection = Rejection::Overloaded { retry_after_ms: RETRY_AFTER_MS };
@@ -78,7 +83,16 @@ impl Outbox {
     pub fn answer_caller(&mut self, caller: Caller, result: Result<Reply, Rejection>) {
         *(if caller.is_mutation { &mut self.mutation_bytes } else { &mut self.read_bytes }) -=
             caller.cost_bytes;
+        if let Ok(Reply::Record(Some(record))) = &result {
+            self.response_bytes += record.len();
+            self.record_bytes = record.len().max(self.record_bytes / 2);
+        }
         self.send_response(caller.connection, caller.request_id, result);
+    }
+
+    pub fn take_effects(&mut self, effects: &mut Vec<Effect>) {
+        effects.append(&mut self.effects);
+        self.response_bytes = 0;
     }
 
     pub fn send_response(&mut self, connection: ConnectionId, id: u64, result: Result<Reply, Rejection>) {

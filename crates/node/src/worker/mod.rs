@@ -130,7 +130,7 @@ impl Worker {
         self.drive_checkpoint();
         self.send_frames();
         self.submit_log_write();
-        effects.append(&mut self.outbox.effects);
+        self.outbox.take_effects(effects);
         Ok(())
     }
 
