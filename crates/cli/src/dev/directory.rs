@@ -1,0 +1,187 @@
+//! The files of a local cluster: `cluster.json`, and `node-N/{node.toml,node.log,data}`.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use serde::Serialize;
+use zonemeta_protocol::{Error, NodeId};
+use zonemeta_server::NodeConfig;
+
+use super::shape::ClusterShape;
+
+const CLUSTER_FILE_NAME: &str = "cluster.json";
+const LOG_TAIL_BYTES: u64 = 2000;
+
+/// Holds an exclusive lock on the directory until it is dropped.
+pub struct ClusterDirectory {
+    path: PathBuf,
+    _lock: File,
+}
+
+#[derive(Clone, Serialize)]
+pub struct LocalNode {
+    pub id: NodeId,
+    pub zone: String,
+    pub address: String,
+    pub http_address: String,
+    pub data_dir: PathBuf,
+    pub log_path: PathBuf,
+    pub command: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct RunningNode<'a> {
+    #[serde(flatten)]
+    node: &'a LocalNode,
+    pid: u32,
+}
+
+impl ClusterDirectory {
+    /// Creates the directory if needed, and removes the `cluster.json` of an earlier run.
+    pub fn lock(path: &Path) -> Result<ClusterDirectory> {
+        let describe_error = || format!("cannot use --data-dir {path:?}");
+        fs::create_dir_all(path).with_context(describe_error)?;
+        let path = path.canonicalize().with_context(describe_error)?;
+        let lock = File::open(&path).with_context(describe_error)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!("another `zonemeta dev` is running on --data-dir {path:?}")
+            }
+            result => result.with_context(describe_error)?,
+        }
+        match fs::remove_file(path.join(CLUSTER_FILE_NAME)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error).with_context(describe_error),
+            _ => Ok(ClusterDirectory { path, _lock: lock }),
+        }
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Writes the missing configuration files. Existing ones are kept, so that they can be edited.
+    pub fn prepare_nodes(&self, node_count: Option<u16>, base_port: Option<u16>) -> Result<Vec<LocalNode>> {
+        let configs = self.select_shape(node_count, base_port)?.build_configs();
+        // A busy port is detected before any file stores it, so that a retry may choose another.
+        configs.iter().try_for_each(check_ports)?;
+        configs.iter().map(|config| self.prepare_node(config)).collect()
+    }
+
+    pub fn write_cluster_file(&self, nodes: &[LocalNode], pids: &[u32]) -> Result<()> {
+        let nodes: Vec<RunningNode> =
+            nodes.iter().zip(pids).map(|(node, &pid)| RunningNode { node, pid }).collect();
+        let text = serde_json::to_string_pretty(&serde_json::json!({ "nodes": nodes }))? + "\n";
+        write_atomically(&self.path.join(CLUSTER_FILE_NAME), &text)
+    }
+
+    fn select_shape(&self, node_count: Option<u16>, base_port: Option<u16>) -> Result<ClusterShape> {
+        let stored_shape = self.read_stored_shape()?;
+        let defaults = stored_shape.unwrap_or_default();
+        let shape = ClusterShape {
+            node_count: node_count.unwrap_or(defaults.node_count),
+            base_port: base_port.unwrap_or(defaults.base_port),
+        };
+        shape.validate()?;
+        for (flag, value, stored_value) in [
+            ("--nodes", shape.node_count, defaults.node_count),
+            ("--base-port", shape.base_port, defaults.base_port),
+        ] {
+            if stored_shape.is_some() && value != stored_value {
+                bail!(Error::invalid_argument(format!(
+                    "{flag} is {value}, but the cluster in {:?} was created with {flag} {stored_value}; \
+                     omit {flag} or choose another --data-dir",
+                    self.path
+                )));
+            }
+        }
+        Ok(shape)
+    }
+
+    fn read_stored_shape(&self) -> Result<Option<ClusterShape>> {
+        let path = self.get_node_directory(NodeId(1)).join("node.toml");
+        if !path.exists() {
+            return Ok(None);
+        }
+        let config = NodeConfig::load(&path)?;
+        let address = config.get_listen_address();
+        let address: SocketAddr = address
+            .parse()
+            .with_context(|| format!("the address in {path:?} is {address:?}; expected IP:port"))?;
+        Ok(Some(ClusterShape { node_count: config.nodes.len().try_into()?, base_port: address.port() }))
+    }
+
+    fn prepare_node(&self, initial_config: &NodeConfig) -> Result<LocalNode> {
+        let directory = self.get_node_directory(initial_config.id);
+        let config_path = directory.join("node.toml");
+        if !config_path.exists() {
+            fs::create_dir_all(&directory).with_context(|| format!("cannot create {directory:?}"))?;
+            write_atomically(&config_path, &initial_config.to_toml()?)?;
+        }
+        let config = NodeConfig::load(&config_path)?;
+        let info = config.nodes.iter().find(|node| node.id == config.id).expect("load validates the ID");
+        let program = std::env::current_exe().context("cannot find the path of this executable")?;
+        Ok(LocalNode {
+            id: info.id,
+            zone: info.zone.clone(),
+            address: info.address.clone(),
+            http_address: config.http_address,
+            data_dir: config.data_directory,
+            log_path: directory.join("node.log"),
+            command: vec![
+                convert_path(&program)?,
+                "node".into(),
+                "--config".into(),
+                convert_path(&config_path)?,
+            ],
+        })
+    }
+
+    fn get_node_directory(&self, node_id: NodeId) -> PathBuf {
+        self.path.join(format!("node-{node_id}"))
+    }
+}
+
+impl LocalNode {
+    pub fn read_log_tail(&self) -> String {
+        let read_tail = || -> io::Result<String> {
+            let mut file = File::open(&self.log_path)?;
+            file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
+            let mut tail = Vec::new();
+            file.read_to_end(&mut tail)?;
+            Ok(String::from_utf8_lossy(&tail).into_owned())
+        };
+        read_tail().unwrap_or_else(|error| format!("(unreadable: {error})"))
+    }
+}
+
+fn check_ports(config: &NodeConfig) -> Result<()> {
+    let address = config.get_listen_address();
+    let describe_error = |protocol: &str, address: &str| {
+        format!(
+            "cannot bind {protocol} {address}; stop the process that uses it or choose another --base-port"
+        )
+    };
+    for address in [address, &config.http_address] {
+        TcpListener::bind(address).with_context(|| describe_error("TCP", address))?;
+    }
+    UdpSocket::bind(address).with_context(|| describe_error("UDP", address))?;
+    Ok(())
+}
+
+fn convert_path(path: &Path) -> Result<String> {
+    Ok(path.to_str().with_context(|| format!("path is {path:?}; expected UTF-8"))?.to_owned())
+}
+
+fn write_atomically(path: &Path, text: &str) -> Result<()> {
+    let temporary_path = path.with_extension("tmp");
+    let write_file = || {
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, path)
+    };
+    write_file().with_context(|| format!("cannot write {path:?}"))
+}

@@ -1,0 +1,131 @@
+//! The `zonemeta` binary: a node, a local cluster and the command-line client.
+
+mod buckets;
+mod dev;
+mod failure;
+mod init;
+mod listing;
+mod node;
+mod objects;
+mod output;
+mod session;
+mod status;
+mod verify;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+use crate::session::{ClientArguments, Session};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// An object metadata store that survives the loss of a zone.
+#[derive(Parser)]
+#[command(name = "zonemeta", version, after_help = failure::EXIT_CODE_HELP)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a local three-zone cluster in the foreground
+    Dev(dev::DevArguments),
+    /// Run one node
+    Node(node::NodeArguments),
+    /// Create, list and delete buckets
+    #[command(subcommand)]
+    Bucket(buckets::BucketCommand),
+    /// Create or replace the record of an object
+    Put(objects::PutArguments),
+    /// Print the record of an object
+    Get(objects::ObjectName),
+    /// Delete the record of an object
+    Delete(objects::DeleteArguments),
+    /// List the objects of a bucket in key order
+    List(listing::ListArguments),
+    /// Look up whether a write committed, and abort it if it has not
+    Outcome(objects::OutcomeArguments),
+    /// Print the ID of the shard that holds a key
+    Locate(objects::ObjectName),
+    /// Print the state of the nodes and shards
+    Status(status::StatusArguments),
+    /// Set up and check a cluster
+    #[command(subcommand)]
+    Admin(AdminCommand),
+}
+
+#[derive(Subcommand)]
+enum AdminCommand {
+    /// Generate the CA, certificates and node configurations of a new cluster
+    Init(init::InitArguments),
+    /// Reissue the certificates that `admin init` generated
+    Renew(init::RenewArguments),
+    /// Compare the replicas of each shard at one log index
+    Verify(verify::VerifyArguments),
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let is_json = arguments.client.json;
+    let result = match arguments.command {
+        // A node creates its own threads and runtime.
+        Command::Node(node) => node::run_node(&node),
+        command => run_on_main_thread(run_command(command, &arguments.client)),
+    };
+    result.map_or_else(|error| failure::report_failure(&error, is_json), |()| ExitCode::SUCCESS)
+}
+
+fn run_on_main_thread(task: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(task);
+    // A pending DNS lookup must not delay the exit.
+    runtime.shutdown_background();
+    result
+}
+
+async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
+    let session = Session::connect(client);
+    match command {
+        Command::Node(_) => unreachable!("main runs a node without a runtime"),
+        Command::Dev(arguments) => dev::run_cluster(&arguments).await,
+        Command::Bucket(command) => buckets::run_bucket_command(&session.await?, command).await,
+        Command::Put(arguments) => objects::put_object(&session.await?, arguments).await,
+        Command::Get(name) => objects::get_object(&session.await?, name).await,
+        Command::Delete(arguments) => objects::delete_object(&session.await?, arguments).await,
+        Command::List(arguments) => listing::list_objects(&session.await?, arguments).await,
+        Command::Outcome(arguments) => objects::get_outcome(&session.await?, arguments).await,
+        Command::Locate(name) => objects::locate_key(&session.await?, name).await,
+        Command::Status(arguments) => status::print_status(&session.await?, &arguments).await,
+        Command::Admin(AdminCommand::Init(arguments)) => init::initialize_cluster(&arguments, client.json),
+        Command::Admin(AdminCommand::Renew(arguments)) => init::renew_certificates(&arguments, client.json),
+        Command::Admin(AdminCommand::Verify(arguments)) => {
+            verify::verify_shards(&session.await?, &arguments).await
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn accept_client_options_before_and_after_subcommand() {
+        Arguments::command().debug_assert();
+        for line in [
+            "zonemeta --json --endpoint a:1,b:2 bucket list",
+            "zonemeta bucket list --endpoint a:1,b:2 --json",
+        ] {
+            let arguments = Arguments::try_parse_from(line.split(' ')).unwrap();
+            assert!(arguments.client.json);
+            assert_eq!(arguments.client.endpoints, ["a:1", "b:2"]);
+        }
+    }
+}

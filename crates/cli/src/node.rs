@@ -1,0 +1,31 @@
+//! `zonemeta node`.
+
+use std::io::{IsTerminal, stderr};
+use std::path::PathBuf;
+
+use anyhow::Result;
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+use zonemeta_server::NodeConfig;
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    /// The node's TOML configuration
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+/// Logs to standard error, filtered by `RUST_LOG`.
+pub fn run_node(arguments: &NodeArguments) -> Result<()> {
+    let config = NodeConfig::load(&arguments.config)?;
+    tracing_subscriber::fmt()
+        .with_env_filter(
+            EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy(),
+        )
+        .with_ansi(stderr().is_terminal())
+        .with_writer(stderr)
+        // The subscriber reports a failed write with `eprintln!`, which panics when the log's disk is full.
+        .log_internal_errors(false)
+        .init();
+    zonemeta_server::run_node(config)
+}

@@ -1,0 +1,149 @@
+//! The options that all client commands share, and the client that they configure.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::net::TcpStream;
+use tokio::task::JoinSet;
+use zonemeta_client::{Client, ClientConfig, ClientTls, Options};
+use zonemeta_http::{DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS, SuccessBody};
+use zonemeta_protocol::{Error, ErrorCode, Output};
+use zonemeta_transport::TlsFiles;
+
+use crate::dev;
+use crate::output::{print_json, print_line};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Client options")]
+pub struct ClientArguments {
+    /// Addresses of any nodes, separated by commas [default: the local cluster of `zonemeta dev`]
+    #[arg(long = "endpoint", env = "ZONEMETA_ENDPOINT", value_name = "HOST:PORT", global = true)]
+    #[arg(value_delimiter = ',')]
+    pub endpoints: Vec<String>,
+    /// Connect with TLS, using an identity directory that `zonemeta admin init` generated
+    #[arg(long, env = "ZONEMETA_CREDENTIALS", value_name = "DIR", global = true)]
+    credentials: Option<PathBuf>,
+    /// Print the JSON of the HTTP API
+    #[arg(long, global = true)]
+    pub json: bool,
+    /// Timeout of each operation, such as 500ms or 30s [default: 5s; for `admin verify`, 60s]
+    #[arg(long, value_name = "DURATION", value_parser = parse_timeout, global = true)]
+    timeout: Option<Duration>,
+}
+
+pub struct Session {
+    pub client: Client,
+    pub is_json: bool,
+    /// The value of `--timeout`, if given.
+    pub timeout: Option<Duration>,
+}
+
+impl Session {
+    pub async fn connect(arguments: &ClientArguments) -> Result<Session> {
+        let endpoints = select_endpoints(&arguments.endpoints)?;
+        let timeout = arguments.timeout.unwrap_or(Duration::from_millis(DEFAULT_TIMEOUT_MS));
+        let mut config = ClientConfig::new(endpoints.clone());
+        config.options = Options::with_timeout(timeout);
+        if let Some(directory) = &arguments.credentials {
+            let tls = ClientTls::load(&TlsFiles::from_directory(directory));
+            config.tls = Some(tls.with_context(|| format!("cannot load --credentials {directory:?}"))?);
+        }
+        probe_endpoints(&endpoints, timeout).await?;
+        Ok(Session { client: Client::new(config)?, is_json: arguments.json, timeout: arguments.timeout })
+    }
+
+    /// Prints `output` with `--json`, and `text` without it.
+    pub fn print_result(&self, output: Output, text: &str) -> Result<()> {
+        if self.is_json {
+            print_json(&SuccessBody::from_output(output, String::new()))
+        } else {
+            print_line(text)
+        }
+    }
+}
+
+fn select_endpoints(arguments: &[String]) -> Result<Vec<String>, Error> {
+    let endpoints: Vec<&str> = arguments.iter().flat_map(|argument| argument.split_whitespace()).collect();
+    if endpoints.is_empty() {
+        return Ok(dev::get_default_endpoints());
+    }
+    endpoints.into_iter().map(validate_endpoint).collect()
+}
+
+fn validate_endpoint(endpoint: &str) -> Result<String, Error> {
+    match endpoint.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok() => {
+            Ok(endpoint.to_owned())
+        }
+        _ => Err(Error::invalid_argument(format!(
+            "endpoint is {endpoint:?}; expected HOST:PORT of a node's address, not of its HTTP address"
+        ))),
+    }
+}
+
+/// Fails at once if no endpoint accepts a connection. The client would retry until its timeout.
+async fn probe_endpoints(endpoints: &[String], timeout: Duration) -> Result<(), Error> {
+    let mut probes = JoinSet::new();
+    for endpoint in endpoints {
+        let endpoint = endpoint.clone();
+        probes.spawn(async move {
+            match tokio::time::timeout(timeout, TcpStream::connect(&endpoint)).await {
+                Ok(Ok(_)) => Ok(()),
+                Ok(Err(error)) => Err(format!("{endpoint}: {error}")),
+                Err(_) => Err(format!("{endpoint}: timed out after {timeout:?}")),
+            }
+        });
+    }
+    let mut failures = Vec::new();
+    while let Some(result) = probes.join_next().await {
+        match result.expect("a probe neither panics nor is cancelled") {
+            Ok(()) => return Ok(()),
+            Err(failure) => failures.push(failure),
+        }
+    }
+    failures.sort();
+    let message = format!(
+        "no node is reachable ({}); start a local cluster with `zonemeta dev`, or set --endpoint",
+        failures.join(", ")
+    );
+    Err(Error::new(ErrorCode::RetryLater, message))
+}
+
+fn parse_timeout(text: &str) -> Result<Duration, String> {
+    let limits = Duration::from_millis(1)..=Duration::from_millis(MAX_TIMEOUT_MS);
+    let duration = text.parse::<jiff::SignedDuration>().ok().and_then(|duration| duration.try_into().ok());
+    duration.filter(|duration| limits.contains(duration)).ok_or_else(|| {
+        format!("expected a duration with a unit, from {:?} to {:?}", limits.start(), limits.end())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn require_timeout_unit_and_range() {
+        assert_eq!(parse_timeout("500ms"), Ok(Duration::from_millis(500)));
+        assert_eq!(parse_timeout("1.5s"), Ok(Duration::from_millis(1500)));
+        assert_eq!(parse_timeout("2m"), Ok(Duration::from_secs(120)));
+        for text in ["5", "0s", "-1s", "11m", ""] {
+            assert!(parse_timeout(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn default_to_one_local_endpoint_per_zone() {
+        let expected = ["127.0.0.1:7400", "127.0.0.1:7404", "127.0.0.1:7408"];
+        assert_eq!(select_endpoints(&[]).unwrap(), expected);
+        assert_eq!(select_endpoints(&[String::new()]).unwrap(), expected);
+    }
+
+    #[test]
+    fn reject_endpoints_without_host_and_port() {
+        assert_eq!(select_endpoints(&[" [::1]:7400".into()]).unwrap(), ["[::1]:7400"]);
+        for endpoint in ["localhost", ":7400", "localhost:70000", "http://localhost:7401"] {
+            assert!(select_endpoints(&[endpoint.into()]).is_err(), "{endpoint}");
+        }
+    }
+}

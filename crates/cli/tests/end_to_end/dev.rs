@@ -1,0 +1,98 @@
+//! The life cycle and the arguments of `zonemeta dev`.
+
+use std::net::{TcpListener, TcpStream};
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::cluster::DevCluster;
+use crate::process::*;
+
+#[test]
+fn reopen_stored_cluster_after_each_signal() {
+    let mut cluster = DevCluster::start(3);
+    let bucket = cluster.connect_http(0).create_bucket();
+    let base_port = cluster.ports.base_port;
+    for (node, zone) in cluster.nodes.iter().zip(["a", "b", "c"]) {
+        assert!(node.zone == zone && node.data_dir.is_absolute() && node.data_dir.is_dir(), "{node:?}");
+        for address in [&node.address, &node.http_address] {
+            let port = address.strip_prefix("127.0.0.1:").unwrap().parse().unwrap();
+            assert!((base_port..=base_port + 12).contains(&port), "{node:?}");
+        }
+    }
+    run_command(&mut cluster.build_dev_command(&[])).expect_failure(1, "another `zonemeta dev`");
+    assert!(cluster.get_directory().join("cluster.json").exists());
+
+    let mut written = cluster.connect_http(0).put_object(&bucket, "key", json!({})).expect_success();
+    for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
+        let exit_code = cluster.stop_dev(signal);
+        if signal == Signal::KILL {
+            cluster
+                .nodes
+                .iter()
+                .for_each(|node| wait_until_ports_are_free(&node.address, &node.http_address));
+        } else {
+            assert_eq!(exit_code, Some(0));
+            assert!(cluster.nodes.iter().all(|node| !is_process_present(node.pid)));
+            assert!(cluster.read_dev_log().contains(&cluster.nodes[2].http_address));
+        }
+        cluster.start_dev(&[]);
+        let client = cluster.connect_http(1);
+        assert_eq!(client.get_outcome(&written["request_id"])["version"], written["version"]);
+        written =
+            client.put_object(&bucket, "key", json!({ "if_version": written["version"] })).expect_success();
+    }
+
+    // A stopped node must not outlive the cluster.
+    send_signal(cluster.nodes[0].pid, Signal::STOP);
+    assert_eq!(cluster.stop_dev(Signal::TERM), Some(0));
+    assert!(!is_process_present(cluster.nodes[0].pid));
+    run_command(&mut cluster.build_dev_command(&["--nodes", "6"]))
+        .expect_failure(2, "created with --nodes 3");
+    assert!(!cluster.get_directory().join("cluster.json").exists());
+}
+
+fn wait_until_ports_are_free(address: &str, http_address: &str) {
+    wait_until(|| {
+        let result = TcpListener::bind(address).and(TcpListener::bind(http_address));
+        result.and(std::net::UdpSocket::bind(address)).map_err(|error| error.to_string())
+    });
+}
+
+#[test]
+fn reject_invalid_arguments_and_busy_port() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_dev = |node_count: &str, base_port: u16| {
+        let mut command = build_command(PROGRAM);
+        command.current_dir(&directory).args([
+            "dev",
+            "--nodes",
+            node_count,
+            "--base-port",
+            &base_port.to_string(),
+        ]);
+        run_command(&mut command)
+    };
+    let ports = PortRange::reserve();
+    run_dev("4", ports.base_port).expect_failure(2, "--nodes is 4");
+    run_dev("0", ports.base_port).expect_failure(2, "--nodes is 0");
+    run_dev("3", 65530).expect_failure(2, "--base-port is 65530");
+
+    let busy_address = format!("127.0.0.1:{}", ports.base_port + 5);
+    let _listener = TcpListener::bind(&busy_address).unwrap();
+    run_dev("3", ports.base_port).expect_failure(1, &busy_address);
+    assert_eq!(directory.path().join("zonemeta-data").read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn report_node_that_fails_during_startup() {
+    let mut cluster = DevCluster::start(3);
+    cluster.stop_dev(Signal::TERM);
+    let data_directory = &cluster.nodes[1].data_dir;
+    std::fs::remove_dir_all(data_directory).unwrap();
+    std::fs::write(data_directory, "not a directory").unwrap();
+    let output = run_command(&mut cluster.build_dev_command(&[]));
+    output.expect_failure(1, "node 2 exited during startup");
+    output.expect_failure(1, data_directory.to_str().unwrap());
+    assert!(cluster.nodes.iter().all(|node| TcpStream::connect(&node.address).is_err()));
+}

@@ -1,0 +1,12 @@
+//! Tests of the `zonemeta` binary on real `zonemeta dev` clusters.
+
+mod cluster;
+mod command_line;
+mod dev;
+mod faults;
+mod http;
+mod http_buckets;
+mod http_limits;
+mod http_objects;
+mod process;
+mod tls;

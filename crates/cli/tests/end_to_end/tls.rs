@@ -1,0 +1,71 @@
+//! A cluster that `zonemeta admin init` generated, and the roles of its client certificates.
+
+use std::path::Path;
+
+use crate::http::{get_array, get_string};
+use crate::process::*;
+
+/// Returns the paths of the node configurations.
+fn generate_cluster(directory: &Path, ports: &PortRange) -> Vec<String> {
+    let hosts = ["a", "b", "c"].into_iter().zip((ports.base_port..).step_by(2));
+    let mut command = build_command(PROGRAM);
+    command.args(["admin", "init", "--json", "--output-dir"]).arg(directory);
+    command.args(hosts.map(|(zone, port)| format!("{zone}=127.0.0.1:{port}")));
+    get_array(&run_command(&mut command).expect_json()["node_configs"]).iter().map(get_string).collect()
+}
+
+#[test]
+fn enforce_roles_of_generated_credentials() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+    let start_node = |config_path: String| {
+        let mut command = build_command(PROGRAM);
+        ChildGuard(command.args(["node", "--config", &config_path]).env("RUST_LOG", "error").spawn().unwrap())
+    };
+    let _nodes: Vec<ChildGuard> =
+        generate_cluster(&directory.path().join("own"), &ports).into_iter().map(start_node).collect();
+    generate_cluster(&directory.path().join("foreign"), &ports);
+    let run_cli = |credentials: &str, line: &str| {
+        let mut command = build_command(PROGRAM);
+        command.current_dir(&directory).env("ZONEMETA_CREDENTIALS", credentials).args(line.split(' '));
+        run_command(command.args([
+            "--timeout",
+            "60s",
+            "--endpoint",
+            &format!("127.0.0.1:{}", ports.base_port),
+        ]))
+    };
+    let run_curl = |credentials: &str, operation: &str, body: &str| {
+        let mut command = build_command("curl");
+        command.current_dir(directory.path().join(credentials)).args([
+            "--silent",
+            "--noproxy",
+            "*",
+            "--data",
+            body,
+        ]);
+        command.args(["--cacert", "ca.pem", "--cert", "certificate.pem", "--key", "key.pem"]);
+        run_command(command.arg(format!("https://127.0.0.1:{}/v1/{operation}", ports.base_port + 1)))
+            .expect_json()
+    };
+    wait_until(|| {
+        let output = run_cli("own/read-only", "bucket list");
+        if output.exit_code == Some(0) { Ok(()) } else { Err(output.stderr) }
+    });
+
+    let put = "put photos key --size 7 --checksum 00";
+    run_cli("own/read-write", "bucket create photos").expect_failure(7, "permission_denied");
+    run_cli("own/administrator", "bucket create photos").expect_success();
+    run_cli("own/read-only", put).expect_failure(7, "permission_denied");
+    run_cli("own/read-write", put).expect_success();
+    run_cli("own/read-write", "admin verify").expect_failure(7, "permission_denied");
+    run_cli("foreign/administrator", "status").expect_failure(7, "unauthenticated");
+    run_cli("absent", "status").expect_failure(1, "--credentials");
+
+    let name = r#"{"bucket": "photos", "key": "key", "timeout_ms": 60000}"#;
+    assert_eq!(run_curl("own/read-only", "delete_object", name)["error"]["code"], "permission_denied");
+    assert_eq!(run_curl("own/read-only", "get_object", name)["size"], 7);
+    run_command(build_command(PROGRAM).current_dir(&directory).args(["admin", "renew", "own"]))
+        .expect_success();
+    assert!(run_curl("own/read-write", "delete_object", name)["version"].is_u64());
+    run_cli("own/read-only", "get photos key").expect_failure(3, "no_such_key");
+}
