@@ -1,0 +1,224 @@
+//! Hosts each `ClientCore`: those of applications, and the one inside each node process.
+//!
+//! Requests and responses are lost and reordered individually, which covers everything that TCP
+//! connections can do. They are never duplicated: a rejection promises that its copy was not executed.
+
+use std::collections::BTreeMap;
+
+use zonemeta_client::{ClientCore, ConnectionId, CoreSettings, Disconnect, Effect, OperationId, Options};
+use zonemeta_node::Input;
+use zonemeta_protocol::{Now, Operation, Request, Response};
+
+use crate::network::{Channel, Link};
+use crate::scenario::{format_address, parse_address};
+use crate::threads::Message;
+use crate::time::{Clock, MILLISECOND, Wakeups};
+use crate::workload::Submission;
+use crate::world::{Event, World};
+
+pub enum ClientEvent {
+    Wakeup,
+    Response(ConnectionId, Response),
+    Disconnect(ConnectionId, Disconnect),
+}
+
+/// Who receives the result of an operation.
+pub enum Caller {
+    Application(Box<Submission>),
+    Worker(usize),
+}
+
+/// A connection, open or closed. Nodes know it by its index.
+#[derive(Clone, Copy)]
+struct Connection {
+    client: usize,
+    client_host: usize,
+    id: ConnectionId,
+    node: usize,
+    process_number: u32,
+}
+
+struct Client {
+    core: ClientCore,
+    host: usize,
+    wakeups: Wakeups,
+    callers: BTreeMap<OperationId, Caller>,
+    /// The index of each established connection.
+    connections: BTreeMap<ConnectionId, usize>,
+}
+
+#[derive(Default)]
+pub struct Clients {
+    /// `None` once the client's process has stopped.
+    clients: Vec<Option<Client>>,
+    connections: Vec<Connection>,
+}
+
+impl Clients {
+    pub fn remove_client(&mut self, client: usize) {
+        self.clients[client] = None;
+    }
+
+    fn get_client(&mut self, client: usize) -> &mut Client {
+        self.clients[client].as_mut().expect("the client's process runs")
+    }
+}
+
+impl World {
+    /// Returns the index of a new client on `host`.
+    pub fn add_client(&mut self, host: usize) -> usize {
+        let mut endpoints: Vec<String> = (0..self.machines.len()).map(format_address).collect();
+        self.random.shuffle_items(&mut endpoints);
+        self.clients.clients.push(Some(Client {
+            core: ClientCore::new(CoreSettings::new(endpoints), self.random.draw_seed()),
+            host,
+            wakeups: Wakeups::default(),
+            callers: BTreeMap::new(),
+            connections: BTreeMap::new(),
+        }));
+        self.clients.clients.len() - 1
+    }
+
+    /// Application clients have true clocks.
+    fn get_client_clock(&mut self, client: usize) -> Clock {
+        self.machines
+            .get(self.clients.get_client(client).host)
+            .map_or(Clock::new(0, 0), |machine| machine.clock)
+    }
+
+    fn read_client_time(&mut self, client: usize) -> Now {
+        self.get_client_clock(client).read_time(self.get_time())
+    }
+
+    pub fn submit_operation(
+        &mut self,
+        client: usize,
+        operation: Operation,
+        options: Options,
+        caller: Caller,
+    ) {
+        let now = self.read_client_time(client);
+        let state = self.clients.get_client(client);
+        state.callers.insert(state.core.submit(now, operation, options), caller);
+        self.run_client_effects(client);
+    }
+
+    pub fn handle_client_event(&mut self, client: usize, event: ClientEvent) {
+        if self.clients.clients[client].is_none() {
+            return;
+        }
+        let now = self.read_client_time(client);
+        let state = self.clients.get_client(client);
+        match event {
+            ClientEvent::Wakeup => {
+                state.wakeups.remove_earliest();
+                state.core.handle_timers(now);
+            }
+            ClientEvent::Response(id, response) => state.core.handle_response(now, id, response),
+            ClientEvent::Disconnect(id, disconnect) => {
+                state.connections.remove(&id);
+                state.core.handle_disconnect(now, id, disconnect);
+            }
+        }
+        self.run_client_effects(client);
+    }
+
+    fn run_client_effects(&mut self, client: usize) {
+        while let Some(effect) = self.clients.get_client(client).core.poll_effect() {
+            self.run_client_effect(client, effect);
+        }
+        let (clock, time) = (self.get_client_clock(client), self.get_time());
+        let state = self.clients.get_client(client);
+        if let Some(deadline) =
+            state.core.get_deadline().map(|deadline| clock.convert_deadline(deadline).max(time))
+            && state.wakeups.add_wakeup(deadline)
+        {
+            self.queue.schedule_at(deadline, Event::Client { client, event: ClientEvent::Wakeup });
+        }
+    }
+
+    fn run_client_effect(&mut self, client: usize, effect: Effect) {
+        let state = self.clients.get_client(client);
+        match effect {
+            Effect::Connect { connection, address, .. } => {
+                self.open_connection(client, connection, parse_address(&address));
+            }
+            Effect::Send { connection, request } => {
+                if let Some(&index) = state.connections.get(&connection) {
+                    self.send_request(index, request);
+                }
+            }
+            Effect::Close { connection } => drop(state.connections.remove(&connection)),
+            Effect::Finished { operation, result, .. } => {
+                let node = state.host;
+                match state.callers.remove(&operation).expect("an operation finishes once") {
+                    Caller::Application(submission) => self.record_result(*submission, result),
+                    Caller::Worker(worker) => {
+                        self.send_to_worker(node, worker, Input::OperationResult(result))
+                    }
+                }
+            }
+        }
+    }
+
+    fn open_connection(&mut self, client: usize, id: ConnectionId, node: usize) {
+        let machine = &self.machines[node];
+        if machine.get_member().is_none() {
+            let disconnect = Disconnect::NeverConnected("connection refused".into());
+            let event = ClientEvent::Disconnect(id, disconnect);
+            return self.queue.schedule_after(MILLISECOND, Event::Client { client, event });
+        }
+        let index = self.clients.connections.len();
+        let state = self.clients.get_client(client);
+        state.connections.insert(id, index);
+        let connection =
+            Connection { client, client_host: state.host, id, node, process_number: machine.process_number };
+        self.clients.connections.push(connection);
+    }
+
+    fn send_request(&mut self, connection_index: usize, request: Request) {
+        let Connection { client_host, node, .. } = self.clients.connections[connection_index];
+        let link = Link { channel: Channel::Data, from: client_host, to: node };
+        if let Some(time) = self.network.draw_delivery_time(link, self.get_time(), &mut self.random) {
+            let message = Message::Request { connection_index, request };
+            self.queue.schedule_at(time, Event::Message { node, message });
+        }
+    }
+
+    /// Returns whether the connection's process still runs, and resets the connection otherwise.
+    pub fn accept_request(&mut self, connection_index: usize) -> bool {
+        let Connection { node, process_number, .. } = self.clients.connections[connection_index];
+        let is_open = self.machines[node].process_number == process_number;
+        if !is_open {
+            self.reset_connection(connection_index);
+        }
+        is_open
+    }
+
+    pub fn send_response(&mut self, connection_index: usize, response: Response) {
+        let id = self.clients.connections[connection_index].id;
+        self.send_to_client(connection_index, ClientEvent::Response(id, response));
+    }
+
+    /// Resets the connections to the current process of `node`.
+    pub fn reset_connections(&mut self, node: usize) {
+        let open_indexes =
+            self.clients.clients.iter().flatten().flat_map(|client| client.connections.values());
+        let indexes: Vec<usize> =
+            open_indexes.copied().filter(|&index| self.clients.connections[index].node == node).collect();
+        indexes.into_iter().for_each(|index| self.reset_connection(index));
+    }
+
+    fn reset_connection(&mut self, connection_index: usize) {
+        let id = self.clients.connections[connection_index].id;
+        self.send_to_client(connection_index, ClientEvent::Disconnect(id, Disconnect::Lost));
+    }
+
+    fn send_to_client(&mut self, connection_index: usize, event: ClientEvent) {
+        let Connection { client, client_host, node, .. } = self.clients.connections[connection_index];
+        let link = Link { channel: Channel::Data, from: node, to: client_host };
+        if let Some(time) = self.network.draw_delivery_time(link, self.get_time(), &mut self.random) {
+            self.queue.schedule_at(time, Event::Client { client, event });
+        }
+    }
+}

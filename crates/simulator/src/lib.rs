@@ -1,0 +1,36 @@
+//! Runs the production node, log and client logic on virtual time, network and disks, under seeded faults.
+//!
+//! A run is one thread and a function of its seed. docs/simulator.md describes the model and the checks.
+
+mod clients;
+mod damage;
+mod disk;
+mod faults;
+mod invariants;
+mod machine;
+mod network;
+mod partitions;
+mod phases;
+mod process;
+mod random;
+mod report;
+mod scenario;
+mod threads;
+mod time;
+mod workload;
+mod world;
+
+use std::panic::{self, AssertUnwindSafe};
+
+pub use report::{Counters, RunReport};
+
+/// Runs one seed. Each step is logged through `tracing`.
+pub fn run_seed(seed: u64) -> RunReport {
+    let mut world = world::World::new(seed);
+    let result = panic::catch_unwind(AssertUnwindSafe(|| world.run_phases())).unwrap_or_else(|payload| {
+        let message =
+            payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
+        Err(format!("panic: {}", message.unwrap_or("no message")))
+    });
+    world.build_report(result.err())
+}

@@ -1,0 +1,121 @@
+//! The state of one machine and of the node process on it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use zonemeta_liveness::{Heartbeat, Liveness, LivenessView, WorkerReport};
+use zonemeta_node::{Disk, Input, Joiner, LogWriter, Worker};
+use zonemeta_protocol::ClusterMap;
+use zonemeta_storage::Engine;
+
+use crate::disk::VirtualDisk;
+use crate::random::Random;
+use crate::time::{Clock, Nanos, SECOND, Wakeups};
+
+pub const MAX_WORKER_COUNT: usize = 2;
+
+pub struct Machine {
+    pub disk: VirtualDisk,
+    pub clock: Clock,
+    pub process: Process,
+    /// Increases when a process stops.
+    pub process_number: u32,
+
+    pub conditions: Conditions,
+}
+
+/// The times at which a machine's faults end.
+#[derive(Default)]
+pub struct Conditions {
+    pub process_paused_until: Nanos,
+    pub workers_paused_until: [Nanos; MAX_WORKER_COUNT],
+    pub liveness_paused_until: Nanos,
+    pub disk_hung_until: Nanos,
+    pub disk_slow_until: Nanos,
+    /// An I/O error is expected until then.
+    pub disk_failing_until: Nanos,
+    pub powered_off_until: Nanos,
+}
+
+pub enum Process {
+    Stopped,
+    Joining(Box<Joiner>),
+    Member(Box<Member>),
+}
+
+pub struct Member {
+    pub map: Arc<ClusterMap>,
+    pub engine: Arc<dyn Engine>,
+    pub disk: Disk,
+    pub workers: Vec<WorkerThread>,
+    pub liveness: LivenessThread,
+    pub log: LogThread,
+    /// The index of the process's own client.
+    pub client: usize,
+}
+
+pub struct WorkerThread {
+    pub worker: Worker,
+    pub inputs: Vec<Input>,
+    /// Delivered before `inputs`.
+    pub view: Option<Arc<LivenessView>>,
+    pub wakeups: Wakeups,
+}
+
+pub struct LivenessThread {
+    pub liveness: Liveness,
+    pub heartbeats: Vec<Heartbeat>,
+    pub reports: Vec<WorkerReport>,
+    pub wakeups: Wakeups,
+}
+
+/// Each command starts with its worker's index.
+pub enum LogCommand {
+    Append(usize, u64, Bytes),
+    Release(usize, u64),
+}
+
+pub struct LogThread {
+    pub writer: LogWriter,
+    pub queued: Vec<LogCommand>,
+    /// Empty while the thread is idle.
+    pub in_progress: Vec<LogCommand>,
+}
+
+impl LogThread {
+    pub fn list_records_in_progress(&self) -> Vec<Bytes> {
+        let get_record = |command: &LogCommand| match command {
+            LogCommand::Append(_, _, record) => Some(record.clone()),
+            LogCommand::Release(..) => None,
+        };
+        self.in_progress.iter().filter_map(get_record).collect()
+    }
+}
+
+/// Returns a reading of a monotonic clock shortly after boot.
+pub fn draw_uptime(random: &mut Random) -> u64 {
+    random.draw_log_uniform(SECOND..=1_000 * SECOND)
+}
+
+impl Machine {
+    pub fn new(random: &mut Random) -> Machine {
+        Machine {
+            disk: VirtualDisk::new(random.draw_seed()),
+            clock: Clock::new(0, draw_uptime(random)),
+            process: Process::Stopped,
+            process_number: 0,
+
+            conditions: Conditions::default(),
+        }
+    }
+
+    pub fn get_member(&self) -> Option<&Member> {
+        let Process::Member(member) = &self.process else { return None };
+        Some(member)
+    }
+
+    pub fn get_member_mut(&mut self) -> Option<&mut Member> {
+        let Process::Member(member) = &mut self.process else { return None };
+        Some(member)
+    }
+}

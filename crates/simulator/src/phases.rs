@@ -1,0 +1,159 @@
+//! A run: faults under load, then recovery, then the final checks.
+
+use std::time::Duration;
+
+use zonemeta_checker::{CheckOptions, check_events};
+use zonemeta_client::Options;
+use zonemeta_protocol::{Condition, ErrorCode, ListObjects, Operation, Output, ShardVerification};
+
+use crate::faults::{FaultEvent, MAX_CLOCK_ERROR_MS};
+use crate::process::StopKind;
+use crate::scenario::get_zone;
+use crate::time::{MILLISECOND, Nanos, ORIGIN_WALL_MS, SECOND};
+use crate::workload::{KEYS, STABLE_BUCKET, TRANSIENT_BUCKET};
+use crate::world::{CheckResult, Event, World};
+
+/// The guaranteed time from the loss of a zone until every shard accepts writes.
+const FAILOVER_TIMEOUT: Nanos = 10 * SECOND;
+/// From the end of the faults until every shard has a serving leader and three voters.
+const RECOVERY_TIMEOUT: Nanos = 30 * SECOND;
+const FINAL_OPERATION_TIMEOUT: Nanos = 30 * SECOND;
+const MAX_FINAL_LOOKUP_COUNT: usize = 32;
+
+impl World {
+    pub fn run_phases(&mut self) -> CheckResult {
+        tracing::info!("{:?}", self.scenario);
+        self.schedule_first_events();
+        self.run_until(self.faults_end_time, |_| false)?;
+        let result = self
+            .run_zone_outage()
+            .and_then(|()| self.wait_for_recovery())
+            .and_then(|()| self.run_final_operations());
+        // A wrong answer is reported in preference to the unavailability that may follow from it. The
+        // checker needs the result of every write.
+        if self.workload.outstanding_count == 0 {
+            self.check_history()?;
+        }
+        result
+    }
+
+    fn schedule_first_events(&mut self) {
+        for node in 0..self.machines.len() {
+            self.queue
+                .schedule_at(self.random.draw_uniform(0..=200 * MILLISECOND), Event::StartProcess { node });
+        }
+        let hosts = self.machines.len()..self.network.get_host_count();
+        self.workload.clients = hosts.map(|host| self.add_client(host)).collect();
+        self.queue.schedule_at(500 * MILLISECOND, Event::SubmitOperations);
+        self.queue.schedule_at(self.scenario.faults_start_time, Event::Fault(FaultEvent::InjectNext));
+        self.queue.schedule_at(0, Event::CheckInvariants);
+    }
+
+    /// Two zones must serve every shard, whatever state the earlier faults left them in.
+    fn run_zone_outage(&mut self) -> CheckResult {
+        let is_applicable = self.damage.is_repaired() && self.invariants.healthy_at > 0;
+        let Some(zone) = self.scenario.final_outage_zone.filter(|_| is_applicable) else { return Ok(()) };
+        tracing::info!("FAULT final outage of zone {zone}");
+        self.faults.add_count("final_zone_outage", 1);
+        let start_time = self.get_time();
+        for node in (0..self.machines.len()).filter(|&node| get_zone(node) == zone) {
+            self.kill_process(node, StopKind::PowerLoss, start_time);
+            self.machines[node].conditions.powered_off_until = Nanos::MAX;
+        }
+        // Leases from before the outage expire within the first second.
+        let is_available = |world: &World| world.invariants.available_at > start_time + SECOND;
+        if !self.run_until(start_time + FAILOVER_TIMEOUT, is_available)? {
+            return Err(format!("no service without zone {zone}: {}", self.describe_unhealthy_state()));
+        }
+        self.machines.iter_mut().for_each(|machine| machine.conditions.powered_off_until = 0);
+        Ok(())
+    }
+
+    fn wait_for_recovery(&mut self) -> CheckResult {
+        tracing::info!("faults have ended");
+        let start_time = self.get_time();
+        let is_recovered =
+            |world: &World| world.invariants.healthy_at > start_time && world.workload.outstanding_count == 0;
+        if self.run_until(start_time + RECOVERY_TIMEOUT, is_recovered)? {
+            return Ok(());
+        }
+        let (count, state) = (self.workload.outstanding_count, self.describe_unhealthy_state());
+        Err(format!("no recovery after the faults, with {count} unfinished operations: {state}"))
+    }
+
+    fn run_final_operations(&mut self) -> CheckResult {
+        let creations = [STABLE_BUCKET, TRANSIENT_BUCKET].map(|bucket| self.generate_bucket_creation(bucket));
+        self.run_operations(creations.into(), 2)?;
+        let mut keys: Vec<_> =
+            KEYS[..self.scenario.key_count].iter().map(|&key| (STABLE_BUCKET, key)).collect();
+        keys.push((TRANSIENT_BUCKET, KEYS[0]));
+
+        let lookups = self.workload.unresolved_ids.iter().rev().take(MAX_FINAL_LOOKUP_COUNT).cloned();
+        let mut reads: Vec<_> = lookups.map(|request_id| Operation::GetOutcome { request_id }).collect();
+        reads.extend(
+            keys.iter().map(|&(bucket, key)| Operation::GetObject { bucket: bucket.into(), key: key.into() }),
+        );
+        reads
+            .push(Operation::ListObjects(ListObjects { bucket: STABLE_BUCKET.into(), ..Default::default() }));
+        self.run_operations(reads, 0)?;
+        let puts = keys.iter().map(|(bucket, key)| self.generate_put(bucket, key, Condition::None)).collect();
+        self.run_operations(puts, 2)?;
+
+        let shards = self.invariants.list_shard_ids().map(|shard_id| Operation::VerifyShard { shard_id });
+        self.run_operations(shards.collect(), 0)
+    }
+
+    /// Runs `operations` concurrently. Each must have a definitive result.
+    fn run_operations(&mut self, operations: Vec<Operation>, retry_count: u32) -> CheckResult {
+        self.workload.results = Some(Vec::new());
+        let options = Options::with_timeout(Duration::from_nanos(FINAL_OPERATION_TIMEOUT));
+        operations.into_iter().for_each(|operation| self.submit_application_operation(operation, options));
+        let deadline = self.get_time() + 2 * FINAL_OPERATION_TIMEOUT;
+        if !self.run_until(deadline, |world| world.workload.outstanding_count == 0)? {
+            return Err(format!("{} operations outlasted their timeout", self.workload.outstanding_count));
+        }
+        let mut repeated_operations = Vec::new();
+        for (operation, result) in self.workload.results.take().unwrap_or_default() {
+            match result {
+                Ok(Output::Verification(verification)) => check_verification(&verification)?,
+                Ok(_) => {}
+                Err(error) => match error.code {
+                    ErrorCode::NoSuchKey | ErrorCode::NoSuchBucket | ErrorCode::BucketExists => {}
+                    // Nodes measure their free space once per second.
+                    ErrorCode::InsufficientStorage if retry_count > 0 => repeated_operations.push(operation),
+                    // After a leader change, a delayed copy could still create a bucket that exists now.
+                    ErrorCode::OutcomeUnknown
+                        if retry_count > 0 && matches!(operation, Operation::CreateBucket { .. }) =>
+                    {
+                        repeated_operations.push(operation)
+                    }
+                    _ => return Err(format!("no service after the faults: {operation:?} returned {error}")),
+                },
+            }
+        }
+        if repeated_operations.is_empty() {
+            return Ok(());
+        }
+        self.run_until(self.get_time() + SECOND, |_| false)?;
+        self.run_operations(repeated_operations, retry_count - 1)
+    }
+
+    fn check_history(&mut self) -> CheckResult {
+        let options = CheckOptions {
+            max_violation_count: 1,
+            min_expiry_age: self.scenario.outcome_retention - Duration::from_millis(2 * MAX_CLOCK_ERROR_MS),
+            origin_wall_ms: Some(ORIGIN_WALL_MS),
+        };
+        let report = check_events(&self.workload.history, &options);
+        self.activity.add_count("inconclusive_keys", report.inconclusive_key_count);
+        report.violations.first().map_or(Ok(()), |violation| Err(format!("history: {violation}")))
+    }
+}
+
+fn check_verification(verification: &ShardVerification) -> CheckResult {
+    let first_digest = verification.replicas[0].1;
+    if first_digest.is_some() && verification.replicas.iter().all(|(_, digest)| *digest == first_digest) {
+        return Ok(());
+    }
+    Err(format!("replica digests differ or are missing: {verification:?}"))
+}

@@ -1,0 +1,108 @@
+//! The parameters that each seed draws. Tunables are tiny, so that checkpoints, log truncation and snapshots
+//! are frequent.
+
+use std::time::Duration;
+
+use zonemeta_node::NodeSettings;
+use zonemeta_protocol::NodeInfo;
+use zonemeta_storage::memory::EngineFaults;
+
+use crate::disk::DATA_DIRECTORY;
+use crate::faults::{FAULTS, Fault};
+use crate::random::Random;
+use crate::time::{MICROSECOND, MILLISECOND, Nanos, SECOND};
+use crate::workload::KEYS;
+use crate::world::get_node_id;
+
+pub const ZONE_COUNT: usize = 3;
+
+#[derive(Debug)]
+pub struct Scenario {
+    pub node_count: usize,
+    pub client_count: usize,
+    pub shards_per_node: usize,
+    pub outcome_retention: Duration,
+    pub engine_faults: EngineFaults,
+    pub network_latency: Nanos,
+    pub sync_latency: Nanos,
+    pub key_count: usize,
+    pub operation_interval: Nanos,
+    pub transient_bucket_probability: f64,
+    pub faults_start_time: Nanos,
+    pub faults_duration: Nanos,
+    pub fault_interval: Nanos,
+    /// A random subset, because one kind of fault can mask the bugs that another would expose.
+    pub faults: Vec<&'static Fault>,
+    /// Only this zone's wall clocks are arbitrarily wrong, so the median of a shard's voters is not.
+    pub wrong_clock_zone: usize,
+    /// The zone that loses power when the other faults end.
+    pub final_outage_zone: Option<usize>,
+}
+
+pub fn get_zone(node: usize) -> usize {
+    node % ZONE_COUNT
+}
+
+pub fn format_address(node: usize) -> String {
+    format!("node-{node}:1")
+}
+
+pub fn parse_address(address: &str) -> usize {
+    let node = address.strip_prefix("node-").and_then(|text| text.strip_suffix(":1")?.parse().ok());
+    node.expect("clients use only the addresses of nodes")
+}
+
+impl Scenario {
+    pub fn generate(random: &mut Random) -> Scenario {
+        let node_count = random.choose_item(&[3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 5, 6, 7, 9]);
+        let fault_probability = random.choose_item(&[0.2, 0.5, 1.0]);
+        let mut faults: Vec<_> = FAULTS.iter().filter(|_| random.draw_bool(fault_probability)).collect();
+        faults.push(&FAULTS[random.draw_index(FAULTS.len())]);
+        Scenario {
+            node_count,
+            client_count: 2 + random.draw_index(3),
+            shards_per_node: if node_count == 3 { 1 + random.draw_index(2) } else { 1 },
+            outcome_retention: Duration::from_secs(random.choose_item(&[8, 3_600])),
+            engine_faults: EngineFaults {
+                would_block_probability: random.choose_item(&[0.0, 0.2, 0.9]),
+                incomplete_probability: random.choose_item(&[0.0, 0.2]),
+                ..EngineFaults::default()
+            },
+            network_latency: random.draw_log_uniform(100 * MICROSECOND..=10 * MILLISECOND),
+            sync_latency: random.draw_log_uniform(200 * MICROSECOND..=20 * MILLISECOND),
+            key_count: random.choose_item(&[1, 3, 6, KEYS.len()]),
+            operation_interval: random.draw_log_uniform(10 * MILLISECOND..=80 * MILLISECOND),
+            transient_bucket_probability: random.choose_item(&[0.0, 0.2, 0.6]),
+            // Some runs have faults during bootstrap.
+            faults_start_time: random.choose_item(&[0, 1, 1, 1]) * 1_500 * MILLISECOND,
+            faults_duration: random.draw_uniform(8 * SECOND..=20 * SECOND),
+            fault_interval: random.draw_log_uniform(250 * MILLISECOND..=2 * SECOND),
+            faults,
+            wrong_clock_zone: random.draw_index(ZONE_COUNT),
+            final_outage_zone: random.draw_bool(0.3).then(|| random.draw_index(ZONE_COUNT)),
+        }
+    }
+
+    /// Tunables differ between the starts of a node.
+    pub fn generate_settings(&self, node: usize, random: &mut Random) -> NodeSettings {
+        let describe_node = |node| NodeInfo {
+            id: get_node_id(node),
+            zone: format!("zone-{}", get_zone(node)),
+            address: format_address(node),
+        };
+        let nodes = (0..self.node_count).map(describe_node).collect();
+        let mut settings = NodeSettings::new(get_node_id(node), nodes, DATA_DIRECTORY.into());
+        settings.worker_count = 1 + random.draw_index(2);
+        settings.shards_per_node = self.shards_per_node;
+        settings.outcome_retention = self.outcome_retention;
+        settings.checkpoint_bytes = random.draw_log_uniform(16 << 10..=1 << 20);
+        settings.retained_log_bytes = random.choose_item(&[0, 2 << 10, 16 << 10, 1 << 20]);
+        settings.min_free_bytes = Some(8 << 20);
+        settings.log.segment_bytes = random.draw_log_uniform(8 << 10..=128 << 10);
+        settings.replication.snapshot_chunk_bytes = random.choose_item(&[2 << 10, 8 << 10, 64 << 10]);
+        settings.replication.snapshot_bytes_per_second = random.choose_item(&[256 << 10, 8 << 20]);
+        settings.replication.leader_return_delay =
+            Duration::from_millis(random.choose_item(&[100, 1_000, 3_000]));
+        settings
+    }
+}

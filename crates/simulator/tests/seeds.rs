@@ -1,0 +1,36 @@
+//! The seeds that every test run checks.
+
+use std::ops::Range;
+
+use zonemeta_simulator::{Counters, run_seed};
+
+fn check_seeds(seeds: Range<u64>) {
+    let mut activity = Counters::default();
+    for seed in seeds {
+        let report = run_seed(seed);
+        assert_eq!(report.failure, None, "reproduce with zonemeta-simulator --seeds {seed} --trace");
+        activity.add_counters(&report.activity);
+    }
+    for name in ["succeeded", "outcome_unknown", "elections", "log_releases", "disks_replaced"] {
+        assert!(activity.0.get(name) > Some(&0), "the seeds never exercised {name}");
+    }
+}
+
+#[test]
+fn pass_seeds_below_25() {
+    check_seeds(0..25);
+}
+
+#[test]
+fn pass_seeds_25_to_50() {
+    check_seeds(25..50);
+}
+
+#[test]
+fn reproduce_run_from_seed() {
+    let reports: Vec<_> = (0..5).map(run_seed).collect();
+    // Another thread has other hash seeds and addresses.
+    let repeated_reports = std::thread::spawn(|| (0..5).map(run_seed).collect::<Vec<_>>()).join().unwrap();
+    assert_eq!(reports, repeated_reports);
+    assert_ne!(reports[0].digest, reports[1].digest);
+}
