@@ -74,6 +74,7 @@ impl Replica {
             panic!("shard {} cannot apply {change:?}: {error}", self.get_shard_id());
         }
         self.update_followers(environment);
+        self.persist_commit_index(environment);
         let mut builder = WriteBatchBuilder::default();
         self.header.put_row(&mut builder);
         builder.take_batch()

@@ -51,6 +51,8 @@ pub struct Replica {
     applied: AppliedState,
     node: RawNode<LogStore>,
     unsynced: VecDeque<UnsyncedReady>,
+    /// The unsynced log write, if any, that records the commit of the latest applied membership change.
+    membership_write_number: Option<u64>,
     election: Election,
     /// Present exactly while raft-rs is in the leader state.
     leadership: Option<Leadership>,
@@ -89,6 +91,7 @@ impl Replica {
             applied,
             node,
             unsynced: VecDeque::new(),
+            membership_write_number: None,
             election: Election::default(),
             leadership: None,
             snapshot_receiver: None,
@@ -193,9 +196,13 @@ impl Replica {
         mut message: RaftMessage,
     ) {
         if self.header.is_installing {
+            self.send_body(environment, from, Body::RequestSnapshot);
+            // A heartbeat response makes the leader send an append, so answering that with another would never end.
+            if message.kind == Kind::Append {
+                return;
+            }
             // The term and the binding still advance.
             message = RaftMessage { kind: Kind::Heartbeat, term: message.term, ..RaftMessage::default() };
-            self.send_body(environment, from, Body::RequestSnapshot);
         }
         let (term, replicated_index) = (message.term, message.replicated_index);
         self.step_raft(environment, from, message);

@@ -59,12 +59,22 @@ impl Replica {
         self.unsynced.push_back(UnsyncedReady { write_number, ready_number: 0, messages: Vec::new() });
     }
 
+    /// raft-rs uses a membership only once it knows that it is committed. A replica that forgot this in a crash
+    /// would need a quorum of the earlier membership, whose replicas may be lost by then.
+    pub(super) fn persist_commit_index(&mut self, environment: &mut Environment) {
+        let first_index = self.node.store().get_last_index() + 1;
+        self.write_log_record(environment, LogChange::Append { first_index, entries: Vec::new() });
+        self.wait_for_log_write(environment);
+        self.membership_write_number = Some(environment.log_write_number);
+    }
+
     pub fn has_unsynced_writes(&self) -> bool {
         !self.unsynced.is_empty()
     }
 
     /// The worker's log writes up to `write_number` are durable.
     pub fn handle_log_synced(&mut self, environment: &mut Environment, write_number: u64) {
+        self.membership_write_number.take_if(|number| *number <= write_number);
         while let Some(ready) = self.unsynced.pop_front_if(|ready| ready.write_number <= write_number) {
             self.finish_ready(environment, ready.ready_number, ready.messages);
             if self.unsynced.is_empty() {

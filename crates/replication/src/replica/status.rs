@@ -93,7 +93,9 @@ impl Replica {
     /// Whether this replica has its rows and votes in both halves of its configuration.
     pub fn is_voter(&self) -> bool {
         let member = self.header.membership.find_member(self.header.replica_id);
-        !self.header.is_installing && member.is_some_and(|member| member.role == Role::Voter)
+        !self.header.is_installing
+            && self.membership_write_number.is_none()
+            && member.is_some_and(|member| member.role == Role::Voter)
     }
 
     pub fn get_status(&self, environment: &Environment, now: MonotonicTime) -> ReplicaStatus {
@@ -106,7 +108,9 @@ impl Replica {
                 } else {
                     Self::find_replacement_disk(environment, member).is_some()
                 };
-                roles.contains(&member.role) && !is_lost
+                // A crash would undo a promotion whose commit is not durable.
+                let is_pending = is_local && self.membership_write_number.is_some();
+                roles.contains(if is_pending { &Role::Learner } else { &member.role }) && !is_lost
             });
             let mut node_ids: Vec<NodeId> = members.map(|member| member.id.get_node_id()).collect();
             node_ids.sort_unstable();
