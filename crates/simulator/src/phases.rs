@@ -17,7 +17,9 @@ use crate::world::{CheckResult, Event, World};
 const FAILOVER_TIMEOUT: Nanos = 10 * SECOND;
 /// From the end of the faults until every shard has a serving leader and three voters.
 const RECOVERY_TIMEOUT: Nanos = 30 * SECOND;
-const FINAL_OPERATION_TIMEOUT: Nanos = 30 * SECOND;
+const FINAL_OPERATION_TIMEOUT: Nanos = 15 * SECOND;
+/// Exceeds the number of clients, each of which may hold a connection to a stopped process.
+const MAX_RETRY_COUNT: u32 = 6;
 const MAX_FINAL_LOOKUP_COUNT: usize = 32;
 
 impl World {
@@ -83,7 +85,7 @@ impl World {
 
     fn run_final_operations(&mut self) -> CheckResult {
         let creations = [STABLE_BUCKET, TRANSIENT_BUCKET].map(|bucket| self.generate_bucket_creation(bucket));
-        self.run_operations(creations.into(), 2)?;
+        self.run_operations(creations.into(), MAX_RETRY_COUNT)?;
         let mut keys: Vec<_> =
             KEYS[..self.scenario.key_count].iter().map(|&key| (STABLE_BUCKET, key)).collect();
         keys.push((TRANSIENT_BUCKET, KEYS[0]));
@@ -97,10 +99,10 @@ impl World {
             .push(Operation::ListObjects(ListObjects { bucket: STABLE_BUCKET.into(), ..Default::default() }));
         self.run_operations(reads, 0)?;
         let puts = keys.iter().map(|(bucket, key)| self.generate_put(bucket, key, Condition::None)).collect();
-        self.run_operations(puts, 2)?;
+        self.run_operations(puts, MAX_RETRY_COUNT)?;
 
         let shards = self.invariants.list_shard_ids().map(|shard_id| Operation::VerifyShard { shard_id });
-        self.run_operations(shards.collect(), 0)
+        self.run_operations(shards.collect(), MAX_RETRY_COUNT)
     }
 
     /// Runs `operations` concurrently. Each must have a definitive result.
@@ -115,13 +117,20 @@ impl World {
         let mut repeated_operations = Vec::new();
         for (operation, result) in self.workload.results.take().unwrap_or_default() {
             match result {
+                // A replica that a snapshot takes past the verification's log index has no digest.
+                Ok(Output::Verification(verification))
+                    if retry_count > 0
+                        && verification.replicas.iter().any(|(_, digest)| digest.is_none()) =>
+                {
+                    repeated_operations.push(operation)
+                }
                 Ok(Output::Verification(verification)) => check_verification(&verification)?,
                 Ok(_) => {}
                 Err(error) => match error.code {
                     ErrorCode::NoSuchKey | ErrorCode::NoSuchBucket | ErrorCode::BucketExists => {}
                     // Nodes measure their free space once per second.
                     ErrorCode::InsufficientStorage if retry_count > 0 => repeated_operations.push(operation),
-                    // After a leader change, a delayed copy could still create a bucket that exists now.
+                    // After a lost connection, a delayed copy could still create a bucket that exists now.
                     ErrorCode::OutcomeUnknown
                         if retry_count > 0 && matches!(operation, Operation::CreateBucket { .. }) =>
                     {

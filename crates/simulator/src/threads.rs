@@ -4,7 +4,9 @@ use std::mem::take;
 
 use zonemeta_client::Options;
 use zonemeta_liveness::Heartbeat;
-use zonemeta_node::{ConnectionId, Effect, Input, JOIN_INTERVAL, Job, PeerFrame, get_worker_index};
+use zonemeta_node::{
+    ConnectionId, Effect, Input, JOIN_INTERVAL, Job, MAX_PEER_FRAME_BYTES, PeerFrame, get_worker_index,
+};
 use zonemeta_protocol::{NodeId, Now, Request, codec};
 use zonemeta_storage::{StorageError, StorageResult};
 
@@ -112,6 +114,7 @@ impl World {
     fn send_frame(&mut self, node: usize, to: NodeId, frame: &PeerFrame) {
         tracing::trace!("sends to node {to}: {frame:?}");
         let bytes = codec::encode(frame);
+        assert!(bytes.len() <= MAX_PEER_FRAME_BYTES, "a frame has {} bytes", bytes.len());
         self.add_to_digest(&bytes);
         self.send_message(node, to, Channel::Data, Message::Frame { from: get_node_id(node), bytes });
     }
