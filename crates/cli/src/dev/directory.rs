@@ -62,7 +62,7 @@ impl ClusterDirectory {
         &self.path
     }
 
-    /// Writes the missing configuration files. Existing ones are kept, so that they can be edited.
+    /// Writes the configuration files. An absent argument takes its stored value, or else its default.
     pub fn prepare_nodes(&self, node_count: Option<u16>, base_port: Option<u16>) -> Result<Vec<LocalNode>> {
         let configs = self.select_shape(node_count, base_port)?.build_configs();
         // A busy port is detected before any file stores it, so that a retry may choose another.
@@ -85,17 +85,12 @@ impl ClusterDirectory {
             base_port: base_port.unwrap_or(defaults.base_port),
         };
         shape.validate()?;
-        for (flag, value, stored_value) in [
-            ("--nodes", shape.node_count, defaults.node_count),
-            ("--base-port", shape.base_port, defaults.base_port),
-        ] {
-            if stored_shape.is_some() && value != stored_value {
-                bail!(Error::invalid_argument(format!(
-                    "{flag} is {value}, but the cluster in {:?} was created with {flag} {stored_value}; \
-                     omit {flag} or choose another --data-dir",
-                    self.path
-                )));
-            }
+        if stored_shape.is_some() && shape.node_count != defaults.node_count {
+            bail!(Error::invalid_argument(format!(
+                "--nodes is {}, but the cluster in {:?} was created with --nodes {}; \
+                 omit --nodes or choose another --data-dir",
+                shape.node_count, self.path, defaults.node_count
+            )));
         }
         Ok(shape)
     }
@@ -116,10 +111,8 @@ impl ClusterDirectory {
     fn prepare_node(&self, initial_config: &NodeConfig) -> Result<LocalNode> {
         let directory = self.get_node_directory(initial_config.id);
         let config_path = directory.join("node.toml");
-        if !config_path.exists() {
-            fs::create_dir_all(&directory).with_context(|| format!("cannot create {directory:?}"))?;
-            write_atomically(&config_path, &initial_config.to_toml()?)?;
-        }
+        fs::create_dir_all(&directory).with_context(|| format!("cannot create {directory:?}"))?;
+        update_config(&config_path, initial_config)?;
         let config = NodeConfig::load(&config_path)?;
         let info = config.nodes.iter().find(|node| node.id == config.id).expect("load validates the ID");
         let program = std::env::current_exe().context("cannot find the path of this executable")?;
@@ -155,6 +148,22 @@ impl LocalNode {
         };
         read_tail().unwrap_or_else(|error| format!("(unreadable: {error})"))
     }
+}
+
+/// Writes `initial_config` if `path` is absent. Otherwise only the addresses change, so other edits persist.
+fn update_config(path: &Path, initial_config: &NodeConfig) -> Result<()> {
+    if !path.exists() {
+        return write_atomically(path, &initial_config.to_toml()?);
+    }
+    // `NodeConfig::load` would make the relative paths absolute.
+    let parse_config = || anyhow::Ok(toml::from_str(&fs::read_to_string(path)?)?);
+    let stored_config: NodeConfig = parse_config().with_context(|| format!("cannot load {path:?}"))?;
+    let NodeConfig { http_address, nodes, .. } = initial_config.clone();
+    let config = NodeConfig { http_address, nodes, ..stored_config.clone() };
+    if config != stored_config {
+        write_atomically(path, &config.to_toml()?)?;
+    }
+    Ok(())
 }
 
 fn check_ports(config: &NodeConfig) -> Result<()> {

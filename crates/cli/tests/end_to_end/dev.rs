@@ -52,6 +52,30 @@ fn reopen_stored_cluster_after_each_signal() {
     assert!(!cluster.get_directory().join("cluster.json").exists());
 }
 
+#[test]
+fn reopen_stored_cluster_on_other_ports() {
+    let mut cluster = DevCluster::start(3);
+    let bucket = cluster.connect_http(0).create_bucket();
+    let version = cluster.connect_http(0).put_object(&bucket, "key", json!({})).expect_version();
+    cluster.stop_dev(Signal::TERM);
+    let config_path = cluster.get_directory().join("node-2/node.toml");
+    std::fs::write(
+        &config_path,
+        format!("cache_mib = 77\n{}", std::fs::read_to_string(&config_path).unwrap()),
+    )
+    .unwrap();
+
+    let base_port = cluster.ports.base_port + 16;
+    cluster.start_dev(&["--base-port", &base_port.to_string()]);
+    assert_eq!(cluster.nodes[0].address, format!("127.0.0.1:{base_port}"));
+    assert_eq!(
+        cluster.run_cli(&["get", &bucket, "key", "--json", "--timeout", "60s"]).expect_json()["version"],
+        version
+    );
+    cluster.connect_http(1).put_object(&bucket, "key", json!({ "if_version": version })).expect_success();
+    assert!(std::fs::read_to_string(&config_path).unwrap().contains("cache_mib = 77"));
+}
+
 fn wait_until_ports_are_free(address: &str, http_address: &str) {
     wait_until(|| {
         let result = TcpListener::bind(address).and(TcpListener::bind(http_address));

@@ -1,5 +1,7 @@
 //! A blocking client of the HTTP API.
 
+use std::time::{Duration, Instant};
+
 use serde_json::{Value, json};
 use ureq::Agent;
 use ureq::http::{HeaderMap, Request};
@@ -49,9 +51,20 @@ impl HttpClient {
         self.send_request("POST", &format!("/v1/{operation}"), &[], body).unwrap()
     }
 
+    /// Repeats the request after `retry_later` until its timeout. A node sheds load when the machine is busy.
     pub fn call_operation(&self, operation: &str, fields: Value) -> HttpResponse {
         let body = merge_fields(json!({ "timeout_ms": OPERATION_TIMEOUT_MS }), fields);
-        self.post_bytes(operation, body.to_string().as_bytes())
+        let timeout = Duration::from_millis(body["timeout_ms"].as_u64().unwrap());
+        let started_at = Instant::now();
+        loop {
+            let response = self.post_bytes(operation, body.to_string().as_bytes());
+            match response.body["error"]["retry_after_ms"].as_u64() {
+                Some(delay_ms) if started_at.elapsed() < timeout => {
+                    std::thread::sleep(Duration::from_millis(delay_ms))
+                }
+                _ => return response,
+            }
+        }
     }
 
     /// Creates a bucket with a random name.
