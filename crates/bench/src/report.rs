@@ -12,6 +12,8 @@ use crate::target::TargetReport;
 
 /// The number of entries of a list that the summary prints.
 const MAX_PRINTED_ENTRIES: usize = 5;
+/// A fifth of the latency target.
+const MAX_SCHEDULE_LAG_P99_MS: f64 = 10.0;
 
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
@@ -191,6 +193,12 @@ impl Report {
             );
         }
         println!("generator: {:.1} cores, schedule lag {}", generator.cpu_cores, generator.schedule_lag);
+        if generator.schedule_lag.p99_ms.is_some_and(|lag_ms| lag_ms > MAX_SCHEDULE_LAG_P99_MS) {
+            println!(
+                "warning: schedule lag p99 exceeds {MAX_SCHEDULE_LAG_P99_MS} ms, so latencies include the \
+                 generator's own delay; it needs more cores or an idle machine"
+            );
+        }
         print_entries("other error", totals.first_other_error.as_slice());
         print_entries("fault", &self.faults);
         print_entries("target miss", &self.target.misses);
