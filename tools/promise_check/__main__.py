@@ -1,0 +1,96 @@
+"""Checks zonemeta's promises from outside. Exits with status 1 on any violation."""
+
+import argparse
+import asyncio
+import dataclasses
+import json
+import resource
+import shutil
+import signal
+import sys
+import unittest
+from collections import Counter
+from pathlib import Path
+
+from client import RunError
+from cluster import Cluster
+from contract import probe_contract
+from fault_run import run_faults
+from history import Json, Violation
+
+MAX_REPORTED_PER_PROMISE = 20
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="promise_check", description=__doc__)
+    add_option = parser.add_argument
+    add_option("--binary", type=Path, default=Path("target/release/zonemeta"))
+    add_option("--output-dir", type=Path, required=True, help="must not exist")
+    add_option("--nodes", type=int, nargs="+", default=[3, 9], help="node counts")
+    add_option("--seed", type=int, nargs="+", default=[1], help="one run per seed and node count")
+    add_option("--base-port", type=int, default=21000)
+    add_option("--duration-s", type=float, default=60, help="minimum time under faults per run")
+    add_option("--rate", type=int, default=2000, help="maximum scenarios started per second")
+    add_option("--faults", nargs="+", default=[], help="fault scenarios (default: all)")
+    add_option("--only", choices=("contract", "faults"), help="run one of the two parts")
+    options = parser.parse_args()
+    if not options.binary.is_file():
+        parser.error(f"--binary {options.binary} is not a file")
+    if options.output_dir.exists():
+        parser.error(f"--output-dir {options.output_dir} already exists")
+    return options
+
+
+def write_report(directory: Path, violations: list[Violation], statistics: Json) -> None:
+    counts: Counter[str] = Counter()
+    reported = []
+    for violation in violations:
+        counts[violation.promise] += 1
+        if counts[violation.promise] <= MAX_REPORTED_PER_PROMISE:
+            reported.append(dataclasses.asdict(violation))
+            print(f"VIOLATION {violation.promise}: {violation.message[:400]!a}")
+    report = {"violation_counts": counts, "violations": reported, **statistics}
+    (directory / "report.json").write_text(json.dumps(report, indent=1))
+    totals = {name: value for name, value in statistics.items() if name.endswith("_count")}
+    print(f"{directory.name}: {len(violations)} violations {dict(counts)} {totals}", flush=True)
+
+
+async def run_part(options: argparse.Namespace, node_count: int, seed: int | None) -> bool:
+    """Runs the faults of `seed`, or the contract probes if it is None. True if it passes."""
+    name = "contract" if seed is None else f"nodes-{node_count}-seed-{seed}"
+    directory = options.output_dir.resolve() / name
+    directory.mkdir(parents=True)
+    cluster = Cluster(options.binary.resolve(), node_count, options.base_port, directory)
+    try:
+        await cluster.start()
+        part = probe_contract(cluster) if seed is None else run_faults(cluster, options, seed)
+        violations, statistics = await part
+    except RunError as error:
+        violations, statistics = [Violation("recovery", str(error))], {}
+    finally:
+        cluster.stop()
+    write_report(directory, violations, statistics)
+    if not violations:
+        for data_directory in directory.glob("cluster/*/data"):
+            shutil.rmtree(data_directory)
+    return not violations
+
+
+def run_checks() -> bool:
+    options = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    self_tests = unittest.defaultTestLoader.loadTestsFromName("test_checker")
+    results = [unittest.TextTestRunner().run(self_tests).wasSuccessful()]
+    parts: list[tuple[int, int | None]] = []
+    if options.only != "faults":
+        parts.append((options.nodes[0], None))
+    if options.only != "contract":
+        parts += [(node_count, seed) for seed in options.seed for node_count in options.nodes]
+    results += [asyncio.run(run_part(options, node_count, seed)) for node_count, seed in parts]
+    return all(results)
+
+
+if __name__ == "__main__":
+    sys.exit(0 if run_checks() else 1)

@@ -1,0 +1,172 @@
+"""An HTTP/JSON client that never retries by itself and records every call."""
+
+import asyncio
+import contextlib
+import json
+import os
+import random
+import time
+import uuid
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from history import DEFAULT_TIMEOUT_MS, NO_RESPONSE, NOT_SENT, Call, Json, compact_record
+
+Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
+
+# A response counts as dropped 3 s after the request's timeout_ms. The margin is counted in
+# timer ticks, so that a stall of this process's own event loop does not consume it.
+MARGIN_TICK_S = 0.1
+MARGIN_TICK_COUNT = 30
+# Below the server's idle timeout, so that a request never races with an idle close.
+MAX_IDLE_S = 10.0
+DEFINITIVE_TIMEOUT_S = 60.0
+TRANSPORT_ERRORS = (OSError, TimeoutError, asyncio.IncompleteReadError)
+
+
+class RunError(Exception):
+    """The cluster did not reach a state that the run requires."""
+
+
+def generate_request_id(bucket: str, key: str, offset_s: float = 0) -> str:
+    """Returns a request ID whose UUIDv7 time is `offset_s` after the wall clock."""
+    time_ms = int((time.time() + offset_s) * 1000)
+    random_bits = int.from_bytes(os.urandom(10)) & ~(0xF << 76) & ~(0x3 << 62)
+    value = time_ms << 80 | 0x7 << 76 | 0x2 << 62 | random_bits
+    return f"{uuid.UUID(int=value)}:{bucket}/{key}"
+
+
+def encode_request(path: str, body: bytes, method: str = "POST") -> bytes:
+    head = f"{method} {path} HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Type: application/json\r\n"
+    return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
+
+
+async def read_response(reader: asyncio.StreamReader) -> tuple[int, dict[str, str], Json]:
+    """Returns the status, headers and body. A body that is not JSON is under `text`."""
+    status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().split("\r\n")
+    fields = (line.partition(":") for line in lines if line)
+    headers = {name.lower(): value.strip() for name, _, value in fields}
+    content = await reader.readexactly(int(headers.get("content-length", 0)))
+    is_json = headers.get("content-type", "").startswith("application/json")
+    body = json.loads(content) if is_json else {"text": content.decode(errors="replace")}
+    return int(status_line.split()[1]), headers, body
+
+
+async def open_connection(address: str) -> Connection:
+    host, port = address.rsplit(":", 1)
+    return await asyncio.open_connection(host, int(port))
+
+
+async def exchange_bytes(address: str, data: bytes, timeout_s: float = 10) -> tuple[int, Json]:
+    """Sends `data` on a new connection, without recording it."""
+    try:
+        async with asyncio.timeout(timeout_s):
+            reader, writer = await open_connection(address)
+            try:
+                writer.write(data)
+                status, _, body = await read_response(reader)
+            finally:
+                writer.transport.abort()
+    except TRANSPORT_ERRORS as error:
+        return NO_RESPONSE, {"transport_error": repr(error)}
+    return status, body
+
+
+@contextlib.asynccontextmanager
+async def limit_response_time(timeout_s: float) -> AsyncIterator[None]:
+    loop = asyncio.get_running_loop()
+
+    def handle_tick(remaining_count: int) -> None:
+        nonlocal timer
+        if remaining_count:
+            timer = loop.call_later(MARGIN_TICK_S, handle_tick, remaining_count - 1)
+        else:
+            timeout.reschedule(loop.time())
+
+    async with asyncio.timeout(None) as timeout:
+        timer = loop.call_later(timeout_s, handle_tick, MARGIN_TICK_COUNT)
+        try:
+            yield
+        finally:
+            timer.cancel()
+
+
+class Client:
+    """Calls the nodes in `addresses` and appends each call to `history_path`."""
+
+    def __init__(self, addresses: dict[int, str], history_path: Path, seed: str) -> None:
+        self.addresses = addresses
+        self.random = random.Random(seed)
+        self.history_file = history_path.open("w")
+        self.pending_counts = dict.fromkeys(addresses, 0)
+        self.idle: dict[int, list[tuple[float, Connection]]] = {id_: [] for id_ in addresses}
+
+    def close(self) -> None:
+        self.history_file.close()
+        for connections in self.idle.values():
+            for _, (_, writer) in connections:
+                writer.transport.abort()
+
+    def choose_node(self) -> int:
+        """Prefers responsive nodes, but a paused node still receives requests."""
+        weights = [(8 + count) ** -2 for count in self.pending_counts.values()]
+        return self.random.choices(list(self.pending_counts), weights)[0]
+
+    async def acquire_connection(self, node_id: int) -> Connection:
+        while self.idle[node_id]:
+            released_s, (reader, writer) = self.idle[node_id].pop()
+            is_closed = reader.at_eof() or writer.is_closing()
+            if not is_closed and time.monotonic() - released_s < MAX_IDLE_S:
+                return reader, writer
+            writer.transport.abort()
+        return await open_connection(self.addresses[node_id])
+
+    async def send_request(
+        self, operation: str, request: Json, node_id: int | None = None, listing_id: str = ""
+    ) -> Call:
+        """Makes one attempt. Transport failures are returned as NOT_SENT or NO_RESPONSE."""
+        node_id = node_id or self.choose_node()
+        data = encode_request(f"/v1/{operation}", json.dumps(request).encode())
+        call = Call(operation, compact_record(request), node_id, time.monotonic(), 0, NOT_SENT)
+        call.listing_id = listing_id
+        timeout_s = request.get("timeout_ms", DEFAULT_TIMEOUT_MS) / 1000
+        self.pending_counts[node_id] += 1
+        try:
+            async with limit_response_time(timeout_s):
+                await self.exchange_call(call, data)
+        except TRANSPORT_ERRORS as error:
+            call.response = {"transport_error": repr(error)}
+        finally:
+            self.pending_counts[node_id] -= 1
+            call.end_s = time.monotonic()
+            call.response = compact_record(call.response)
+            self.history_file.write(call.encode_json() + "\n")
+        return call
+
+    async def exchange_call(self, call: Call, data: bytes) -> None:
+        reader, writer = await self.acquire_connection(call.node_id)
+        call.status = NO_RESPONSE
+        is_reusable = False
+        try:
+            writer.write(data)
+            call.status, headers, call.response = await read_response(reader)
+            call.has_retry_after = "retry-after" in headers
+            is_reusable = headers.get("connection") != "close"
+        finally:
+            if is_reusable:
+                self.idle[call.node_id].append((time.monotonic(), (reader, writer)))
+            else:
+                writer.transport.abort()
+
+    async def retry_until_definitive(
+        self, operation: str, request: Json, node_ids: list[int] | None = None, listing_id: str = ""
+    ) -> Call:
+        deadline_s = time.monotonic() + DEFINITIVE_TIMEOUT_S
+        while True:
+            node_id = self.random.choice(node_ids) if node_ids else None
+            call = await self.send_request(operation, request, node_id, listing_id)
+            if 200 <= call.status < 500:
+                return call
+            if time.monotonic() > deadline_s:
+                raise RunError(f"no definitive response in {DEFINITIVE_TIMEOUT_S} s: {call.encode_json()}")
+            await asyncio.sleep(0.05)

@@ -1,0 +1,130 @@
+"""Starts `zonemeta dev` and controls its nodes through cluster.json."""
+
+import asyncio
+import contextlib
+import json
+import os
+import select
+import signal
+import subprocess
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from pathlib import Path
+
+from client import RunError, encode_request, exchange_bytes
+
+
+@dataclass
+class Node:
+    """A node. Signals use `pidfd`, so they never reach a process that reused the pid."""
+
+    id: int
+    zone: str
+    address: str
+    http_address: str
+    data_directory: Path
+    command: list[str]
+    pidfd: int
+
+    def send_signal(self, signal_number: int) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(self.pidfd, signal_number)
+
+    def has_exited(self, timeout_ms: int = 0) -> bool:
+        poller = select.poll()
+        poller.register(self.pidfd, select.POLLIN)
+        return bool(poller.poll(timeout_ms))
+
+    async def is_ready(self) -> bool:
+        status, _ = await exchange_bytes(self.http_address, encode_request("/health", b"", "GET"))
+        return status == 200
+
+
+async def wait_until(condition: Callable[[], Awaitable[bool]], timeout_s: float, name: str) -> None:
+    deadline_s = time.monotonic() + timeout_s
+    while not await condition():
+        if time.monotonic() > deadline_s:
+            raise RunError(f"timed out after {timeout_s} s waiting until {name}")
+        await asyncio.sleep(0.1)
+
+
+class Cluster:
+    def __init__(self, binary: Path, node_count: int, base_port: int, directory: Path) -> None:
+        self.binary = binary
+        self.directory = directory
+        self.command = [str(binary), "dev", "--nodes", str(node_count)]
+        self.command += ["--base-port", str(base_port), "--data-dir", str(directory / "cluster")]
+        self.nodes: list[Node] = []
+        self.processes: list[subprocess.Popen[bytes]] = []
+
+    def spawn_process(self, command: list[str], log_name: str) -> subprocess.Popen[bytes]:
+        with (self.directory / log_name).open("ab") as log_file:
+            process = subprocess.Popen(command, stdout=log_file, stderr=log_file)
+        self.processes.append(process)
+        return process
+
+    async def start(self) -> None:
+        """Starts the cluster, or reopens its stored data."""
+        manifest_path = self.directory / "cluster" / "cluster.json"
+        manifest_path.unlink(missing_ok=True)
+        process = self.spawn_process(self.command, "dev.log")
+
+        async def is_started() -> bool:
+            if process.poll() is not None:
+                raise RunError(f"zonemeta dev exited with status {process.returncode}; see dev.log")
+            return manifest_path.exists()
+
+        await wait_until(is_started, 90, "zonemeta dev writes cluster.json")
+        self.nodes = [
+            Node(
+                id=entry["id"],
+                zone=entry["zone"],
+                address=entry["address"],
+                http_address=entry["http_address"],
+                data_directory=Path(entry["data_dir"]),
+                command=entry["command"],
+                pidfd=os.pidfd_open(entry["pid"]),
+            )
+            for entry in json.loads(manifest_path.read_text())["nodes"]
+        ]
+
+    def stop(self) -> list[int]:
+        """Stops every process, and returns the IDs of nodes that outlived SIGTERM."""
+        for node in self.nodes:
+            node.send_signal(signal.SIGCONT)
+        for process in self.processes:
+            process.terminate()
+        surviving_ids = [node.id for node in self.nodes if not node.has_exited(10_000)]
+        for node in self.nodes:
+            node.send_signal(signal.SIGKILL)
+            os.close(node.pidfd)
+        for process in self.processes:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(10)
+            process.kill()
+        self.nodes, self.processes = [], []
+        return surviving_ids
+
+    def get_http_addresses(self) -> dict[int, str]:
+        return {node.id: node.http_address for node in self.nodes}
+
+    def restart_node(self, node: Node) -> None:
+        if not node.has_exited(30_000):
+            raise RunError(f"node {node.id} is still running 30 s after its signal")
+        os.close(node.pidfd)
+        node.pidfd = os.pidfd_open(self.spawn_process(node.command, f"node-{node.id}.log").pid)
+
+    async def run_command(self, *arguments: str) -> tuple[int, str]:
+        """Runs the command line against this cluster; returns its exit status and output."""
+        endpoint = ",".join(node.address for node in self.nodes)
+        result = await asyncio.to_thread(
+            subprocess.run,
+            [str(self.binary), *arguments],
+            env={**os.environ, "ZONEMETA_ENDPOINT": endpoint},
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            timeout=300,
+            check=False,
+        )
+        return result.returncode, result.stdout.decode(errors="replace")

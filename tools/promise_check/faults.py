@@ -1,0 +1,236 @@
+"""The fault scenarios. Each starts and ends with a fully replicated cluster."""
+
+import asyncio
+import math
+import random
+import shutil
+import signal
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+import disk_damage
+from check_responses import is_fully_replicated
+from client import Client, RunError
+from cluster import Cluster, Node, wait_until
+from history import Json, Outage, Violation
+from workload import build_put
+
+WRITE_AVAILABILITY_LIMIT_S = 10
+RECOVERY_TIMEOUT_S = 120
+MAX_PROBE_KEY_CANDIDATES = 20_000
+DAMAGE_PATTERNS = {
+    "flip_log_bytes": "disk-*/log/*",
+    "flip_table_bytes": "**/*.sst",
+    "flip_manifest_bytes": "**/MANIFEST-*",
+    "flip_identity_bytes": "identity",
+}
+
+
+class FaultInjector:
+    def __init__(self, cluster: Cluster, client: Client, seed: int) -> None:
+        self.cluster = cluster
+        self.client = client
+        self.random = random.Random(seed)
+        self.outages: list[Outage] = []
+        self.probe_keys: dict[int, str] = {}
+        self.events: list[Json] = []
+        self.violations: list[Violation] = []
+
+    def list_scenarios(self) -> dict[str, Callable[[], Awaitable[None]]]:
+        damages = ("empty_disk", "restore_disk")
+        return {
+            "kill_zone": partial(self.lose_zone, signal.SIGKILL),
+            "pause_zone": partial(self.lose_zone, signal.SIGSTOP),
+            "kill_all": self.kill_all_nodes,
+            "pause_repeatedly": self.pause_repeatedly,
+            "restart_repeatedly": self.restart_repeatedly,
+            "alternate_zones": self.alternate_zones,
+            **{name: partial(self.damage_disk, name) for name in (*damages, *DAMAGE_PATTERNS)},
+            **{f"{name}_with_stale_zone": partial(self.isolate_damage, name) for name in damages},
+        }
+
+    async def find_probe_keys(self) -> None:
+        """Finds one key of the bucket `probes` in every shard."""
+        status = await self.client.retry_until_definitive("get_status", {})
+        for index in range(MAX_PROBE_KEY_CANDIDATES):
+            request = {"bucket": "probes", "key": f"probe-{index}"}
+            call = await self.client.retry_until_definitive("locate_key", request)
+            self.probe_keys[call.response["shard_id"]] = request["key"]
+            if len(self.probe_keys) == len(status.response["shards"]):
+                return
+        raise RunError(f"{MAX_PROBE_KEY_CANDIDATES} keys cover only {len(self.probe_keys)} shards")
+
+    async def run_schedule(self, duration_s: float, names: list[str]) -> None:
+        """Runs rounds of the scenarios in `names`, or of all, until `duration_s` has elapsed."""
+        scenarios = self.list_scenarios()
+        names = names or list(scenarios)
+        deadline_s = time.monotonic() + duration_s
+        while not self.events or time.monotonic() < deadline_s:
+            for name in self.random.sample(names, len(names)):
+                await asyncio.sleep(1)
+                event: Json = {"name": name, "start_s": time.monotonic(), "steps": []}
+                self.events.append(event)
+                await scenarios[name]()
+                reverted_s = time.monotonic()
+                await self.wait_for_recovery()
+                event["recovery_s"] = round(time.monotonic() - reverted_s, 2)
+                print({k: v for k, v in event.items() if k != "steps"}, flush=True)
+
+    def record_step(self, action: str, nodes: list[Node]) -> None:
+        self.events[-1]["steps"].append([time.monotonic(), action, [node.id for node in nodes]])
+
+    def shuffle_zones(self) -> list[list[Node]]:
+        zones = self.random.sample("abc", 3)
+        return [[node for node in self.cluster.nodes if node.zone == zone] for zone in zones]
+
+    def stop_nodes(self, nodes: list[Node], signal_number: signal.Signals) -> None:
+        self.record_step(signal_number.name, nodes)
+        for node in nodes:
+            self.outages.append(Outage(node.id, time.monotonic(), math.inf))
+            node.send_signal(signal_number)
+
+    def revive_nodes(self, nodes: list[Node], signal_number: signal.Signals) -> None:
+        """Reverts `stop_nodes` with the same arguments."""
+        self.record_step(f"revert {signal_number.name}", nodes)
+        for node in nodes:
+            if signal_number == signal.SIGSTOP:
+                node.send_signal(signal.SIGCONT)
+            else:
+                self.cluster.restart_node(node)
+
+    async def wait_for_recovery(self) -> None:
+        """Waits for ready nodes, three voters per shard and equal replica digests.
+
+        `admin verify` reads every replica, so no latent damage overlaps with the next fault.
+        """
+        last_state = ""
+
+        async def is_recovered() -> bool:
+            nonlocal last_state
+            for node in self.cluster.nodes:
+                if node.has_exited():
+                    raise RunError(f"node {node.id} exited without a signal")
+                if not await node.is_ready():
+                    last_state = f"node {node.id} is not ready"
+                    return False
+            call = await self.client.send_request("get_status", {})
+            if call.status != 200 or not is_fully_replicated(call.response):
+                last_state = f"get_status returned {call.response}"
+                return False
+            exit_status, output = await self.cluster.run_command("admin", "verify")
+            last_state = f"admin verify exited with {exit_status}: {output}"
+            if exit_status:
+                self.events[-1].setdefault("verify_failures", []).append(output[-300:])
+            return exit_status == 0
+
+        try:
+            await wait_until(is_recovered, RECOVERY_TIMEOUT_S, "the cluster has recovered")
+        except RunError as error:
+            raise RunError(f"{error}; {last_state}") from error
+        for outage in self.outages:
+            outage.end_s = min(outage.end_s, time.monotonic())
+
+    async def measure_write_availability(self, lost_nodes: list[Node]) -> None:
+        """Times one acknowledged write per shard, through the surviving nodes."""
+        start_s = time.monotonic()
+        node_ids = [node.id for node in self.cluster.nodes if node not in lost_nodes]
+
+        async def write_probe(key: str) -> None:
+            request = build_put(self.client.random, "probes", key) | {"timeout_ms": 1000}
+            call = await self.client.retry_until_definitive("put_object", request, node_ids)
+            if call.status != 200:
+                self.violations.append(Violation("availability", "a probe failed", [call]))
+
+        await asyncio.gather(*(write_probe(key) for key in self.probe_keys.values()))
+        elapsed_s = round(time.monotonic() - start_s, 2)
+        self.events[-1].setdefault("all_probes_written_s", []).append(elapsed_s)
+        if elapsed_s > WRITE_AVAILABILITY_LIMIT_S:
+            message = f"writes took {elapsed_s} s after the loss of zone {lost_nodes[0].zone}"
+            self.violations.append(Violation("availability", message))
+
+    async def lose_zone(self, signal_number: signal.Signals) -> None:
+        zone = self.shuffle_zones()[0]
+        self.stop_nodes(zone, signal_number)
+        await self.measure_write_availability(zone)
+        await asyncio.sleep(self.random.uniform(0.5, 3))
+        self.revive_nodes(zone, signal_number)
+
+    async def kill_all_nodes(self) -> None:
+        """Restarts only two zones at first: they must hold every acknowledged write."""
+        late_zone, *early_zones = self.shuffle_zones()
+        self.stop_nodes(self.cluster.nodes, signal.SIGKILL)
+        await asyncio.sleep(0.5)
+        self.revive_nodes(early_zones[0] + early_zones[1], signal.SIGKILL)
+        await self.measure_write_availability(late_zone)
+        self.revive_nodes(late_zone, signal.SIGKILL)
+
+    async def pause_repeatedly(self) -> None:
+        """Pauses random subsets of the nodes for about the length of a lease."""
+        for _ in range(8):
+            count = self.random.randint(1, len(self.cluster.nodes) * 2 // 3)
+            nodes = self.random.sample(self.cluster.nodes, count)
+            self.stop_nodes(nodes, signal.SIGSTOP)
+            await asyncio.sleep(self.random.uniform(0.2, 0.9))
+            self.revive_nodes(nodes, signal.SIGSTOP)
+            await asyncio.sleep(self.random.uniform(0, 0.4))
+
+    async def restart_repeatedly(self) -> None:
+        """Restarts nodes at once, including nodes that are still starting."""
+        for _ in range(8):
+            nodes = self.random.sample(self.cluster.nodes, len(self.cluster.nodes) // 3)
+            signal_number = self.random.choice((signal.SIGKILL, signal.SIGTERM))
+            self.stop_nodes(nodes, signal_number)
+            self.revive_nodes(nodes, signal_number)
+            await asyncio.sleep(self.random.uniform(0, 1))
+
+    async def alternate_zones(self) -> None:
+        """Loses each zone at the moment that the previous one returns."""
+        for zone in self.shuffle_zones():
+            signal_number = self.random.choice((signal.SIGKILL, signal.SIGSTOP))
+            self.stop_nodes(zone, signal_number)
+            await self.measure_write_availability(zone)
+            self.revive_nodes(zone, signal_number)
+
+    async def prepare_damage(self, name: str, node: Node) -> Callable[[], object]:
+        """Returns the function that applies damage `name` once `node` has exited."""
+        directory = node.data_directory
+        if name == "empty_disk":
+            return partial(disk_damage.empty_directory, directory)
+        if name in DAMAGE_PATTERNS:
+            return partial(disk_damage.flip_bytes, directory, DAMAGE_PATTERNS[name], self.random)
+        backup_directory = self.cluster.directory / "backup"
+        signal_number = self.random.choice((signal.SIGKILL, signal.SIGSTOP))
+        self.stop_nodes([node], signal_number)
+        await asyncio.sleep(0.2)
+        await asyncio.to_thread(shutil.copytree, directory, backup_directory)
+        self.revive_nodes([node], signal_number)
+        await self.wait_for_recovery()
+        await asyncio.sleep(2)
+        return partial(disk_damage.restore_directory, directory, backup_directory)
+
+    def restart_with_damage(self, node: Node, apply_damage: Callable[[], object]) -> None:
+        node.has_exited(30_000)
+        self.events[-1]["damage"] = [node.id, apply_damage()]
+        self.revive_nodes([node], signal.SIGKILL)
+
+    async def damage_disk(self, name: str) -> None:
+        node = self.random.choice(self.cluster.nodes)
+        apply_damage = await self.prepare_damage(name, node)
+        self.stop_nodes([node], signal.SIGKILL)
+        self.restart_with_damage(node, apply_damage)
+        await asyncio.sleep(1)
+
+    async def isolate_damage(self, name: str) -> None:
+        """Leaves the damaged node with a zone that missed writes: they must not form a quorum."""
+        damaged_zone, stale_zone, current_zone = self.shuffle_zones()
+        node = self.random.choice(damaged_zone)
+        apply_damage = await self.prepare_damage(name, node)
+        signal_number = self.random.choice((signal.SIGKILL, signal.SIGSTOP))
+        self.stop_nodes(stale_zone, signal_number)
+        await self.measure_write_availability(stale_zone)
+        self.stop_nodes([node, *current_zone], signal.SIGKILL)
+        self.revive_nodes(stale_zone, signal_number)
+        self.restart_with_damage(node, apply_damage)
+        await asyncio.sleep(4)
+        self.revive_nodes(current_zone, signal.SIGKILL)

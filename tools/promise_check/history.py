@@ -1,0 +1,78 @@
+"""The record of a run: calls, faults and their JSON Lines encoding."""
+
+import hashlib
+import json
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+NOT_SENT = -1
+NO_RESPONSE = 0
+DEFAULT_TIMEOUT_MS = 5000
+OBJECT_WRITES = ("put_object", "delete_object")
+WRITES = (*OBJECT_WRITES, "create_bucket", "delete_bucket")
+
+
+@dataclass(slots=True)
+class Call:
+    """One HTTP exchange. Times are CLOCK_MONOTONIC seconds, shared by all processes."""
+
+    operation: str
+    request: Json
+    node_id: int
+    start_s: float
+    end_s: float
+    status: int
+    response: Json = field(default_factory=dict)
+    has_retry_after: bool = False
+    listing_id: str = ""
+
+    def get_error_code(self) -> str:
+        return str(self.response.get("error", {}).get("code", ""))
+
+    def is_outcome_unknown(self) -> bool:
+        return self.status in (NO_RESPONSE, 504)
+
+    def encode_json(self) -> str:
+        return json.dumps({name: getattr(self, name) for name in self.__slots__})
+
+
+@dataclass
+class Outage:
+    """An interval in which a fault excuses a node from responding."""
+
+    node_id: int
+    start_s: float
+    end_s: float
+
+
+@dataclass
+class Violation:
+    """A broken promise, with the calls that demonstrate it."""
+
+    promise: str
+    message: str
+    evidence: list[Call] = field(default_factory=list)
+
+
+def compact_record(body: Json) -> Json:
+    """Replaces `locations` and `metadata`, up to 1 MB, with their digest."""
+    if "locations" not in body:
+        return body
+    compacted = dict(body)
+    content = [compacted.pop("locations"), compacted.pop("metadata", {})]
+    encoded = json.dumps(content, sort_keys=True).encode()
+    compacted["content_digest"] = hashlib.sha256(encoded).hexdigest()[:16]
+    return compacted
+
+
+def read_calls(paths: Iterable[Path]) -> list[Call]:
+    """Returns the calls of all `paths`, ordered by start time."""
+    calls: list[Call] = []
+    for path in paths:
+        with path.open() as lines:
+            calls.extend(Call(**json.loads(line)) for line in lines)
+    return sorted(calls, key=lambda call: call.start_s)

@@ -1,0 +1,113 @@
+"""The checker accepts a correct history and rejects each doctored copy of it."""
+
+import unittest
+
+from checker import check_history
+from history import Call, Json, Outage
+
+OBJECT = {"bucket": "b", "key": "d/k"}
+
+
+def build_call(operation: str, request: Json, start_s: float, result: Json | str) -> Call:
+    """Returns a call of 0.5 s. A string `result` is an error code."""
+    if isinstance(result, dict):
+        return Call(operation, request, 1, start_s, start_s + 0.5, 200, result, listing_id="l")
+    statuses = {"precondition_failed": 412, "retry_later": 503, "outcome_unknown": 504}
+    error = {"code": result, "message": "m", "retry_after_ms": 1, **request}
+    status = statuses.get(result, 404)
+    return Call(operation, request, 1, start_s, start_s + 0.5, status, {"error": error}, True)
+
+
+def build_record(version: int) -> Json:
+    return {**OBJECT, "size": 1, "checksum": f"0{version}", "content_digest": f"digest-{version}"}
+
+
+def build_put(version: int, start_s: float, error_code: str = "", **condition: int) -> Call:
+    identity = {"request_id": f"id-{version}"}
+    result = error_code or {"version": version, **identity}
+    return build_call("put_object", build_record(version) | identity | condition, start_s, result)
+
+
+def build_get(version: int, start_s: float, **changes: str) -> Call:
+    record = build_record(version) | {"version": version} | changes
+    return build_call("get_object", OBJECT, start_s, record)
+
+
+def build_lookup(version: int, start_s: float, outcome: str) -> Call:
+    result = {"outcome": outcome} | ({"version": version} if outcome == "committed" else {})
+    return build_call("get_outcome", {"request_id": f"id-{version}"}, start_s, result)
+
+
+def build_listing(start_s: float, versions: list[int], prefixes: list[str]) -> Call:
+    objects = [build_record(version) | {"version": version} for version in versions]
+    request = {"bucket": "b", "delimiter": "/" if prefixes else ""}
+    result = {"objects": objects, "common_prefixes": prefixes}
+    return build_call("list_objects", request, start_s, result)
+
+
+def list_broken_promises(*extra_calls: Call) -> set[str]:
+    """Checks `extra_calls` with a history whose write 5 commits between 3 s and 6.5 s."""
+    calls = [
+        build_call("create_bucket", {"bucket": "b"}, 0, {}),
+        build_put(2, 1, if_absent=True),
+        build_get(2, 2),
+        build_put(5, 3, "outcome_unknown", if_version=2),
+        build_lookup(5, 6, "committed"),
+        *extra_calls,
+    ]
+    calls.sort(key=lambda call: call.start_s)
+    return {violation.promise for violation in check_history(calls, [Outage(1, 20, 21)])}
+
+
+class CheckerTest(unittest.TestCase):
+    def assert_rejected(self, promise: str, *extra_calls: Call) -> None:
+        self.assertIn(promise, list_broken_promises(*extra_calls))
+
+    def test_accept_correct_history(self) -> None:
+        broken_promises = list_broken_promises(
+            build_get(2, 4),
+            build_get(5, 5),
+            build_put(2, 7, if_absent=True),
+            build_put(9, 8, "precondition_failed", if_version=2),
+            build_listing(9, [5], []),
+            Call("get_object", OBJECT, 1, 20, 22, 0),
+        )
+        self.assertEqual(broken_promises, set())
+
+    def test_reject_wrong_reads(self) -> None:
+        self.assert_rejected("linearizability", build_get(2, 7))
+        self.assert_rejected("linearizability", build_get(5, 2))
+        self.assert_rejected("linearizability", build_get(5, 4), build_get(2, 5))
+        self.assert_rejected("linearizability", build_get(5, 7, content_digest="other"))
+        self.assert_rejected("linearizability", build_call("get_object", OBJECT, 7, "no_such_key"))
+        self.assert_rejected("linearizability", build_put(9, 7, "retry_later"), build_get(9, 8))
+
+    def test_reject_wrong_writes(self) -> None:
+        self.assert_rejected("linearizability", build_put(3, 7))
+        self.assert_rejected("linearizability", build_put(9, 7, if_version=2))
+        self.assert_rejected("linearizability", build_put(9, 7, "precondition_failed", if_version=5))
+
+    def test_reject_wrong_outcomes(self) -> None:
+        replay = build_put(2, 7)
+        replay.response["version"] = 9
+        self.assert_rejected("outcomes", replay)
+        self.assert_rejected("outcomes", build_lookup(5, 4, "not_committed"))
+        self.assert_rejected("outcomes", build_put(9, 7, "retry_later"), build_lookup(9, 8, "committed"))
+
+    def test_reject_wrong_listings(self) -> None:
+        self.assert_rejected("linearizability", build_listing(7, [], []))
+        self.assert_rejected("linearizability", build_listing(7, [2], []))
+        self.assert_rejected("listings", build_listing(7, [5, 5], []))
+        self.assert_rejected("listings", build_listing(7, [], ["d/", "e/"]))
+
+    def test_reject_wrong_bucket_results(self) -> None:
+        self.assert_rejected("linearizability", build_call("delete_bucket", {"bucket": "b"}, 7, {}))
+        self.assert_rejected("buckets", build_call("create_bucket", {"bucket": "b"}, 7, {}))
+        self.assert_rejected("buckets", build_call("get_object", OBJECT, 7, "no_such_bucket"))
+
+    def test_reject_wrong_responses(self) -> None:
+        self.assert_rejected("explicit_answer", Call("get_object", OBJECT, 1, 7, 8, 0))
+        self.assert_rejected("errors", build_call("get_object", OBJECT, 7, "outcome_unknown"))
+        nodes = [{"id": index, "zone": zone} for index, zone in enumerate("aab")]
+        status = {"nodes": nodes, "controller": {"voters": [0, 2]}, "shards": [{"voters": [0, 1, 2]}]}
+        self.assert_rejected("placement", build_call("get_status", {}, 7, status))
