@@ -137,6 +137,19 @@ impl Replica {
         }
     }
 
+    /// A leader has every entry that a follower of its term knows to be committed, but may not know that they
+    /// are. A follower that has erased its rows acknowledges no entry and refuses a snapshot from before its
+    /// log, so without this the two could never commit.
+    pub(super) fn learn_commit_index(&mut self, response: &RaftMessage) {
+        let raft = &mut self.node.raft;
+        if self.leadership.is_some()
+            && response.term == raft.term
+            && response.commit_index <= raft.raft_log.last_index()
+        {
+            raft.raft_log.commit_to(response.commit_index);
+        }
+    }
+
     /// Stops streaming entries to failed followers, and contacts live ones that must bind again.
     pub(super) fn restart_replication(&mut self, environment: &Environment) {
         let Some(leadership) = &self.leadership else { return };

@@ -183,6 +183,7 @@ impl Replica {
             Kind::TimeoutNow => self.handle_transfer_order(environment, from, message),
             Kind::AppendResponse | Kind::HeartbeatResponse => {
                 self.record_binding(environment, from, &message);
+                self.learn_commit_index(&message);
                 self.step_raft(environment, from, message);
             }
             Kind::PreVoteResponse | Kind::VoteResponse => self.step_raft(environment, from, message),
