@@ -195,11 +195,9 @@ impl World {
         let is_witness = |&peer: &usize| {
             let machine = &self.machines[peer];
             let conditions = &machine.conditions;
-            let faulty_until = conditions
-                .process_paused_until
-                .max(conditions.liveness_paused_until)
-                .max(conditions.disk_failing_until);
-            let Some(member) = machine.get_member().filter(|_| faulty_until < self.get_time()) else {
+            let paused_until = conditions.process_paused_until.max(conditions.liveness_paused_until);
+            let is_running = paused_until < self.get_time() && !machine.may_report_io_error();
+            let Some(member) = machine.get_member().filter(|_| is_running) else {
                 return false;
             };
             let view = member.liveness.liveness.get_view();

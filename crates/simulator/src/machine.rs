@@ -20,6 +20,7 @@ pub struct Machine {
     pub process: Process,
     /// Increases when a process stops.
     pub process_number: u32,
+    pub process_start_time: Nanos,
 
     pub conditions: Conditions,
 }
@@ -32,7 +33,7 @@ pub struct Conditions {
     pub liveness_paused_until: Nanos,
     pub disk_hung_until: Nanos,
     pub disk_slow_until: Nanos,
-    /// An I/O error is expected until then.
+    /// A process that starts before this time may see an I/O error, and report it later.
     pub disk_failing_until: Nanos,
     pub powered_off_until: Nanos,
 }
@@ -104,9 +105,14 @@ impl Machine {
             clock: Clock::new(0, draw_uptime(random)),
             process: Process::Stopped,
             process_number: 0,
+            process_start_time: 0,
 
             conditions: Conditions::default(),
         }
+    }
+
+    pub fn may_report_io_error(&self) -> bool {
+        self.process_start_time <= self.conditions.disk_failing_until
     }
 
     pub fn get_member(&self) -> Option<&Member> {

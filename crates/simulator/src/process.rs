@@ -30,6 +30,7 @@ impl World {
             self.queue.schedule_after(100 * MILLISECOND, Event::StartProcess { node });
             return Ok(());
         }
+        self.machines[node].process_start_time = self.get_time();
         match self.run_interruptibly(node, |world| world.open_disk(node)) {
             None => {}
             Some(Ok(Opened::Joining(joiner))) => {
@@ -108,7 +109,7 @@ impl World {
             StorageError::Corruption(reason) if machine.get_member().is_some() => {
                 self.abandon_disk(node, &reason)
             }
-            StorageError::Io(_) if self.get_time() <= machine.conditions.disk_failing_until => {
+            StorageError::Io(_) if machine.may_report_io_error() => {
                 tracing::info!("exits: {error}");
                 self.activity.add_count("exits_after_io_error", 1);
                 self.end_io_errors(node);
