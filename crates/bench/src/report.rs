@@ -37,6 +37,8 @@ pub struct Report {
     pub verification: VerificationReport,
     /// CPU time and disk counters cover the schedule only.
     pub nodes: Vec<NodeStatistics>,
+    /// Like `nodes`, for each second of the schedule.
+    pub node_seconds: Vec<Vec<NodeStatistics>>,
     pub faults: Vec<FaultReport>,
     pub seconds: Vec<SecondRow>,
     pub windows: Vec<Window>,

@@ -150,8 +150,12 @@ fn report_generator(report: &mut Report, workload: &Workload, summaries: &[LoadS
 
 fn report_servers(report: &mut Report, usage: Usage) {
     report.election_count = usage.election_count;
-    report.nodes =
-        usage.nodes_at_end.into_iter().zip(&usage.nodes_at_start).map(subtract_statistics).collect();
+    let samples = &usage.node_samples;
+    let compute_usage = |start_s: usize, end_s: usize| -> Vec<NodeStatistics> {
+        samples[end_s].iter().cloned().zip(&samples[start_s]).map(subtract_statistics).collect()
+    };
+    report.nodes = compute_usage(0, samples.len() - 1);
+    report.node_seconds = (1..samples.len()).map(|end_s| compute_usage(end_s - 1, end_s)).collect();
     report.max_node_rss_mib = report.nodes.iter().map(|node| node.peak_rss_bytes.div_ceil(1 << 20)).max();
     let cpu_time_s: f64 = report.nodes.iter().map(|node| node.cpu_time_s).sum();
     let succeeded_count = report.totals.counts.succeeded;

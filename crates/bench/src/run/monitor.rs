@@ -24,8 +24,8 @@ const SETTLING_TIME: Duration = Duration::from_secs(3);
 pub struct Usage {
     pub generator_cpu_time: Duration,
     pub election_count: Option<u64>,
-    pub nodes_at_start: Vec<NodeStatistics>,
-    pub nodes_at_end: Vec<NodeStatistics>,
+    /// The nodes' counters at time 0 and at the end of each second.
+    pub node_samples: Vec<Vec<NodeStatistics>>,
 }
 
 pub struct Monitor<'a> {
@@ -71,12 +71,12 @@ impl<'a> Monitor<'a> {
         let testbed = self.cluster.testbed;
         let read_nodes = || testbed.map(Testbed::get_statistics).unwrap_or_default();
         sleep_until(context.origin.into()).await;
-        let (nodes_at_start, start_cpu_time) = (read_nodes(), read_cpu_time(ClockId::ProcessCPUTime));
-        let (mut nodes_at_end, mut generator_cpu_time) = (Vec::new(), Duration::ZERO);
+        let (mut node_samples, start_cpu_time) = (vec![read_nodes()], read_cpu_time(ClockId::ProcessCPUTime));
+        let mut generator_cpu_time = Duration::ZERO;
         for second in 1..=self.plan.workload.count_seconds() {
             let time_s = self.plan.workload.duration_s.min(second as f64);
             sleep_until((context.origin + Duration::from_secs_f64(time_s)).into()).await;
-            nodes_at_end = read_nodes();
+            node_samples.push(read_nodes());
             generator_cpu_time = read_cpu_time(ClockId::ProcessCPUTime) - start_cpu_time;
             if let Some(testbed) = testbed {
                 self.print_events(testbed, context.origin);
@@ -87,7 +87,7 @@ impl<'a> Monitor<'a> {
             }
         }
         let election_count = self.elections.map(|elections| elections.count_elections());
-        Usage { generator_cpu_time, election_count, nodes_at_start, nodes_at_end }
+        Usage { generator_cpu_time, election_count, node_samples }
     }
 }
 
