@@ -34,7 +34,7 @@ const ACTION_COLORS: [(Action, RGBColor); 6] = [
 ];
 const MIN_LATENCY_MS: f64 = 0.1;
 /// A higher or infinite percentile is drawn at this value.
-const MAX_LATENCY_MS: f64 = 10_000.0;
+const MAX_LATENCY_MS: f64 = 100_000.0;
 const LEGEND_WIDTH: u32 = 150;
 
 type Area<'a> = DrawingArea<SVGBackend<'a>, Shift>;
@@ -77,7 +77,7 @@ fn draw_axes<Y: Ranged<ValueType = f64> + plotters::coord::ranged1d::ValueFormat
     let mut mesh = chart.configure_mesh();
     mesh.max_light_lines(0).bold_line_style(GRAY.mix(0.25)).label_style(FONT).axis_desc_style(FONT);
     mesh.x_labels(16).x_label_formatter(&|time_s| format!("{} s", (time_s * 100.0).round() / 100.0));
-    Ok(mesh.y_labels(7).y_desc(y_title).y_label_formatter(format_y).draw()?)
+    Ok(mesh.y_labels(8).y_desc(y_title).y_label_formatter(format_y).draw()?)
 }
 
 fn draw_legend(area: &Area, entries: impl Iterator<Item = (String, RGBColor)>) -> Result<()> {

@@ -21,7 +21,8 @@ fn draw_every_action_and_quorum_loss() {
     for action in
         [Action::Kill, Action::Wipe, Action::Restart, Action::Pause, Action::Partition, Action::SlowDisk]
     {
-        assert!(faults.iter().any(|fault| fault.action == action), "no {action:?}");
+        let count = faults.iter().filter(|fault| fault.action == action).count();
+        assert!(count * 10 > faults.len(), "{count} of {} faults are {action:?}", faults.len());
     }
     let is_zone_loss = |fault: &Fault| fault.action == Action::Kill && fault.nodes.is_none();
     assert!(
