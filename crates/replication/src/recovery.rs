@@ -11,6 +11,9 @@ use crate::log_record::{LogChange, LogRecord, ReplicaRecord, VoteState};
 use crate::log_store::LogStore;
 use crate::replica_rows::{self, AppliedState, ReplicaHeader};
 
+/// No log gets this long, and index arithmetic below it cannot overflow.
+const MAX_LOG_INDEX: u64 = 1 << 62;
+
 pub struct RecoveredReplica {
     pub(crate) header: ReplicaHeader,
     pub(crate) applied: AppliedState,
@@ -69,6 +72,12 @@ impl LogReplay {
     fn replay_record(&mut self, record: ReplicaRecord) -> StorageResult<()> {
         let key = (record.shard_id, record.replica_id);
         match record.change {
+            LogChange::Checkpoint { applied, .. } if applied.index > MAX_LOG_INDEX => {
+                return Err(StorageError::Corruption(format!(
+                    "shard {} has a checkpoint at index {}; the limit is {MAX_LOG_INDEX}",
+                    record.shard_id, applied.index
+                )));
+            }
             LogChange::Checkpoint { applied, entries } => {
                 let (vote_state, log) = self.replicas.entry(key).or_default();
                 *vote_state = record.vote_state;
