@@ -93,8 +93,9 @@ impl Replica {
 
     fn schedule_first_campaign(&mut self, environment: &mut Environment, failed_node: Option<NodeId>) {
         let successor = self.header.descriptor.nodes.iter().copied().find(|&node_id| {
-            node_id == environment.node_id
-                || (Some(node_id) != failed_node && self.is_voter_node_live(environment, node_id))
+            let is_live = node_id == environment.node_id
+                || (Some(node_id) != failed_node && self.is_voter_node_live(environment, node_id));
+            is_live && !self.has_slow_disk(environment, node_id)
         });
         self.election.campaign_count = 0;
         if successor == Some(environment.node_id) {
@@ -164,6 +165,8 @@ impl Replica {
             return false;
         }
         match self.election.campaign_at {
+            // Without a quorum no timer runs, so the view that brings one lets the successor campaign first.
+            None if !self.has_live_quorum(environment) => {}
             None => self.delay_campaign(environment),
             Some(campaign_at) if campaign_at <= environment.now.monotonic => self.start_campaign(environment),
             Some(_) => {}

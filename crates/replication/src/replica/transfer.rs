@@ -86,6 +86,7 @@ impl Replica {
                 member.id.get_node_id() == node_id
                     && member.role == Role::Voter
                     && Self::find_live_member(environment, member).is_some()
+                    && !self.has_slow_disk(environment, node_id)
             });
             member.map(|member| member.id)
         })
