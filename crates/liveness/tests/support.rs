@@ -1,0 +1,231 @@
+//! Support and witnesses between two nodes on virtual time. Node 0 holds support, and node 1 grants it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use zonemeta_liveness::{
+    DRIFT_MARGIN, DiskHistory, Heartbeat, Liveness, PeerView, SUPPORT_DURATION, WitnessList, WorkerReport,
+};
+use zonemeta_protocol::{ClusterId, DiskId, MonotonicTime, NodeId, Now};
+
+const HOLDER: usize = 0;
+const GRANTOR: usize = 1;
+
+fn get_node_id(index: usize) -> NodeId {
+    NodeId(index as u16 + 1)
+}
+
+struct Node {
+    liveness: Liveness,
+    history: DiskHistory,
+    log_sequence: u64,
+    clock_rate: f64,
+    objection: Option<String>,
+}
+
+impl Node {
+    fn new(
+        cluster_id: ClusterId,
+        index: usize,
+        mut history: DiskHistory,
+        log_sequence: u64,
+        nonce: u64,
+    ) -> Node {
+        history.record_start(DiskId(index as u64), nonce, log_sequence);
+        let peers = BTreeMap::from([(get_node_id(1 - index), WitnessList::default())]);
+        let liveness = Liveness::new(cluster_id, get_node_id(index), history.clone(), peers, 1);
+        Node { liveness, history, log_sequence, clock_rate: 1.0, objection: None }
+    }
+
+    fn read_clocks(&self, time_ms: u64) -> Now {
+        Now { monotonic: MonotonicTime((time_ms as f64 * 1e6 * self.clock_rate) as u64), wall_ms: time_ms }
+    }
+}
+
+struct Pair {
+    time_ms: u64,
+    nodes: [Node; 2],
+    /// Each with its delivery time.
+    in_flight: Vec<(u64, Heartbeat)>,
+    sent: Vec<Heartbeat>,
+}
+
+impl Pair {
+    fn new() -> Pair {
+        let nodes =
+            [0, 1].map(|index| Node::new(ClusterId(1), index, DiskHistory::default(), 0, index as u64));
+        Pair { time_ms: 0, nodes, in_flight: Vec::new(), sent: Vec::new() }
+    }
+
+    fn start() -> Pair {
+        let mut pair = Pair::new();
+        pair.run_connected(1000);
+        assert!(pair.find_held_epoch().is_some());
+        pair
+    }
+
+    fn restart_node(&mut self, index: usize, history: DiskHistory, log_sequence: u64) {
+        self.nodes[index] = Node::new(ClusterId(1), index, history, log_sequence, self.time_ms << 16);
+    }
+
+    fn get_peer_view(&self, index: usize) -> PeerView {
+        self.nodes[index].liveness.get_view().peers[0].clone()
+    }
+
+    fn find_held_epoch(&self) -> Option<u64> {
+        let now = self.nodes[HOLDER].read_clocks(self.time_ms).monotonic;
+        let support = self.get_peer_view(HOLDER).received_support;
+        support.filter(|support| now < support.expires_at).map(|support| support.epoch)
+    }
+
+    fn find_granted_epoch(&self) -> Option<u64> {
+        self.get_peer_view(GRANTOR).granted_epoch
+    }
+
+    fn run_connected(&mut self, duration_ms: u64) {
+        self.run_for(duration_ms, |_| Some(1));
+    }
+
+    /// `choose_delay_ms` returns `None` to lose a heartbeat. Workers and data connections are healthy.
+    fn run_for(&mut self, duration_ms: u64, mut choose_delay_ms: impl FnMut(&Heartbeat) -> Option<u64>) {
+        for _ in 0..duration_ms {
+            self.time_ms += 1;
+            for index in [HOLDER, GRANTOR] {
+                for heartbeat in self.run_node(index) {
+                    self.sent.push(heartbeat.clone());
+                    self.in_flight
+                        .extend(choose_delay_ms(&heartbeat).map(|delay| (self.time_ms + delay, heartbeat)));
+                }
+            }
+            // A restarted grantor has forgotten its promise, and keeps it by not starting.
+            if self.find_held_epoch().is_some() && self.nodes[GRANTOR].liveness.get_view().is_started {
+                assert_eq!(self.find_held_epoch(), self.find_granted_epoch(), "at {} ms", self.time_ms);
+            }
+        }
+    }
+
+    fn run_node(&mut self, index: usize) -> Vec<Heartbeat> {
+        let sender = (get_node_id(1 - index), self.nodes[1 - index].history.get_latest_start().unwrap());
+        let node = &mut self.nodes[index];
+        let now = node.read_clocks(self.time_ms);
+        let report =
+            WorkerReport { log_sequence: node.log_sequence, senders: vec![sender], ..Default::default() };
+        node.liveness.handle_report(now, report);
+        let is_due = |(time_ms, heartbeat): &mut (u64, Heartbeat)| {
+            *time_ms <= self.time_ms && heartbeat.to == get_node_id(index)
+        };
+        for (_, heartbeat) in self.in_flight.extract_if(.., is_due) {
+            node.liveness.handle_heartbeat(now, heartbeat);
+        }
+        let output = node.liveness.poll(now);
+        node.objection = output.objection;
+        output.heartbeats
+    }
+}
+
+#[test]
+fn end_held_support_before_granted_support_despite_drift_loss_and_delay() {
+    for seed in 0..20 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut pair = Pair::new();
+        pair.nodes[HOLDER].clock_rate = 1.0 - 0.045;
+        let (mut held_count, mut lapse_count) = (0, 0);
+        for _ in 0..40 {
+            let (delivery_probability, max_delay_ms) =
+                [(1.0, 2), (0.7, 150), (0.0, 2)][rng.random_range(0..3)];
+            pair.run_for(rng.random_range(100..900), |_| {
+                rng.random_bool(delivery_probability).then(|| rng.random_range(1..max_delay_ms))
+            });
+            *(if pair.find_held_epoch().is_some() { &mut held_count } else { &mut lapse_count }) += 1;
+        }
+        assert!(held_count > 0 && lapse_count > 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn resume_expired_support_only_under_new_epoch() {
+    let mut pair = Pair::start();
+    let epoch = pair.find_granted_epoch();
+    pair.run_for(200, |_| None);
+    pair.run_connected(500);
+    assert_eq!(pair.find_held_epoch(), epoch);
+    pair.run_for(600, |_| None);
+    assert_eq!(pair.find_granted_epoch(), None);
+    pair.run_connected(500);
+    assert!(pair.find_held_epoch().is_some() && pair.find_held_epoch() != epoch);
+}
+
+#[test]
+fn grant_and_hold_nothing_from_replayed_heartbeats() {
+    let mut pair = Pair::start();
+    let earlier_heartbeats = pair.sent.clone();
+    for _ in 0..20 {
+        pair.in_flight.extend(earlier_heartbeats.iter().map(|heartbeat| (0, heartbeat.clone())));
+        pair.run_for(30, |_| None);
+    }
+    assert_eq!((pair.find_granted_epoch(), pair.find_held_epoch()), (None, None));
+}
+
+#[test]
+fn end_support_when_either_direction_is_lost() {
+    for sender_index in [HOLDER, GRANTOR] {
+        let mut pair = Pair::start();
+        pair.run_for(550, |heartbeat| (heartbeat.from == get_node_id(sender_index)).then_some(1));
+        assert_eq!((pair.find_granted_epoch(), pair.find_held_epoch()), (None, None));
+    }
+}
+
+#[test]
+fn start_only_after_support_from_before_restart_has_expired() {
+    let mut pair = Pair::start();
+    pair.restart_node(GRANTOR, pair.nodes[GRANTOR].history.clone(), 0);
+    pair.run_connected(SUPPORT_DURATION.mul_f64(1.0 + DRIFT_MARGIN).as_millis() as u64);
+    assert!(!pair.nodes[GRANTOR].liveness.get_view().is_started);
+    assert_eq!(pair.find_held_epoch(), None);
+    pair.run_connected(300);
+    assert!(pair.find_held_epoch().is_some());
+}
+
+#[test]
+fn count_no_pause_toward_startup() {
+    let mut node = Node::new(ClusterId(1), 0, DiskHistory::default(), 0, 0);
+    for time in [Duration::ZERO, Duration::from_secs(60)] {
+        node.liveness.poll(node.read_clocks(time.as_millis() as u64));
+    }
+    assert!(!node.liveness.get_view().is_started);
+}
+
+#[test]
+fn object_only_to_log_that_lost_witnessed_position() {
+    for (recovered_sequence, is_objected) in [(9, true), (10, false), (11, false)] {
+        let mut pair = Pair::start();
+        pair.nodes[HOLDER].log_sequence = 10;
+        pair.run_connected(100);
+        let incarnation = pair.get_peer_view(GRANTOR).incarnation;
+        pair.restart_node(HOLDER, pair.nodes[HOLDER].history.clone(), recovered_sequence);
+        pair.run_connected(1000);
+        assert_eq!(pair.nodes[HOLDER].objection.is_some(), is_objected, "sequence {recovered_sequence}");
+        assert_eq!(pair.get_peer_view(GRANTOR).incarnation == incarnation, is_objected);
+    }
+}
+
+#[test]
+fn object_to_disk_that_lacks_witnessed_incarnation() {
+    let mut pair = Pair::start();
+    let old_history = pair.nodes[HOLDER].history.clone();
+    for is_objected in [false, true] {
+        pair.restart_node(HOLDER, old_history.clone(), 0);
+        pair.run_connected(1000);
+        assert_eq!(pair.nodes[HOLDER].objection.is_some(), is_objected);
+    }
+}
+
+#[test]
+fn ignore_node_of_other_cluster() {
+    let mut pair = Pair::new();
+    pair.nodes[HOLDER] = Node::new(ClusterId(2), HOLDER, DiskHistory::default(), 0, 0);
+    pair.run_connected(2000);
+    assert_eq!([HOLDER, GRANTOR].map(|index| pair.get_peer_view(index).incarnation), [None; 2]);
+}

@@ -1,0 +1,105 @@
+//! A cluster bootstraps once.
+
+use zonemeta_protocol::{ClusterId, NodeId};
+
+use crate::harness::*;
+
+const COORDINATOR: NodeId = NODE_IDS[0];
+
+fn find_cluster_id(cluster: &Cluster, node_id: NodeId) -> Option<ClusterId> {
+    cluster[node_id].get_node().map(|node| node.map.cluster_id)
+}
+
+fn assert_single_cluster(cluster: &mut Cluster) -> ClusterId {
+    cluster.assert_recovery();
+    let ids = NODE_IDS.map(|node_id| find_cluster_id(cluster, node_id));
+    assert_eq!(ids, [ids[0]; 3]);
+    ids[0].unwrap()
+}
+
+#[test]
+fn rule_15_bootstraps_only_with_consent_of_every_node() {
+    let cluster_ids = NODE_IDS.map(|absent_node| {
+        let mut cluster = Cluster::new(absent_node.0.into(), |_| ());
+        cluster.network.isolate_node(absent_node);
+        cluster.assert_throughout(3 * SECOND, "no node has a cluster", |cluster| {
+            NODE_IDS.iter().all(|&node_id| find_cluster_id(cluster, node_id).is_none())
+        });
+        assert_single_cluster(&mut cluster)
+    });
+    assert_ne!(cluster_ids[0], cluster_ids[1]);
+}
+
+#[test]
+fn rule_15_starts_no_second_cluster_after_two_nodes_are_wiped() {
+    let (mut cluster, _) = Cluster::start();
+    let [_, second, survivor] = NODE_IDS;
+    let cluster_id = find_cluster_id(&cluster, survivor);
+    // The survivor receives the proposals.
+    let responses = cluster.network.hold_packets(|header| header.kind == Kind::Response);
+    [COORDINATOR, second].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    cluster.assert_throughout(3 * SECOND, "the coordinator waits", |c| {
+        find_cluster_id(c, COORDINATOR).is_none()
+    });
+    cluster.network.remove_rule(responses);
+    cluster.assert_throughout(3 * SECOND, "one voter elects nobody", |c| c.find_leader(SHARD).is_none());
+    assert_eq!(NODE_IDS.map(|node_id| find_cluster_id(&cluster, node_id)), [cluster_id; 3]);
+}
+
+#[test]
+fn rule_15_ignores_delayed_response_from_wiped_coordinator() {
+    let mut cluster = Cluster::new(0, |_| ());
+    let delayed_responses = cluster.network.hold_packets(|header| header.kind == Kind::Response);
+    cluster.run_for(500 * MILLISECOND);
+    let first_id = find_cluster_id(&cluster, COORDINATOR).unwrap();
+    cluster[COORDINATOR].wipe_disk();
+    cluster.run_for(500 * MILLISECOND);
+    cluster.network.release_packets(delayed_responses);
+    assert_ne!(assert_single_cluster(&mut cluster), first_id);
+}
+
+#[test]
+fn rule_15_adopts_cluster_that_one_node_joined_before_coordinator_was_wiped() {
+    let mut cluster = Cluster::new(0, |_| ());
+    let [_, second, third] = NODE_IDS;
+    cluster.network.hold_packets(move |header| header.kind == Kind::Response && header.to == third);
+    cluster.wait_until("one node has joined", |cluster| find_cluster_id(cluster, second).is_some());
+    let first_id = find_cluster_id(&cluster, second).unwrap();
+    cluster[COORDINATOR].wipe_disk();
+    cluster.run_for(SECOND);
+    assert_eq!(assert_single_cluster(&mut cluster), first_id);
+}
+
+#[test]
+fn bootstrap_once_when_node_is_wiped_at_each_step() {
+    // The proposal takes the first steps. The others learn of the cluster after one join interval.
+    for step_count in (1..8).chain(101..108) {
+        for node_id in [COORDINATOR, NODE_IDS[2]] {
+            let mut cluster = Cluster::new(0, |_| ());
+            cluster.run_for(step_count * STEP);
+            cluster[node_id].wipe_disk();
+            assert_single_cluster(&mut cluster);
+        }
+    }
+}
+
+#[test]
+fn bootstrap_once_when_node_crashes_at_each_file_operation() {
+    for node_id in [COORDINATOR, NODE_IDS[2]] {
+        for operation_count in 0.. {
+            let mut cluster = Cluster::new(operation_count, |_| ());
+            cluster[node_id].disk.fs.fail_after(Some(operation_count));
+            cluster.wait_until("the node fails or is ready", |c| {
+                c[node_id].exit_error.is_some() || c.is_ready(node_id)
+            });
+            if cluster.is_ready(node_id) {
+                assert!(operation_count > 20);
+                break;
+            }
+            cluster[node_id].disk.fs.fail_after(None);
+            cluster[node_id].cycle_power();
+            assert_single_cluster(&mut cluster);
+            cluster.assert_disk_counts(None);
+        }
+    }
+}

@@ -1,0 +1,223 @@
+//! Disks that come back old or corrupt.
+
+use std::path::Path;
+
+use zonemeta_protocol::NodeId;
+use zonemeta_storage::memory::{EngineFailure, EngineFaults};
+use zonemeta_storage::{BLOCK_BYTES, FileSystem};
+
+use crate::harness::*;
+
+/// Commits a write on the leader and the third node only. Returns the third node's disk from before it.
+fn commit_without_successor(cluster: &mut Cluster, [_, successor, third]: [NodeId; 3]) -> VirtualDisk {
+    let old_disk = cluster[third].disk.copy_image();
+    cluster.network.isolate_replica(SHARD, successor);
+    cluster.put_value(SHARD, "key", 1);
+    old_disk
+}
+
+#[test]
+fn rule_14_syncs_incarnation_before_announcing_it() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    cluster.put_value(SHARD, "key", 1);
+    // The log stays as it is, so only the identity file records the incarnations.
+    cluster[third].conditions.sync_latency = std::time::Duration::MAX;
+    for _ in 0..3 {
+        cluster[third].cycle_power();
+        cluster.run_for(300 * MILLISECOND);
+    }
+    cluster[third].conditions.sync_latency = STEP;
+    cluster.assert_recovery();
+    cluster.assert_disk_counts(None);
+}
+
+#[test]
+fn rule_14_gives_no_vote_to_rolled_back_disk() {
+    let (mut cluster, nodes @ [leader, _, third]) = Cluster::start();
+    let old_disk = commit_without_successor(&mut cluster, nodes);
+    cluster.run_for(200 * MILLISECOND);
+    cluster[leader].power_off();
+    cluster[third].replace_disk(old_disk);
+    cluster.network.remove_all_rules();
+    cluster.assert_throughout(5 * SECOND, "the shard has no leader", |c| c.find_leader(SHARD).is_none());
+    cluster[leader].power_on();
+    cluster.assert_recovery();
+    cluster.assert_disk_counts(Some(third));
+}
+
+#[test]
+fn rule_14_objects_from_persisted_witnesses_while_starting() {
+    let (mut cluster, nodes @ [leader, successor, third]) = Cluster::start();
+    let old_disk = commit_without_successor(&mut cluster, nodes);
+    cluster.run_for(1200 * MILLISECOND);
+    cluster[leader].power_off();
+    cluster[successor].cycle_power();
+    cluster[third].replace_disk(old_disk);
+    cluster.network.remove_all_rules();
+    cluster.wait_until("the disk is abandoned", |cluster| cluster[third].disk_ids.len() == 2);
+    assert!(!cluster[successor].get_node().unwrap().liveness.get_view().is_started);
+    cluster[leader].power_on();
+    cluster.assert_recovery();
+}
+
+#[test]
+fn rule_14_detects_disk_from_before_restart() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    cluster[third].power_off();
+    let old_disk = cluster[third].disk.copy_image();
+    cluster[third].power_on();
+    cluster.assert_recovery();
+    cluster[third].replace_disk(old_disk);
+    cluster.assert_recovery();
+    cluster.assert_disk_counts(Some(third));
+}
+
+#[test]
+fn rule_14_resumes_after_one_voter_has_answered() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.put_value(SHARD, "key", 1);
+    cluster[leader].power_off();
+    // The successor's frames arrive, but not the heartbeats that carry its witnesses.
+    let rule =
+        cluster.network.hold_packets(move |header| header.to == third && header.kind == Kind::NodeHeartbeat);
+    let earlier_requests =
+        cluster.network.copy_packets(move |header| header.from == successor && header.shard_id.is_some());
+    cluster.wait_for_message(SHARD, Kind::PreVote);
+    cluster[third].cycle_power();
+    let start = cluster.time;
+    cluster.run_for(SECOND);
+    cluster.network.release_packets(earlier_requests);
+    cluster.run_for(2 * SECOND);
+    let messages = cluster.list_packets(start, |header| header.from == third && header.shard_id.is_some());
+    assert!(messages.is_empty(), "{messages:?}");
+    cluster.network.remove_rule(rule);
+    cluster.put_value(SHARD, "other", 2);
+    cluster.assert_acknowledged_values();
+}
+
+#[test]
+fn rule_14_checks_answer_that_arrives_after_resumption() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    // Only the leader witnesses the third node's next writes, and the successor has all of their entries.
+    cluster.network.hold_packets(move |header| header.from == third && header.to == successor);
+    let old_disk = cluster[third].disk.copy_image();
+    cluster.put_values(SHARD, 3, 1);
+    cluster.run_for(200 * MILLISECOND);
+    cluster.network.remove_all_rules();
+    cluster.network.isolate_node(leader);
+    cluster[third].replace_disk(old_disk);
+    cluster.wait_for_failover(SHARD, leader);
+    cluster.put_value(SHARD, "key", 2);
+    cluster.assert_disk_counts(None);
+    cluster.network.remove_all_rules();
+    cluster.wait_until("the disk is abandoned", |cluster| cluster[third].disk_ids.len() == 2);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn rule_14_keeps_suspect_data_until_every_replica_is_rebuilt() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    cluster.put_values(SHARD, 3, 1);
+    let suspect_segment = cluster[third].disk.list_log_segments().remove(0);
+    let has_segment = |cluster: &Cluster| cluster[third].disk.list_log_segments().contains(&suspect_segment);
+    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    corrupt_engine(&cluster[third].disk);
+    cluster.assert_throughout(5 * SECOND, "the suspect log exists", has_segment);
+    cluster.assert_disk_counts(Some(third));
+    cluster.assert_recovery();
+    cluster.wait_until("the suspect log is removed", |cluster| !has_segment(cluster));
+}
+
+#[test]
+fn bootstrap_no_new_cluster_over_data_without_identity() {
+    let (mut cluster, _) = Cluster::start();
+    for node_id in NODE_IDS {
+        cluster[node_id].power_off();
+        corrupt_identity(&cluster[node_id].disk);
+        cluster[node_id].power_on();
+    }
+    cluster.assert_throughout(3 * SECOND, "no node has a cluster", |cluster| {
+        NODE_IDS.iter().all(|&node_id| cluster[node_id].get_node().is_none())
+    });
+}
+
+fn corrupt_engine(disk: &VirtualDisk) {
+    disk.set_engine_faults(EngineFaults { failure: Some(EngineFailure::Corruption), ..Default::default() });
+}
+
+fn corrupt_identity(disk: &VirtualDisk) {
+    disk.fs.flip_bit(Path::new("/data/identity"), 100).unwrap();
+}
+
+fn corrupt_first_batch(disk: &VirtualDisk) {
+    disk.fs.flip_bit(&disk.list_log_segments()[0], 400).unwrap();
+}
+
+/// Recovery cannot tell this from a torn write. Only a witness can.
+fn corrupt_last_batch(disk: &VirtualDisk) {
+    let flip_bit = |contents: &mut Vec<u8>| {
+        let last_offset = contents.iter().rposition(|&byte| byte != 0).unwrap();
+        contents[last_offset / BLOCK_BYTES * BLOCK_BYTES + 50] ^= 1;
+    };
+    disk.fs.damage_file(disk.list_log_segments().last().unwrap(), flip_bit).unwrap();
+}
+
+fn remove_log(disk: &VirtualDisk) {
+    disk.fs.remove_directory(disk.list_log_segments()[0].parent().unwrap()).unwrap();
+}
+
+fn remove_engine(disk: &VirtualDisk) {
+    disk.engines.borrow_mut().clear();
+}
+
+#[test]
+fn keep_acknowledged_write_after_power_loss_everywhere_and_damage_to_one_of_its_two_copies() {
+    let damages: [fn(&VirtualDisk); 6] = [
+        corrupt_engine,
+        corrupt_identity,
+        corrupt_first_batch,
+        corrupt_last_batch,
+        remove_log,
+        remove_engine,
+    ];
+    for damage_disk in damages {
+        for damaged_index in [0, 2] {
+            let (mut cluster, nodes) = Cluster::start();
+            commit_without_successor(&mut cluster, nodes);
+            // Peers persist their witnesses within this time.
+            cluster.run_for(1200 * MILLISECOND);
+            nodes.into_iter().for_each(|node_id| cluster[node_id].power_off());
+            damage_disk(&cluster[nodes[damaged_index]].disk);
+            nodes.into_iter().for_each(|node_id| cluster[node_id].power_on());
+            cluster.assert_recovery();
+        }
+    }
+}
+
+#[test]
+fn replace_disk_whose_last_batch_is_corrupt() {
+    let (mut cluster, nodes @ [.., third]) = Cluster::start();
+    commit_without_successor(&mut cluster, nodes);
+    cluster[third].power_off();
+    corrupt_last_batch(&cluster[third].disk);
+    cluster[third].power_on();
+    cluster.assert_recovery();
+    cluster.assert_disk_counts(Some(third));
+}
+
+#[test]
+fn serve_no_read_from_corrupt_engine() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    cluster.put_value(SHARD, "key", 1);
+    let failure = Some(EngineFailure::Corruption);
+    cluster[leader].disk.set_engine_faults(EngineFaults {
+        failure,
+        would_block_probability: 1.0,
+        ..Default::default()
+    });
+    let read = cluster.submit_request(leader, SHARD, cluster.build_get(SHARD, "key"));
+    cluster.wait_for_failover(SHARD, leader);
+    assert!(!cluster.has_response(read));
+    cluster.assert_recovery();
+    cluster.assert_disk_counts(Some(leader));
+}

@@ -1,0 +1,328 @@
+//! One machine. Each step runs every thread of its process once, as the server would.
+
+use std::mem::take;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use zonemeta_node::{
+    Effect, Input, JOIN_INTERVAL, Job, Joiner, Node, NodeSettings, Opened, PeerFrame, open_node,
+};
+use zonemeta_protocol::{DiskId, MonotonicTime, Now, ReplicaStatus, Response, codec};
+use zonemeta_storage::{Engine, StorageError, StorageResult};
+
+use super::{Kind, Network, Packet, STEP, VirtualDisk};
+
+pub const START_WALL_MS: u64 = 1_800_000_000_000;
+
+/// A change also affects the operations in progress. `Duration::MAX` hangs them.
+pub struct Conditions {
+    pub is_paused: bool,
+    pub are_workers_paused: bool,
+    pub sync_latency: Duration,
+    pub read_latency: Duration,
+    pub background_latency: Duration,
+    pub wall_offset_ms: i64,
+}
+
+enum LogCommand {
+    Append { worker_index: usize, number: u64, record: Bytes },
+    Release { worker_index: usize, sequence: u64 },
+}
+
+struct Member {
+    node: Node,
+    /// Each with its worker's index.
+    inputs: Vec<(usize, Input)>,
+    queued_commands: Vec<LogCommand>,
+    syncing_commands: Vec<LogCommand>,
+    sync_started_at: Duration,
+    /// Each with its start time and its worker's index.
+    jobs: Vec<(Duration, usize, Job)>,
+}
+
+enum Process {
+    Stopped,
+    Starting,
+    Joining { joiner: Box<Joiner>, tick_at: Duration },
+    Member(Box<Member>),
+}
+
+pub struct Machine {
+    pub settings: NodeSettings,
+    pub disk: VirtualDisk,
+    pub conditions: Conditions,
+    /// Every disk ID under which the node has run as a member.
+    pub disk_ids: Vec<DiskId>,
+    /// The I/O error that stopped the process.
+    pub exit_error: Option<String>,
+    /// Every log record submitted.
+    pub log_records: Vec<Bytes>,
+    pub(super) inbox: Vec<Packet>,
+    pub(super) responses: Vec<Response>,
+    process: Process,
+    seed: u64,
+}
+
+impl Machine {
+    pub(super) fn new(settings: NodeSettings, seed: u64) -> Machine {
+        let conditions = Conditions {
+            is_paused: false,
+            are_workers_paused: false,
+            sync_latency: STEP,
+            read_latency: STEP,
+            background_latency: STEP,
+            wall_offset_ms: 0,
+        };
+        Machine {
+            settings,
+            disk: VirtualDisk::new(seed),
+            conditions,
+            disk_ids: Vec::new(),
+            exit_error: None,
+            log_records: Vec::new(),
+            inbox: Vec::new(),
+            responses: Vec::new(),
+            process: Process::Starting,
+            seed,
+        }
+    }
+
+    /// Loses the process and the unsynced writes.
+    pub fn power_off(&mut self) {
+        self.process = Process::Stopped;
+        self.disk.simulate_power_loss();
+    }
+
+    pub fn power_on(&mut self) {
+        assert!(matches!(self.process, Process::Stopped), "node {} is running", self.settings.node_id);
+        (self.process, self.exit_error) = (Process::Starting, None);
+    }
+
+    pub fn cycle_power(&mut self) {
+        self.power_off();
+        self.power_on();
+    }
+
+    /// Restarts the node on `disk`.
+    pub fn replace_disk(&mut self, disk: VirtualDisk) {
+        self.disk = disk;
+        self.cycle_power();
+    }
+
+    pub fn wipe_disk(&mut self) {
+        self.replace_disk(VirtualDisk::new(self.seed));
+    }
+
+    pub fn get_node(&self) -> Option<&Node> {
+        if let Process::Member(member) = &self.process { Some(&member.node) } else { None }
+    }
+
+    pub(super) fn list_replicas(&self, time: Duration) -> Vec<ReplicaStatus> {
+        let workers = self.get_node().into_iter().flat_map(|node| &node.workers);
+        workers.flat_map(|worker| worker.list_replicas(self.read_clocks(time))).collect()
+    }
+
+    /// Monotonic clocks have unrelated origins.
+    pub(super) fn read_clocks(&self, time: Duration) -> Now {
+        let uptime = Duration::from_secs(1000 * u64::from(self.settings.node_id.0)) + time;
+        let wall_ms = START_WALL_MS + time.as_millis() as u64;
+        Now {
+            monotonic: MonotonicTime::default() + uptime,
+            wall_ms: wall_ms.saturating_add_signed(self.conditions.wall_offset_ms),
+        }
+    }
+
+    pub(super) fn send_input(&mut self, worker_index: usize, input: Input) {
+        if let Process::Member(member) = &mut self.process {
+            member.inputs.push((worker_index, input));
+        }
+    }
+
+    pub(super) fn run_step(&mut self, time: Duration, network: &mut Network) {
+        if self.conditions.is_paused {
+            return;
+        }
+        let packets = take(&mut self.inbox);
+        let result = match self.process {
+            Process::Stopped => Ok(()),
+            Process::Starting => self.start_process(time),
+            Process::Joining { .. } => self.run_joiner(time, packets, network),
+            Process::Member(_) => self.run_member(time, packets, network),
+        };
+        match (result, self.get_node()) {
+            (Ok(()), _) => {}
+            (Err(StorageError::Corruption(_)), Some(node)) => {
+                node.disk.abandon().unwrap();
+                self.process = Process::Starting;
+            }
+            (Err(StorageError::Io(error)), _) => {
+                (self.process, self.exit_error) = (Process::Stopped, Some(error.to_string()));
+            }
+            (Err(error), _) => panic!("node {} failed: {error}", self.settings.node_id),
+        }
+    }
+
+    fn start_process(&mut self, time: Duration) -> StorageResult<()> {
+        self.seed += 1;
+        let open_engine = |path: &Path| Ok(self.disk.open_engine(path) as Arc<dyn Engine>);
+        self.process =
+            match open_node(&self.settings, Arc::new(self.disk.fs.clone()), &open_engine, self.seed)? {
+                Opened::Joining(joiner) => Process::Joining { joiner: Box::new(joiner), tick_at: time },
+                Opened::Member(node) => {
+                    if !self.disk_ids.contains(&node.disk.get_disk_id()) {
+                        self.disk_ids.push(node.disk.get_disk_id());
+                    }
+                    Process::Member(Box::new(Member {
+                        node: *node,
+                        inputs: Vec::new(),
+                        queued_commands: Vec::new(),
+                        syncing_commands: Vec::new(),
+                        sync_started_at: time,
+                        jobs: Vec::new(),
+                    }))
+                }
+            };
+        Ok(())
+    }
+
+    fn run_joiner(
+        &mut self,
+        time: Duration,
+        packets: Vec<Packet>,
+        network: &mut Network,
+    ) -> StorageResult<()> {
+        let Process::Joining { joiner, tick_at } = &mut self.process else { unreachable!() };
+        let mut frames = Vec::new();
+        if time >= *tick_at {
+            *tick_at = time + JOIN_INTERVAL;
+            frames = joiner.handle_tick();
+        }
+        for packet in packets.iter().filter(|packet| packet.header.kind != Kind::NodeHeartbeat) {
+            frames.extend(joiner.handle_frame(packet.header.from, codec::decode(&packet.bytes).unwrap())?);
+        }
+        frames.iter().for_each(|(to, frame)| network.send_frame(time, self.settings.node_id, *to, frame));
+        if joiner.is_joined() {
+            self.process = Process::Starting;
+        }
+        Ok(())
+    }
+
+    fn run_member(
+        &mut self,
+        time: Duration,
+        packets: Vec<Packet>,
+        network: &mut Network,
+    ) -> StorageResult<()> {
+        let now = self.read_clocks(time);
+        let Process::Member(member) = &mut self.process else { unreachable!() };
+        member.receive_packets(now, packets);
+        member.run_liveness(now, time, network)?;
+        member.run_log(time, &self.conditions)?;
+        member.run_jobs(time, &self.conditions);
+        if self.conditions.are_workers_paused {
+            return Ok(());
+        }
+        for (worker_index, effect) in member.run_workers(now)? {
+            match effect {
+                Effect::Respond { response, .. } => self.responses.push(response),
+                Effect::Send { to, frame } => network.send_frame(time, self.settings.node_id, to, &frame),
+                Effect::AppendLog { number, record } => {
+                    self.log_records.push(record.clone());
+                    member.queued_commands.push(LogCommand::Append { worker_index, number, record });
+                }
+                Effect::ReleaseLog { sequence } => {
+                    member.queued_commands.push(LogCommand::Release { worker_index, sequence });
+                }
+                Effect::Run(job) => member.jobs.push((time, worker_index, job)),
+                Effect::Report(report) => member.node.liveness.handle_report(now, report),
+                // These machines have no client, so their catalog caches stay empty.
+                Effect::RunOperation(_) => {}
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Member {
+    fn receive_packets(&mut self, now: Now, packets: Vec<Packet>) {
+        for Packet { header, bytes } in packets {
+            if header.kind == Kind::NodeHeartbeat {
+                self.node.liveness.handle_heartbeat(now, codec::decode(&bytes).unwrap());
+                continue;
+            }
+            let frame: PeerFrame = codec::decode(&bytes).unwrap();
+            for (worker_index, frame) in frame.split_by_worker(self.node.workers.len()) {
+                self.inputs.push((worker_index, Input::Peer { from: header.from, frame }));
+            }
+        }
+    }
+
+    fn run_liveness(&mut self, now: Now, time: Duration, network: &mut Network) -> StorageResult<()> {
+        let output = self.node.liveness.poll(now);
+        if let Some(objection) = output.objection {
+            return Err(StorageError::Corruption(objection));
+        }
+        output.heartbeats.iter().for_each(|heartbeat| network.send_heartbeat(time, heartbeat));
+        if let Some(view) = output.view {
+            // A view precedes the other inputs, and supersedes an undelivered view.
+            self.inputs.retain(|(_, input)| !matches!(input, Input::Liveness(_)));
+            let views = (0..self.node.workers.len()).map(|index| (index, Input::Liveness(view.clone())));
+            self.inputs.splice(..0, views);
+        }
+        Ok(())
+    }
+
+    /// A batch reaches the file system only when its sync ends.
+    fn run_log(&mut self, time: Duration, conditions: &Conditions) -> StorageResult<()> {
+        if time - self.sync_started_at >= conditions.sync_latency {
+            let commands = take(&mut self.syncing_commands);
+            let records = commands.iter().filter_map(|command| match command {
+                LogCommand::Append { record, .. } => Some(record.clone()),
+                LogCommand::Release { .. } => None,
+            });
+            let records: Vec<Bytes> = records.collect();
+            let position =
+                if records.is_empty() { Default::default() } else { self.node.log.append(&records)? };
+            for command in commands {
+                match command {
+                    LogCommand::Append { worker_index, number, .. } => {
+                        self.inputs.push((worker_index, Input::LogSynced { number, position }));
+                    }
+                    LogCommand::Release { worker_index, sequence } => {
+                        self.node.log.release(worker_index, sequence)?;
+                    }
+                }
+            }
+        }
+        if self.syncing_commands.is_empty() {
+            (self.syncing_commands, self.sync_started_at) = (take(&mut self.queued_commands), time);
+        }
+        Ok(())
+    }
+
+    fn run_jobs(&mut self, time: Duration, conditions: &Conditions) {
+        let is_due = |(started_at, _, job): &mut (Duration, usize, Job)| {
+            let latency =
+                if job.is_foreground() { conditions.read_latency } else { conditions.background_latency };
+            time - *started_at >= latency
+        };
+        for (_, worker_index, job) in self.jobs.extract_if(.., is_due) {
+            self.inputs.push((worker_index, Input::Completion(job.run(&*self.node.engine))));
+        }
+    }
+
+    fn run_workers(&mut self, now: Now) -> StorageResult<Vec<(usize, Effect)>> {
+        for (worker_index, input) in self.inputs.drain(..) {
+            self.node.workers[worker_index].handle_input(now, input)?;
+        }
+        let mut all_effects = Vec::new();
+        for (worker_index, worker) in self.node.workers.iter_mut().enumerate() {
+            let mut effects = Vec::new();
+            worker.collect_effects(now, &mut effects)?;
+            all_effects.extend(effects.into_iter().map(|effect| (worker_index, effect)));
+        }
+        Ok(all_effects)
+    }
+}

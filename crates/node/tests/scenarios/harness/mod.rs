@@ -1,0 +1,268 @@
+//! Three production nodes, one per zone, on a virtual clock, network and disk.
+//!
+//! After each step the cluster asserts that no replica holds a lease on a shard that has been served in a
+//! later term, that no term has two leaders, and that no request is answered twice.
+
+mod disk;
+mod machine;
+mod network;
+mod requests;
+
+use std::collections::BTreeMap;
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+use std::time::Duration;
+
+use zonemeta_node::{NodeSettings, WorkerStatistics};
+use zonemeta_protocol::{ClusterMap, NodeId, NodeInfo, Rejection, ReplicaStatus, Reply, ShardId};
+
+pub use self::disk::VirtualDisk;
+use self::machine::Machine;
+pub use self::network::{Header, Kind, Network, Packet};
+
+/// The latency of the network, and by default of each disk operation.
+pub const STEP: Duration = Duration::from_millis(1);
+pub const MILLISECOND: Duration = Duration::from_millis(1);
+pub const SECOND: Duration = Duration::from_secs(1);
+pub const NODE_IDS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+/// The object shard that a scenario observes.
+pub const SHARD: ShardId = ShardId(1);
+const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Cluster {
+    pub time: Duration,
+    pub network: Network,
+    machines: Vec<Machine>,
+    map: Option<Arc<ClusterMap>>,
+    /// The latest term in which each shard was served, and its leader.
+    served_terms: BTreeMap<ShardId, (u64, NodeId)>,
+    request_count: u64,
+    responses: BTreeMap<u64, Result<Reply, Rejection>>,
+    /// The value of the latest acknowledged [`Cluster::put_value`] of each key.
+    acknowledged_values: BTreeMap<(ShardId, String), u64>,
+}
+
+impl Index<NodeId> for Cluster {
+    type Output = Machine;
+
+    fn index(&self, node_id: NodeId) -> &Machine {
+        &self.machines[usize::from(node_id.0) - 1]
+    }
+}
+
+impl IndexMut<NodeId> for Cluster {
+    fn index_mut(&mut self, node_id: NodeId) -> &mut Machine {
+        &mut self.machines[usize::from(node_id.0) - 1]
+    }
+}
+
+/// Makes a follower that misses entries need a snapshot of several chunks.
+pub fn force_snapshots(settings: &mut NodeSettings) {
+    settings.retained_log_bytes = 0;
+    settings.replication.snapshot_chunk_bytes = 256;
+}
+
+impl Cluster {
+    /// Returns nodes with empty disks that have not run yet.
+    pub fn new(seed: u64, configure: impl Fn(&mut NodeSettings)) -> Cluster {
+        let nodes =
+            NODE_IDS.map(|id| NodeInfo { id, zone: format!("zone-{id}"), address: format!("node-{id}:1") });
+        let machines = NODE_IDS.map(|id| {
+            let mut settings = NodeSettings::new(id, nodes.to_vec(), "/data".into());
+            settings.shards_per_node = 1;
+            configure(&mut settings);
+            Machine::new(settings, seed << 32 | u64::from(id.0) << 16)
+        });
+        Cluster {
+            time: Duration::ZERO,
+            network: Network::default(),
+            machines: machines.into(),
+            map: None,
+            served_terms: BTreeMap::new(),
+            request_count: 0,
+            responses: BTreeMap::new(),
+            acknowledged_values: BTreeMap::new(),
+        }
+    }
+
+    /// Returns a healthy, idle cluster, and the nodes of [`SHARD`]: the leader, the successor and the third.
+    pub fn start() -> (Cluster, [NodeId; 3]) {
+        Cluster::start_with(0, |_| ())
+    }
+
+    pub fn start_with(seed: u64, configure: impl Fn(&mut NodeSettings)) -> (Cluster, [NodeId; 3]) {
+        let mut cluster = Cluster::new(seed, configure);
+        cluster.wait_for_health();
+        cluster.wait_until("each shard has its preferred leader", |cluster| {
+            cluster.get_map().iter_groups().all(|group| cluster.served_terms[&group.id].1 == group.nodes[0])
+        });
+        // Within a second, a new shard replicates its time in one entry.
+        cluster.run_for(1300 * MILLISECOND);
+        let nodes = cluster.get_preferred_nodes(SHARD);
+        (cluster, nodes)
+    }
+
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        self.map.clone().expect("a node has joined")
+    }
+
+    pub fn get_preferred_nodes(&self, shard_id: ShardId) -> [NodeId; 3] {
+        let map = self.get_map();
+        map.iter_groups().find(|group| group.id == shard_id).unwrap().nodes[..].try_into().unwrap()
+    }
+
+    pub fn run_step(&mut self) {
+        self.time += STEP;
+        for packet in std::mem::take(&mut self.network.in_flight) {
+            self[packet.header.to].inbox.push(packet);
+        }
+        for machine in &mut self.machines {
+            machine.run_step(self.time, &mut self.network);
+            for response in machine.responses.drain(..) {
+                let previous = self.responses.insert(response.id, response.result);
+                assert_eq!(previous, None, "request {} is answered twice", response.id);
+            }
+            if let Some(node) = machine.get_node() {
+                self.map = Some(node.map.clone());
+            }
+        }
+        self.check_leases();
+    }
+
+    fn check_leases(&mut self) {
+        let mut leases = Vec::new();
+        for node_id in NODE_IDS {
+            let replicas = self.list_replicas(node_id).into_iter().filter(|replica| replica.is_serving);
+            leases.extend(replicas.map(|replica| (replica.shard_id, (replica.term, node_id))));
+        }
+        for &(shard_id, lease) in &leases {
+            self.served_terms
+                .entry(shard_id)
+                .and_modify(|latest| *latest = lease.max(*latest))
+                .or_insert(lease);
+        }
+        for (shard_id, lease) in leases {
+            let latest = self.served_terms[&shard_id];
+            assert_eq!(lease, latest, "shard {shard_id} has a stale (term, leader) at {:?}", self.time);
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        self.assert_throughout(duration, "", |_| true);
+    }
+
+    #[track_caller]
+    pub fn assert_throughout(
+        &mut self,
+        duration: Duration,
+        description: &str,
+        holds: impl Fn(&Cluster) -> bool,
+    ) {
+        let end = self.time + duration;
+        while self.time < end {
+            self.run_step();
+            assert!(holds(self), "expected at {:?}: {description}", self.time);
+        }
+    }
+
+    /// Returns the virtual time that passed.
+    #[track_caller]
+    pub fn wait_until(&mut self, description: &str, holds: impl Fn(&Cluster) -> bool) -> Duration {
+        let start = self.time;
+        while !holds(self) {
+            let list_replicas = || NODE_IDS.map(|node_id| self.list_replicas(node_id));
+            assert!(self.time - start < WAIT_TIMEOUT, "timed out until {description}: {:?}", list_replicas());
+            self.run_step();
+        }
+        self.time - start
+    }
+
+    #[track_caller]
+    pub fn wait_for_leader(&mut self, shard_id: ShardId) -> NodeId {
+        self.wait_until("the shard has a leader", |cluster| cluster.find_leader(shard_id).is_some());
+        self.find_leader(shard_id).unwrap()
+    }
+
+    /// Returns the virtual time that passed.
+    #[track_caller]
+    pub fn wait_for_failover(&mut self, shard_id: ShardId, previous_leader: NodeId) -> Duration {
+        self.wait_until("another node leads", |cluster| {
+            cluster.find_leader(shard_id).is_some_and(|leader| leader != previous_leader)
+        })
+    }
+
+    #[track_caller]
+    pub fn wait_for_message(&mut self, shard_id: ShardId, kind: Kind) {
+        let start = self.time + STEP;
+        self.wait_until(&format!("{kind:?} is sent"), |cluster| {
+            let mut latest = cluster.network.trace.iter().rev().take_while(|h| h.sent_at == cluster.time);
+            cluster.time >= start && latest.any(|header| header.is_message(shard_id, kind))
+        });
+    }
+
+    /// Waits until every shard has a leader and three voters that agree on the membership.
+    #[track_caller]
+    pub fn wait_for_health(&mut self) {
+        self.wait_until("the cluster is healthy", |cluster| {
+            let replicas = || NODE_IDS.into_iter().flat_map(|node_id| cluster.list_replicas(node_id));
+            NODE_IDS.iter().all(|&node_id| cluster.is_ready(node_id))
+                && replicas().all(|replica| replica.voters == NODE_IDS && replica.learners.is_empty())
+                && replicas().filter(|replica| replica.is_serving).count()
+                    == cluster.get_map().shards.len() + 1
+        });
+    }
+
+    pub fn is_ready(&self, node_id: NodeId) -> bool {
+        self[node_id].get_node().is_some_and(|node| node.workers.iter().all(|w| w.get_statistics().is_ready))
+    }
+
+    pub fn list_replicas(&self, node_id: NodeId) -> Vec<ReplicaStatus> {
+        self[node_id].list_replicas(self.time)
+    }
+
+    pub fn find_replica(&self, node_id: NodeId, shard_id: ShardId) -> Option<ReplicaStatus> {
+        self.list_replicas(node_id).into_iter().find(|replica| replica.shard_id == shard_id)
+    }
+
+    pub fn get_term(&self, node_id: NodeId) -> u64 {
+        self.find_replica(node_id, SHARD).unwrap().term
+    }
+
+    pub fn get_applied_index(&self, node_id: NodeId) -> u64 {
+        self.find_replica(node_id, SHARD).map_or(0, |replica| replica.applied_index)
+    }
+
+    /// Returns the node that holds the lease.
+    pub fn find_leader(&self, shard_id: ShardId) -> Option<NodeId> {
+        let &(_, node_id) = self.served_terms.get(&shard_id)?;
+        self.find_replica(node_id, shard_id)?.is_serving.then_some(node_id)
+    }
+
+    /// Counts the elections that the running processes have won.
+    pub fn count_elections(&self) -> u64 {
+        self.sum_statistic(&NODE_IDS, |statistics| statistics.election_count)
+    }
+
+    pub fn sum_statistic(&self, node_ids: &[NodeId], select: impl Fn(WorkerStatistics) -> u64) -> u64 {
+        let nodes = node_ids.iter().filter_map(|&node_id| self[node_id].get_node());
+        nodes.flat_map(|node| &node.workers).map(|worker| select(worker.get_statistics())).sum()
+    }
+
+    /// Returns the selected packets that were sent after `start`.
+    pub fn list_packets(&self, start: Duration, is_selected: impl Fn(&Header) -> bool) -> Vec<Header> {
+        self.network
+            .trace
+            .iter()
+            .filter(|header| header.sent_at > start && is_selected(header))
+            .copied()
+            .collect()
+    }
+
+    #[track_caller]
+    pub fn assert_disk_counts(&self, replaced_node: Option<NodeId>) {
+        for node_id in NODE_IDS {
+            let expected = 1 + usize::from(Some(node_id) == replaced_node);
+            assert_eq!(self[node_id].disk_ids.len(), expected, "the number of disks of node {node_id}");
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! The network. It carries each Raft message as its own packet, so that a rule can select one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use zonemeta_liveness::{Heartbeat, Witness};
+use zonemeta_node::PeerFrame;
+use zonemeta_protocol::{NodeId, ShardId, codec};
+use zonemeta_replication::ShardMessage;
+
+macro_rules! define_kinds {
+    ($($name:ident),*) => {
+        /// Apart from the first two, the names are those of the messages' `Debug` output.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Kind { NodeHeartbeat, Keepalive, $($name),* }
+
+        /// `text` has a message's name after `prefix`.
+        fn parse_kind(text: &str, prefix: &str) -> Option<Kind> {
+            let name = text.split_once(prefix)?.1.split(|c: char| !c.is_alphabetic()).next()?;
+            [$((stringify!($name), Kind::$name)),*].iter().find(|kind| kind.0 == name).map(|kind| kind.1)
+        }
+    };
+}
+
+define_kinds! {
+    Append, AppendResponse, Heartbeat, HeartbeatResponse, PreVote, PreVoteResponse, Vote, VoteResponse,
+    TimeoutNow, CheckLeader, Release, RequestSnapshot, SnapshotOffer, SnapshotChunk, SnapshotAcknowledgement,
+    SnapshotEnd, Proposal, Request, Response
+}
+
+/// The encoding of a [`PeerFrame`] that carries replication messages.
+type ReplicationFrame = (u8, Witness, Vec<ShardMessage>);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Header {
+    pub sent_at: Duration,
+    pub from: NodeId,
+    pub to: NodeId,
+    pub kind: Kind,
+    pub shard_id: Option<ShardId>,
+}
+
+impl Header {
+    pub fn is_message(&self, shard_id: ShardId, kind: Kind) -> bool {
+        self.shard_id == Some(shard_id) && self.kind == kind
+    }
+
+    pub fn has_endpoint(&self, node_id: NodeId) -> bool {
+        self.from == node_id || self.to == node_id
+    }
+}
+
+#[derive(Clone)]
+pub struct Packet {
+    pub header: Header,
+    pub bytes: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RuleId(usize);
+
+struct Rule {
+    is_selected: Box<dyn Fn(&Header) -> bool>,
+    is_delivered: bool,
+    packets: Vec<Packet>,
+}
+
+/// Delivers a packet in the next step, unless a rule holds it.
+#[derive(Default)]
+pub struct Network {
+    /// Every packet sent, delivered or not.
+    pub trace: Vec<Header>,
+    pub(super) in_flight: Vec<Packet>,
+    rules: BTreeMap<RuleId, Rule>,
+    rule_count: usize,
+}
+
+impl Network {
+    /// Selected packets are lost unless [`Network::release_packets`] is called.
+    pub fn hold_packets(&mut self, is_selected: impl Fn(&Header) -> bool + 'static) -> RuleId {
+        self.add_rule(Rule { is_selected: Box::new(is_selected), is_delivered: false, packets: Vec::new() })
+    }
+
+    /// Selected packets are delivered, and again by [`Network::release_packets`].
+    pub fn copy_packets(&mut self, is_selected: impl Fn(&Header) -> bool + 'static) -> RuleId {
+        self.add_rule(Rule { is_selected: Box::new(is_selected), is_delivered: true, packets: Vec::new() })
+    }
+
+    pub fn hold_messages(&mut self, shard_id: ShardId, kind: Kind) -> RuleId {
+        self.hold_packets(move |header| header.is_message(shard_id, kind))
+    }
+
+    pub fn isolate_node(&mut self, node_id: NodeId) -> RuleId {
+        self.hold_packets(move |header| header.has_endpoint(node_id))
+    }
+
+    pub fn cut_link(&mut self, first: NodeId, second: NodeId) -> RuleId {
+        self.hold_packets(move |header| header.has_endpoint(first) && header.has_endpoint(second))
+    }
+
+    /// Holds the shard's messages to and from the node, which otherwise looks healthy.
+    pub fn isolate_replica(&mut self, shard_id: ShardId, node_id: NodeId) -> RuleId {
+        self.hold_packets(move |header| header.shard_id == Some(shard_id) && header.has_endpoint(node_id))
+    }
+
+    fn add_rule(&mut self, rule: Rule) -> RuleId {
+        self.rule_count += 1;
+        self.rules.insert(RuleId(self.rule_count), rule);
+        RuleId(self.rule_count)
+    }
+
+    pub fn get_packets(&self, rule_id: RuleId) -> &[Packet] {
+        &self.rules[&rule_id].packets
+    }
+
+    /// Delivers the packets that the rule has collected, in order and regardless of any rule.
+    pub fn release_packets(&mut self, rule_id: RuleId) {
+        let packets = &mut self.rules.get_mut(&rule_id).expect("the rule exists").packets;
+        assert!(!packets.is_empty(), "{rule_id:?} has selected no packet");
+        self.in_flight.append(packets);
+    }
+
+    pub fn remove_rule(&mut self, rule_id: RuleId) {
+        self.rules.remove(&rule_id);
+    }
+
+    pub fn remove_all_rules(&mut self) {
+        self.rules.clear();
+    }
+
+    pub(super) fn send_heartbeat(&mut self, sent_at: Duration, heartbeat: &Heartbeat) {
+        let (from, to) = (heartbeat.from, heartbeat.to);
+        let header = Header { sent_at, from, to, kind: Kind::NodeHeartbeat, shard_id: None };
+        self.send_packet(header, codec::encode(heartbeat));
+    }
+
+    pub(super) fn send_frame(&mut self, sent_at: Duration, from: NodeId, to: NodeId, frame: &PeerFrame) {
+        let header = Header { sent_at, from, to, kind: Kind::Keepalive, shard_id: None };
+        let bytes = codec::encode(frame);
+        if let Some(kind) = parse_kind(&describe_start(frame), "PeerFrame(Join(") {
+            return self.send_packet(Header { kind, ..header }, bytes);
+        }
+        let (variant, sender, messages): ReplicationFrame = codec::decode(&bytes).unwrap();
+        if messages.is_empty() {
+            return self.send_packet(header, bytes);
+        }
+        for message in messages {
+            let text = describe_start(&message);
+            let kind = parse_kind(&text, "kind: ").or_else(|| parse_kind(&text, "body: "));
+            let kind = kind.unwrap_or_else(|| panic!("Kind has no variant for {text}"));
+            let header = Header { kind, shard_id: Some(message.shard_id), ..header };
+            self.send_packet(header, codec::encode(&(variant, sender, vec![message])));
+        }
+    }
+
+    fn send_packet(&mut self, header: Header, bytes: Vec<u8>) {
+        self.trace.push(header);
+        let packet = Packet { header, bytes };
+        let mut is_delivered = true;
+        for rule in self.rules.values_mut().filter(|rule| (rule.is_selected)(&header)) {
+            rule.packets.push(packet.clone());
+            is_delivered &= rule.is_delivered;
+        }
+        self.in_flight.extend(is_delivered.then_some(packet));
+    }
+}
+
+/// Returns the start of the `Debug` output, without formatting the payload that follows.
+fn describe_start(value: &impl std::fmt::Debug) -> String {
+    let mut buffer = [0; 160];
+    // The only possible error is the end of `buffer`.
+    let _ = std::io::Write::write_fmt(&mut &mut buffer[..], format_args!("{value:?}"));
+    String::from_utf8_lossy(&buffer).into_owned()
+}

@@ -1,0 +1,164 @@
+//! Wire requests. An object's size serves as its value.
+
+use zonemeta_node::{ConnectionId, Input, get_worker_index};
+use zonemeta_protocol::{
+    BucketId, Condition, Mutation, NodeId, ObjectContent, Position, Record, Rejection, Reply, Request,
+    RequestBody, ShardId, ShardRequest, WriteOutcome, WriteRequest, build_uuid, codec, encode_key,
+};
+
+use super::machine::START_WALL_MS;
+use super::{Cluster, MILLISECOND, NODE_IDS, WAIT_TIMEOUT};
+
+#[track_caller]
+fn decode_value(reply: Reply) -> Option<u64> {
+    let Reply::Record(record) = reply else { panic!("expected a record, got {reply:?}") };
+    record.map(|bytes| codec::decode::<Record>(&bytes).unwrap().content.size)
+}
+
+impl Cluster {
+    fn locate_key(&self, shard_id: ShardId, key: &str) -> Position {
+        let map = self.get_map();
+        let (slot, _, _) = map.shards[shard_id.0 as usize - 1].range.start.split().unwrap();
+        Position::new(slot, BucketId(1), &encode_key(key))
+    }
+
+    pub fn build_get(&self, shard_id: ShardId, key: &str) -> ShardRequest {
+        ShardRequest::Get { position: self.locate_key(shard_id, key) }
+    }
+
+    pub fn build_put(&mut self, shard_id: ShardId, key: &str, value: u64) -> WriteRequest {
+        self.request_count += 1;
+        let random = u128::from(self.request_count).to_be_bytes()[6..].try_into().unwrap();
+        WriteRequest {
+            position: self.locate_key(shard_id, key),
+            uuid: build_uuid(START_WALL_MS + self.time.as_millis() as u64, random),
+            condition: Condition::None,
+            mutation: Mutation::Put(ObjectContent { size: value, ..ObjectContent::default() }),
+        }
+    }
+
+    /// Returns the request's ID. The network's rules do not apply to clients.
+    pub fn submit_request(&mut self, node_id: NodeId, shard_id: ShardId, request: ShardRequest) -> u64 {
+        self.request_count += 1;
+        let request =
+            Request { id: self.request_count, timeout_ms: 5000, body: RequestBody::Shard(shard_id, request) };
+        let received_at = self[node_id].read_clocks(self.time).monotonic;
+        let worker_index = get_worker_index(&request.body, self[node_id].settings.worker_count);
+        let size_bytes = codec::encode(&request).len();
+        let input = Input::Request { connection: ConnectionId(0), request, size_bytes, received_at };
+        self[node_id].send_input(worker_index, input);
+        self.request_count
+    }
+
+    pub fn submit_put(&mut self, node_id: NodeId, shard_id: ShardId, key: &str, value: u64) -> u64 {
+        let write = self.build_put(shard_id, key, value);
+        self.submit_request(node_id, shard_id, ShardRequest::Write(write))
+    }
+
+    pub fn has_response(&self, request_id: u64) -> bool {
+        self.responses.contains_key(&request_id)
+    }
+
+    #[track_caller]
+    pub fn wait_for_response(&mut self, request_id: u64) -> Result<Reply, Rejection> {
+        self.wait_until("the request is answered", |cluster| cluster.has_response(request_id));
+        self.responses[&request_id].clone()
+    }
+
+    #[track_caller]
+    pub fn wait_for_commit(&mut self, request_id: u64) {
+        let result = self.wait_for_response(request_id);
+        assert!(matches!(result, Ok(Reply::Outcome(WriteOutcome::Committed { .. }))), "got {result:?}");
+    }
+
+    #[track_caller]
+    pub fn call_node(
+        &mut self,
+        node_id: NodeId,
+        shard_id: ShardId,
+        request: ShardRequest,
+    ) -> Result<Reply, Rejection> {
+        let request_id = self.submit_request(node_id, shard_id, request);
+        self.wait_for_response(request_id)
+    }
+
+    /// Retries only after `NotLeader`.
+    #[track_caller]
+    pub fn call_leader(&mut self, shard_id: ShardId, request: ShardRequest) -> Result<Reply, Rejection> {
+        let deadline = self.time + WAIT_TIMEOUT;
+        loop {
+            let leader = self.wait_for_leader(shard_id);
+            match self.call_node(leader, shard_id, request.clone()) {
+                Err(Rejection::NotLeader { .. }) if self.time < deadline => self.run_for(10 * MILLISECOND),
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns in the step in which the write is acknowledged.
+    #[track_caller]
+    pub fn put_value(&mut self, shard_id: ShardId, key: &str, value: u64) {
+        let write = self.build_put(shard_id, key, value);
+        let result = self.call_leader(shard_id, ShardRequest::Write(write));
+        assert!(matches!(result, Ok(Reply::Outcome(WriteOutcome::Committed { .. }))), "got {result:?}");
+        self.acknowledged_values.insert((shard_id, key.to_owned()), value);
+    }
+
+    /// Writes `key_count` keys, one entry each.
+    #[track_caller]
+    pub fn put_values(&mut self, shard_id: ShardId, key_count: usize, value: u64) {
+        for index in 0..key_count {
+            self.put_value(shard_id, &format!("key-{index}"), value);
+        }
+    }
+
+    #[track_caller]
+    pub fn get_value(&mut self, shard_id: ShardId, key: &str) -> Option<u64> {
+        decode_value(self.call_leader(shard_id, self.build_get(shard_id, key)).unwrap())
+    }
+
+    #[track_caller]
+    pub fn assert_read_is_refused(&mut self, node_id: NodeId, shard_id: ShardId, key: &str) {
+        let result = self.call_node(node_id, shard_id, self.build_get(shard_id, key));
+        assert!(matches!(result, Err(Rejection::NotLeader { .. })), "node {node_id} answered {result:?}");
+    }
+
+    #[track_caller]
+    pub fn assert_acknowledged_values(&mut self) {
+        for ((shard_id, key), value) in self.acknowledged_values.clone() {
+            assert_eq!(self.get_value(shard_id, &key), Some(value), "key {key} of shard {shard_id}");
+        }
+    }
+
+    /// Ends all network faults. Then every shard must regain three identical voters with all acknowledged values.
+    #[track_caller]
+    pub fn assert_recovery(&mut self) {
+        self.network.remove_all_rules();
+        self.wait_for_health();
+        self.assert_acknowledged_values();
+        for group in self.get_map().iter_groups() {
+            // A replica that installs a later snapshot skips a verification, so the first entry may be lost on it.
+            let log_index = self.start_verification(group.id);
+            self.wait_until("every replica has caught up", |cluster| {
+                let find_index = |node_id| Some(cluster.find_replica(node_id, group.id)?.applied_index);
+                NODE_IDS.map(find_index).iter().all(|&index| index >= Some(log_index))
+            });
+            let log_index = self.start_verification(group.id);
+            let list_digests = |cluster: &Cluster| {
+                let find_digest = |node_id| cluster.find_replica(node_id, group.id)?.verification;
+                NODE_IDS.map(|node_id| find_digest(node_id).filter(|digest| digest.log_index == log_index))
+            };
+            self.wait_until("every replica has a digest", |cluster| !list_digests(cluster).contains(&None));
+            let digests = list_digests(self);
+            assert_eq!(digests, [digests[0]; 3], "the replicas of shard {} differ", group.id);
+        }
+    }
+
+    #[track_caller]
+    fn start_verification(&mut self, shard_id: ShardId) -> u64 {
+        match self.call_leader(shard_id, ShardRequest::StartVerification) {
+            Ok(Reply::VerificationStarted { log_index }) => log_index,
+            result => panic!("shard {shard_id} answered {result:?}"),
+        }
+    }
+}

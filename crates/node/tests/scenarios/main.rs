@@ -1,0 +1,14 @@
+//! Scripted failure scenarios on virtual time. docs/guarantees.md maps each safety rule to its tests.
+
+mod bootstrap;
+mod catch_up;
+mod crashes;
+mod damaged_disks;
+mod decoding;
+mod elections;
+mod harness;
+mod leases;
+mod load;
+mod replacement;
+mod slow_disks;
+mod writes;

@@ -1,0 +1,152 @@
+//! A node that comes back with an empty disk.
+
+use zonemeta_protocol::{ControlRequest, ControlResponse, NodeId, Reply, ShardId, ShardRequest};
+
+use crate::catch_up::restart_after_missed_writes;
+use crate::harness::*;
+
+fn wait_for_learner(cluster: &mut Cluster, leader: NodeId) {
+    cluster.wait_until("the leader has a learner", |c| {
+        !c.find_replica(leader, SHARD).unwrap().learners.is_empty()
+    });
+}
+
+#[test]
+fn rule_3_counts_no_learner_toward_lease() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    cluster[third].wipe_disk();
+    cluster.wait_for_message(SHARD, Kind::SnapshotChunk);
+    cluster.run_for(500 * MILLISECOND);
+    cluster.network.isolate_node(successor);
+    cluster.run_for(SECOND);
+    cluster.assert_read_is_refused(leader, SHARD, "key");
+    cluster.assert_recovery();
+}
+
+#[test]
+fn rule_3_needs_both_halves_of_joint_configuration_for_lease() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster[third].wipe_disk();
+    wait_for_learner(&mut cluster, leader);
+    let joint_index = cluster.get_applied_index(leader) + 1;
+    cluster
+        .wait_until("the configuration is joint", |cluster| cluster.get_applied_index(leader) == joint_index);
+    // The leader and the new replica are a majority of the new half only.
+    cluster.network.isolate_node(successor);
+    cluster.run_for(SECOND);
+    assert_eq!([leader, third].map(|node_id| cluster.get_applied_index(node_id)), [joint_index; 2]);
+    cluster.assert_read_is_refused(leader, SHARD, "key");
+    cluster.assert_recovery();
+}
+
+#[test]
+fn rule_3_keeps_voter_whose_original_disk_returns() {
+    let (mut cluster, [preferred, successor, _]) = Cluster::start();
+    cluster.put_value(SHARD, "key", 1);
+    cluster[preferred].power_off();
+    let original_disk = cluster[preferred].disk.copy_image();
+    let chunks = cluster.network.hold_packets(|header| header.kind == Kind::SnapshotChunk);
+    cluster[preferred].wipe_disk();
+    wait_for_learner(&mut cluster, successor);
+    cluster[preferred].replace_disk(original_disk);
+    cluster.network.remove_rule(chunks);
+    cluster.wait_until("the original disk leads", |cluster| cluster.find_leader(SHARD) == Some(preferred));
+    cluster.assert_recovery();
+    assert_eq!(cluster[preferred].get_node().unwrap().disk.get_disk_id(), cluster[preferred].disk_ids[0]);
+}
+
+#[test]
+fn rule_15_gives_no_vote_to_wiped_replica_that_acknowledged_write() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    let lag = cluster.network.isolate_replica(SHARD, successor);
+    cluster.put_value(SHARD, "key", 1);
+    cluster.network.isolate_node(leader);
+    cluster.network.remove_rule(lag);
+    cluster[third].wipe_disk();
+    cluster.run_for(SECOND);
+    cluster.assert_throughout(5 * SECOND, "the shard has no leader", |c| c.find_leader(SHARD).is_none());
+    assert!(cluster[third].get_node().is_some(), "the wiped node has not joined");
+    assert_eq!(cluster.find_replica(third, SHARD), None);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn rule_15_ignores_snapshot_for_replica_of_earlier_disk() {
+    let (mut cluster, [.., third]) = Cluster::start_with(0, force_snapshots);
+    let delayed_offers = cluster.network.hold_messages(SHARD, Kind::SnapshotOffer);
+    restart_after_missed_writes(&mut cluster, third);
+    cluster.wait_for_message(SHARD, Kind::SnapshotOffer);
+    // Without responses, the leader cannot add a learner for the new disk.
+    cluster.network.hold_messages(SHARD, Kind::AppendResponse);
+    cluster[third].wipe_disk();
+    cluster.run_for(2 * SECOND);
+    cluster.network.release_packets(delayed_offers);
+    cluster.assert_throughout(SECOND, "the node has no replica", |c| c.find_replica(third, SHARD).is_none());
+    cluster.assert_recovery();
+}
+
+#[test]
+fn rule_15_replaces_wiped_replica_without_controller() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.put_values(SHARD, 10, 1);
+    cluster.network.hold_packets(|header| header.shard_id == Some(ShardId::CONTROLLER));
+    cluster[third].wipe_disk();
+    cluster.wait_until("the new replica votes", |cluster| {
+        cluster.find_replica(third, SHARD).is_some_and(|replica| replica.voters == NODE_IDS)
+    });
+    cluster[leader].power_off();
+    assert_eq!(cluster.wait_for_leader(SHARD), successor);
+    cluster.put_value(SHARD, "key", 2);
+    cluster.assert_acknowledged_values();
+}
+
+#[test]
+fn rule_15_replaces_each_wiped_controller_voter() {
+    let (mut cluster, _) = Cluster::start();
+    cluster.put_values(SHARD, 10, 1);
+    let name = String::from("photos");
+    let creation = ControlRequest::CreateBucket { name: name.clone(), stripe_count: 4, creation_token: 7 };
+    let created = cluster.call_leader(ShardId::CONTROLLER, ShardRequest::Control(creation)).unwrap();
+    let Reply::Control(response) = &created else { panic!("got {created:?}") };
+    assert!(matches!(&**response, ControlResponse::Entry(entry) if entry.current.is_some()));
+    let cluster_id = cluster.get_map().cluster_id;
+    for node_id in cluster.get_preferred_nodes(ShardId::CONTROLLER) {
+        cluster[node_id].wipe_disk();
+        cluster.assert_recovery();
+        assert_eq!(cluster[node_id].get_node().unwrap().map.cluster_id, cluster_id);
+    }
+    let lookup = ShardRequest::Control(ControlRequest::GetBucket { name });
+    assert_eq!(cluster.call_leader(ShardId::CONTROLLER, lookup), Ok(created));
+}
+
+#[test]
+fn finish_replacement_after_any_node_restarts_at_each_entry() {
+    for entry_count in 0..3 {
+        for node_index in 0..3 {
+            let (mut cluster, nodes @ [leader, _, third]) = Cluster::start();
+            cluster.put_values(SHARD, 5, 1);
+            cluster[third].wipe_disk();
+            wait_for_learner(&mut cluster, leader);
+            let index = cluster.get_applied_index(leader) + entry_count;
+            cluster.wait_until("the entry is applied", |cluster| cluster.get_applied_index(leader) == index);
+            cluster[nodes[node_index]].cycle_power();
+            cluster.assert_recovery();
+            cluster.assert_disk_counts(Some(third));
+        }
+    }
+}
+
+#[test]
+fn finish_replacement_after_second_wipe_at_each_entry() {
+    for entry_count in 0..3 {
+        let (mut cluster, [leader, _, third]) = Cluster::start();
+        cluster.put_values(SHARD, 5, 1);
+        cluster[third].wipe_disk();
+        wait_for_learner(&mut cluster, leader);
+        let index = cluster.get_applied_index(leader) + entry_count;
+        cluster.wait_until("the entry is applied", |cluster| cluster.get_applied_index(leader) == index);
+        cluster[third].wipe_disk();
+        cluster.assert_recovery();
+    }
+}

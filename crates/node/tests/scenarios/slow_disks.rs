@@ -1,0 +1,71 @@
+//! A hung disk causes a failover. A slow one causes none.
+
+use std::time::Duration;
+
+use crate::harness::*;
+
+const SLOW_SYNC_LATENCY: Duration = Duration::from_millis(300);
+
+#[test]
+fn fail_over_from_leader_with_hung_fsync() {
+    for is_idle in [false, true] {
+        let (mut cluster, [leader, ..]) = Cluster::start();
+        cluster[leader].conditions.sync_latency = Duration::MAX;
+        if !is_idle {
+            cluster.submit_put(leader, SHARD, "pending", 1);
+        }
+        let failover_time = cluster.wait_for_failover(SHARD, leader);
+        assert!(failover_time < 3500 * MILLISECOND, "the failover took {failover_time:?}");
+        cluster.put_value(SHARD, "key", 1);
+        cluster[leader].conditions.sync_latency = STEP;
+        cluster.assert_recovery();
+    }
+}
+
+#[test]
+fn hold_no_election_while_fsync_takes_300_ms() {
+    for slow_node_count in [1, 3] {
+        let (mut cluster, nodes) = Cluster::start();
+        let election_count = cluster.count_elections();
+        for &node_id in &nodes[..slow_node_count] {
+            cluster[node_id].conditions.sync_latency = SLOW_SYNC_LATENCY;
+        }
+        let mut writes = Vec::new();
+        for value in 0..250 {
+            writes.push(cluster.submit_put(nodes[0], SHARD, &format!("key-{value}"), value));
+            cluster.assert_throughout(20 * MILLISECOND, "the leader serves", |cluster| {
+                cluster.find_leader(SHARD) == Some(nodes[0])
+            });
+        }
+        writes.into_iter().for_each(|write| cluster.wait_for_commit(write));
+        assert_eq!(cluster.count_elections(), election_count);
+    }
+}
+
+#[test]
+fn elect_one_leader_when_every_fsync_takes_300_ms() {
+    for seed in 0..4 {
+        let (mut cluster, [leader, successor, _]) = Cluster::start_with(seed, |_| ());
+        NODE_IDS.into_iter().for_each(|node_id| cluster[node_id].conditions.sync_latency = SLOW_SYNC_LATENCY);
+        cluster.put_values(SHARD, 2, 1);
+        let term = cluster.get_term(leader);
+        cluster[leader].power_off();
+        assert!(cluster.wait_for_failover(SHARD, leader) < 4 * SECOND);
+        cluster.put_values(SHARD, 5, 2);
+        assert_eq!(cluster.get_term(successor), term + 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn prefer_voter_with_healthy_disk_to_slow_successor() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster[successor].conditions.sync_latency = SLOW_SYNC_LATENCY;
+    cluster.put_value(SHARD, "key", 1);
+    cluster.run_for(4 * SECOND);
+    cluster[leader].power_off();
+    assert_eq!(cluster.wait_for_leader(SHARD), third);
+    cluster.assert_throughout(4 * SECOND, "the healthy voter leads", |c| c.find_leader(SHARD) == Some(third));
+    cluster[successor].conditions.sync_latency = STEP;
+    cluster.wait_until("the successor leads", |cluster| cluster.find_leader(SHARD) == Some(successor));
+    cluster.assert_acknowledged_values();
+}

@@ -1,0 +1,147 @@
+//! When a write is acknowledged, and what a rejection says about it.
+
+use std::time::Duration;
+
+use zonemeta_protocol::{Condition, Rejection, Reply, ShardRequest, WriteOutcome, WriteRequest};
+use zonemeta_storage::memory::EngineFaults;
+
+use crate::harness::*;
+
+fn get_outcome(cluster: &mut Cluster, write: &WriteRequest) -> WriteOutcome {
+    let request = ShardRequest::GetOutcome { position: write.position.clone(), uuid: write.uuid };
+    match cluster.call_leader(SHARD, request) {
+        Ok(Reply::Outcome(outcome)) => outcome,
+        result => panic!("expected an outcome, got {result:?}"),
+    }
+}
+
+#[test]
+fn rule_5_acknowledges_write_only_after_sync_in_two_zones() {
+    for hung_indexes in [[1, 2], [0, 1]] {
+        let (mut cluster, nodes) = Cluster::start();
+        hung_indexes.iter().for_each(|&index| cluster[nodes[index]].conditions.sync_latency = Duration::MAX);
+        let write = cluster.submit_put(nodes[0], SHARD, "key", 1);
+        // This spans several retransmissions, whose responses must wait for the sync too.
+        cluster.assert_throughout(SECOND, "the write is pending", |cluster| !cluster.has_response(write));
+        cluster[nodes[hung_indexes[0]]].conditions.sync_latency = STEP;
+        cluster.wait_for_commit(write);
+    }
+}
+
+#[test]
+fn rule_5_sends_no_vote_request_before_earlier_entries_are_synced() {
+    let (mut cluster, [leader, successor, _]) = Cluster::start();
+    cluster[successor].conditions.sync_latency = Duration::MAX;
+    cluster.put_value(SHARD, "key", 1);
+    let start = cluster.time;
+    cluster[leader].power_off();
+    cluster.run_for(1200 * MILLISECOND);
+    let messages =
+        cluster.list_packets(start, |header| header.from == successor && header.shard_id == Some(SHARD));
+    assert!(messages.iter().all(|header| header.kind == Kind::CheckLeader), "{messages:?}");
+    cluster[successor].conditions.sync_latency = STEP;
+    cluster.assert_acknowledged_values();
+}
+
+#[test]
+fn rule_5_sends_vote_only_after_its_sync() {
+    let (mut cluster, [leader, _, third]) = Cluster::start();
+    cluster[leader].power_off();
+    cluster.wait_for_message(SHARD, Kind::Vote);
+    cluster[third].conditions.sync_latency = Duration::MAX;
+    let start = cluster.time;
+    cluster.run_for(500 * MILLISECOND);
+    assert!(cluster.list_packets(start, |header| header.is_message(SHARD, Kind::VoteResponse)).is_empty());
+    cluster[third].conditions.sync_latency = STEP;
+    cluster.put_value(SHARD, "key", 1);
+}
+
+#[test]
+fn rule_6_serves_nothing_before_applying_entry_of_own_term() {
+    let (mut cluster, [leader, successor, _]) = Cluster::start();
+    cluster.put_value(SHARD, "key", 1);
+    let applied_index = cluster.get_applied_index(leader);
+    cluster[leader].power_off();
+    // Heartbeat responses still give the new leader its lease.
+    let rule = cluster.network.hold_messages(SHARD, Kind::AppendResponse);
+    cluster.wait_for_message(SHARD, Kind::HeartbeatResponse);
+    cluster.run_for(10 * MILLISECOND);
+    assert!(cluster.get_applied_index(successor) < applied_index, "the successor has applied the write");
+    cluster.assert_read_is_refused(successor, SHARD, "key");
+    cluster.network.remove_rule(rule);
+    cluster.assert_acknowledged_values();
+}
+
+#[test]
+fn rule_6_discards_evaluation_from_earlier_term() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    cluster[leader]
+        .disk
+        .set_engine_faults(EngineFaults { would_block_probability: 1.0, ..Default::default() });
+    cluster[leader].conditions.read_latency = Duration::MAX;
+    let write = WriteRequest { condition: Condition::IfAbsent, ..cluster.build_put(SHARD, "key", 1) };
+    let request_id = cluster.submit_request(leader, SHARD, ShardRequest::Write(write.clone()));
+    let isolation = cluster.network.isolate_node(leader);
+    cluster.wait_for_failover(SHARD, leader);
+    assert_eq!(cluster.wait_for_response(request_id), Err(Rejection::Indeterminate));
+    cluster.network.remove_rule(isolation);
+    cluster.wait_until("the first leader leads again", |cluster| cluster.find_leader(SHARD) == Some(leader));
+    // The read of the earlier term completes now.
+    cluster[leader].conditions.read_latency = STEP;
+    cluster.run_for(100 * MILLISECOND);
+    assert_eq!(cluster.get_value(SHARD, "key"), None);
+    assert_eq!(get_outcome(&mut cluster, &write), WriteOutcome::Aborted);
+}
+
+#[test]
+fn rule_6_redirects_write_instead_of_forwarding_it() {
+    let (mut cluster, [leader, successor, _]) = Cluster::start();
+    let (start, write) = (cluster.time, cluster.build_put(SHARD, "key", 1));
+    let result = cluster.call_node(successor, SHARD, ShardRequest::Write(write.clone()));
+    assert_eq!(result, Err(Rejection::NotLeader { leader: Some(leader) }));
+    cluster.run_for(500 * MILLISECOND);
+    let messages = cluster.list_packets(start, |header| header.shard_id == Some(SHARD));
+    assert!(messages.is_empty(), "{messages:?}");
+    assert_eq!(get_outcome(&mut cluster, &write), WriteOutcome::Aborted);
+}
+
+#[test]
+fn rule_9_reports_indeterminate_for_write_that_next_leader_commits() {
+    // The leader either loses its lease or hears of the next term first.
+    for is_lease_lost in [true, false] {
+        let (mut cluster, [leader, ..]) = Cluster::start();
+        cluster
+            .network
+            .hold_packets(move |header| header.to == leader && header.kind == Kind::AppendResponse);
+        let write = cluster.build_put(SHARD, "key", 1);
+        let request_id = cluster.submit_request(leader, SHARD, ShardRequest::Write(write.clone()));
+        cluster.wait_for_message(SHARD, Kind::AppendResponse);
+        if is_lease_lost {
+            cluster.network.isolate_node(leader);
+        } else {
+            cluster[leader].conditions.is_paused = true;
+        }
+        cluster.wait_for_failover(SHARD, leader);
+        cluster[leader].conditions.is_paused = false;
+        assert_eq!(cluster.wait_for_response(request_id), Err(Rejection::Indeterminate));
+        let outcome = get_outcome(&mut cluster, &write);
+        assert!(matches!(outcome, WriteOutcome::Committed { .. }), "got {outcome:?}");
+        assert_eq!(cluster.call_leader(SHARD, ShardRequest::Write(write)), Ok(Reply::Outcome(outcome)));
+        assert_eq!(cluster.get_value(SHARD, "key"), Some(1));
+    }
+}
+
+#[test]
+fn rule_9_never_commits_write_that_lookup_reported_as_aborted() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    let isolation = cluster.network.isolate_node(leader);
+    let write = cluster.build_put(SHARD, "key", 1);
+    let result = cluster.call_node(leader, SHARD, ShardRequest::Write(write.clone()));
+    assert_eq!(result, Err(Rejection::Indeterminate));
+    assert_eq!(get_outcome(&mut cluster, &write), WriteOutcome::Aborted);
+    cluster.network.release_packets(isolation);
+    cluster.assert_recovery();
+    let result = cluster.call_leader(SHARD, ShardRequest::Write(write));
+    assert_eq!(result, Ok(Reply::Outcome(WriteOutcome::Aborted)));
+    assert_eq!(cluster.get_value(SHARD, "key"), None);
+}
