@@ -41,7 +41,13 @@ impl Run<'_> {
         testbed.map(|testbed| testbed.start_faults(origin)).transpose()?;
         let (summaries, probe_log, usage) = std::thread::scope(|scope| {
             let load = scope.spawn(|| {
-                let phase = async |worker: &mut WorkerState| execute_schedule(worker, &context).await;
+                let phase = async |worker: &mut WorkerState| {
+                    // A kernel may pack threads that sleep often onto one core, which delays the schedule.
+                    if let Some(cores) = testbed.map(|testbed| testbed.get_generator_cores()) {
+                        zonemeta_testbed::set_thread_affinity(&[cores[worker.index % cores.len()]])?;
+                    }
+                    execute_schedule(worker, &context).await
+                };
                 run_parallel_phase(&mut self.load_workers, phase)
             });
             let probes = scope.spawn(|| {
