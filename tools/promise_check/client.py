@@ -75,6 +75,7 @@ async def exchange_bytes(address: str, data: bytes, timeout_s: float = 10) -> tu
 @contextlib.asynccontextmanager
 async def limit_response_time(timeout_s: float) -> AsyncIterator[None]:
     loop = asyncio.get_running_loop()
+    timer: asyncio.TimerHandle
 
     def handle_tick(remaining_count: int) -> None:
         nonlocal timer

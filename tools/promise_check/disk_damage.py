@@ -1,10 +1,14 @@
 """Changes to the data directory of a node that is not running."""
 
+import os
 import random
 import shutil
 from pathlib import Path
 
+LOG_PATTERN = "disk-*/log/*"
+TABLE_PATTERN = "disk-*/engine/*.sst"
 FLIPS_PER_FILE = 8
+BLOCK_BYTES = 4096
 
 
 def empty_directory(directory: Path) -> None:
@@ -17,21 +21,59 @@ def restore_directory(directory: Path, backup_directory: Path) -> None:
     backup_directory.rename(directory)
 
 
-def flip_bytes(directory: Path, pattern: str, generator: random.Random) -> list[str]:
-    """Damages one nonempty file that matches `pattern`; returns the changed positions.
+def flip_bit(path: Path, offset: int) -> None:
+    with path.open("r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
 
-    Only nonzero bytes change, because padding and preallocated space hold no data.
-    """
-    paths = [path for path in sorted(directory.glob(pattern)) if path.is_file()]
-    paths = [path for path in paths if path.stat().st_size]
-    if not paths:
-        return []
-    path = generator.choice(paths)
+
+def flip_bytes(path: Path, generator: random.Random) -> None:
+    """Only nonzero bytes change, because padding and preallocated space hold no data."""
     content = path.read_bytes()
     candidates = (generator.randrange(len(content)) for _ in range(10_000))
-    offsets = [offset for offset in candidates if content[offset]][:FLIPS_PER_FILE]
-    with path.open("r+b") as file:
-        for offset in offsets:
-            file.seek(offset)
-            file.write(bytes([content[offset] ^ 1 << generator.randrange(8)]))
-    return [f"{path.relative_to(directory)}@{offset}" for offset in offsets]
+    for offset in [offset for offset in candidates if content[offset]][:FLIPS_PER_FILE]:
+        flip_bit(path, offset)
+
+
+def damage_file(directory: Path, pattern: str, action: str, generator: random.Random) -> str | None:
+    """Applies `action` to one nonempty file that matches `pattern`; returns its path, if there is one."""
+    paths = [path for path in sorted(directory.glob(pattern)) if path.stat().st_size]
+    if not paths:
+        return None
+    path = generator.choice(paths)
+    if action == "flip":
+        flip_bytes(path, generator)
+    elif action == "truncate":
+        os.truncate(path, generator.randrange(path.stat().st_size))
+    else:
+        path.unlink()
+    return str(path.relative_to(directory))
+
+
+def read_log_files(directory: Path) -> dict[int, bytes]:
+    """Returns the contents by inode number, which survives the renaming of a reused segment."""
+    contents = {}
+    for path in directory.glob(LOG_PATTERN):
+        try:
+            contents[path.stat().st_ino] = path.read_bytes()
+        except FileNotFoundError:
+            continue
+    return contents
+
+
+def flip_recent_log_bit(directory: Path, earlier_contents: dict[int, bytes]) -> str | None:
+    """Damages the median block among those written since `earlier_contents` was read.
+
+    Intact batches follow that block, so the damage is distinguishable from a torn tail.
+    """
+    changed_blocks = []
+    for path in sorted(directory.glob(LOG_PATTERN)):
+        content, earlier = path.read_bytes(), earlier_contents.get(path.stat().st_ino, b"")
+        for offset in range(0, len(content) - BLOCK_BYTES, BLOCK_BYTES):
+            block = content[offset : offset + BLOCK_BYTES]
+            if any(block[:64]) and block != earlier[offset : offset + BLOCK_BYTES]:
+                changed_blocks.append((path, offset + 10))
+    if not changed_blocks:
+        return None
+    path, offset = changed_blocks[len(changed_blocks) // 2]
+    flip_bit(path, offset)
+    return f"{path.relative_to(directory)}@{offset}"

@@ -19,11 +19,15 @@ from workload import build_put
 WRITE_AVAILABILITY_LIMIT_S = 10
 RECOVERY_TIMEOUT_S = 120
 MAX_PROBE_KEY_CANDIDATES = 20_000
-DAMAGE_PATTERNS = {
-    "flip_log_bytes": "disk-*/log/*",
-    "flip_table_bytes": "**/*.sst",
-    "flip_manifest_bytes": "**/MANIFEST-*",
-    "flip_identity_bytes": "identity",
+FILE_DAMAGES = {
+    "flip_log": (disk_damage.LOG_PATTERN, "flip"),
+    "flip_table": (disk_damage.TABLE_PATTERN, "flip"),
+    "flip_manifest": ("disk-*/engine/MANIFEST-*", "flip"),
+    "flip_identity": ("identity", "flip"),
+    "truncate_log": (disk_damage.LOG_PATTERN, "truncate"),
+    "truncate_manifest": ("disk-*/engine/MANIFEST-*", "truncate"),
+    "delete_log_segment": (disk_damage.LOG_PATTERN, "delete"),
+    "delete_table": (disk_damage.TABLE_PATTERN, "delete"),
 }
 
 
@@ -38,7 +42,7 @@ class FaultInjector:
         self.violations: list[Violation] = []
 
     def list_scenarios(self) -> dict[str, Callable[[], Awaitable[None]]]:
-        damages = ("empty_disk", "restore_disk")
+        damages = ("empty_disk", "restore_disk", "flip_recent_log")
         return {
             "kill_zone": partial(self.lose_zone, signal.SIGKILL),
             "pause_zone": partial(self.lose_zone, signal.SIGSTOP),
@@ -46,7 +50,9 @@ class FaultInjector:
             "pause_repeatedly": self.pause_repeatedly,
             "restart_repeatedly": self.restart_repeatedly,
             "alternate_zones": self.alternate_zones,
-            **{name: partial(self.damage_disk, name) for name in (*damages, *DAMAGE_PATTERNS)},
+            **{name: partial(self.damage_disk, name) for name in ("empty_disk", "restore_disk", *FILE_DAMAGES)},
+            "restore_disk_with_all_killed": self.restore_with_all_killed,
+            "interrupt_rebuild": self.interrupt_rebuild,
             **{f"{name}_with_stale_zone": partial(self.isolate_damage, name) for name in damages},
         }
 
@@ -96,6 +102,8 @@ class FaultInjector:
         for node in nodes:
             if signal_number == signal.SIGSTOP:
                 node.send_signal(signal.SIGCONT)
+                pause = next(outage for outage in reversed(self.outages) if outage.node_id == node.id)
+                pause.end_s = time.monotonic()
             else:
                 self.cluster.restart_node(node)
 
@@ -118,10 +126,12 @@ class FaultInjector:
             if call.status != 200 or not is_fully_replicated(call.response):
                 last_state = f"get_status returned {call.response}"
                 return False
-            exit_status, output = await self.cluster.run_command("admin", "verify")
+            exit_status, output = await self.cluster.run_command("--json", "admin", "verify")
             last_state = f"admin verify exited with {exit_status}: {output}"
+            if '"mismatch"' in output:
+                self.violations.append(Violation("replicas", output))
             if exit_status:
-                self.events[-1].setdefault("verify_failures", []).append(output[-300:])
+                self.events[-1]["incomplete_verify_count"] = self.events[-1].get("incomplete_verify_count", 0) + 1
             return exit_status == 0
 
         try:
@@ -197,8 +207,10 @@ class FaultInjector:
         directory = node.data_directory
         if name == "empty_disk":
             return partial(disk_damage.empty_directory, directory)
-        if name in DAMAGE_PATTERNS:
-            return partial(disk_damage.flip_bytes, directory, DAMAGE_PATTERNS[name], self.random)
+        if name in FILE_DAMAGES:
+            return partial(disk_damage.damage_file, directory, *FILE_DAMAGES[name], self.random)
+        if name == "flip_recent_log":
+            return partial(disk_damage.flip_recent_log_bit, directory, disk_damage.read_log_files(directory))
         backup_directory = self.cluster.directory / "backup"
         signal_number = self.random.choice((signal.SIGKILL, signal.SIGSTOP))
         self.stop_nodes([node], signal_number)
@@ -229,8 +241,30 @@ class FaultInjector:
         signal_number = self.random.choice((signal.SIGKILL, signal.SIGSTOP))
         self.stop_nodes(stale_zone, signal_number)
         await self.measure_write_availability(stale_zone)
+        await asyncio.sleep(1)
         self.stop_nodes([node, *current_zone], signal.SIGKILL)
         self.revive_nodes(stale_zone, signal_number)
         self.restart_with_damage(node, apply_damage)
         await asyncio.sleep(4)
         self.revive_nodes(current_zone, signal.SIGKILL)
+
+    async def restore_with_all_killed(self) -> None:
+        """No peer remembers the rollback in memory, so only persisted witnesses can detect it."""
+        node = self.random.choice(self.cluster.nodes)
+        apply_damage = await self.prepare_damage("restore_disk", node)
+        self.stop_nodes(self.cluster.nodes, signal.SIGKILL)
+        self.restart_with_damage(node, apply_damage)
+        self.revive_nodes([other for other in self.cluster.nodes if other is not node], signal.SIGKILL)
+
+    async def interrupt_rebuild(self) -> None:
+        """Restarts zones, and empties the same disk again, while that disk is being rebuilt."""
+        node = self.random.choice(self.cluster.nodes)
+        apply_damage = await self.prepare_damage("empty_disk", node)
+        for _ in range(3):
+            self.stop_nodes([node], signal.SIGKILL)
+            self.restart_with_damage(node, apply_damage)
+            await asyncio.sleep(self.random.uniform(0.3, 2))
+            zone = self.shuffle_zones()[0]
+            self.stop_nodes(zone, signal.SIGKILL)
+            self.revive_nodes(zone, signal.SIGKILL)
+            await asyncio.sleep(self.random.uniform(0.3, 2))
