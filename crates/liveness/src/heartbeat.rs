@@ -19,6 +19,7 @@ pub struct Heartbeat {
     pub(crate) wall_ms: u64,
     /// Whether the sender's workers and log make progress, and the receiver's frames reach it.
     pub(crate) is_healthy: bool,
+    pub(crate) is_draining: bool,
     pub(crate) disk: DiskCondition,
     /// What the sender has seen of the receiver's disks.
     pub(crate) witnesses: WitnessList,
@@ -39,6 +40,8 @@ pub(crate) struct Echo {
 pub struct DiskCondition {
     /// The recent time from submitting a log write to its sync.
     pub sync_latency: Duration,
+    /// Whether syncs have been slow for long enough that leaders should avoid the node.
+    pub is_slow: bool,
     /// Whether too little space is left for new objects.
     pub is_full: bool,
 }

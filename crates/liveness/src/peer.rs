@@ -103,6 +103,7 @@ impl Peer {
         self.view.witnesses.record_witness(heartbeat.sender);
         self.view.wall_offset_ms = (heartbeat.wall_ms as i64).saturating_sub((now.0 / 1_000_000) as i64);
         self.view.disk = heartbeat.disk;
+        self.view.is_draining = heartbeat.is_draining;
         if let Some((epoch, duration)) = echo.support {
             let expires_at = echo.sent_at + duration.min(2 * SUPPORT_DURATION).mul_f64(1.0 - DRIFT_MARGIN);
             self.view.received_support = Some(Support { epoch, expires_at });

@@ -7,8 +7,8 @@ use zonemeta_protocol::{ClusterId, MonotonicTime, NodeId, Now};
 
 use crate::peer::Peer;
 use crate::{
-    DiskCondition, DiskHistory, HEARTBEAT_INTERVAL, Heartbeat, LivenessView, PeerView, STALL_TIMEOUT,
-    SUPPORT_DURATION, Witness, WitnessList, WorkerReport,
+    DiskCondition, DiskHistory, HEARTBEAT_INTERVAL, Heartbeat, LivenessView, STALL_TIMEOUT, SUPPORT_DURATION,
+    Witness, WitnessList, WorkerReport,
 };
 
 /// A node starts after this many heartbeat intervals, which exceeds [`SUPPORT_DURATION`] by more than the
@@ -40,6 +40,7 @@ pub struct Liveness {
     position: Witness,
     peers: BTreeMap<NodeId, Peer>,
     workers: Vec<WorkerHealth>,
+    is_draining: bool,
     round_count: u64,
     next_round_at: MonotonicTime,
     objection: Option<String>,
@@ -64,6 +65,7 @@ impl Liveness {
             position,
             peers: peers.into_iter().map(|(id, list)| (id, Peer::new(id, list, first_epoch))).collect(),
             workers: vec![WorkerHealth::default(); worker_count],
+            is_draining: false,
             round_count: 0,
             next_round_at: MonotonicTime::default(),
             objection: None,
@@ -75,6 +77,11 @@ impl Liveness {
 
     pub fn get_view(&self) -> Arc<LivenessView> {
         self.view.clone()
+    }
+
+    /// Announces that the node is about to stop, so that its leaders move away and none moves to it.
+    pub fn start_drain(&mut self) {
+        self.is_draining = true;
     }
 
     pub fn handle_heartbeat(&mut self, now: Now, heartbeat: Heartbeat) {
@@ -116,11 +123,7 @@ impl Liveness {
         }
         let mut view = self.build_view();
         if view != *self.view {
-            let get_epochs = |peer: &PeerView| {
-                (peer.incarnation, peer.granted_epoch, peer.received_support.map(|support| support.epoch))
-            };
-            output.is_urgent = view.is_started != self.view.is_started
-                || !view.peers.iter().map(get_epochs).eq(self.view.peers.iter().map(get_epochs));
+            output.is_urgent = !view.is_equivalent(&self.view);
             view.generation += u64::from(output.is_urgent);
             self.view = Arc::new(view);
             output.view = Some(self.view.clone());
@@ -144,6 +147,7 @@ impl Liveness {
                 .map(|worker| worker.disk.sync_latency)
                 .max()
                 .unwrap_or_default(),
+            is_slow: self.workers.iter().any(|worker| worker.disk.is_slow),
             is_full: self.workers.iter().any(|worker| worker.disk.is_full),
         }
     }
@@ -152,6 +156,7 @@ impl Liveness {
         LivenessView {
             is_started: self.is_started(),
             generation: self.view.generation,
+            is_draining: self.is_draining,
             disk: self.get_disk_condition(),
             peers: self.peers.values().map(Peer::get_view).collect(),
         }
@@ -171,6 +176,7 @@ impl Liveness {
             sent_at: now.monotonic,
             wall_ms: now.wall_ms,
             is_healthy: is_healthy && peer.is_receiving_frames(now.monotonic),
+            is_draining: self.is_draining,
             disk,
             witnesses: peer.get_witnesses().clone(),
             echo: peer.build_echo(),

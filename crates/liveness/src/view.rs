@@ -28,6 +28,8 @@ pub struct PeerView {
     pub heard_at: MonotonicTime,
     /// The peer's wall clock minus the local monotonic clock.
     pub wall_offset_ms: i64,
+    /// Whether the peer is about to stop.
+    pub is_draining: bool,
     pub disk: DiskCondition,
     pub witnesses: WitnessList,
 }
@@ -37,14 +39,27 @@ pub struct LivenessView {
     /// False until support granted before a restart has expired and peers have had time to object to the
     /// disk. No replica sends or receives a message before then.
     pub is_started: bool,
-    /// Increases when `is_started`, a peer's incarnation or a support epoch changes.
+    /// Increases with every change that can affect a binding or the choice of a leader.
     pub generation: u64,
+    /// Whether this node is about to stop.
+    pub is_draining: bool,
     pub disk: DiskCondition,
     /// Sorted by node ID.
     pub peers: Vec<PeerView>,
 }
 
 impl LivenessView {
+    /// Whether the two views may share a generation.
+    pub(crate) fn is_equivalent(&self, other: &LivenessView) -> bool {
+        let summarize_node = |view: &LivenessView| (view.is_started, view.is_draining, view.disk.is_slow);
+        let summarize_peer = |peer: &PeerView| {
+            let received_epoch = peer.received_support.map(|support| support.epoch);
+            (peer.incarnation, peer.granted_epoch, received_epoch, peer.is_draining, peer.disk.is_slow)
+        };
+        summarize_node(self) == summarize_node(other)
+            && self.peers.iter().map(summarize_peer).eq(other.peers.iter().map(summarize_peer))
+    }
+
     pub fn find_peer(&self, node_id: NodeId) -> Option<&PeerView> {
         self.peers.binary_search_by_key(&node_id, |peer| peer.node_id).ok().map(|index| &self.peers[index])
     }

@@ -9,6 +9,12 @@ use std::time::Duration;
 use zonemeta_protocol::MonotonicTime;
 use zonemeta_storage::LogPosition;
 
+/// A disk is slow after this many consecutive syncs above the threshold, so that one stall moves no leader.
+const SLOW_SYNC_COUNT: u32 = 3;
+const SLOW_SYNC_THRESHOLD: Duration = Duration::from_millis(100);
+/// A disk stays slow for this long afterwards, so that an intermittent fault moves its leaders once.
+const SLOW_DISK_PENALTY: Duration = Duration::from_secs(10);
+
 struct Checkpoint {
     write_number: u64,
     /// No later than the sequence at which that write is synced.
@@ -23,6 +29,8 @@ pub(crate) struct LogProgress {
     synced_number: u64,
     submitted_at: MonotonicTime,
     sync_latency: Duration,
+    slow_sync_count: u32,
+    slow_until: MonotonicTime,
     checkpoint_bytes: u64,
     /// All workers count the whole log's bytes, so their checkpoints share one engine flush.
     checkpoint_count: u64,
@@ -37,6 +45,8 @@ impl LogProgress {
             synced_number: 0,
             submitted_at: MonotonicTime::default(),
             sync_latency: Duration::ZERO,
+            slow_sync_count: 0,
+            slow_until: MonotonicTime::default(),
             checkpoint_bytes,
             checkpoint_count: 0,
             checkpoint: None,
@@ -60,6 +70,10 @@ impl LogProgress {
         self.find_oldest_unsynced_time().map_or(Duration::ZERO, |since| now - since).max(self.sync_latency)
     }
 
+    pub fn is_disk_slow(&self, now: MonotonicTime) -> bool {
+        now < self.slow_until
+    }
+
     pub fn record_submission(&mut self, now: MonotonicTime, write_number: u64) {
         self.unsynced.push_back((write_number, now));
         self.submitted_at = now;
@@ -69,6 +83,11 @@ impl LogProgress {
         if let Some(submitted_at) = self.find_oldest_unsynced_time() {
             // The estimate rises at once and decays by half per sync.
             self.sync_latency = (now - submitted_at).max(self.sync_latency / 2);
+            self.slow_sync_count =
+                if now - submitted_at > SLOW_SYNC_THRESHOLD { self.slow_sync_count + 1 } else { 0 };
+            if self.slow_sync_count >= SLOW_SYNC_COUNT {
+                self.slow_until = now + SLOW_DISK_PENALTY;
+            }
         }
         while self.unsynced.pop_front_if(|&mut (number, _)| number <= write_number).is_some() {}
         self.synced_number = write_number;

@@ -23,6 +23,9 @@ pub struct NodeSettings {
     pub retained_log_bytes: usize,
     /// Puts are refused when less is free. Defaults to 5% of the disk, between 256 MiB and 4 GiB.
     pub min_free_bytes: Option<u64>,
+    /// A worker that receives this many Raft messages in 50 ms delays its own to batch them. The default is
+    /// above what a few sequential clients cause, so their latency does not grow.
+    pub busy_message_count: usize,
     pub log: LogOptions,
     pub replication: ReplicationSettings,
 }
@@ -39,6 +42,7 @@ impl NodeSettings {
             checkpoint_bytes: 64 << 20,
             retained_log_bytes: 256 << 20,
             min_free_bytes: None,
+            busy_message_count: 150,
             log: LogOptions::default(),
             replication: ReplicationSettings::default(),
         }

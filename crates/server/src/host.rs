@@ -1,6 +1,7 @@
 //! The state that a node's threads share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use zonemeta_protocol::{ClusterId, Hello, WIRE_VERSION};
 use zonemeta_transport::TlsContext;
@@ -18,6 +19,8 @@ pub(crate) struct Environment {
     pub metrics: Metrics,
     pub max_client_count: usize,
     pub log_limiter: LogLimiter,
+    /// Set by the first SIGTERM or SIGINT.
+    pub is_draining: AtomicBool,
 }
 
 /// Lasts for one phase: joining, or membership. Connections do not outlive it, so a member's peer frames

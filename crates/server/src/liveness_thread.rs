@@ -1,5 +1,7 @@
 //! Drives [`Liveness`]. This thread does not log, because standard error may be a file on a stalled disk.
 
+use std::sync::atomic::Ordering;
+
 use crossbeam_channel::Receiver;
 use zonemeta_liveness::{Liveness, WorkerReport};
 use zonemeta_transport::read_clocks;
@@ -30,6 +32,9 @@ pub(crate) fn run_liveness(
             liveness.handle_heartbeat(read_clocks(), heartbeat);
         });
         handle_reports(&mut liveness);
+        if host.environment.is_draining.load(Ordering::Relaxed) {
+            liveness.start_drain();
+        }
         let output = liveness.poll(read_clocks());
         if let Some(objection) = output.objection {
             terminator.abandon_disk(&objection);

@@ -119,6 +119,11 @@ impl Metrics {
         !workers.is_empty() && workers.iter().all(|worker| worker.as_ref().is_some_and(is_worker_ready))
     }
 
+    /// Whether no running worker has a leader to transfer away.
+    pub fn is_drained(&self) -> bool {
+        self.workers.lock().unwrap().iter().flatten().all(|(_, statistics)| statistics.is_drained)
+    }
+
     pub fn encode_text(&self) -> String {
         self.ready.set(self.is_ready().into());
         let mut text = String::new();

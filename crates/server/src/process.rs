@@ -2,12 +2,22 @@
 
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::sync::LazyLock;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use anyhow::Context;
 use rustix::process::{Signal, parent_process_death_signal, set_parent_process_death_signal};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
+use zonemeta_liveness::HEARTBEAT_INTERVAL;
+
+use crate::host::Environment;
+
+/// A worker transfers ten leaders per second, and leads 24 shards after a zone loss.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long a drained node keeps redirecting clients and finishing HTTP requests.
+const REDIRECT_TIME: Duration = Duration::from_millis(200);
 
 /// Read at startup, because the link no longer names a file once an upgrade has replaced the executable.
 static EXECUTABLE_PATH: LazyLock<PathBuf> =
@@ -19,8 +29,9 @@ static PARENT_DEATH_SIGNAL: LazyLock<Option<Signal>> =
 
 /// Makes a panic in any thread or task abort the process, and SIGTERM and SIGINT end it.
 ///
-/// Everything that a node has acknowledged is durable, so there is nothing to finish before an exit.
-pub(crate) fn install_handlers() -> anyhow::Result<()> {
+/// Everything that a node has acknowledged is durable, so an exit is safe at any time. The first signal lets
+/// the node transfer its leaders away, which spares clients a failover. A second one ends it at once.
+pub(crate) fn install_handlers(environment: Arc<Environment>) -> anyhow::Result<()> {
     LazyLock::force(&EXECUTABLE_PATH);
     LazyLock::force(&PARENT_DEATH_SIGNAL);
     let report_panic = std::panic::take_hook();
@@ -35,15 +46,30 @@ pub(crate) fn install_handlers() -> anyhow::Result<()> {
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?)
     };
     spawn_thread("signals".into(), move || {
-        runtime.block_on(async {
+        let mut receive_signal = async || {
             tokio::select! {
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}
             }
+        };
+        runtime.block_on(async {
+            receive_signal().await;
+            tracing::info!("stopping on a signal");
+            tokio::select! {
+                () = receive_signal() => {}
+                _ = tokio::time::timeout(DRAIN_TIMEOUT, drain_node(&environment)) => {}
+            }
         });
-        tracing::info!("stopping on a signal");
         exit_process(0)
     })
+}
+
+async fn drain_node(environment: &Environment) {
+    environment.is_draining.store(true, Ordering::Relaxed);
+    while !environment.metrics.is_drained() {
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+    }
+    tokio::time::sleep(REDIRECT_TIME).await;
 }
 
 pub(crate) fn build_runtime() -> std::io::Result<Runtime> {

@@ -45,7 +45,6 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         heartbeat_codec,
     };
 
-    install_handlers()?;
     tracing::info!(node_id = %config.id, %listen_address, %http_address, has_tls, "starting");
     let environment = Arc::new(Environment {
         config,
@@ -53,7 +52,9 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         metrics: Metrics::new(),
         max_client_count: raise_descriptor_limit(),
         log_limiter: LogLimiter::default(),
+        is_draining: false.into(),
     });
+    install_handlers(environment.clone())?;
     let client = start_http(environment.clone(), http_listener)?;
     open_and_serve(environment, sockets, client).map_err(|error| exit_with_error(error))
 }

@@ -21,7 +21,7 @@ const CATALOG_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Maintenance {
-    tick_at: MonotonicTime,
+    pub tick_at: MonotonicTime,
     slow_tick_at: MonotonicTime,
     witnesses_written_at: MonotonicTime,
     catalog_request_at: MonotonicTime,
@@ -44,13 +44,15 @@ impl Maintenance {
 
 impl Worker {
     pub fn get_deadline(&self) -> MonotonicTime {
-        self.maintenance.tick_at
+        let has_work = !self.dirty_shards.is_empty() || !self.environment.log_buffer.is_empty();
+        self.batching.find_deadline(has_work).into_iter().fold(self.maintenance.tick_at, MonotonicTime::min)
     }
 
     pub(super) fn handle_tick(&mut self) -> StorageResult<()> {
         let now = self.environment.now.monotonic;
         self.maintenance.tick_at = now + HEARTBEAT_INTERVAL;
         self.environment.write_pressure = self.environment.engine.get_write_pressure()?;
+        self.batching.handle_tick(self.node.settings.busy_message_count);
         self.send_report();
         if self.environment.view.is_started {
             self.tick_shards()?;
@@ -112,12 +114,13 @@ impl Worker {
     }
 
     fn send_report(&mut self) {
-        let sync_latency = self.log.estimate_sync_latency(self.environment.now.monotonic);
+        let now = self.environment.now.monotonic;
+        let (sync_latency, is_slow) = (self.log.estimate_sync_latency(now), self.log.is_disk_slow(now));
         self.outbox.effects.push(Effect::Report(WorkerReport {
             worker_index: self.index,
             log_sequence: self.log.get_sequence(),
             unsynced_since: self.log.find_oldest_unsynced_time(),
-            disk: DiskCondition { sync_latency, is_full: self.maintenance.is_disk_full },
+            disk: DiskCondition { sync_latency, is_slow, is_full: self.maintenance.is_disk_full },
             senders: std::mem::take(&mut self.senders),
         }));
     }

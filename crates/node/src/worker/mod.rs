@@ -18,6 +18,7 @@ use zonemeta_storage::{LogPosition, StorageResult};
 use self::maintenance::Maintenance;
 pub use self::requests::get_worker_index;
 use crate::admission::Outbox;
+use crate::batching::Batching;
 use crate::checkpoint::LogProgress;
 use crate::disk::Genesis;
 use crate::effect::JobResult;
@@ -39,6 +40,8 @@ pub(crate) struct NodeContext {
 pub struct WorkerStatistics {
     /// Whether the node has passed its startup checks and the worker holds all of its voters.
     pub is_ready: bool,
+    /// Whether the node is draining, and the worker leads no shard that another node could take.
+    pub is_drained: bool,
     /// Elections won since the start, including transfers.
     pub election_count: u64,
     /// Leadership transfers ordered since the start.
@@ -60,6 +63,7 @@ pub struct Worker {
     /// Shards that wait for a log sync.
     unsynced_shards: BTreeSet<ShardId>,
     log: LogProgress,
+    batching: Batching,
     /// The senders of frames since the last report.
     senders: Vec<(NodeId, Witness)>,
     frame_sent_at: BTreeMap<NodeId, MonotonicTime>,
@@ -85,6 +89,7 @@ impl Worker {
         let mut worker = Worker {
             index,
             log: LogProgress::new(position, node.settings.checkpoint_bytes),
+            batching: Batching::default(),
             maintenance: Maintenance::new(index, &node),
             node,
             environment,
@@ -122,21 +127,28 @@ impl Worker {
     /// entries, frames and log writes its requests need.
     pub fn collect_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> StorageResult<()> {
         self.environment.now = now;
-        self.advance_shards()?;
-        if now.monotonic >= self.get_deadline() {
-            self.handle_tick()?;
+        let is_tick_due = now.monotonic >= self.maintenance.tick_at;
+        if self.batching.take_frame_slot(now.monotonic) || is_tick_due {
             self.advance_shards()?;
+            if is_tick_due {
+                self.handle_tick()?;
+                self.advance_shards()?;
+            }
+            self.drive_checkpoint();
+            self.send_frames();
+            self.submit_log_write();
         }
-        self.drive_checkpoint();
-        self.send_frames();
-        self.submit_log_write();
         self.outbox.take_effects(effects);
         Ok(())
     }
 
     pub fn get_statistics(&self) -> WorkerStatistics {
         WorkerStatistics {
-            is_ready: self.environment.view.is_started && self.maintenance.has_all_voters,
+            is_ready: self.environment.view.is_started
+                && !self.environment.view.is_draining
+                && self.maintenance.has_all_voters,
+            is_drained: self.environment.view.is_draining
+                && !self.shards.values().any(|shard| shard.replica.has_transfer_target(&self.environment)),
             election_count: self.environment.election_count,
             transfer_count: self.environment.transfer_count,
             leader_count: self.shards.values().filter(|shard| shard.is_leader()).count() as u64,
@@ -237,7 +249,9 @@ impl Worker {
     }
 
     fn submit_log_write(&mut self) {
-        if self.environment.log_buffer.is_empty() {
+        if self.environment.log_buffer.is_empty()
+            || !self.batching.take_log_slot(self.environment.now.monotonic)
+        {
             return;
         }
         let number = self.environment.log_write_number;

@@ -21,6 +21,7 @@ impl Worker {
                     return Ok(());
                 }
                 self.record_sender(from, sender);
+                self.batching.count_messages(messages.len());
                 if self.environment.view.is_started {
                     messages.into_iter().try_for_each(|message| self.handle_message(from, message))?;
                 }

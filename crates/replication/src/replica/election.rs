@@ -92,13 +92,8 @@ impl Replica {
     }
 
     fn schedule_first_campaign(&mut self, environment: &mut Environment, failed_node: Option<NodeId>) {
-        let successor = self.header.descriptor.nodes.iter().copied().find(|&node_id| {
-            let is_live = node_id == environment.node_id
-                || (Some(node_id) != failed_node && self.is_voter_node_live(environment, node_id));
-            is_live && !self.has_slow_disk(environment, node_id)
-        });
         self.election.campaign_count = 0;
-        if successor == Some(environment.node_id) {
+        if self.is_successor(environment, failed_node) {
             self.start_campaign(environment);
         } else {
             self.delay_campaign(environment);

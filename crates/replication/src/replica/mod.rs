@@ -6,6 +6,7 @@ mod apply;
 mod election;
 mod leadership;
 mod persistence;
+mod preference;
 mod replacement;
 mod snapshot_receiver;
 mod snapshot_sender;

@@ -11,9 +11,6 @@ use crate::{Environment, MedianClock};
 
 /// A leader's node that has been silent for three heartbeats has probably failed.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(150);
-/// A disk is slow if its sync latency exceeds both this and [`SLOW_DISK_FACTOR`] times the fastest voter's.
-const SLOW_DISK_LATENCY: Duration = Duration::from_millis(100);
-const SLOW_DISK_FACTOR: u32 = 4;
 
 /// Where a replica that cannot serve a request expects it to be served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,19 +54,6 @@ impl Replica {
         environment: &'a Environment,
     ) -> impl Iterator<Item = &'a PeerView> {
         self.header.membership.iter_voters().filter_map(|voter| Self::find_live_member(environment, voter))
-    }
-
-    pub(super) fn is_voter_node_live(&self, environment: &Environment, node_id: NodeId) -> bool {
-        self.iter_live_voters(environment).any(|peer| peer.node_id == node_id)
-    }
-
-    /// Whether leadership should avoid `node_id`, which is this node or a peer.
-    pub(super) fn has_slow_disk(&self, environment: &Environment, node_id: NodeId) -> bool {
-        let view = &environment.view;
-        let latency = view.find_peer(node_id).map_or(view.disk, |peer| peer.disk).sync_latency;
-        let peer_latencies = self.iter_live_voters(environment).map(|peer| peer.disk.sync_latency);
-        latency > SLOW_DISK_LATENCY
-            && latency / SLOW_DISK_FACTOR > peer_latencies.fold(view.disk.sync_latency, Duration::min)
     }
 
     /// Ignores disk IDs: a replica that has not applied a replacement yet learns of it by campaigning.

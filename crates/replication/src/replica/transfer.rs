@@ -1,4 +1,5 @@
-//! Returns leadership to the most preferred voter that can take it.
+//! Moves leadership to the best voter that can take it: back to the preferred node, or away from a node that
+//! is stopping or whose disk is slow.
 //!
 //! The leader first stops accepting requests and finishes those in progress, so that none ends with an
 //! unknown outcome. It then gives up its lease and orders the target to campaign.
@@ -8,7 +9,6 @@ use std::time::Duration;
 use zonemeta_protocol::MonotonicTime;
 
 use super::Replica;
-use crate::membership::Role;
 use crate::{Environment, ReplicaId};
 
 /// The time allowed for each of the two phases, apart from log syncs.
@@ -37,12 +37,14 @@ impl Replica {
             self.expire_transfer(environment);
             return true;
         }
-        let Some(target) = self.find_preferred_voter(environment) else { return false };
-        if environment.transfer_pacer.is_available(now) && self.can_transfer_to(environment, target) {
+        let targets = self.list_transfer_targets(environment);
+        if environment.transfer_pacer.is_available(now)
+            && let Some(target) = targets.iter().find(|target| self.can_transfer_to(environment, target.id))
+        {
             environment.transfer_pacer.reserve_time(now, TRANSFER_INTERVAL);
-            self.set_transfer(environment, target, false);
+            self.set_transfer(environment, target.id, false);
         }
-        true
+        !targets.is_empty()
     }
 
     fn set_transfer(&mut self, environment: &Environment, target: ReplicaId, is_ordered: bool) {
@@ -78,20 +80,6 @@ impl Replica {
         }
     }
 
-    fn find_preferred_voter(&self, environment: &Environment) -> Option<ReplicaId> {
-        let preferred_nodes =
-            self.header.descriptor.nodes.iter().take_while(|&&id| id != environment.node_id);
-        preferred_nodes.copied().find_map(|node_id| {
-            let member = self.header.membership.members.iter().find(|member| {
-                member.id.get_node_id() == node_id
-                    && member.role == Role::Voter
-                    && Self::find_live_member(environment, member).is_some()
-                    && !self.has_slow_disk(environment, node_id)
-            });
-            member.map(|member| member.id)
-        })
-    }
-
     fn can_transfer_to(&mut self, environment: &Environment, target: ReplicaId) -> bool {
         let now = environment.now.monotonic;
         let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(target));
@@ -100,7 +88,7 @@ impl Replica {
         let is_stable =
             peer.is_some_and(|peer| now - peer.granted_since >= environment.settings.leader_return_delay);
         is_bound
-            && is_stable
+            && (is_stable || environment.view.is_draining)
             && self.is_caught_up(target)
             && self.get_serving_term().is_some()
             && !self.node.raft.has_pending_conf()

@@ -1,0 +1,65 @@
+//! Ranks the voters of a shard as leaders. Every replica ranks from the same heartbeats, so all usually agree.
+
+use zonemeta_protocol::NodeId;
+
+use super::Replica;
+use crate::Environment;
+use crate::membership::{Member, Role};
+
+/// The lower rank is preferred. Fields are compared in order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_draining: bool,
+    is_slow: bool,
+    /// The node's index in the shard descriptor.
+    preference: usize,
+}
+
+impl Replica {
+    /// Returns `None` for a voter that is not live.
+    fn rank_voter(&self, environment: &Environment, voter: &Member) -> Option<Rank> {
+        let (is_draining, disk) = if voter.id == self.header.replica_id {
+            (environment.view.is_draining, environment.view.disk)
+        } else {
+            Self::find_live_member(environment, voter).map(|peer| (peer.is_draining, peer.disk))?
+        };
+        let preference = self.header.descriptor.nodes.iter().position(|&id| id == voter.id.get_node_id())?;
+        Some(Rank { is_draining, is_slow: disk.is_slow, preference })
+    }
+
+    /// Returns the live voters, this replica included, best first.
+    fn rank_voters(&self, environment: &Environment) -> Vec<(Rank, Member)> {
+        let voters = self.header.membership.iter_voters();
+        let mut ranked: Vec<_> =
+            voters.filter_map(|voter| Some((self.rank_voter(environment, voter)?, *voter))).collect();
+        ranked.sort_by_key(|&(rank, _)| rank);
+        ranked
+    }
+
+    /// Whether this replica should campaign first, now that the leader on `failed_node` has failed.
+    pub(super) fn is_successor(&self, environment: &Environment, failed_node: Option<NodeId>) -> bool {
+        let mut ids = self.rank_voters(environment).into_iter().map(|(_, voter)| voter.id);
+        ids.find(|id| Some(id.get_node_id()) != failed_node) == Some(self.header.replica_id)
+    }
+
+    /// Returns the voters that should lead instead of this one, best first.
+    pub(super) fn list_transfer_targets(&self, environment: &Environment) -> Vec<Member> {
+        let ranked = self.rank_voters(environment);
+        let fast_count = ranked.iter().filter(|(rank, _)| !rank.is_slow).count();
+        // While every quorum includes a slow disk, a transfer would pause the shard and gain nothing.
+        let has_fast_quorum = fast_count > self.header.descriptor.nodes.len() / 2;
+        if !has_fast_quorum && !environment.view.is_draining {
+            return Vec::new();
+        }
+        let better = ranked.into_iter().take_while(|(_, voter)| voter.id != self.header.replica_id);
+        better
+            .filter(|(rank, voter)| !rank.is_draining && voter.role == Role::Voter)
+            .map(|(_, voter)| voter)
+            .collect()
+    }
+
+    /// Whether this replica leads, and is or will be transferring leadership.
+    pub fn has_transfer_target(&self, environment: &Environment) -> bool {
+        self.leadership.is_some() && !self.list_transfer_targets(environment).is_empty()
+    }
+}
