@@ -196,7 +196,8 @@ impl World {
             let machine = &self.machines[peer];
             let conditions = &machine.conditions;
             let paused_until = conditions.process_paused_until.max(conditions.liveness_paused_until);
-            let is_running = paused_until < self.get_time() && !machine.may_report_io_error();
+            let is_running = paused_until.max(conditions.draining_until) < self.get_time()
+                && !machine.may_report_io_error();
             let Some(member) = machine.get_member().filter(|_| is_running) else {
                 return false;
             };

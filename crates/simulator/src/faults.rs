@@ -47,6 +47,7 @@ use Injection::{Damage, Network, Nodes};
 pub static FAULTS: &[Fault] = &[
     define_fault("crash", Nodes(|world, node, end| world.kill_process(node, StopKind::Crash, end))),
     define_fault("power_loss", Nodes(|world, node, end| world.kill_process(node, StopKind::PowerLoss, end))),
+    define_fault("graceful_stop", Nodes(World::drain_node)),
     define_fault("process_pause", Nodes(|world, node, end| world.get_conditions(node).process_paused_until = end)),
     define_fault("liveness_pause", Nodes(|world, node, end| world.get_conditions(node).liveness_paused_until = end)),
     define_fault("worker_pause", Nodes(World::pause_worker)),
@@ -78,6 +79,7 @@ pub enum FaultEvent {
     InjectNext,
     BlockLinks(Vec<Link>),
     UnblockLinks(Vec<Link>),
+    StopIfDrained { node: usize, process_number: u32 },
     EndIoErrors { node: usize },
     RestoreCapacity { node: usize },
     EndWritePressure { node: usize },
@@ -95,6 +97,7 @@ impl World {
             FaultEvent::InjectNext => self.inject_next_fault(),
             FaultEvent::BlockLinks(links) => self.network.block_links(&links),
             FaultEvent::UnblockLinks(links) => self.network.unblock_links(&links),
+            FaultEvent::StopIfDrained { node, process_number } => self.stop_if_drained(node, process_number),
             FaultEvent::EndIoErrors { node } => self.end_io_errors(node),
             FaultEvent::RestoreCapacity { node } => {
                 self.machines[node].disk.fs.set_capacity(MemoryFileSystem::DEFAULT_CAPACITY_BYTES);
@@ -172,6 +175,31 @@ impl World {
     pub fn kill_process(&mut self, node: usize, kind: StopKind, end_time: Nanos) {
         if !matches!(self.machines[node].process, Process::Stopped) {
             self.stop_process(node, kind, end_time - self.get_time());
+        }
+    }
+
+    /// The process stops once it is drained, or at `end_time`.
+    fn drain_node(&mut self, node: usize, end_time: Nanos) {
+        let Some(member) = self.machines[node].get_member_mut() else { return };
+        member.liveness.liveness.start_drain();
+        self.wake_liveness(node, self.get_time());
+        self.get_conditions(node).draining_until = end_time;
+        self.stop_if_drained(node, self.machines[node].process_number);
+    }
+
+    fn stop_if_drained(&mut self, node: usize, process_number: u32) {
+        let (machine, time) = (&self.machines[node], self.get_time());
+        let Some(member) = machine.get_member().filter(|_| machine.process_number == process_number) else {
+            return;
+        };
+        let end_time = machine.conditions.draining_until;
+        if time >= end_time || member.workers.iter().all(|thread| thread.worker.get_statistics().is_drained) {
+            self.kill_process(node, StopKind::Crash, end_time.max(time));
+        } else {
+            self.schedule_fault_event(
+                end_time.min(time + 20 * MILLISECOND),
+                FaultEvent::StopIfDrained { node, process_number },
+            );
         }
     }
 

@@ -31,6 +31,7 @@ pub struct Conditions {
     pub process_paused_until: Nanos,
     pub workers_paused_until: [Nanos; MAX_WORKER_COUNT],
     pub liveness_paused_until: Nanos,
+    pub draining_until: Nanos,
     pub disk_hung_until: Nanos,
     pub disk_slow_until: Nanos,
     /// A process that starts before this time may see an I/O error, and report it later.

@@ -97,6 +97,7 @@ impl Scenario {
         settings.outcome_retention = self.outcome_retention;
         settings.checkpoint_bytes = random.draw_log_uniform(16 << 10..=1 << 20);
         settings.retained_log_bytes = random.choose_item(&[0, 2 << 10, 16 << 10, 1 << 20]);
+        settings.busy_message_count = random.choose_item(&[0, 5, 150]);
         settings.min_free_bytes = Some(8 << 20);
         settings.log.segment_bytes = random.draw_log_uniform(8 << 10..=128 << 10);
         settings.replication.snapshot_chunk_bytes = random.choose_item(&[2 << 10, 8 << 10, 64 << 10]);
