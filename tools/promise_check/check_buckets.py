@@ -61,6 +61,8 @@ def check_buckets(calls: list[Call], histories: KeyHistories) -> Iterator[Violat
     for call in calls:
         if "bucket" in call.request:
             buckets[call.request["bucket"]].append(call)
+        elif call.get_error_code() == "no_such_bucket":
+            buckets[call.request["request_id"].partition(":")[2].partition("/")[0]].append(call)
         if call.operation == "delete_bucket" and call.status == 200:
             absence = Observation(call.start_s, call.end_s, is_absent, [call])
             for history in histories[call.request["bucket"]].values():

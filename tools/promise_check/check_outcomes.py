@@ -22,7 +22,7 @@ class Write:
         return [call for call in self.list_calls() if "version" in call.response]
 
     def list_errors(self, code: str) -> list[Call]:
-        return [call for call in self.attempts if call.get_error_code() == code]
+        return [call for call in self.list_calls() if call.get_error_code() == code]
 
     def list_outcomes(self, outcome: str) -> list[Call]:
         return [call for call in self.lookups if call.response.get("outcome") == outcome]
@@ -66,9 +66,9 @@ def list_contradictions(write: Write) -> Iterator[str]:
         yield "a write got request_aborted without a lookup"
     if write.list_outcomes("expired"):
         yield "an outcome expired within the retention period"
-    result_s = get_first_end(commits + failures)
+    result_s = get_first_end(commits + failures + write.list_outcomes("not_committed"))
     if any(call.start_s > result_s for call in write.list_errors("no_such_bucket")):
-        yield "a replay got no_such_bucket instead of the first result"
+        yield "a replay or lookup got no_such_bucket instead of the recorded outcome"
     acknowledgements = (call for call in write.attempts if call.status == 200)
     if any(call.response["request_id"] != request["request_id"] for call in acknowledgements):
         yield "a response has another request_id"

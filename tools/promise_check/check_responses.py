@@ -21,6 +21,7 @@ DEFINITIVE_ERRORS = {
     "delete_object": OBJECT_WRITE_ERRORS,
     "get_object": {"no_such_key", "no_such_bucket"},
     "list_objects": {"no_such_bucket"},
+    "get_outcome": {"no_such_bucket"},
     "create_bucket": {"bucket_exists"},
     "delete_bucket": {"no_such_bucket", "bucket_not_empty"},
 }

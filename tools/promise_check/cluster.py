@@ -26,6 +26,8 @@ class Node:
     data_directory: Path
     command: list[str]
     pidfd: int
+    # Set once this program has restarted the node. Before that, dev.log has its exit status.
+    process: subprocess.Popen[bytes] | None = None
 
     def send_signal(self, signal_number: int) -> None:
         with contextlib.suppress(ProcessLookupError):
@@ -113,7 +115,8 @@ class Cluster:
         if not node.has_exited(30_000):
             raise RunError(f"node {node.id} is still running 30 s after its signal")
         os.close(node.pidfd)
-        node.pidfd = os.pidfd_open(self.spawn_process(node.command, f"node-{node.id}.log").pid)
+        node.process = self.spawn_process(node.command, f"node-{node.id}.log")
+        node.pidfd = os.pidfd_open(node.process.pid)
 
     async def run_command(self, *arguments: str) -> tuple[int, str]:
         """Runs the command line against this cluster; returns its exit status and output."""

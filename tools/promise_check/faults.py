@@ -118,7 +118,8 @@ class FaultInjector:
             nonlocal last_state
             for node in self.cluster.nodes:
                 if node.has_exited():
-                    raise RunError(f"node {node.id} exited without a signal")
+                    exit_status = node.process.poll() if node.process else "in dev.log"
+                    raise RunError(f"node {node.id} exited without a fault, with status {exit_status}")
                 if not await node.is_ready():
                     last_state = f"node {node.id} is not ready"
                     return False
@@ -126,13 +127,13 @@ class FaultInjector:
             if call.status != 200 or not is_fully_replicated(call.response):
                 last_state = f"get_status returned {call.response}"
                 return False
-            exit_status, output = await self.cluster.run_command("--json", "admin", "verify")
-            last_state = f"admin verify exited with {exit_status}: {output}"
+            verify_status, output = await self.cluster.run_command("--json", "admin", "verify")
+            last_state = f"admin verify exited with {verify_status}: {output}"
             if '"mismatch"' in output:
                 self.violations.append(Violation("replicas", output))
-            if exit_status:
+            if verify_status:
                 self.events[-1]["incomplete_verify_count"] = self.events[-1].get("incomplete_verify_count", 0) + 1
-            return exit_status == 0
+            return verify_status == 0
 
         try:
             await wait_until(is_recovered, RECOVERY_TIMEOUT_S, "the cluster has recovered")
