@@ -149,3 +149,49 @@ fn release_log_while_one_shard_is_busy_and_others_are_idle() {
     assert!(segment_counts.iter().all(|&count| count < 20), "{segment_counts:?}");
     assert_recovery_from_power_loss(&mut cluster);
 }
+
+#[test]
+fn keep_log_until_engine_is_flushed() {
+    let (mut cluster, _) = Cluster::start_with(0, checkpoint_often);
+    NODE_IDS.into_iter().for_each(|node_id| cluster[node_id].conditions.background_latency = 10 * SECOND);
+    cluster.put_values(SHARD, 20, 1);
+    // Idle workers take part in the checkpoint within a second.
+    cluster.run_for(2500 * MILLISECOND);
+    cluster.put_values(SHARD, 20, 2);
+    cluster.run_for(2500 * MILLISECOND);
+    NODE_IDS.into_iter().for_each(|node_id| cluster[node_id].conditions.background_latency = STEP);
+    assert_recovery_from_power_loss(&mut cluster);
+}
+
+#[test]
+fn keep_unapplied_entry_of_idle_worker_while_other_worker_releases_log() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start_with(0, checkpoint_often);
+    cluster.network.isolate_replica(SHARD, successor);
+    cluster.put_value(SHARD, "key", 1);
+    cluster.put_values(ShardId(2), 15, 1);
+    assert!(cluster.get_applied_index(third) < cluster.get_applied_index(leader));
+    cluster[leader].power_off();
+    cluster[third].cycle_power();
+    cluster.network.remove_all_rules();
+    cluster.assert_acknowledged_values();
+}
+
+#[test]
+fn apply_no_log_entry_to_partial_snapshot_after_restart() {
+    // Only the first leader truncates its log.
+    let (mut cluster, [leader, _, third]) = Cluster::start_with(0, |settings| {
+        if settings.node_id == NodeId(1) {
+            force_snapshots(settings);
+        }
+    });
+    assert_eq!(leader, NodeId(1));
+    cluster.put_value(SHARD, "unchanged", 1);
+    restart_after_missed_writes(&mut cluster, third);
+    cluster.wait_for_message(SHARD, Kind::SnapshotChunk);
+    cluster[third].get_node().unwrap().engine.flush().unwrap();
+    cluster[leader].power_off();
+    cluster[third].cycle_power();
+    cluster.put_value(SHARD, "key", 1);
+    cluster[leader].power_on();
+    cluster.assert_recovery();
+}

@@ -41,19 +41,28 @@ fn rule_3_needs_both_halves_of_joint_configuration_for_lease() {
 }
 
 #[test]
-fn rule_3_keeps_voter_whose_original_disk_returns() {
-    let (mut cluster, [preferred, successor, _]) = Cluster::start();
+fn rule_3_removes_learner_instead_of_leader_whose_original_disk_returned() {
+    let (mut cluster, [preferred, successor, third]) = Cluster::start();
     cluster.put_value(SHARD, "key", 1);
     cluster[preferred].power_off();
     let original_disk = cluster[preferred].disk.copy_image();
     let chunks = cluster.network.hold_packets(|header| header.kind == Kind::SnapshotChunk);
     cluster[preferred].wipe_disk();
     wait_for_learner(&mut cluster, successor);
+    cluster[successor].power_off();
     cluster[preferred].replace_disk(original_disk);
     cluster.network.remove_rule(chunks);
-    cluster.wait_until("the original disk leads", |cluster| cluster.find_leader(SHARD) == Some(preferred));
+    // The third node passes on the learner's entry, and fails before it can remove the learner.
+    assert_eq!(cluster.wait_for_leader(SHARD), third);
+    cluster[third].power_off();
+    cluster[successor].power_on();
+    assert_eq!(cluster.wait_for_leader(SHARD), preferred);
+    let term = cluster.get_term(preferred);
+    // A shard has one learner at a time, so this replacement proves that the first learner is gone.
+    cluster.run_for(SECOND);
+    cluster[third].wipe_disk();
     cluster.assert_recovery();
-    assert_eq!(cluster[preferred].get_node().unwrap().disk.get_disk_id(), cluster[preferred].disk_ids[0]);
+    assert_eq!((cluster.find_leader(SHARD), cluster.get_term(preferred)), (Some(preferred), term));
 }
 
 #[test]

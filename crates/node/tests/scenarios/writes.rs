@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use zonemeta_protocol::{Condition, Rejection, Reply, ShardRequest, WriteOutcome, WriteRequest};
+use zonemeta_protocol::{
+    Condition, Rejection, Reply, ShardRequest, WriteOutcome, WriteRequest, build_uuid, get_uuid_time_ms,
+};
 use zonemeta_storage::memory::EngineFaults;
 
 use crate::harness::*;
@@ -84,10 +86,15 @@ fn rule_6_discards_evaluation_from_earlier_term() {
     let isolation = cluster.network.isolate_node(leader);
     cluster.wait_for_failover(SHARD, leader);
     assert_eq!(cluster.wait_for_response(request_id), Err(Rejection::Indeterminate));
+    cluster.put_value(SHARD, "other", 1);
     cluster.network.remove_rule(isolation);
     cluster.wait_until("the first leader leads again", |cluster| cluster.find_leader(SHARD) == Some(leader));
-    // The read of the earlier term completes now.
+    // The read of the earlier term completes now, just before a read of this term.
+    let other = WriteRequest { condition: Condition::IfAbsent, ..cluster.build_put(SHARD, "other", 2) };
+    let request_id = cluster.submit_request(leader, SHARD, ShardRequest::Write(other));
+    cluster.run_step();
     cluster[leader].conditions.read_latency = STEP;
+    assert_eq!(cluster.wait_for_response(request_id), Ok(Reply::Outcome(WriteOutcome::PreconditionFailed)));
     cluster.run_for(100 * MILLISECOND);
     assert_eq!(cluster.get_value(SHARD, "key"), None);
     assert_eq!(get_outcome(&mut cluster, &write), WriteOutcome::Aborted);
@@ -144,4 +151,19 @@ fn rule_9_never_commits_write_that_lookup_reported_as_aborted() {
     let result = cluster.call_leader(SHARD, ShardRequest::Write(write));
     assert_eq!(result, Ok(Reply::Outcome(WriteOutcome::Aborted)));
     assert_eq!(cluster.get_value(SHARD, "key"), None);
+}
+
+#[test]
+fn rule_10_judges_request_ids_by_median_clock_of_voters() {
+    const DAY_MS: i64 = 86_400_000;
+    for offset_ms in [-DAY_MS, DAY_MS] {
+        let (mut cluster, [leader, ..]) = Cluster::start();
+        cluster[leader].conditions.wall_offset_ms = offset_ms;
+        cluster.run_for(SECOND);
+        cluster.put_value(SHARD, "key", 1);
+        let mut write = cluster.build_put(SHARD, "key", 2);
+        write.uuid = build_uuid(get_uuid_time_ms(write.uuid) + DAY_MS as u64, [0; 10]);
+        let result = cluster.call_leader(SHARD, ShardRequest::Write(write));
+        assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "got {result:?}");
+    }
 }
