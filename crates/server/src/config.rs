@@ -13,7 +13,6 @@ const ZONE_COUNT: usize = 3;
 const MAX_NODE_COUNT: usize = 1000;
 const MAX_ZONE_NAME_BYTES: usize = 63;
 const MAX_HOST_BYTES: usize = 253;
-const DEFAULT_ROUND_INTERVAL_US: u64 = 2000;
 
 /// An absent optional field takes the default in `docs/configuration.md`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,8 +24,6 @@ pub struct NodeConfig {
     pub listen_address: Option<String>,
     pub http_address: String,
     pub worker_count: Option<usize>,
-    /// The shortest time between two rounds of a busy worker. Zero serves every packet at once.
-    pub round_interval_us: Option<u64>,
     /// Used only when the cluster bootstraps.
     pub shards_per_node: Option<usize>,
     pub cache_mib: Option<usize>,
@@ -79,7 +76,6 @@ impl NodeConfig {
             listen_address: None,
             http_address,
             worker_count: None,
-            round_interval_us: None,
             shards_per_node: None,
             cache_mib: None,
             compaction_mib_s: None,
@@ -113,7 +109,6 @@ impl NodeConfig {
         split_address("listen_address", self.get_listen_address())?;
         split_address("http_address", &self.http_address)?;
         validate_option("worker_count", self.worker_count, 1, 256)?;
-        validate_option("round_interval_us", self.round_interval_us, 0, 10_000)?;
         validate_option("shards_per_node", self.shards_per_node, 1, 1024)?;
         validate_option("cache_mib", self.cache_mib, 8, 1 << 24)?;
         validate_option("compaction_mib_s", self.compaction_mib_s, 1, 1 << 20)?;
@@ -135,10 +130,6 @@ impl NodeConfig {
             return Duration::ZERO;
         }
         Duration::from_secs_f64(self.get_zone_rtt_ms() / 2000.0)
-    }
-
-    pub(crate) fn get_round_interval(&self) -> Duration {
-        Duration::from_micros(self.round_interval_us.unwrap_or(DEFAULT_ROUND_INTERVAL_US))
     }
 
     fn get_zone_rtt_ms(&self) -> f64 {

@@ -90,9 +90,8 @@ impl Inbox {
     }
 
     /// Fills `inputs`, which is empty, with one round of inputs. The view comes first, and is at least as
-    /// recent as any view that was published before one of the other inputs arrived. Returns the number of
-    /// requests.
-    pub fn take_inputs(&self, inputs: &mut Vec<Input>) -> usize {
+    /// recent as any view that was published before one of the other inputs arrived.
+    pub fn take_inputs(&self, inputs: &mut Vec<Input>) {
         let mut queues = self.queues.lock().unwrap();
         std::mem::swap(&mut queues.priority_inputs, inputs);
         queues.peer_bytes = 0;
@@ -107,7 +106,6 @@ impl Inbox {
         if let Some(view) = view {
             inputs.insert(0, Input::Liveness(view));
         }
-        request_count
     }
 }
 

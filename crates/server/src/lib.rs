@@ -30,7 +30,6 @@ mod metrics;
 mod peer_connections;
 mod process;
 mod resources;
-mod round_pacer;
 mod startup;
 mod termination;
 mod worker_thread;

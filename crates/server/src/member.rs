@@ -3,7 +3,7 @@
 use std::net::{TcpListener, UdpSocket};
 use std::sync::Arc;
 
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::Handle;
 use zonemeta_client::Client;
 use zonemeta_node::{Node, Worker};
 
@@ -16,7 +16,6 @@ use crate::listener::accept_sockets;
 use crate::liveness_thread::run_liveness;
 use crate::log_thread::run_log;
 use crate::process::{build_runtime, spawn_thread};
-use crate::round_pacer::RoundPacer;
 use crate::termination::Terminator;
 use crate::worker_thread::{WorkerDriver, WorkerServices};
 
@@ -87,15 +86,10 @@ pub(crate) fn run_member(
 
 fn start_workers(workers: Vec<Worker>, services: &WorkerServices) -> anyhow::Result<Vec<Handle>> {
     let start_worker = |(worker_index, worker)| {
-        let pacer = Arc::new(RoundPacer::new(services.host.environment.config.get_round_interval()));
-        let driver = WorkerDriver::new(worker, worker_index, services.clone(), pacer.clone());
-        let runtime = Builder::new_current_thread()
-            .enable_all()
-            .on_thread_park(move || pacer.wait_for_next_round())
-            .build()?;
+        let runtime = build_runtime()?;
         let handle = runtime.handle().clone();
         // A spawned task queues behind the readers that were woken before it; a `block_on` future would not.
-        let task = runtime.spawn(driver.run_worker());
+        let task = runtime.spawn(WorkerDriver::new(worker, worker_index, services.clone()).run_worker());
         spawn_thread(format!("worker-{worker_index}"), move || Ok(runtime.block_on(task)?))?;
         Ok(handle)
     };

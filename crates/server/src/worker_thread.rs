@@ -18,7 +18,6 @@ use crate::host::Host;
 use crate::job_pool::JobPool;
 use crate::log_thread::LogCommand;
 use crate::peer_connections::PeerConnections;
-use crate::round_pacer::RoundPacer;
 use crate::termination::Terminator;
 
 /// The clocks are read once for this many inputs.
@@ -40,29 +39,15 @@ pub(crate) struct WorkerDriver {
     worker: Worker,
     worker_index: usize,
     services: WorkerServices,
-    pacer: Arc<RoundPacer>,
     peers: PeerConnections,
     responses: Vec<(ConnectionId, Response)>,
     read_jobs: Vec<Job>,
 }
 
 impl WorkerDriver {
-    pub fn new(
-        worker: Worker,
-        worker_index: usize,
-        services: WorkerServices,
-        pacer: Arc<RoundPacer>,
-    ) -> WorkerDriver {
+    pub fn new(worker: Worker, worker_index: usize, services: WorkerServices) -> WorkerDriver {
         let peers = PeerConnections::new(services.host.clone());
-        WorkerDriver {
-            worker,
-            worker_index,
-            services,
-            pacer,
-            peers,
-            responses: Vec::new(),
-            read_jobs: Vec::new(),
-        }
+        WorkerDriver { worker, worker_index, services, peers, responses: Vec::new(), read_jobs: Vec::new() }
     }
 
     pub async fn run_worker(mut self) {
@@ -76,8 +61,7 @@ impl WorkerDriver {
         let mut timer = PreciseTimer::new()?;
         let (mut inputs, mut effects) = (Vec::new(), Vec::new());
         loop {
-            let request_count = inbox.take_inputs(&mut inputs);
-            self.pacer.record_round(read_monotonic_clock(), request_count);
+            inbox.take_inputs(&mut inputs);
             self.handle_inputs(&mut inputs)?;
             self.worker.collect_effects(read_clocks(), &mut effects)?;
             self.dispatch_effects(&mut effects);
