@@ -24,10 +24,11 @@ const ORANGE: RGBColor = RGBColor(230, 159, 0);
 const VERMILION: RGBColor = RGBColor(213, 94, 0);
 const PURPLE: RGBColor = RGBColor(204, 121, 167);
 const GRAY: RGBColor = RGBColor(150, 150, 150);
-const ACTION_COLORS: [(Action, RGBColor); 6] = [
+const ACTION_COLORS: [(Action, RGBColor); 7] = [
     (Action::Kill, VERMILION),
     (Action::Wipe, PURPLE),
     (Action::Restart, GREEN),
+    (Action::Stop, GRAY),
     (Action::Pause, SKY_BLUE),
     (Action::Partition, BLUE),
     (Action::SlowDisk, ORANGE),

@@ -119,6 +119,10 @@ fn begin_fault(fault: &Fault, node: &Node) {
     match fault.action {
         Action::Kill | Action::Wipe | Action::Pause => node.supervisor.send_signal(Signal::STOP),
         Action::Restart => node.supervisor.kill_process(),
+        Action::Stop => {
+            node.supervisor.expect_exit();
+            node.supervisor.send_signal(Signal::TERM);
+        }
         Action::SlowDisk => set_sync_delay(node, fault.fsync_delay_ms.unwrap_or(0.0)),
         Action::Partition => {}
     }
@@ -135,7 +139,7 @@ fn complete_fault(fault: &Fault, node: &Node) -> Result<()> {
             node.supervisor.wait_for_exit();
             node.start_process()
         }
-        Action::Pause | Action::Partition | Action::SlowDisk => Ok(()),
+        Action::Stop | Action::Pause | Action::Partition | Action::SlowDisk => Ok(()),
     }
 }
 
@@ -148,6 +152,11 @@ fn end_fault(fault: &Fault, node: &Node, limits: DiskLimits) -> Result<()> {
             node.supervisor.wait_for_exit();
             if fault.action == Action::Wipe { node.disk.erase() } else { node.disk.remount() }?;
             node.cgroups.set_disk_limits(limits)?;
+        }
+        Action::Stop => {
+            node.supervisor.kill_process();
+            node.supervisor.wait_for_exit();
+            node.start_process()?;
         }
         Action::Pause => node.supervisor.send_signal(Signal::CONT),
         Action::SlowDisk => set_sync_delay(node, 0.0),

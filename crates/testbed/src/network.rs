@@ -90,7 +90,7 @@ impl Firewall {
                 }
                 rules
             }
-            Action::Restart | Action::Pause | Action::SlowDisk => String::new(),
+            Action::Restart | Action::Stop | Action::Pause | Action::SlowDisk => String::new(),
         }
     }
 

@@ -66,6 +66,7 @@ pub enum Action {
     Kill,
     Wipe,
     Restart,
+    Stop,
     Pause,
     Partition,
     SlowDisk,

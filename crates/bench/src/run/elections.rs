@@ -64,9 +64,15 @@ impl<'a> ElectionCounter<'a> {
     /// Returns how often a fault has ended each node's process.
     fn count_stops(&self) -> Vec<usize> {
         let mut stop_counts = vec![0; self.testbed.get_nodes().len()];
-        for event in self.testbed.get_fault_events().iter().filter(|event| !event.is_revert) {
+        for event in &self.testbed.get_fault_events() {
             let fault = &self.faults[event.fault_index];
-            if matches!(fault.action, Action::Kill | Action::Wipe | Action::Restart) {
+            // A process that got SIGTERM keeps answering while it drains.
+            let has_ended = match fault.action {
+                Action::Kill | Action::Wipe | Action::Restart => !event.is_revert,
+                Action::Stop => event.is_revert,
+                Action::Pause | Action::Partition | Action::SlowDisk => false,
+            };
+            if has_ended {
                 fault.get_targets(stop_counts.len()).into_iter().for_each(|index| stop_counts[index] += 1);
             }
         }
