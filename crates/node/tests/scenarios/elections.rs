@@ -160,3 +160,78 @@ fn fail_over_without_controller() {
     assert!(cluster.wait_for_failover(SHARD, leader) < SECOND);
     cluster.put_value(SHARD, "key", 1);
 }
+
+#[track_caller]
+fn assert_at_most_one_election_per_shard(cluster: &mut Cluster) {
+    let terms = cluster.list_served_terms();
+    cluster.run_for(4 * SECOND);
+    assert!(cluster.write_for(500 * MILLISECOND, 10 * SECOND) < 20 * MILLISECOND);
+    let final_terms = cluster.list_served_terms();
+    assert!(
+        terms.iter().zip(&final_terms).all(|(first, last)| last - first <= 1),
+        "{terms:?} {final_terms:?}"
+    );
+}
+
+#[test]
+fn move_each_leader_at_most_once_while_link_between_two_zones_is_faulty() {
+    for (from, to) in [(0, 1), (1, 0), (0, 2), (2, 0)] {
+        for (is_one_way, is_data_only) in [(false, false), (true, false), (false, true), (true, true)] {
+            let (mut cluster, nodes) = Cluster::start_with(0, |settings| settings.shards_per_node = 2);
+            let link = (nodes[from], nodes[to]);
+            cluster.network.hold_packets(move |header| {
+                let is_on_link =
+                    (header.from, header.to) == link || (!is_one_way && (header.to, header.from) == link);
+                is_on_link && !(is_data_only && header.kind == Kind::NodeHeartbeat)
+            });
+            assert_at_most_one_election_per_shard(&mut cluster);
+        }
+    }
+}
+
+#[test]
+fn move_each_leader_at_most_once_while_worker_is_hung() {
+    let (mut cluster, [leader, ..]) = Cluster::start_with(0, |settings| settings.shards_per_node = 2);
+    cluster[leader].conditions.are_workers_paused = true;
+    assert_at_most_one_election_per_shard(&mut cluster);
+}
+
+#[test]
+fn elect_leaders_between_two_restarted_nodes_while_third_is_isolated() {
+    for (seed, downtime_ms) in (0..).zip([0, 130, 470, 2010]) {
+        for [first, isolated, last] in
+            [[0, 1, 2], [0, 2, 1], [1, 2, 0]].map(|order| order.map(|i| NODE_IDS[i]))
+        {
+            let (mut cluster, _) = Cluster::start_with(seed, |settings| settings.shards_per_node = 2);
+            let (start, map) = (cluster.time, cluster.get_map());
+            for time_ms in 0..=800 + downtime_ms {
+                match time_ms {
+                    0 => cluster[first].power_off(),
+                    150 => _ = cluster.network.isolate_node(isolated),
+                    800 => cluster[last].power_off(),
+                    _ => {}
+                }
+                for (node_id, stop_ms) in [(first, 0), (last, 800)] {
+                    if time_ms == stop_ms + downtime_ms {
+                        cluster[node_id].power_on();
+                    }
+                }
+                let shard_id = map.shards[time_ms as usize % map.shards.len()].id;
+                if let Some(leader) = cluster.find_leader(shard_id) {
+                    cluster.submit_put(leader, shard_id, "pending", 1);
+                }
+                cluster.run_step();
+            }
+            let restart_time = cluster.time;
+            // A lease from before the last restart ends meanwhile, and with it the writes in progress.
+            cluster.run_for(500 * MILLISECOND);
+            cluster.write_for(STEP, STEP);
+            assert!(
+                cluster.time - restart_time < 1500 * MILLISECOND,
+                "writable after {:?}",
+                cluster.time - start
+            );
+            cluster.assert_recovery();
+        }
+    }
+}

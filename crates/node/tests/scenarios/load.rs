@@ -63,20 +63,14 @@ fn elect_each_leader_once_after_all_nodes_restart() {
 fn return_leaders_gradually_without_failing_writes() {
     let (mut cluster, [returning, ..]) = Cluster::start_with(0, |settings| settings.shards_per_node = 8);
     let map = cluster.get_map();
-    let expected_count = map.iter_groups().filter(|group| group.nodes[0] == returning).count();
+    let expected_count = cluster.count_preferred_leaders(returning);
     cluster[returning].power_off();
     map.shards.iter().for_each(|shard| cluster.put_values(shard.id, 3, 1));
     cluster[returning].power_on();
     let start = cluster.time;
-    for (value, shard) in (2..).zip(map.shards.iter().cycle()) {
-        if cluster.sum_statistic(&[returning], |statistics| statistics.leader_count) == expected_count as u64
-        {
-            break;
-        }
-        let write_start = cluster.time;
-        cluster.put_value(shard.id, "key", value);
-        assert!(cluster.time - write_start < 50 * MILLISECOND && cluster.time - start < 10 * SECOND);
-    }
+    let max_latency = cluster.write_until(20 * MILLISECOND, |c| c.count_leaders(returning) == expected_count);
+    assert!(max_latency < 50 * MILLISECOND, "a write took {max_latency:?}");
+    assert!(cluster.time - start < 10 * SECOND);
     let orders = cluster.list_packets(start, |header| header.kind == Kind::TimeoutNow);
     assert_eq!(orders.len(), expected_count);
     assert!(orders[0].sent_at - start >= cluster[returning].settings.replication.leader_return_delay);
@@ -147,5 +141,24 @@ fn refuse_puts_and_serve_reads_and_deletes_on_nearly_full_disk() {
         cluster[nodes[full_index]].disk.fs.set_capacity(MemoryFileSystem::DEFAULT_CAPACITY_BYTES);
         cluster.run_for(1500 * MILLISECOND);
         cluster.put_value(SHARD, "new", 2);
+    }
+}
+
+#[test]
+fn batch_log_writes_only_while_busy() {
+    let (mut cluster, [leader, ..]) = Cluster::start_with(0, |settings| settings.shards_per_node = 4);
+    cluster.write_for(STEP, 200 * MILLISECOND);
+    let (start, write_count) = (cluster.time, cluster[leader].log_records.len());
+    cluster.write_for(STEP, 200 * MILLISECOND);
+    let write_count = cluster[leader].log_records.len() - write_count;
+    assert!(write_count as u128 <= (cluster.time - start).as_millis() / 2 + 1, "{write_count} log writes");
+    cluster.run_for(200 * MILLISECOND);
+    // Consecutive steps include some in which a busy worker would wait.
+    for value in 0..6 {
+        let (start, write_count) = (cluster.time, cluster[leader].log_records.len());
+        cluster.submit_put(leader, SHARD, "key", value);
+        cluster.run_step();
+        assert_eq!(cluster[leader].log_records.len(), write_count + 1);
+        assert!(!cluster.list_packets(start, |header| header.is_message(SHARD, Kind::Append)).is_empty());
     }
 }

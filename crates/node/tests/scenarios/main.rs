@@ -5,6 +5,7 @@ mod catch_up;
 mod crashes;
 mod damaged_disks;
 mod decoding;
+mod drain;
 mod elections;
 mod harness;
 mod leases;

@@ -23,23 +23,49 @@ fn fail_over_from_leader_with_hung_fsync() {
 }
 
 #[test]
-fn hold_no_election_while_fsync_takes_300_ms() {
-    for slow_node_count in [1, 3] {
+fn move_no_leader_while_every_quorum_has_slow_disk() {
+    for slow_node_count in [2, 3] {
         let (mut cluster, nodes) = Cluster::start();
-        let election_count = cluster.count_elections();
+        let (start, terms) = (cluster.time, cluster.list_served_terms());
         for &node_id in &nodes[..slow_node_count] {
             cluster[node_id].conditions.sync_latency = SLOW_SYNC_LATENCY;
         }
-        let mut writes = Vec::new();
-        for value in 0..250 {
-            writes.push(cluster.submit_put(nodes[0], SHARD, &format!("key-{value}"), value));
-            cluster.assert_throughout(20 * MILLISECOND, "the leader serves", |cluster| {
-                cluster.find_leader(SHARD) == Some(nodes[0])
-            });
-        }
-        writes.into_iter().for_each(|write| cluster.wait_for_commit(write));
-        assert_eq!(cluster.count_elections(), election_count);
+        cluster.write_for(20 * MILLISECOND, 8 * SECOND);
+        assert_eq!(cluster.list_served_terms(), terms, "{slow_node_count} slow disks");
+        assert!(cluster.list_packets(start, |header| header.kind == Kind::PreVote).is_empty());
     }
+}
+
+#[test]
+fn transfer_each_leader_once_from_slow_disk_and_once_back() {
+    let (mut cluster, [slow, ..]) = Cluster::start_with(0, |settings| settings.shards_per_node = 4);
+    let (start, election_count) = (cluster.time, cluster.count_elections());
+    let leader_count = cluster.count_preferred_leaders(slow);
+    // The fault is intermittent.
+    for sync_latency in [SLOW_SYNC_LATENCY, STEP].repeat(2) {
+        cluster[slow].conditions.sync_latency = sync_latency;
+        let max_latency = cluster.write_for(50 * MILLISECOND, 5 * SECOND);
+        assert!(max_latency < 1500 * MILLISECOND, "a write took {max_latency:?}");
+        assert_eq!(cluster.count_leaders(slow), 0);
+        assert_eq!(cluster.count_elections() - election_count, leader_count as u64);
+    }
+    cluster.write_until(50 * MILLISECOND, |cluster| cluster.count_leaders(slow) == leader_count);
+    assert_eq!(cluster.count_elections() - election_count, 2 * leader_count as u64);
+    // Only a transfer elects a leader without a pre-vote.
+    assert!(cluster.list_packets(start, |header| header.kind == Kind::PreVote).is_empty());
+    cluster.assert_recovery();
+}
+
+#[test]
+fn move_no_leader_after_single_stall() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    let terms = cluster.list_served_terms();
+    cluster[leader].conditions.sync_latency = Duration::MAX;
+    cluster.submit_put(leader, SHARD, "key", 1);
+    cluster.run_for(SECOND);
+    cluster[leader].conditions.sync_latency = STEP;
+    cluster.write_for(20 * MILLISECOND, 4 * SECOND);
+    assert_eq!(cluster.list_served_terms(), terms);
 }
 
 #[test]

@@ -81,6 +81,7 @@ fn rule_6_discards_evaluation_from_earlier_term() {
         .disk
         .set_engine_faults(EngineFaults { would_block_probability: 1.0, ..Default::default() });
     cluster[leader].conditions.read_latency = Duration::MAX;
+    cluster.submit_request(leader, SHARD, cluster.build_get(SHARD, "key"));
     let write = WriteRequest { condition: Condition::IfAbsent, ..cluster.build_put(SHARD, "key", 1) };
     let request_id = cluster.submit_request(leader, SHARD, ShardRequest::Write(write.clone()));
     let isolation = cluster.network.isolate_node(leader);
@@ -89,12 +90,11 @@ fn rule_6_discards_evaluation_from_earlier_term() {
     cluster.put_value(SHARD, "other", 1);
     cluster.network.remove_rule(isolation);
     cluster.wait_until("the first leader leads again", |cluster| cluster.find_leader(SHARD) == Some(leader));
-    // The read of the earlier term completes now, just before a read of this term.
-    let other = WriteRequest { condition: Condition::IfAbsent, ..cluster.build_put(SHARD, "other", 2) };
-    let request_id = cluster.submit_request(leader, SHARD, ShardRequest::Write(other));
+    // The reads of the earlier term complete now, just before a read that has the same ticket in this term.
+    let read = cluster.submit_request(leader, SHARD, cluster.build_get(SHARD, "other"));
     cluster.run_step();
     cluster[leader].conditions.read_latency = STEP;
-    assert_eq!(cluster.wait_for_response(request_id), Ok(Reply::Outcome(WriteOutcome::PreconditionFailed)));
+    assert!(matches!(cluster.wait_for_response(read), Ok(Reply::Record(Some(_)))));
     cluster.run_for(100 * MILLISECOND);
     assert_eq!(cluster.get_value(SHARD, "key"), None);
     assert_eq!(get_outcome(&mut cluster, &write), WriteOutcome::Aborted);

@@ -115,6 +115,11 @@ impl Machine {
         self.replace_disk(VirtualDisk::new(self.seed));
     }
 
+    pub fn start_drain(&mut self) {
+        let Process::Member(member) = &mut self.process else { panic!("the node is not a running member") };
+        member.node.liveness.start_drain();
+    }
+
     pub fn get_node(&self) -> Option<&Node> {
         if let Process::Member(member) = &self.process { Some(&member.node) } else { None }
     }

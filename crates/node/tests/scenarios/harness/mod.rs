@@ -228,6 +228,11 @@ impl Cluster {
         self.find_replica(node_id, SHARD).unwrap().term
     }
 
+    /// Returns the latest term in which each shard was served.
+    pub fn list_served_terms(&self) -> Vec<u64> {
+        self.served_terms.values().map(|&(term, _)| term).collect()
+    }
+
     pub fn get_applied_index(&self, node_id: NodeId) -> u64 {
         self.find_replica(node_id, SHARD).map_or(0, |replica| replica.applied_index)
     }
@@ -241,6 +246,14 @@ impl Cluster {
     /// Counts the elections that the running processes have won.
     pub fn count_elections(&self) -> u64 {
         self.sum_statistic(&NODE_IDS, |statistics| statistics.election_count)
+    }
+
+    pub fn count_leaders(&self, node_id: NodeId) -> usize {
+        self.list_replicas(node_id).iter().filter(|replica| replica.is_serving).count()
+    }
+
+    pub fn count_preferred_leaders(&self, node_id: NodeId) -> usize {
+        self.get_map().iter_groups().filter(|group| group.nodes[0] == node_id).count()
     }
 
     pub fn sum_statistic(&self, node_ids: &[NodeId], select: impl Fn(WorkerStatistics) -> u64) -> u64 {

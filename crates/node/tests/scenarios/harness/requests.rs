@@ -1,5 +1,7 @@
 //! Wire requests. An object's size serves as its value.
 
+use std::time::Duration;
+
 use zonemeta_node::{ConnectionId, Input, get_worker_index};
 use zonemeta_protocol::{
     BucketId, Condition, Mutation, NodeId, ObjectContent, Position, Record, Rejection, Reply, Request,
@@ -110,6 +112,46 @@ impl Cluster {
         for index in 0..key_count {
             self.put_value(shard_id, &format!("key-{index}"), value);
         }
+    }
+
+    /// Starts a write to each shard every `interval`, until `is_finished`. A write is repeated only after
+    /// `NotLeader`, and must commit. Returns the longest time that one took.
+    #[track_caller]
+    pub fn write_until(&mut self, interval: Duration, is_finished: impl Fn(&Cluster) -> bool) -> Duration {
+        let (start, map) = (self.time, self.get_map());
+        let (mut pending, mut max_latency, mut due_at) = (Vec::new(), Duration::ZERO, start);
+        while !pending.is_empty() || !is_finished(self) {
+            assert!(self.time - start < WAIT_TIMEOUT, "the writes timed out");
+            if self.time >= due_at && !is_finished(self) {
+                due_at += interval;
+                pending.extend(map.shards.iter().map(|shard| (shard.id, self.time, None)));
+            }
+            pending.retain_mut(|(shard_id, started_at, request_id)| {
+                let key = format!("at-{}", started_at.as_millis());
+                match request_id.map(|id| self.responses.get(&id)) {
+                    Some(None) => {}
+                    None | Some(Some(Err(Rejection::NotLeader { .. }))) => {
+                        *request_id =
+                            self.find_leader(*shard_id).map(|id| self.submit_put(id, *shard_id, &key, 1));
+                    }
+                    Some(Some(Ok(Reply::Outcome(WriteOutcome::Committed { .. })))) => {
+                        max_latency = max_latency.max(self.time - *started_at);
+                        self.acknowledged_values.insert((*shard_id, key), 1);
+                        return false;
+                    }
+                    Some(Some(result)) => panic!("shard {shard_id} answered {result:?} at {:?}", self.time),
+                }
+                true
+            });
+            self.run_step();
+        }
+        max_latency
+    }
+
+    #[track_caller]
+    pub fn write_for(&mut self, interval: Duration, duration: Duration) -> Duration {
+        let end = self.time + duration;
+        self.write_until(interval, |cluster| cluster.time >= end)
     }
 
     #[track_caller]

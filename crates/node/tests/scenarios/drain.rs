@@ -1,0 +1,51 @@
+//! A node that is about to stop hands over its leaders.
+
+use zonemeta_protocol::NodeId;
+
+use crate::harness::*;
+
+fn is_drained(cluster: &Cluster, node_id: NodeId) -> bool {
+    cluster[node_id].get_node().unwrap().workers.iter().all(|worker| worker.get_statistics().is_drained)
+}
+
+#[test]
+fn stop_drained_node_without_failing_or_delaying_writes() {
+    let (mut cluster, [stopping, ..]) = Cluster::start_with(0, |settings| settings.shards_per_node = 4);
+    let (start, election_count) = (cluster.time, cluster.count_elections());
+    cluster[stopping].start_drain();
+    let drain_latency = cluster.write_until(5 * MILLISECOND, |cluster| is_drained(cluster, stopping));
+    assert_eq!(cluster.count_leaders(stopping), 0);
+    assert_eq!(cluster.count_elections() - election_count, cluster.count_preferred_leaders(stopping) as u64);
+    cluster[stopping].power_off();
+    let max_latency = drain_latency.max(cluster.write_for(20 * MILLISECOND, SECOND));
+    assert!(max_latency < 50 * MILLISECOND, "a write took {max_latency:?}");
+    assert!(cluster.list_packets(start, |header| header.kind == Kind::PreVote).is_empty());
+    cluster.assert_acknowledged_values();
+}
+
+#[test]
+fn move_no_leader_to_draining_node() {
+    let (mut cluster, [leader, successor, third]) =
+        Cluster::start_with(0, |settings| settings.shards_per_node = 4);
+    cluster[successor].start_drain();
+    cluster.wait_until("the node is drained", |cluster| is_drained(cluster, successor));
+    cluster
+        .assert_throughout(5 * SECOND, "no leader returns", |cluster| cluster.count_leaders(successor) == 0);
+    cluster[leader].power_off();
+    cluster.assert_throughout(2 * SECOND, "no leader fails over", |cluster| {
+        cluster.count_leaders(successor) == 0
+    });
+    assert_eq!(cluster.count_leaders(third), cluster.get_map().iter_groups().count());
+}
+
+#[test]
+fn finish_drain_when_all_nodes_drain() {
+    let (mut cluster, _) = Cluster::start_with(0, |settings| settings.shards_per_node = 4);
+    NODE_IDS.into_iter().for_each(|node_id| cluster[node_id].start_drain());
+    let start = cluster.time;
+    cluster.write_until(5 * MILLISECOND, |cluster| NODE_IDS.iter().all(|&id| is_drained(cluster, id)));
+    assert!(cluster.time - start < 500 * MILLISECOND);
+    let terms = cluster.list_served_terms();
+    cluster.write_for(20 * MILLISECOND, 2 * SECOND);
+    assert_eq!(cluster.list_served_terms(), terms);
+}
