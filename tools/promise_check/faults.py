@@ -71,6 +71,8 @@ class FaultInjector:
         """Runs rounds of the scenarios in `names`, or of all, until `duration_s` has elapsed."""
         scenarios = self.list_scenarios()
         names = names or list(scenarios)
+        if unknown_names := set(names) - set(scenarios):
+            raise ValueError(f"--faults has {sorted(unknown_names)}; expected any of {list(scenarios)}")
         deadline_s = time.monotonic() + duration_s
         while not self.events or time.monotonic() < deadline_s:
             for name in self.random.sample(names, len(names)):

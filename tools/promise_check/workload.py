@@ -138,8 +138,8 @@ class Workload:
             await self.client.send_request("delete_bucket", request)
 
     async def use_churn_bucket(self) -> None:
-        """Puts, reads and deletes a new key, so the bucket is often empty."""
-        bucket, key = self.choose_churn_bucket(), next(self.unique_names)
+        """Puts, reads and deletes a key, so the bucket is often empty. Half of the keys are reused."""
+        bucket, key = self.choose_churn_bucket(), self.random.choice(("reused", next(self.unique_names)))
         put = build_put(self.random, bucket, key)
         await self.send_write("put_object", put)
         await asyncio.sleep(self.random.random() * 0.05)
@@ -165,7 +165,7 @@ class Workload:
             self.list_contended_bucket: 20,
             self.change_churn_bucket: 15,
             self.use_churn_bucket: 30,
-            self.sample_status: 2,
+            self.sample_status: 5,
         }
         pending: set[asyncio.Task[None]] = set()
         burst_s = time.monotonic() + self.random.uniform(0, BURST_INTERVAL_S)
