@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use zonemeta_client::{ClientCore, CoreSettings, Effect, Options};
+use zonemeta_client::{ClientCore, CoreSettings, Disconnect, Effect, Options};
 use zonemeta_protocol::*;
 
 const OPERATION_COUNT: u64 = 2_000_000;
@@ -23,10 +23,50 @@ fn main() {
     let record = codec::encode(&Record { content: content.clone(), ..Default::default() }).into();
     measure_operation("get", Reply::Record(Some(record)), |bucket, key| Operation::GetObject { bucket, key });
     let committed = Reply::Outcome(WriteOutcome::Committed { version: 1, revision: 1 });
-    measure_operation("put", committed, |bucket, key| {
+    let build_put = |bucket, key| {
         let content = content.clone();
         Operation::PutObject(PutObject { bucket, key, content, condition: Condition::None, request_id: None })
-    });
+    };
+    measure_operation("put", committed, build_put);
+    measure_outage("put to silent nodes", false, build_put);
+    measure_outage("put to refusing nodes", true, build_put);
+}
+
+/// Submits two operations per millisecond, with four attempts of 500 ms each, after all nodes have stopped.
+/// The time includes encoding each request.
+fn measure_outage(name: &str, is_refused: bool, build_operation: impl Fn(String, String) -> Operation) {
+    let mut core = ClientCore::new(CoreSettings::new(vec!["seed:1".into()]), 1);
+    let options =
+        Options { attempt_timeout: Duration::from_millis(500), max_attempts: 4, ..Options::default() };
+    let (mut failure_count, mut request_count, mut buffer) = (0, 0, Vec::new());
+    let started_at = Instant::now();
+    for index in 0..OPERATION_COUNT / 10 {
+        let now = Now { monotonic: MonotonicTime(index * 500_000), wall_ms: 0 };
+        core.submit(now, build_operation("photos".into(), format!("users/{index:040}.jpg")), options);
+        core.handle_timers(now);
+        let mut dialed = Vec::new();
+        while let Some(effect) = core.poll_effect() {
+            match effect {
+                Effect::Send { connection, request } if index == 0 => {
+                    let result = Ok(build_reply(request.body, &Reply::Pong));
+                    core.handle_response(now, connection, Response { id: request.id, result });
+                }
+                Effect::Send { request, .. } => {
+                    request_count += 1;
+                    buffer.clear();
+                    codec::encode_into(&request, &mut buffer);
+                }
+                Effect::Connect { connection, .. } if is_refused => dialed.push(connection),
+                Effect::Finished { .. } => failure_count += 1,
+                Effect::Connect { .. } | Effect::Close { .. } => {}
+            }
+        }
+        for connection in dialed {
+            core.handle_disconnect(now, connection, Disconnect::NeverConnected("refused".into()));
+        }
+    }
+    let (duration, request_count) = (started_at.elapsed() / failure_count, request_count / failure_count);
+    println!("{name}: {duration:?} and {request_count} requests per operation");
 }
 
 /// The time includes building each operation.

@@ -94,6 +94,7 @@ impl ClientCore {
             match timer {
                 Timer::Call(key) => self.router.handle_call_timer(key),
                 Timer::Peer(peer) => self.router.handle_peer_timer(peer),
+                Timer::Redial(peer) => self.router.handle_redial_timer(peer),
                 Timer::Operation(key) => self.handle_operation_timer(key),
             }
             self.dispatch_results();

@@ -60,6 +60,7 @@ pub(crate) enum Timer {
     Operation(OperationKey),
     Call(CallKey),
     Peer(PeerIndex),
+    Redial(PeerIndex),
 }
 
 /// Time, randomness and output, shared by all parts of the core.

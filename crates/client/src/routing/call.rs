@@ -80,6 +80,8 @@ pub(super) enum Phase {
     Sent,
     /// The timer sends the attempt's next copy.
     HopDelay,
+    /// Every replica is unreachable. An answer to a ping sends the next copy, and the timer ends the attempt.
+    Parked,
     /// The timer starts the next attempt.
     Backoff,
 }

@@ -14,6 +14,8 @@ use crate::{ConnectionId, Disconnect, RetryPolicy};
 /// A node can reject for overload without being the leader, so a call then asks another replica.
 /// Asking after every rejection would add a redirect to every retry.
 const REJECTIONS_PER_PEER: u32 = 3;
+/// A node that served a shard this recently is presumed to lead it, however often it rejects.
+const LEADER_CONFIRMATION_TIME: Duration = Duration::from_millis(100);
 
 impl Router {
     pub fn handle_response(&mut self, connection: ConnectionId, response: Response) {
@@ -23,7 +25,11 @@ impl Router {
         if copy.is_some() {
             self.remove_copy(copy_key, matches!(response.result, Err(Rejection::Indeterminate)));
         }
+        let was_unreachable = self.peers[peer].is_unreachable();
         self.peers.record_answer(self.get_time(), peer);
+        if was_unreachable {
+            self.resume_parked_calls();
+        }
         let Some(copy) = copy else { return };
         match response.result {
             Ok(reply) => self.handle_reply(copy, reply),
@@ -49,7 +55,7 @@ impl Router {
                 self.finish_call(key, Err(Failure::Error(error)));
             }
             Phase::HopDelay if now < call.attempt_deadline => self.send_copy(key),
-            Phase::HopDelay | Phase::Sent => self.handle_attempt_timeout(key),
+            Phase::HopDelay | Phase::Sent | Phase::Parked => self.handle_attempt_timeout(key),
         }
     }
 
@@ -66,6 +72,10 @@ impl Router {
             }
             Health::Dead => self.close_peer(peer),
         }
+    }
+
+    pub fn handle_redial_timer(&mut self, peer: PeerIndex) {
+        self.peers.redial_peer(&mut self.environment, peer);
     }
 
     pub(super) fn close_peer(&mut self, peer: PeerIndex) {
@@ -114,6 +124,7 @@ impl Router {
     fn handle_reply(&mut self, copy: RequestCopy, reply: Reply) {
         if let Some(route) = self.routes.find_route(self.calls[copy.call].route_key) {
             route.leader = copy.peer;
+            route.last_success = Some((self.environment.now.monotonic, copy.peer));
         }
         if let Some(budget) = &mut self.budget {
             budget.record_success();
@@ -185,7 +196,12 @@ impl Router {
             call.options.max_attempts = 0;
         }
         if call.route_key == RouteKey::AnyNode
-            || (call.attempts.rejected + 1).is_multiple_of(REJECTIONS_PER_PEER)
+            || ((call.attempts.rejected + 1).is_multiple_of(REJECTIONS_PER_PEER)
+                && !self
+                    .routes
+                    .find_route(call.route_key)
+                    .and_then(|route| route.last_success)
+                    .is_some_and(|(time, peer)| peer == copy.peer && now - time < LEADER_CONFIRMATION_TIME))
         {
             self.rotate_peer(copy.call);
         }

@@ -22,7 +22,7 @@ pub(crate) use self::call::{CallKey, CallRequest, CallResult, Failure, Owner, bu
 pub(crate) use self::peers::PeerIndex;
 use self::peers::Peers;
 use self::retry::RetryBudget;
-use self::routes::Routes;
+use self::routes::{RouteKey, Routes};
 use crate::effects::{Environment, Timer};
 use crate::{CoreSettings, Options, RetryPolicy};
 
@@ -75,7 +75,7 @@ impl Router {
 
     /// Describes why no seed endpoint has supplied the map.
     pub fn describe_seeds(&mut self) -> String {
-        let seeds = self.routes.find_route(routes::RouteKey::AnyNode).map_or(&[][..], |route| &route.members);
+        let seeds = self.routes.find_route(RouteKey::AnyNode).map_or(&[][..], |route| &route.members);
         seeds.iter().take(3).map(|&peer| self.peers[peer].describe_state()).collect::<Vec<_>>().join("; ")
     }
 
@@ -153,8 +153,11 @@ impl Router {
             let message = format!("no node is known for {:?}", self.calls[key].route_key);
             return self.finish_call(key, Err(Failure::Error(Error::invalid_argument(message))));
         };
+        self.calls[key].last_peer = Some(peer);
+        if self.peers[peer].is_unreachable() && self.park_call(key) {
+            return;
+        }
         let call = &mut self.calls[key];
-        call.last_peer = Some(peer);
         if now < self.peers[peer].next_dial_at {
             call.next_peer = Some(peer);
             return self.set_timer(key, Phase::HopDelay, self.peers[peer].next_dial_at);
@@ -171,6 +174,29 @@ impl Router {
             self.peers.send_request(&mut self.environment, peer, request);
         }
         self.set_timer(key, Phase::Sent, attempt_deadline);
+    }
+
+    /// Parks the call if every replica of its shard is unreachable, and returns whether it did. One ping per
+    /// dial then replaces a copy of every waiting request.
+    fn park_call(&mut self, key: CallKey) -> bool {
+        let Call { route_key, attempt_deadline, ref copies, .. } = self.calls[key];
+        let is_parkable = matches!(route_key, RouteKey::Shard(_)) && copies.is_empty();
+        let Some(route) = self.routes.find_route(route_key).filter(|_| is_parkable) else { return false };
+        if !route.members.iter().all(|&peer| self.peers[peer].is_unreachable()) {
+            return false;
+        }
+        for &peer in &route.members {
+            self.peers.request_redials(&mut self.environment, peer, attempt_deadline);
+        }
+        self.set_timer(key, Phase::Parked, attempt_deadline);
+        true
+    }
+
+    fn resume_parked_calls(&mut self) {
+        let parked = self.calls.iter().filter(|(_, call)| call.phase == Phase::Parked);
+        for key in parked.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.send_copy(key);
+        }
     }
 
     fn select_peer(&mut self, key: CallKey) -> Option<PeerIndex> {
@@ -211,7 +237,7 @@ impl Router {
     fn set_timer(&mut self, key: CallKey, phase: Phase, time: MonotonicTime) {
         let call = &mut self.calls[key];
         let time = match phase {
-            Phase::Sent => time,
+            Phase::Sent | Phase::Parked => time,
             Phase::HopDelay => time.min(call.attempt_deadline),
             Phase::Backoff => time.min(call.deadline),
         };

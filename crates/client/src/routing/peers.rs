@@ -31,9 +31,16 @@ pub(super) struct Peer {
     silent_since: Option<MonotonicTime>,
     ping_sent_at: Option<MonotonicTime>,
     is_timer_set: bool,
+    /// Set while the redial timer runs: the latest deadline of a call that is parked for this peer.
+    redial_until: Option<MonotonicTime>,
 }
 
 impl Peer {
+    /// Whether the latest connection has ended, and the peer has not answered since.
+    pub fn is_unreachable(&self) -> bool {
+        self.disconnect.is_some()
+    }
+
     pub fn get_refusal(&self) -> Option<&Error> {
         match &self.disconnect {
             Some(Disconnect::Refused(error)) => Some(error),
@@ -114,6 +121,32 @@ impl Peers {
         if self[index].connection.is_none() && environment.now.monotonic >= self[index].next_dial_at {
             self.send_ping(environment, index);
         }
+    }
+
+    /// Pings the peer on a new connection after each failed one, until it answers or `deadline` passes.
+    pub fn request_redials(
+        &mut self,
+        environment: &mut Environment,
+        index: PeerIndex,
+        deadline: MonotonicTime,
+    ) {
+        let previous = self[index].redial_until;
+        self.peers[index.0 as usize].redial_until = previous.max(Some(deadline));
+        if previous.is_none() {
+            self.redial_peer(environment, index);
+        }
+    }
+
+    /// Handles the peer's redial timer.
+    pub fn redial_peer(&mut self, environment: &mut Environment, index: PeerIndex) {
+        let (now, peer) = (environment.now.monotonic, &mut self.peers[index.0 as usize]);
+        if !peer.is_unreachable() || peer.redial_until <= Some(now) {
+            peer.redial_until = None;
+            return;
+        }
+        let time = if now < peer.next_dial_at { peer.next_dial_at } else { now + REDIAL_INTERVAL };
+        environment.timers.insert_timer(time, Timer::Redial(index));
+        self.probe_peer(environment, index);
     }
 
     /// Records any message from the peer. Call it after releasing the answered request.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rustc_hash::FxHashMap;
-use zonemeta_protocol::{ClusterMap, NodeId, ShardId};
+use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, ShardId};
 
 use super::peers::{PeerIndex, Peers};
 use crate::effects::Environment;
@@ -22,11 +22,13 @@ pub(super) struct Route {
     /// Not empty. In order of preference for leadership.
     pub members: Vec<PeerIndex>,
     pub leader: PeerIndex,
+    /// When a request last succeeded, and at which peer.
+    pub last_success: Option<(MonotonicTime, PeerIndex)>,
 }
 
 impl Route {
     fn new(members: Vec<PeerIndex>) -> Option<Route> {
-        Some(Route { leader: *members.first()?, members })
+        Some(Route { leader: *members.first()?, members, last_success: None })
     }
 
     /// Returns the leader, or its first successor that is not suspect.
@@ -78,7 +80,10 @@ impl Routes {
         for node in &map.nodes {
             let known_peer = self.find_node_peer(node.id).filter(|&peer| peers[peer].address == node.address);
             let peer = known_peer.unwrap_or_else(|| peers.add_peer(node.address.clone(), Some(node.clone())));
-            self.routes.insert(RouteKey::Node(node.id), Route { members: vec![peer], leader: peer });
+            self.routes.insert(
+                RouteKey::Node(node.id),
+                Route { members: vec![peer], leader: peer, last_success: None },
+            );
             members.push(peer);
         }
         for shard in map.iter_groups() {
@@ -86,7 +91,9 @@ impl Routes {
             self.routes.extend(Route::new(voters).map(|route| (RouteKey::Shard(shard.id), route)));
         }
         let leader = members[environment.random.random_range(0..members.len())];
-        let previous = self.routes.insert(RouteKey::AnyNode, Route { members: members.clone(), leader });
+        let previous = self
+            .routes
+            .insert(RouteKey::AnyNode, Route { members: members.clone(), leader, last_success: None });
         self.map = Some(map);
         previous.into_iter().flat_map(|route| route.members).filter(|peer| !members.contains(peer)).collect()
     }

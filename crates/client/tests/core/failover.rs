@@ -217,10 +217,44 @@ fn refresh_map_after_wrong_shard() {
 #[test]
 fn ask_other_replica_after_repeated_overload_rejections() {
     let mut harness = Harness::new();
+    harness.advance_time(100);
     harness.submit(build_get());
     for expected_node in [1, 1, 1, 2] {
         let sent = harness.wait_for_request().unwrap();
         assert_eq!(sent.node, expected_node);
         harness.answer(&sent, Err(OVERLOADED));
     }
+}
+
+#[test]
+fn send_only_pings_until_an_unreachable_replica_answers() {
+    let mut harness = Harness::new();
+    harness.silent_nodes.extend([1, 2, 3]);
+    harness.submit(build_put(None));
+    for _ in 0..700 {
+        while let Some((&connection, _)) = harness.connections.first_key_value() {
+            harness.disconnect(connection, Disconnect::NeverConnected("connection refused".into()));
+        }
+        harness.advance_time(1);
+    }
+    assert!(harness.requests.drain(..).map(|sent| sent.node).eq([1, 2, 3]));
+    harness.silent_nodes.remove(&3);
+    let restarted_at_ms = harness.now_ms;
+    harness
+        .connections
+        .clone()
+        .into_keys()
+        .for_each(|connection| harness.disconnect(connection, Disconnect::Lost));
+    let sent = harness.wait_for_request().unwrap();
+    assert!(sent.node == 3 && sent.sent_at_ms - restarted_at_ms <= 50, "{sent:?}");
+    harness.answer(&sent, Ok(COMMITTED));
+    assert_eq!(harness.results[0].1, AttemptCounts::default());
+}
+
+#[test]
+fn keep_asking_overloaded_node_that_has_just_served_the_shard() {
+    let mut harness = Harness::new();
+    harness.submit_with_options(build_get(), build_options(500, 6, RetryPolicy::Immediate));
+    (0..6).for_each(|_| drop(harness.answer_next(1, Err(OVERLOADED))));
+    assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
 }
