@@ -10,6 +10,7 @@ use zonemeta_replication::{JobOutput, ReadOutput, ReplicaId};
 use zonemeta_storage::{DiskSpace, Engine, LogPosition, StorageResult};
 
 use crate::PeerFrame;
+use crate::admission::ReadPermit;
 
 /// Chosen by the host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -85,7 +86,7 @@ impl Job {
 pub struct Completion(pub(crate) StorageResult<JobResult>);
 
 pub(crate) enum JobResult {
-    Read { shard_id: ShardId, term: u64, output: ReadOutput },
+    Read { shard_id: ShardId, term: u64, output: ReadOutput, permit: Option<ReadPermit> },
     Replica { shard_id: ShardId, replica_id: ReplicaId, output: JobOutput },
     CheckpointFlushed,
     DiskSpace(DiskSpace),

@@ -17,12 +17,13 @@ mod settings;
 mod shard;
 mod worker;
 
+pub use admission::Gate;
 pub use disk::Disk;
 pub use effect::*;
 pub use join::{JOIN_INTERVAL, Joiner};
 pub use log_writer::LogWriter;
 pub use open::{Node, OpenEngine, Opened, open_node};
-pub use peer_frame::{MAX_PEER_FRAME_BYTES, PeerFrame};
+pub use peer_frame::{MAX_PEER_FRAME_BYTES, PeerFrame, find_shard_worker};
 pub use settings::NodeSettings;
 pub use worker::{Worker, WorkerStatistics, get_worker_index};
 pub use zonemeta_replication::ReplicationSettings;

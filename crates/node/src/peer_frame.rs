@@ -26,7 +26,7 @@ pub(crate) enum FrameBody {
     Join(JoinMessage),
 }
 
-pub(crate) fn find_shard_worker(shard_id: ShardId, worker_count: usize) -> usize {
+pub fn find_shard_worker(shard_id: ShardId, worker_count: usize) -> usize {
     (shard_id.0 % worker_count as u64) as usize
 }
 

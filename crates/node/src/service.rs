@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 use zonemeta_controller::ControlMachine;
 use zonemeta_objects::{ObjectMachine, ObjectSettings};
-use zonemeta_protocol::{Rejection, Reply, ShardId, ShardRequest};
+use zonemeta_protocol::{Flow, Rejection, Reply, ShardId, ShardRequest};
 use zonemeta_replication::{Environment, MachineContext, MachineEffects, Replica, StateMachine, Ticket};
 use zonemeta_storage::StorageResult;
 
@@ -18,6 +18,8 @@ pub(crate) struct Service {
     machine_effects: MachineEffects,
     callers: FxHashMap<Ticket, Caller>,
     next_ticket: u64,
+    /// The flow of the request that the machine is evaluating, which pays for the reads that it starts.
+    current_flow: Option<Flow>,
     /// The log index that each verification request waits for.
     verifications: Vec<(u64, Ticket)>,
 }
@@ -37,6 +39,7 @@ impl Service {
             machine_effects: MachineEffects::default(),
             callers: FxHashMap::default(),
             next_ticket: 0,
+            current_flow: None,
             verifications: Vec::new(),
         })
     }
@@ -56,11 +59,13 @@ impl Service {
     ) -> StorageResult<()> {
         let ticket = Ticket(self.next_ticket);
         self.next_ticket += 1;
+        let flow = caller.charge.flow;
         self.callers.insert(ticket, caller);
         if matches!(request, ShardRequest::StartVerification) {
             self.verifications.push((replica.propose_verification(), ticket));
             return Ok(());
         }
+        self.current_flow = Some(flow);
         self.call_machine(environment, replica, outbox, |machine, context| {
             machine.handle_request(context, ticket, request)
         })
@@ -95,9 +100,12 @@ impl Service {
             }
         }
         let (shard_id, term) = (replica.get_descriptor().id, self.term);
+        let flow = self.current_flow.take();
         for read in reads.drain(..) {
-            let job =
-                Job::new(true, move |engine| Ok(JobResult::Read { shard_id, term, output: read(engine)? }));
+            let permit = flow.map(|flow| outbox.read_window.start_job(environment.now.monotonic, flow));
+            let job = Job::new(true, move |engine| {
+                Ok(JobResult::Read { shard_id, term, output: read(engine)?, permit })
+            });
             outbox.effects.push(Effect::Run(job));
         }
         outbox.effects.extend(operations.drain(..).map(Effect::RunOperation));

@@ -26,6 +26,9 @@ pub struct NodeSettings {
     /// A worker that receives this many Raft messages in 50 ms delays its own to batch them. The default is
     /// above what a few sequential clients cause, so their latency does not grow.
     pub busy_message_count: usize,
+    /// The requests that a worker evaluates per round, in units of one cached get. At least 1. Longer rounds
+    /// make larger batches under overload, and delay peer frames more.
+    pub round_cost: usize,
     pub log: LogOptions,
     pub replication: ReplicationSettings,
 }
@@ -43,6 +46,7 @@ impl NodeSettings {
             retained_log_bytes: 256 << 20,
             min_free_bytes: None,
             busy_message_count: 150,
+            round_cost: 1024,
             log: LogOptions::default(),
             replication: ReplicationSettings::default(),
         }

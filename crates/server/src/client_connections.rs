@@ -2,24 +2,26 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::sync::RwLock;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, RwLock};
 
 use rustc_hash::FxHashMap;
-use zonemeta_node::{ConnectionId, Input, get_worker_index};
-use zonemeta_protocol::{ControlResponse, Rejection, Reply, Request, Response};
+use zonemeta_node::{ConnectionId, Gate, Input, find_shard_worker, get_worker_index};
+use zonemeta_protocol::{ControlResponse, Rejection, Reply, Request, RequestHeader, Response, codec};
 use zonemeta_transport::{
     Connection, FrameReader, FrameSender, Role, SendError, TransportError, create_frame_queue,
     read_monotonic_clock,
 };
 
 use crate::host::Host;
+use crate::inbox::Inbox;
 use crate::metrics::Metrics;
 
 /// With this many unwritten bytes, a connection's requests are not read and its large replies are rejected.
 const RESPONSE_QUEUE_BYTES: usize = 4 << 20;
-/// A reader lets other tasks run after this many requests, so that connections share the inboxes.
-const MAX_BATCH_REQUEST_COUNT: usize = 256;
+/// A reader lets other tasks run after this many requests. It is many times what a round evaluates, so that
+/// the backlog of even a single connection forms in the worker, which measures its delay, and not in a socket.
+const MAX_BATCH_REQUEST_COUNT: usize = 8192;
 pub(crate) const OVERLOADED: Rejection = Rejection::Overloaded { retry_after_ms: 50 };
 
 /// The response queue of each open client connection. IDs are never reused.
@@ -52,7 +54,7 @@ impl ClientRegistry {
 /// because it may report a mutation. A large one belongs to a read, which is safe to reject.
 fn send_response(sender: &FrameSender, response: &Response, metrics: &Metrics) -> usize {
     if let Err(rejection) = &response.result {
-        metrics.count_rejection(rejection);
+        metrics.count_rejections(rejection, 1);
     }
     if !response.result.as_ref().is_ok_and(is_large_read) {
         return sender.force_message(response).unwrap_or(0);
@@ -83,6 +85,10 @@ struct ClientSession<'a> {
     sender: FrameSender,
     /// Requests that are about to enter each worker's inbox.
     batches: Vec<VecDeque<Input>>,
+    /// By worker index.
+    gates: Vec<Option<Arc<Gate>>>,
+    /// The requests of the current batch that a gate refused.
+    refused_ids: Vec<u64>,
 }
 
 pub(crate) async fn serve_client(host: &Host, connection: Connection) -> Result<Infallible, TransportError> {
@@ -111,30 +117,45 @@ impl<'a> ClientSession<'a> {
         senders.insert(id, sender.clone());
         host.get_metrics().client_connections.inc();
         let batches = host.inboxes.iter().map(|_| VecDeque::new()).collect();
-        Some(ClientSession { host, id, role, sender, batches })
+        Some(ClientSession { host, id, role, sender, batches, gates: Vec::new(), refused_ids: Vec::new() })
     }
 
     async fn read_requests(&mut self, mut reader: FrameReader) -> Result<Infallible, TransportError> {
+        let mut request_count = 0;
         loop {
             reader.wait_for_frame().await?;
             self.sender.wait_for_capacity().await.map_err(|_| TransportError::Closed)?;
-            let request_count = self.decode_requests(&mut reader)?;
+            request_count += self.decode_requests(&mut reader)?;
             self.submit_batches();
-            if request_count == MAX_BATCH_REQUEST_COUNT {
+            if request_count >= MAX_BATCH_REQUEST_COUNT {
+                request_count = 0;
                 tokio::task::yield_now().await;
             }
         }
     }
 
-    /// Sorts buffered requests into `batches`, and returns their number.
+    /// Returns the ID of the request in `payload` if its worker's gate refuses it.
+    fn find_refused_id(&self, payload: &[u8]) -> Option<u64> {
+        let RequestHeader { id, flow } = RequestHeader::parse(payload)?;
+        let gate = self.gates[find_shard_worker(flow.shard_id, self.gates.len())].as_ref()?;
+        (!gate.take_credit(flow)).then_some(id)
+    }
+
+    /// Sorts buffered requests into `batches` and `refused_ids`, and returns their number.
     fn decode_requests(&mut self, reader: &mut FrameReader) -> Result<usize, TransportError> {
         let (connection, received_at) = (ConnectionId(self.id), read_monotonic_clock());
         let (mut request_count, mut received_bytes) = (0, 0);
-        while request_count < MAX_BATCH_REQUEST_COUNT
-            && let Some((request, size_bytes)) = reader.take_message::<Request>()?
-        {
+        self.gates.extend(self.host.inboxes.iter().map(Inbox::get_gate));
+        let has_gate = self.gates.iter().any(Option::is_some);
+        while let Some(payload) = reader.take_frame()? {
+            let size_bytes = payload.len();
             request_count += 1;
             received_bytes += size_bytes;
+            if has_gate && let Some(id) = self.find_refused_id(payload) {
+                self.refused_ids.push(id);
+                continue;
+            }
+            let request: Request = codec::decode(payload)?;
             if let Err(error) = self.role.authorize_request(&request.body) {
                 self.reject_request(request.id, Rejection::PermissionDenied(error.message));
                 continue;
@@ -147,6 +168,7 @@ impl<'a> ClientSession<'a> {
                 received_at,
             });
         }
+        self.gates.clear();
         let metrics = self.host.get_metrics();
         metrics.requests.inc_by(request_count as u64);
         metrics.client_received_bytes.inc_by(received_bytes as u64);
@@ -154,6 +176,13 @@ impl<'a> ClientSession<'a> {
     }
 
     fn submit_batches(&mut self) {
+        if !self.refused_ids.is_empty() {
+            let metrics = self.host.get_metrics();
+            metrics.count_rejections(&Gate::REJECTION, self.refused_ids.len());
+            let responses =
+                self.refused_ids.drain(..).map(|id| Response { id, result: Err(Gate::REJECTION) });
+            metrics.client_sent_bytes.inc_by(self.sender.force_messages(responses).unwrap_or(0) as u64);
+        }
         for (worker_index, inbox) in self.host.inboxes.iter().enumerate() {
             if !self.batches[worker_index].is_empty() {
                 inbox.push_requests(&mut self.batches[worker_index]);

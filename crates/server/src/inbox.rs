@@ -6,14 +6,12 @@ use std::sync::{Arc, Mutex};
 
 use tokio::sync::Notify;
 use zonemeta_liveness::LivenessView;
-use zonemeta_node::Input;
+use zonemeta_node::{Gate, Input};
 
-/// About 15,000 small requests. The worker's own admission control normally rejects long before this.
-const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// About 50,000 small requests. Every round takes them all, and the worker queues or rejects them fairly.
+const MAX_REQUEST_BYTES: usize = 16 << 20;
 /// Reached only while the worker is stalled, because every round takes all peer frames.
 const MAX_PEER_BYTES: usize = 32 << 20;
-/// Bounds how long a backlog of requests delays peer frames and completions.
-const MAX_REQUESTS_PER_ROUND: usize = 1024;
 /// Charged per input on top of its encoded size.
 const INPUT_OVERHEAD_BYTES: usize = size_of::<Input>();
 
@@ -32,6 +30,7 @@ pub(crate) struct Inbox {
     /// Separate from `queues`, so that the liveness thread never waits behind a batch of inputs.
     view: Mutex<Option<Arc<LivenessView>>>,
     has_urgent_view: AtomicBool,
+    gate: Mutex<Option<Arc<Gate>>>,
     input_arrived: Notify,
 }
 
@@ -76,6 +75,14 @@ impl Inbox {
         }
     }
 
+    pub fn publish_gate(&self, gate: Option<Arc<Gate>>) {
+        *self.gate.lock().unwrap() = gate;
+    }
+
+    pub fn get_gate(&self) -> Option<Arc<Gate>> {
+        self.gate.lock().unwrap().clone()
+    }
+
     pub fn has_inputs(&self) -> bool {
         let queues = self.queues.lock().unwrap();
         !queues.priority_inputs.is_empty()
@@ -95,10 +102,8 @@ impl Inbox {
         let mut queues = self.queues.lock().unwrap();
         std::mem::swap(&mut queues.priority_inputs, inputs);
         queues.peer_bytes = 0;
-        let (first_request_index, request_count) =
-            (inputs.len(), queues.requests.len().min(MAX_REQUESTS_PER_ROUND));
-        inputs.extend(queues.requests.drain(..request_count));
-        queues.request_bytes -= inputs[first_request_index..].iter().map(get_request_bytes).sum::<usize>();
+        queues.request_bytes = 0;
+        inputs.extend(queues.requests.drain(..));
         drop(queues);
 
         self.has_urgent_view.store(false, Ordering::SeqCst);
@@ -147,13 +152,13 @@ mod tests {
     #[test]
     fn deliver_the_view_and_completions_before_a_backlog_of_requests() {
         let inbox = Inbox::default();
-        inbox.push_requests(&mut build_requests(100_000, 10));
+        inbox.push_requests(&mut build_requests(1000, 10));
         inbox.push_completions([Input::OperationResult(Ok(Output::Done))]);
         inbox.publish_view(Arc::default(), false);
         let mut inputs = Vec::new();
         inbox.take_inputs(&mut inputs);
         assert!(matches!(inputs[..2], [Input::Liveness(_), Input::OperationResult(_)]));
-        assert_eq!(inputs.len(), 2 + MAX_REQUESTS_PER_ROUND);
+        assert_eq!(inputs.len(), 2 + 1000);
     }
 
     #[test]

@@ -80,7 +80,7 @@ impl Metrics {
         }
     }
 
-    pub fn count_rejection(&self, rejection: &Rejection) {
+    pub fn count_rejections(&self, rejection: &Rejection, request_count: usize) {
         let reason = match rejection {
             Rejection::NotLeader { .. } => "not_leader",
             Rejection::Indeterminate => "indeterminate",
@@ -92,7 +92,7 @@ impl Metrics {
             Rejection::InvalidArgument(_) => "invalid_argument",
             Rejection::PermissionDenied(_) => "permission_denied",
         };
-        self.rejections.get_or_create(&[("reason", reason)]).inc();
+        self.rejections.get_or_create(&[("reason", reason)]).inc_by(request_count as u64);
     }
 
     pub fn set_worker_count(&self, worker_count: usize) {

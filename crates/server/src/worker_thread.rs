@@ -65,9 +65,10 @@ impl WorkerDriver {
             self.handle_inputs(&mut inputs)?;
             self.worker.collect_effects(read_clocks(), &mut effects)?;
             self.dispatch_effects(&mut effects);
+            inbox.publish_gate(self.worker.get_gate());
 
             let deadline = self.worker.get_deadline();
-            if inbox.has_inputs() || read_monotonic_clock() >= deadline {
+            if self.worker.has_queued_requests() || inbox.has_inputs() || read_monotonic_clock() >= deadline {
                 // Waiting would return at once, and the sockets would never be served.
                 tokio::task::yield_now().await;
                 continue;

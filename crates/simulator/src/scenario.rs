@@ -104,6 +104,7 @@ impl Scenario {
         settings.replication.snapshot_bytes_per_second = random.choose_item(&[256 << 10, 8 << 20]);
         settings.replication.leader_return_delay =
             Duration::from_millis(random.choose_item(&[100, 1_000, 3_000]));
+        settings.round_cost = random.choose_item(&[1, 8, 1024]);
         settings
     }
 }

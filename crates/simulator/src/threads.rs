@@ -239,7 +239,10 @@ impl World {
         }
         let mut effects = Vec::new();
         thread.worker.collect_effects(now, &mut effects)?;
-        let deadline = clock.convert_deadline(thread.worker.get_deadline());
+        let deadline = match thread.worker.has_queued_requests() {
+            true => self.draw_wakeup_time(),
+            false => clock.convert_deadline(thread.worker.get_deadline()),
+        };
         self.wake_worker(node, worker, deadline.max(self.get_time() + MICROSECOND));
         effects.into_iter().for_each(|effect| self.run_effect(node, worker, effect));
         Ok(())

@@ -74,7 +74,8 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         Ok(())
     }
 
-    fn take_frame(&mut self) -> Result<Option<&[u8]>, TransportError> {
+    /// Returns the payload of the next frame, or `None` if no complete frame is buffered.
+    pub fn take_frame(&mut self) -> Result<Option<&[u8]>, TransportError> {
         let Some(range) = self.find_payload()? else { return Ok(None) };
         self.consumed_bytes = range.end;
         self.partial_frame_deadline = None;

@@ -67,12 +67,20 @@ pub struct FrameSender(Arc<Queue>);
 impl FrameSender {
     /// Queues `message` and returns the size of its frame. Never blocks.
     pub fn send_message<T: Serialize + ?Sized>(&self, message: &T) -> Result<usize, SendError> {
-        self.append_frame(message, self.0.capacity_bytes)
+        self.append_frames([message], self.0.capacity_bytes)
     }
 
     /// Like [`FrameSender::send_message`], but ignores the capacity. The caller bounds these messages.
     pub fn force_message<T: Serialize + ?Sized>(&self, message: &T) -> Result<usize, SendError> {
-        self.append_frame(message, usize::MAX)
+        self.append_frames([message], usize::MAX)
+    }
+
+    /// Like [`FrameSender::force_message`] for each of `messages`, with one lock.
+    pub fn force_messages<T: Serialize>(
+        &self,
+        messages: impl Iterator<Item = T>,
+    ) -> Result<usize, SendError> {
+        self.append_frames(messages, usize::MAX)
     }
 
     /// Waits until the queue is below its capacity.
@@ -87,15 +95,15 @@ impl FrameSender {
         }
     }
 
-    fn append_frame<T: Serialize + ?Sized>(
+    fn append_frames<T: Serialize>(
         &self,
-        message: &T,
+        messages: impl IntoIterator<Item = T>,
         capacity_bytes: usize,
     ) -> Result<usize, SendError> {
         let mut state = self.0.state.lock().unwrap();
         state.check_capacity(capacity_bytes)?;
         let start = state.buffer.len();
-        encode_frame(message, &mut state.buffer);
+        messages.into_iter().for_each(|message| encode_frame(&message, &mut state.buffer));
         let frame_bytes = state.buffer.len() - start;
         drop(state);
         if start == 0 {

@@ -53,6 +53,7 @@ impl Worker {
         self.maintenance.tick_at = now + HEARTBEAT_INTERVAL;
         self.environment.write_pressure = self.environment.engine.get_write_pressure()?;
         self.batching.handle_tick(self.node.settings.busy_message_count);
+        self.outbox.read_window.adjust_limit(now);
         self.send_report();
         if self.environment.view.is_started {
             self.tick_shards()?;

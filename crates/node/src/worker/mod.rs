@@ -17,7 +17,7 @@ use zonemeta_storage::{LogPosition, StorageResult};
 
 use self::maintenance::Maintenance;
 pub use self::requests::get_worker_index;
-use crate::admission::Outbox;
+use crate::admission::{Outbox, RequestQueue};
 use crate::batching::Batching;
 use crate::checkpoint::LogProgress;
 use crate::disk::Genesis;
@@ -54,6 +54,7 @@ pub struct Worker {
     index: usize,
     node: Arc<NodeContext>,
     environment: Environment,
+    requests: RequestQueue,
     outbox: Outbox,
     shards: FxHashMap<ShardId, Shard>,
     /// Shards that have had an input since they last advanced.
@@ -91,6 +92,7 @@ impl Worker {
             log: LogProgress::new(position, node.settings.checkpoint_bytes),
             batching: Batching::default(),
             maintenance: Maintenance::new(index, &node),
+            requests: RequestQueue::new(node.settings.round_cost),
             node,
             environment,
             outbox: Outbox::default(),
@@ -127,6 +129,7 @@ impl Worker {
     /// entries, frames and log writes its requests need.
     pub fn collect_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> StorageResult<()> {
         self.environment.now = now;
+        self.serve_queued_requests()?;
         let is_tick_due = now.monotonic >= self.maintenance.tick_at;
         if self.batching.take_frame_slot(now.monotonic) || is_tick_due {
             self.advance_shards()?;
@@ -198,7 +201,10 @@ impl Worker {
 
     fn handle_job_result(&mut self, result: JobResult) -> StorageResult<()> {
         match result {
-            JobResult::Read { shard_id, term, output } => {
+            JobResult::Read { shard_id, term, output, permit } => {
+                if let Some(permit) = permit {
+                    self.outbox.read_window.finish_job(self.environment.now.monotonic, permit);
+                }
                 self.update_shard(shard_id, |shard, environment, outbox| {
                     shard.handle_read_output(environment, outbox, term, output)
                 })

@@ -1,15 +1,16 @@
 //! Dispatches client requests.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use zonemeta_protocol::{MonotonicTime, Rejection, Reply, Request, RequestBody, ShardId, ShardRequest};
+use zonemeta_protocol::{Flow, MonotonicTime, Rejection, Reply, Request, RequestBody};
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
 use crate::ConnectionId;
-use crate::admission::Arrival;
+use crate::admission::{Arrival, Gate, QUEUE_REJECTION, Turn};
 use crate::peer_frame::find_shard_worker;
-use crate::shard::{AdmittedRequest, MAX_HOLD_TIME};
+use crate::shard::{AdmittedRequest, MAX_HOLD_TIME, Shard};
 
 /// Returns the index of the worker that serves `body`.
 pub fn get_worker_index(body: &RequestBody, worker_count: usize) -> usize {
@@ -21,6 +22,16 @@ pub fn get_worker_index(body: &RequestBody, worker_count: usize) -> usize {
 }
 
 impl Worker {
+    /// Whether requests wait for another round, which is then due at once.
+    pub fn has_queued_requests(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
+    /// Returns the gate that applies until the next [`Worker::collect_effects`], during overload only.
+    pub fn get_gate(&self) -> Option<Arc<Gate>> {
+        self.requests.get_gate()
+    }
+
     pub(super) fn handle_request(
         &mut self,
         connection: ConnectionId,
@@ -30,10 +41,21 @@ impl Worker {
     ) -> StorageResult<()> {
         let reply = match request.body {
             RequestBody::Shard(shard_id, shard_request) => {
-                let timeout = Duration::from_millis(request.timeout_ms.into());
-                let arrival =
-                    Arrival { connection, request_id: request.id, size_bytes, received_at, timeout };
-                return self.handle_shard_request(shard_id, shard_request, &arrival);
+                let arrival = Arrival {
+                    connection,
+                    request_id: request.id,
+                    flow: Flow::new(shard_id, &shard_request),
+                    request: shard_request,
+                    size_bytes,
+                    received_at,
+                    timeout: Duration::from_millis(request.timeout_ms.into()),
+                };
+                // A redirect is as cheap as a rejection, and tells the client more.
+                if !self.shards.get(&shard_id).is_some_and(Shard::is_leader) {
+                    return self.evaluate_request(arrival);
+                }
+                let turn = self.requests.push_request(self.environment.now.monotonic, arrival);
+                return turn.map_or(Ok(()), |turn| self.handle_turn(turn));
             }
             RequestBody::Ping => Reply::Pong,
             RequestBody::GetMap => Reply::Map(self.node.map.clone()),
@@ -49,27 +71,38 @@ impl Worker {
         Ok(())
     }
 
-    fn handle_shard_request(
-        &mut self,
-        shard_id: ShardId,
-        request: ShardRequest,
-        arrival: &Arrival,
-    ) -> StorageResult<()> {
-        let result = self.update_shard(shard_id, |shard, environment, outbox| {
+    pub(super) fn serve_queued_requests(&mut self) -> StorageResult<()> {
+        let now = self.environment.now.monotonic;
+        while let Some(turn) = self.requests.pop_request(now) {
+            self.handle_turn(turn)?;
+        }
+        self.requests.finish_round(now);
+        Ok(())
+    }
+
+    fn handle_turn(&mut self, turn: Turn) -> StorageResult<()> {
+        match turn {
+            Turn::Evaluate(arrival) => self.evaluate_request(arrival),
+            Turn::Reject(arrival) => {
+                self.outbox.send_response(arrival.connection, arrival.request_id, Err(QUEUE_REJECTION));
+                Ok(())
+            }
+        }
+    }
+
+    fn evaluate_request(&mut self, arrival: Arrival) -> StorageResult<()> {
+        let Arrival { connection, request_id, .. } = arrival;
+        let result = self.update_shard(arrival.flow.shard_id, |shard, environment, outbox| {
             let now = environment.now.monotonic;
-            let Some(caller) = outbox.admit_request(now, environment.write_pressure, arrival, &request)
-            else {
+            let Some(caller) = outbox.admit_request(now, environment.write_pressure, &arrival) else {
                 return Ok(());
             };
             let hold_until = arrival.received_at + arrival.timeout.min(MAX_HOLD_TIME);
-            shard.handle_request(environment, outbox, AdmittedRequest { caller, request, hold_until })
+            let admitted = AdmittedRequest { caller, request: arrival.request, hold_until };
+            shard.handle_request(environment, outbox, admitted)
         });
         result.unwrap_or_else(|| {
-            self.outbox.send_response(
-                arrival.connection,
-                arrival.request_id,
-                Err(Rejection::NotLeader { leader: None }),
-            );
+            self.outbox.send_response(connection, request_id, Err(Rejection::NotLeader { leader: None }));
             Ok(())
         })
     }

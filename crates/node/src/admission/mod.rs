@@ -1,0 +1,205 @@
+//! Admission control. A request is rejected before it is evaluated, or not at all.
+//!
+//! A request passes the host's [`Gate`], gets its turn from the [`RequestQueue`], and then holds a share of
+//! the budgets in the [`Outbox`] until it is answered. Each stage is fair among buckets and shards.
+
+mod budget;
+mod fair_queue;
+mod gate;
+mod read_window;
+mod request_queue;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zonemeta_protocol::{Flow, MonotonicTime, Rejection, Reply, Response, ShardRequest};
+
+use self::budget::{Budget, Charge};
+pub use self::gate::Gate;
+pub(crate) use self::read_window::ReadPermit;
+use self::read_window::ReadWindow;
+pub(crate) use self::request_queue::{RequestQueue, Turn};
+use crate::{ConnectionId, Effect};
+
+/// Mutations hold their budget until they commit. At 10,000 small writes per second this lasts about one
+/// second, which covers a slow sync.
+const MAX_MUTATION_BYTES: usize = 8 << 20;
+const MAX_READ_BYTES: usize = 16 << 20;
+/// The memory of a request in progress beyond its encoded size.
+const REQUEST_OVERHEAD_BYTES: usize = 512;
+const SCAN_ENTRY_BYTES: usize = 256;
+/// Snapshots pause at this write pressure, so mutations are paced only beyond it.
+const PACING_PRESSURE: f64 = 0.5;
+/// How often the mutation budget halves between [`PACING_PRESSURE`] and 1.
+const PACING_HALVING_COUNT: f64 = 9.0;
+/// A paced mutation holds its budget this long, which turns the budget into a rate.
+const PACING_HOLD_TIME: Duration = Duration::from_millis(100);
+/// The hints are the times after which each cause of a rejection can have changed.
+pub(crate) const QUEUE_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 25 };
+const BUDGET_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 100 };
+
+/// A request for a shard.
+pub(crate) struct Arrival {
+    pub connection: ConnectionId,
+    pub request_id: u64,
+    pub flow: Flow,
+    pub request: ShardRequest,
+    pub size_bytes: usize,
+    pub received_at: MonotonicTime,
+    pub timeout: Duration,
+}
+
+/// The sender of an admitted request, and its share of the budget.
+pub(crate) struct Caller {
+    connection: ConnectionId,
+    request_id: u64,
+    pub charge: Charge,
+    pub is_mutation: bool,
+}
+
+/// Collects a worker's effects, and returns a request's budget with its response.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    pub effects: Vec<Effect>,
+    pub read_window: ReadWindow,
+    mutation_bytes: Budget,
+    read_bytes: Budget,
+    /// The mutations that were admitted within [`PACING_HOLD_TIME`] under write pressure.
+    paced_bytes: Budget,
+    paced_charges: VecDeque<(MonotonicTime, Charge)>,
+    /// The records in `effects`. They count as reads until the host takes them.
+    response_bytes: usize,
+    /// Follows large records at once and decays with each small one. It prices a get before it is read.
+    record_bytes: usize,
+}
+
+impl Outbox {
+    /// Returns `None` after rejecting the request.
+    pub fn admit_request(
+        &mut self,
+        now: MonotonicTime,
+        write_pressure: f64,
+        arrival: &Arrival,
+    ) -> Option<Caller> {
+        let &Arrival { connection, request_id, flow, .. } = arrival;
+        let is_mutation = arrival.request.is_mutation();
+        let response_bytes = match &arrival.request {
+            ShardRequest::Scan(scan) => scan.max_entries.min(1000) as usize * SCAN_ENTRY_BYTES,
+            ShardRequest::Get { .. } => self.record_bytes,
+            _ => 0,
+        };
+        let charge = Charge { flow, amount: arrival.size_bytes + response_bytes + REQUEST_OVERHEAD_BYTES };
+        let is_admitted = self.read_window.has_capacity(flow)
+            && if is_mutation {
+                self.mutation_bytes.has_capacity(flow, MAX_MUTATION_BYTES)
+                    && self.pace_mutation(now, write_pressure, charge)
+            } else {
+                self.read_bytes.has_capacity(flow, MAX_READ_BYTES.saturating_sub(self.response_bytes))
+            };
+        if !is_admitted {
+            self.send_response(connection, request_id, Err(BUDGET_REJECTION));
+            return None;
+        }
+        self.get_budget(is_mutation).add_charge(charge);
+        Some(Caller { connection, request_id, charge, is_mutation })
+    }
+
+    /// Returns whether compaction debt allows the mutation. The allowed rate falls geometrically as the
+    /// pressure rises, so the pressure settles where writes match compaction, whatever the disk's speed.
+    fn pace_mutation(&mut self, now: MonotonicTime, write_pressure: f64, charge: Charge) -> bool {
+        while let Some((_, expired)) = self.paced_charges.pop_front_if(|(release_at, _)| *release_at <= now) {
+            self.paced_bytes.release_charge(expired);
+        }
+        let excess = (write_pressure - PACING_PRESSURE) / (1.0 - PACING_PRESSURE);
+        if excess <= 0.0 {
+            return true;
+        }
+        // A shift, because the last bit of `powf` depends on the platform.
+        let max_bytes = MAX_MUTATION_BYTES >> (excess.min(1.0) * PACING_HALVING_COUNT) as u32;
+        let is_allowed = excess < 1.0 && self.paced_bytes.has_capacity(charge.flow, max_bytes);
+        if is_allowed {
+            self.paced_bytes.add_charge(charge);
+            self.paced_charges.push_back((now + PACING_HOLD_TIME, charge));
+        }
+        is_allowed
+    }
+
+    fn get_budget(&mut self, is_mutation: bool) -> &mut Budget {
+        if is_mutation { &mut self.mutation_bytes } else { &mut self.read_bytes }
+    }
+
+    pub fn answer_caller(&mut self, caller: Caller, result: Result<Reply, Rejection>) {
+        self.get_budget(caller.is_mutation).release_charge(caller.charge);
+        if let Ok(Reply::Record(Some(record))) = &result {
+            self.response_bytes += record.len();
+            self.record_bytes = record.len().max(self.record_bytes / 2);
+        }
+        self.send_response(caller.connection, caller.request_id, result);
+    }
+
+    pub fn take_effects(&mut self, effects: &mut Vec<Effect>) {
+        effects.append(&mut self.effects);
+        self.response_bytes = 0;
+    }
+
+    pub fn send_response(&mut self, connection: ConnectionId, id: u64, result: Result<Reply, Rejection>) {
+        self.effects.push(Effect::Respond { connection, response: Response { id, result } });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zonemeta_protocol::{BucketId, Position, ShardId, Uuid};
+
+    use super::*;
+
+    pub fn build_flow(bucket_id: u32, shard_id: u64) -> Flow {
+        Flow { shard_id: ShardId(shard_id), bucket_id: BucketId(bucket_id) }
+    }
+
+    pub fn convert_ms(time_ms: u64) -> MonotonicTime {
+        MonotonicTime(time_ms * 1_000_000)
+    }
+
+    pub fn build_get(flow: Flow, received_at: MonotonicTime) -> Arrival {
+        Arrival {
+            connection: ConnectionId(1),
+            request_id: 1,
+            flow,
+            request: ShardRequest::Get { position: Position::default() },
+            size_bytes: 512,
+            received_at,
+            timeout: Duration::from_secs(1),
+        }
+    }
+
+    /// Offers mutations that commit at once for one second, and returns how many are admitted from a bucket
+    /// that sends 100 per millisecond and from one that sends 0.1.
+    fn count_admitted_mutations(write_pressure: f64) -> [usize; 2] {
+        let (mut outbox, mut counts) = (Outbox::default(), [0; 2]);
+        for index in 0..100_000 {
+            let (now, bucket_index) = (convert_ms(index / 100), usize::from(index % 1000 == 999));
+            let request = ShardRequest::GetOutcome { position: Position::default(), uuid: Uuid::nil() };
+            let arrival = Arrival { request, ..build_get(build_flow(bucket_index as u32, 1), now) };
+            if let Some(caller) = outbox.admit_request(now, write_pressure, &arrival) {
+                counts[bucket_index] += 1;
+                outbox.answer_caller(caller, Ok(Reply::Pong));
+            }
+        }
+        assert!(
+            outbox
+                .admit_request(convert_ms(1000), 2.0, &build_get(build_flow(0, 1), convert_ms(0)))
+                .is_some()
+        );
+        counts
+    }
+
+    #[test]
+    fn slow_the_busiest_bucket_gradually_as_write_pressure_rises() {
+        assert_eq!(count_admitted_mutations(0.5), [99_900, 100]);
+        let counts = [0.6, 0.75, 0.9].map(count_admitted_mutations);
+        assert!(counts.is_sorted_by(|earlier, later| earlier[0] > 4 * later[0]), "{counts:?}");
+        assert!(counts.iter().all(|&[flooded, other]| flooded > other && other == 100), "{counts:?}");
+        assert_eq!(count_admitted_mutations(1.0), [0, 0]);
+    }
+}

@@ -1,0 +1,233 @@
+//! Divides a worker's time. Each round evaluates requests up to a fixed cost, so peer frames and completions
+//! wait for at most one round. The other requests queue fairly, for a limited time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zonemeta_protocol::{Flow, MonotonicTime, ShardRequest};
+
+use super::budget::{Budget, Charge};
+use super::fair_queue::FairQueue;
+use super::{Arrival, Gate, REQUEST_OVERHEAD_BYTES};
+
+const MAX_QUEUE_BYTES: usize = 8 << 20;
+/// A request that has waited this long, or for its whole timeout, is rejected.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// A shorter delay is a burst, which the queue absorbs. A longer one makes the gate limit the flow.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(50);
+/// A flow's limit ends when no round has left it a backlog for this long.
+const LIMIT_HOLD_TIME: Duration = Duration::from_millis(100);
+/// A limited flow may queue this multiple of what the last round served it, plus one request. The multiple
+/// is both its queue delay in rounds and the factor by which its share can grow per round.
+const QUEUED_ROUND_COUNT: usize = 2;
+
+/// A flow that the gate limits.
+#[derive(Default)]
+struct LimitedFlow {
+    served_count: usize,
+    queued_count: usize,
+    limited_until: MonotonicTime,
+}
+
+/// A request's turn.
+pub(crate) enum Turn {
+    Evaluate(Arrival),
+    Reject(Arrival),
+}
+
+pub(crate) struct RequestQueue {
+    round_cost: usize,
+    /// The cost of the requests that the current round has evaluated.
+    used_cost: usize,
+    requests: FairQueue<Arrival>,
+    queued_bytes: Budget,
+    limited_flows: FxHashMap<Flow, LimitedFlow>,
+    gate: Option<Arc<Gate>>,
+}
+
+impl RequestQueue {
+    pub fn new(round_cost: usize) -> RequestQueue {
+        RequestQueue {
+            round_cost,
+            used_cost: 0,
+            requests: FairQueue::new(),
+            queued_bytes: Budget::default(),
+            limited_flows: FxHashMap::default(),
+            gate: None,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    pub fn get_gate(&self) -> Option<Arc<Gate>> {
+        self.gate.clone()
+    }
+
+    /// Returns `None` if the request was queued.
+    pub fn push_request(&mut self, now: MonotonicTime, arrival: Arrival) -> Option<Turn> {
+        if is_expired(now, &arrival) {
+            return Some(Turn::Reject(arrival));
+        }
+        if self.requests.is_empty() && self.gate.is_none() && self.used_cost < self.round_cost {
+            self.used_cost += estimate_cost(&arrival);
+            return Some(Turn::Evaluate(arrival));
+        }
+        if !self.queued_bytes.has_capacity(arrival.flow, MAX_QUEUE_BYTES) {
+            return Some(Turn::Reject(arrival));
+        }
+        self.queued_bytes.add_charge(get_queue_charge(&arrival));
+        self.requests.push_item(arrival.flow, arrival);
+        None
+    }
+
+    /// Returns `None` once the queue is empty or the round has used its cost.
+    pub fn pop_request(&mut self, now: MonotonicTime) -> Option<Turn> {
+        if self.used_cost >= self.round_cost {
+            return None;
+        }
+        let get_cost = |arrival: &Arrival| if is_expired(now, arrival) { 0 } else { estimate_cost(arrival) };
+        let (arrival, cost) = self.requests.pop_item(get_cost)?;
+        self.used_cost += cost;
+        self.queued_bytes.release_charge(get_queue_charge(&arrival));
+        if cost == 0 {
+            return Some(Turn::Reject(arrival));
+        }
+        self.limited_flows.entry(arrival.flow).and_modify(|limited| limited.served_count += 1);
+        Some(Turn::Evaluate(arrival))
+    }
+
+    pub fn finish_round(&mut self, now: MonotonicTime) {
+        self.used_cost = 0;
+        for (flow, requests) in self.requests.iter_flows() {
+            if now - requests[0].received_at > OVERLOAD_DELAY || self.limited_flows.contains_key(&flow) {
+                let limited = self.limited_flows.entry(flow).or_default();
+                (limited.queued_count, limited.limited_until) = (requests.len(), now + LIMIT_HOLD_TIME);
+            }
+        }
+        self.limited_flows.retain(|_, limited| now < limited.limited_until);
+        self.gate = (!self.limited_flows.is_empty()).then(|| {
+            let credits = self.limited_flows.iter_mut().map(|(&flow, limited)| {
+                let max_count = QUEUED_ROUND_COUNT * std::mem::take(&mut limited.served_count) + 1;
+                (flow, max_count.saturating_sub(std::mem::take(&mut limited.queued_count)))
+            });
+            Arc::new(Gate::new(credits))
+        });
+    }
+}
+
+fn is_expired(now: MonotonicTime, arrival: &Arrival) -> bool {
+    now - arrival.received_at > MAX_QUEUE_DELAY.min(arrival.timeout)
+}
+
+fn get_queue_charge(arrival: &Arrival) -> Charge {
+    Charge { flow: arrival.flow, amount: arrival.size_bytes + REQUEST_OVERHEAD_BYTES }
+}
+
+/// Returns the request's processor time on all replicas, in units of one cached get. At least 1.
+fn estimate_cost(arrival: &Arrival) -> usize {
+    match &arrival.request {
+        ShardRequest::Scan(scan) => 4 + scan.max_entries.min(1000) as usize / 8,
+        request if request.is_mutation() => 4 + arrival.size_bytes / 512,
+        _ => 1,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::admission::tests::{build_flow, build_get, convert_ms};
+
+    const ROUND_COST: usize = 100;
+    const ROUND_MS: u64 = 10;
+
+    #[derive(Debug, Default, PartialEq)]
+    struct Counts {
+        evaluated: usize,
+        /// By the queue, after decoding.
+        rejected: usize,
+        gated: usize,
+        max_delay: Duration,
+    }
+
+    /// Runs rounds in which bucket `i` sends `request_counts[i]` gets, and returns each bucket's results.
+    fn run_rounds<const N: usize>(
+        queue: &mut RequestQueue,
+        round_indexes: std::ops::Range<u64>,
+        request_counts: [usize; N],
+    ) -> [Counts; N] {
+        let mut counts = std::array::from_fn(|_| Counts::default());
+        for now in round_indexes.map(|index| convert_ms(index * ROUND_MS)) {
+            let (gate, mut turns) = (queue.get_gate(), Vec::new());
+            for (bucket_index, request_count) in request_counts.into_iter().enumerate() {
+                let flow = build_flow(bucket_index as u32, 1);
+                for _ in 0..request_count {
+                    match gate.as_ref().is_none_or(|gate| gate.take_credit(flow)) {
+                        true => turns.extend(queue.push_request(now, build_get(flow, now))),
+                        false => counts[bucket_index].gated += 1,
+                    }
+                }
+            }
+            turns.extend(std::iter::from_fn(|| queue.pop_request(now)));
+            queue.finish_round(now);
+            for turn in turns {
+                let (Turn::Evaluate(arrival) | Turn::Reject(arrival)) = &turn;
+                let counts = &mut counts[arrival.flow.bucket_id.0 as usize];
+                if let Turn::Evaluate(_) = turn {
+                    counts.evaluated += 1;
+                    counts.max_delay = counts.max_delay.max(now - arrival.received_at);
+                } else {
+                    counts.rejected += 1;
+                }
+            }
+        }
+        counts
+    }
+
+    #[test]
+    fn absorb_a_burst_without_rejections() {
+        let mut queue = RequestQueue::new(ROUND_COST);
+        let [burst] = run_rounds(&mut queue, 0..1, [5 * ROUND_COST]);
+        let [later] = run_rounds(&mut queue, 1..20, [ROUND_COST / 2]);
+        assert_eq!(burst.evaluated, ROUND_COST);
+        assert_eq!((later.rejected, later.gated), (0, 0));
+        assert!(queue.is_empty());
+    }
+
+    #[test]
+    fn reject_only_the_flooded_bucket_and_only_at_the_gate() {
+        let mut queue = RequestQueue::new(ROUND_COST);
+        let [_, onset] = run_rounds(&mut queue, 0..30, [800, 30]);
+        assert_eq!((onset.rejected, onset.gated), (0, 0));
+        let [flooded, other] = run_rounds(&mut queue, 30..130, [800, 30]);
+        assert_eq!(other, Counts { evaluated: 3000, ..Counts::default() });
+        assert_eq!((flooded.evaluated, flooded.rejected), (7000, 0));
+        assert!(flooded.max_delay < OVERLOAD_DELAY, "{flooded:?}");
+
+        run_rounds(&mut queue, 130..145, [30, 30]);
+        assert!(queue.is_empty() && queue.get_gate().is_none());
+    }
+
+    #[test]
+    fn reject_a_request_that_outwaits_its_timeout() {
+        let (mut queue, flow) = (RequestQueue::new(1), build_flow(1, 1));
+        let build_arrival =
+            || Arrival { timeout: Duration::from_millis(5), ..build_get(flow, convert_ms(0)) };
+        assert!(matches!(queue.push_request(convert_ms(5), build_arrival()), Some(Turn::Evaluate(_))));
+        assert!(queue.push_request(convert_ms(5), build_arrival()).is_none());
+        queue.finish_round(convert_ms(5));
+        assert!(matches!(queue.pop_request(convert_ms(6)), Some(Turn::Reject(_))));
+        assert!(matches!(queue.push_request(convert_ms(6), build_arrival()), Some(Turn::Reject(_))));
+    }
+
+    #[test]
+    fn bound_the_queued_bytes_without_a_gate() {
+        let (mut queue, now) = (RequestQueue::new(1), convert_ms(0));
+        let build_arrival = |flow| Arrival { size_bytes: 1 << 20, ..build_get(flow, now) };
+        let turns = (0..100).map(|_| queue.push_request(now, build_arrival(build_flow(1, 1))));
+        assert_eq!(turns.filter(Option::is_none).count(), MAX_QUEUE_BYTES >> 20);
+        assert!(queue.push_request(now, build_arrival(build_flow(2, 1))).is_none());
+    }
+}

@@ -1,0 +1,116 @@
+//! The fields of a request that admission control needs, read without decoding or allocating.
+
+use crate::{BucketId, ShardId, ShardRequest, WriteRequest};
+
+/// The unit of fairness: the requests of one bucket to one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Flow {
+    pub shard_id: ShardId,
+    /// 0 for a request without a position.
+    pub bucket_id: BucketId,
+}
+
+impl Flow {
+    pub fn new(shard_id: ShardId, request: &ShardRequest) -> Flow {
+        let position = match request {
+            ShardRequest::Get { position }
+            | ShardRequest::Write(WriteRequest { position, .. })
+            | ShardRequest::GetOutcome { position, .. } => position.split(),
+            ShardRequest::Scan(scan) => scan.range.start.split(),
+            _ => None,
+        };
+        Flow { shard_id, bucket_id: position.map_or(BucketId(0), |(_, bucket_id, _)| bucket_id) }
+    }
+}
+
+/// The start of an encoded [`crate::Request`] that has a position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestHeader {
+    pub id: u64,
+    pub flow: Flow,
+}
+
+/// The index of `RequestBody::Shard`.
+const SHARD_BODY_INDEX: u64 = 0;
+/// The encoding of each variant of [`ShardRequest`] below this index starts with a position.
+const POSITIONED_VARIANT_COUNT: u64 = 4;
+
+impl RequestHeader {
+    /// Returns `None` for a request without a position. A result does not imply that `payload` decodes.
+    #[inline]
+    pub fn parse(mut payload: &[u8]) -> Option<RequestHeader> {
+        let mut take_field = || take_varint(&mut payload);
+        let (id, _timeout_ms) = (take_field()?, take_field()?);
+        take_field().filter(|&index| index == SHARD_BODY_INDEX)?;
+        let shard_id = ShardId(take_field()?);
+        take_field().filter(|&index| index < POSITIONED_VARIANT_COUNT)?;
+        let position_bytes = usize::try_from(take_field()?).ok()?;
+        let &[_, _, b0, b1, b2, b3] = payload.get(..position_bytes)?.first_chunk()?;
+        let bucket_id = BucketId(u32::from_be_bytes([b0, b1, b2, b3]));
+        Some(RequestHeader { id, flow: Flow { shard_id, bucket_id } })
+    }
+}
+
+#[inline]
+fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let mut value = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *bytes.split_off_first()?;
+        value |= u64::from(byte & 0x7F) << shift;
+        if byte < 0x80 {
+            return Some(value);
+        }
+    }
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{
+        Condition, Mutation, Position, PositionRange, Request, RequestBody, ScanRequest, Uuid, codec,
+    };
+
+    #[test]
+    fn parse_the_same_fields_as_the_decoder() {
+        let (position, uuid) = (Position::new(7, BucketId(0x0102_0304), &[b'k'; 200]), Uuid::max());
+        let range = PositionRange { start: position.clone(), end: Position::from_slot(8) };
+        let requests = [
+            ShardRequest::Get { position: position.clone() },
+            ShardRequest::GetOutcome { position: position.clone(), uuid },
+            ShardRequest::Scan(ScanRequest {
+                range,
+                prefix_length: 0,
+                delimiter: "/".into(),
+                max_entries: 1,
+            }),
+            ShardRequest::Write(WriteRequest {
+                position,
+                uuid,
+                condition: Condition::None,
+                mutation: Mutation::Delete,
+            }),
+        ];
+        for (request, id) in requests.into_iter().zip([0, 127, 128, u64::MAX]) {
+            let flow = Flow { shard_id: ShardId(id), bucket_id: BucketId(0x0102_0304) };
+            assert_eq!(Flow::new(flow.shard_id, &request), flow);
+            let body = RequestBody::Shard(flow.shard_id, request);
+            let payload = codec::encode(&Request { id, timeout_ms: u32::MAX, body });
+            assert_eq!(RequestHeader::parse(&payload), Some(RequestHeader { id, flow }));
+            assert!((0..200).all(|length| RequestHeader::parse(&payload[..length]).is_none()));
+        }
+    }
+
+    #[test]
+    fn ignore_requests_without_a_position() {
+        let bodies = [
+            RequestBody::GetCachedBucket { name: "\0".repeat(100) },
+            RequestBody::Shard(ShardId(1), ShardRequest::StartVerification),
+            RequestBody::Shard(ShardId(1), ShardRequest::Get { position: Position::default() }),
+        ];
+        for body in bodies {
+            assert_eq!(RequestHeader::parse(&codec::encode(&Request { id: 1, timeout_ms: 1, body })), None);
+        }
+        assert_eq!(RequestHeader::parse(&[0xFF; 100]), None);
+    }
+}
