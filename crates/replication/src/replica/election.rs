@@ -18,6 +18,7 @@ use crate::{Environment, ReplicaId};
 /// The time that an election is given, apart from its log syncs.
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_BACKOFF_EXPONENT: u32 = 3;
+const MAX_JITTER_FACTOR: f64 = 1.5;
 
 #[derive(Clone, Copy)]
 pub(super) struct Binding {
@@ -39,6 +40,8 @@ pub(super) struct Election {
     pub binding: Option<Binding>,
     deferred_vote: Option<DeferredVote>,
     campaign_at: Option<MonotonicTime>,
+    /// When `campaign_at` was set.
+    delayed_at: MonotonicTime,
     campaign_count: u32,
 }
 
@@ -163,10 +166,18 @@ impl Replica {
             // Without a quorum no timer runs, so the view that brings one lets the successor campaign first.
             None if !self.has_live_quorum(environment) => {}
             None => self.delay_campaign(environment),
-            Some(campaign_at) if campaign_at <= environment.now.monotonic => self.start_campaign(environment),
+            Some(campaign_at) if self.is_campaign_due(environment, campaign_at) => {
+                self.start_campaign(environment)
+            }
             Some(_) => {}
         }
         self.election.campaign_at.is_some()
+    }
+
+    /// `campaign_at` may rest on the latency of one hung sync, so the current latency limits the wait too.
+    fn is_campaign_due(&self, environment: &Environment, campaign_at: MonotonicTime) -> bool {
+        let max_timeout = self.compute_campaign_timeout(environment).mul_f64(MAX_JITTER_FACTOR);
+        campaign_at.min(self.election.delayed_at + max_timeout) <= environment.now.monotonic
     }
 
     /// A vote or a vote request has just left, after its sync. The election's time counts from here, so a
@@ -191,10 +202,16 @@ impl Replica {
     }
 
     pub(super) fn delay_campaign(&mut self, environment: &mut Environment) {
-        let backoff = 1 << self.election.campaign_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
-        let timeout = (CAMPAIGN_TIMEOUT * backoff + self.estimate_election_sync_time(environment))
-            .mul_f64(environment.rng.random_range(1.0..1.5));
+        let timeout = self
+            .compute_campaign_timeout(environment)
+            .mul_f64(environment.rng.random_range(1.0..MAX_JITTER_FACTOR));
+        self.election.delayed_at = environment.now.monotonic;
         self.election.campaign_at = Some(environment.now.monotonic + timeout);
+    }
+
+    fn compute_campaign_timeout(&self, environment: &Environment) -> Duration {
+        let backoff = 1 << self.election.campaign_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
+        CAMPAIGN_TIMEOUT * backoff + self.estimate_election_sync_time(environment)
     }
 
     /// The candidate's sync and the voter's are sequential.
