@@ -48,6 +48,10 @@ impl Service {
         !self.callers.is_empty()
     }
 
+    pub fn has_mutation_callers(&self) -> bool {
+        self.callers.values().any(|caller| caller.is_mutation)
+    }
+
     /// The lease must be valid at `environment.now`.
     pub fn handle_request(
         &mut self,

@@ -55,7 +55,7 @@ impl Shard {
     ) -> StorageResult<()> {
         self.drop_stale_service(outbox);
         if let Some(service) = &mut self.service
-            && !self.replica.is_transferring()
+            && !(admitted.caller.is_mutation && self.replica.is_transferring())
             && self.replica.has_lease(environment)
         {
             return service.handle_request(
@@ -142,7 +142,7 @@ impl Shard {
         {
             self.replica.propose_changes(&proposal);
         }
-        if !service.has_callers() {
+        if self.replica.is_transferring() && !service.has_mutation_callers() {
             self.replica.order_transfer(environment);
         }
         self.apply_entries(node, environment, outbox)

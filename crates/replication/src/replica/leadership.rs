@@ -14,6 +14,9 @@ use crate::{Environment, ReplicaId};
 /// A follower that is behind and has acknowledged nothing for this long gets a Raft heartbeat.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// The committed entries that a follower may lack because the other follower acknowledged them first.
+const MAX_CAUGHT_UP_LAG: u64 = 16;
+
 pub(super) struct Follower {
     pub member: Member,
     /// The support epoch to which the follower has bound this term.
@@ -97,7 +100,7 @@ impl Replica {
     pub(super) fn is_caught_up(&self, id: ReplicaId) -> bool {
         let matched_index = self.get_matched_index(id);
         matched_index >= self.node.store().get_base().index
-            && matched_index + super::MAX_INFLIGHT_APPEND_COUNT as u64 >= self.node.raft.raft_log.committed
+            && matched_index + MAX_CAUGHT_UP_LAG >= self.node.raft.raft_log.committed
     }
 
     /// Makes the followers match the membership.

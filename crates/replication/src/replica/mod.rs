@@ -34,8 +34,9 @@ use crate::message::{Body, Kind, RaftMessage};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
 use crate::{Environment, Proposal, RecoveredReplica, ReplicaId, ShardMessage};
 
-/// With [`MAX_APPEND_BYTES`], bounds the bytes in flight to one follower at 1 MiB, plus oversized entries.
-const MAX_INFLIGHT_APPEND_COUNT: usize = 16;
+/// A busy shard proposes up to one entry per millisecond. A window shorter than the commit latency adds a round
+/// trip to every write, so this one covers a write that waits for two syncs of 300 ms.
+const MAX_INFLIGHT_APPEND_COUNT: usize = 1024;
 const MAX_APPEND_BYTES: u64 = 64 << 10;
 
 /// The result of a [`crate::ReplicaJob`].

@@ -1,7 +1,7 @@
 //! Moves leadership to the best voter that can take it: back to the preferred node, or away from a node that
 //! is stopping or whose disk is slow.
 //!
-//! The leader first stops accepting requests and finishes those in progress, so that none ends with an
+//! The leader first stops accepting mutations and finishes those in progress, so that none ends with an
 //! unknown outcome. It then gives up its lease and orders the target to campaign.
 
 use std::time::Duration;
@@ -25,7 +25,7 @@ pub(super) struct Transfer {
 }
 
 impl Replica {
-    /// Whether new requests must wait for a transfer.
+    /// Whether new mutations must wait for a transfer.
     pub fn is_transferring(&self) -> bool {
         self.leadership.as_ref().is_some_and(|leadership| leadership.transfer.is_some())
     }
@@ -68,7 +68,7 @@ impl Replica {
         }
     }
 
-    /// Call while a transfer is in progress and no request is.
+    /// Call while a transfer is in progress and no mutation is.
     pub fn order_transfer(&mut self, environment: &mut Environment) {
         let transfer = self.leadership.as_ref().and_then(|leadership| leadership.transfer.as_ref());
         let Some(&Transfer { target, is_ordered: false, .. }) = transfer else { return };
