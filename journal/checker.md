@@ -17,7 +17,6 @@ alarm is unacceptable; a miss is tolerable only if it is rare and documented.
 | Request IDs | `key/request.rs` | Merges attempts and lookups into one state: committed, unknown, condition failed, fenced or not executed. |
 | Reads | `key/model.rs` | Content identifies the put that a read returned, which also reveals the version of an unacknowledged put. |
 | Linearizability | `key/linearization.rs` | Versions order the committed writes. One backward sweep gives each operation the latest state that explains it. Unknown deletes are then counted, so that each applies once. |
-| Recreation | `key/order_search.rs` | If version order fails and the bucket may have been recreated, a bounded search tries the other orders. |
 
 The sweep is O(n log n). An absent read or a failed condition also scans the writes concurrent with it.
 
@@ -28,11 +27,12 @@ The sweep is O(n log n). An absent read or a failed condition also scans the wri
   name no write, and it cannot check them.
 - **Listings checked apart from keys.** Not built. It would miss a listing that omits a key during an unknown
   delete, followed by a get that returns the old version.
-- **Splitting a history at recreations.** Not built. An unknown `create_bucket` or `delete_bucket` has no
-  end, so there is no time at which to split.
 
 ## Wrong guesses
 
+- The first version let versions restart when a bucket was recreated, and searched for another order of the
+  writes. That hid a bug ([versions.md](versions.md)). Versions now order all writes of a key, and the search is
+  removed.
 - The first version gave each key one absent read during a successful `delete_bucket`. It accepted a put that
   committed concurrently with the deletion, by ordering the put second. That is the race that fencing
   exists to prevent. A second absent read at the earliest possible recreation catches it.
@@ -43,11 +43,9 @@ The sweep is O(n log n). An absent read or a failed condition also scans the wri
 
 - The unknown writes between two committed writes form one state. Their order within it is not checked, and
   an unobserved put may explain several failed conditions.
-- An unknown `create_bucket` or `delete_bucket` may explain any number of later transitions. From then on a
-  version may restart wherever the key may be absent, so a simulation should also use a stable bucket.
+- An unknown `create_bucket` or `delete_bucket` may explain any number of later transitions.
 - Two concurrent `delete_bucket` calls may both succeed, because they can share one attempt.
 - Keys are checked independently of each other. Nothing checks that they agree on when a bucket was deleted.
-- The order search stops at 1,000 writes or 4 million steps. The report counts such keys as inconclusive.
 - Keys between the last entry of one page and the first of the next may be absent at any time from the first
   page's invocation to the second's completion, because tokens are opaque.
 - One page or bucket result yields at most 10,000 absent reads.
@@ -63,7 +61,7 @@ Accuracy, from `CHECKER_SEED_COUNT=100000 cargo test --release -p zonemeta-check
 
 | Histories | Count | Result |
 |---|---|---|
-| Valid, 100 operations: one key; listings and replays; bucket recreation | 3 × 100,000 | No false alarm, no inconclusive key |
+| Valid, 100 operations: one key; listings and replays; bucket recreation | 3 × 100,000 | No false alarm |
 | One key, 10 operations, mutated, linearizable by brute force | 49,541 | No false alarm |
 | The same, not linearizable | 50,459 | 34 missed (0.07%), all with an unknown outcome |
 

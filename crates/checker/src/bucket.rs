@@ -140,12 +140,6 @@ impl BucketTimeline {
         !self.deletions.starts.is_empty()
     }
 
-    /// Whether a deletion and then a creation may have taken effect within `interval`.
-    pub fn may_have_been_recreated(&self, interval: Interval) -> bool {
-        let deleted_at = self.deletions.find_next(interval.start);
-        deleted_at.and_then(|time| self.creations.find_next(time)).is_some_and(|time| time <= interval.end)
-    }
-
     /// For a bucket that was absent at some time in `interval`, returns the time until which it certainly
     /// remained absent, if that is after `interval`.
     pub fn find_absence_end(&self, interval: Interval) -> Option<u64> {

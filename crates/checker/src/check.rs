@@ -4,7 +4,7 @@ use std::path::Path;
 
 use crate::bucket::{BucketResult, BucketTimeline};
 use crate::collector::Collector;
-use crate::key::{KeyChecker, KeyLog, KeyVerdict};
+use crate::key::{KeyChecker, KeyLog};
 use crate::key_range::{KeyRangeIndex, resolve_cursors};
 use crate::page::PageSummary;
 use crate::parallel::map_parallel;
@@ -86,10 +86,8 @@ impl Checker<'_> {
         map_parallel(keys.chunks_mut(KEYS_PER_TASK), self.thread_count, |chunk| {
             // Taking the keys frees them on this thread.
             for (key, log) in chunk.iter_mut().map(std::mem::take) {
-                match key_checker.check_key(&log) {
-                    Ok(KeyVerdict::Valid) => {}
-                    Ok(KeyVerdict::Inconclusive) => self.collector.add_inconclusive_key(),
-                    Err(conflict) => self.collector.add_conflict(name, &key, conflict),
+                if let Err(conflict) = key_checker.check_key(&log) {
+                    self.collector.add_conflict(name, &key, conflict);
                 }
             }
         });

@@ -46,7 +46,6 @@ struct CollectorState {
     /// Ordered by the latest invocation among a violation's events.
     earliest: BinaryHeap<(u64, Violation)>,
     violation_count: u64,
-    inconclusive_key_count: u64,
 }
 
 impl Collector {
@@ -65,10 +64,6 @@ impl Collector {
         }
     }
 
-    pub fn add_inconclusive_key(&self) {
-        self.state.lock().expect("a checker thread panicked").inconclusive_key_count += 1;
-    }
-
     pub fn into_report(self, event_count: u64, key_count: u64) -> Report {
         let state = self.state.into_inner().expect("a checker thread panicked");
         Report {
@@ -81,7 +76,7 @@ impl Collector {
             violation_count: state.violation_count,
             event_count,
             key_count,
-            inconclusive_key_count: state.inconclusive_key_count,
+            inconclusive_key_count: 0,
         }
     }
 }

@@ -35,7 +35,7 @@ pub struct Report {
     pub violation_count: u64,
     pub event_count: u64,
     pub key_count: u64,
-    /// Keys of recreated buckets whose writes had too many possible orders to try them all.
+    /// Always 0: versions order the writes of a key, so every check is conclusive.
     pub inconclusive_key_count: u64,
 }
 

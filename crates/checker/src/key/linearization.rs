@@ -1,4 +1,4 @@
-//! Decides whether a key's history is linearizable with its committed writes in a given order.
+//! Decides whether a key's history is linearizable with its committed writes in version order.
 //!
 //! The `n` writes divide time into segments `0..=n`. Segment `s` has two states: `2s`, which the write
 //! before it produced, and `2s + 1`, which stands for anything that unknown writes did afterwards. A
@@ -62,39 +62,28 @@ struct RequiredDelete<'a> {
 struct Linearizer<'a> {
     segments: Vec<Segment<'a>>,
     unknown_writes: &'a UnknownWrites,
-    may_restart_versions: bool,
     required_deletes: Vec<RequiredDelete<'a>>,
 }
 
-/// Where a version in `order` does not increase, the bucket is taken to have been recreated.
-pub fn check_order(
-    model: &KeyModel,
-    order: &[&CommittedWrite],
-    unknown_writes: &UnknownWrites,
-) -> Result<(), Conflict> {
-    let may_restart_versions = model.may_restart_versions;
-    let segments = build_segments(order, unknown_writes, may_restart_versions);
-    let mut linearizer =
-        Linearizer { segments, unknown_writes, may_restart_versions, required_deletes: Vec::new() };
-    linearizer.assign_states(&build_steps(order, &model.predicate_reads))?;
+/// Requires that the versions of `model.writes` are distinct.
+pub fn check_order(model: &KeyModel, unknown_writes: &UnknownWrites) -> Result<(), Conflict> {
+    let segments = build_segments(&model.writes, unknown_writes);
+    let mut linearizer = Linearizer { segments, unknown_writes, required_deletes: Vec::new() };
+    linearizer.assign_states(&build_steps(&model.writes, &model.predicate_reads))?;
     linearizer.check_required_deletes()
 }
 
-fn build_segments<'a>(
-    order: &[&'a CommittedWrite<'a>],
-    unknown_writes: &UnknownWrites,
-    may_restart_versions: bool,
-) -> Vec<Segment<'a>> {
+fn build_segments<'a>(order: &'a [CommittedWrite<'a>], unknown_writes: &UnknownWrites) -> Vec<Segment<'a>> {
     let mut segments = Vec::with_capacity(order.len() + 1);
     let mut deadline = INFINITY;
     for index in (0..=order.len()).rev() {
-        let (write, next_write) = (order[..index].last().copied(), order.get(index));
+        let (write, next_write) = (order[..index].last(), order.get(index));
         deadline = deadline.min(next_write.map_or(INFINITY, |next| next.interval.end));
         let present_version = write.filter(|write| write.is_put()).map(|write| write.version);
         // A successful if_version proves that no write came in between.
-        let is_unchanged = present_version.zip(next_write).is_some_and(|(version, next)| {
-            next.payload.condition == Condition::IfVersion(version) && !may_restart_versions
-        });
+        let is_unchanged = present_version
+            .zip(next_write)
+            .is_some_and(|(version, next)| next.payload.condition == Condition::IfVersion(version));
         let changes =
             if is_unchanged { EarliestChanges::NONE } else { unknown_writes.find_changes(present_version) };
         segments.push(Segment { write, present_version, changes, deadline });
@@ -104,7 +93,7 @@ fn build_segments<'a>(
 }
 
 /// Returns the steps by descending completion time.
-fn build_steps<'a>(order: &[&CommittedWrite<'a>], reads: &[PredicateRead<'a>]) -> Vec<Step<'a>> {
+fn build_steps<'a>(order: &[CommittedWrite<'a>], reads: &[PredicateRead<'a>]) -> Vec<Step<'a>> {
     let mut steps = Vec::with_capacity(2 * order.len() + reads.len());
     for (index, write) in order.iter().enumerate() {
         let (interval, event) = (write.interval, write.first_attempt);
@@ -117,11 +106,6 @@ fn build_steps<'a>(order: &[&CommittedWrite<'a>], reads: &[PredicateRead<'a>]) -
         }));
         if let Some(predicate) = Predicate::from_condition(write.payload.condition, true) {
             steps.push(Step { interval, action: Action::Precondition(index, predicate), event });
-        }
-        if let Some(previous) = order[..index].last().filter(|previous| previous.version >= write.version) {
-            // A bucket is deleted only when it is empty.
-            let interval = interval.compute_hull(previous.interval);
-            steps.push(Step { interval, action: Action::Precondition(index, Predicate::Absent), event });
         }
     }
     for &PredicateRead { interval, predicate, event } in reads {
@@ -216,7 +200,7 @@ impl<'a> Linearizer<'a> {
                 let next_write = self.segments.get(state / 2 + 1).and_then(|next| next.write);
                 let is_between = segment.write.is_none_or(|write| write.version < version)
                     && next_write.is_none_or(|write| version < write.version);
-                may_put && (is_between || self.may_restart_versions)
+                may_put && is_between
             }
         }
     }

@@ -3,7 +3,6 @@
 mod linearization;
 mod log;
 mod model;
-mod order_search;
 mod request;
 mod unknown_writes;
 
@@ -14,13 +13,7 @@ use crate::collector::Conflict;
 use crate::interval::{INFINITY, Interval, PrefixMaximum};
 use crate::{CheckOptions, ViolationKind};
 use model::{KeyModel, Predicate};
-use order_search::SearchResult;
 use unknown_writes::UnknownWrites;
-
-pub enum KeyVerdict {
-    Valid,
-    Inconclusive,
-}
 
 pub struct KeyChecker<'a> {
     pub options: &'a CheckOptions,
@@ -28,22 +21,11 @@ pub struct KeyChecker<'a> {
 }
 
 impl KeyChecker<'_> {
-    pub fn check_key(&self, log: &KeyLog) -> Result<KeyVerdict, Conflict> {
+    pub fn check_key(&self, log: &KeyLog) -> Result<(), Conflict> {
         let events = log.decode_events();
         let model = self.build_model(&events)?;
         self.check_bucket_existence(&model)?;
-        let unknown_writes = UnknownWrites::new(&model);
-        let Err(conflict) = check_version_order(&model, &unknown_writes) else {
-            return Ok(KeyVerdict::Valid);
-        };
-        if !model.may_restart_versions {
-            return Err(conflict);
-        }
-        match order_search::search_order(&model, &unknown_writes, self.timeline) {
-            SearchResult::Found => Ok(KeyVerdict::Valid),
-            SearchResult::Inconclusive => Ok(KeyVerdict::Inconclusive),
-            SearchResult::Exhausted(first_conflict) => Err(first_conflict.unwrap_or(conflict)),
-        }
+        check_version_order(&model)
     }
 
     /// Returns sorted, disjoint intervals outside which the key was certainly absent.
@@ -65,9 +47,8 @@ impl KeyChecker<'_> {
     }
 
     fn build_model<'a>(&self, events: &'a [KeyEvent]) -> Result<KeyModel<'a>, Conflict> {
-        let span = events.iter().map(|event| event.interval).fold(Interval::EMPTY, Interval::compute_hull);
         let requests = request::resolve_requests(events, self.options)?;
-        model::build_model(events, requests, self.timeline.may_have_been_recreated(span))
+        model::build_model(events, requests)
     }
 
     /// A replay succeeds after the bucket's deletion, so only the first result of a write counts.
@@ -82,13 +63,14 @@ impl KeyChecker<'_> {
     }
 }
 
-fn check_version_order(model: &KeyModel, unknown_writes: &UnknownWrites) -> Result<(), Conflict> {
+/// Versions increase across recreation of the bucket, so they order all writes of a key.
+fn check_version_order(model: &KeyModel) -> Result<(), Conflict> {
     if let Some(pair) = model.writes.windows(2).find(|pair| pair[0].version == pair[1].version) {
         let message = format!("two writes have version {}", pair[0].version);
         let events = pair.iter().flat_map(|write| [write.first_attempt, write.evidence]);
         return Err(log::build_conflict(ViolationKind::VersionRegression, message, events));
     }
-    linearization::check_order(model, &model.writes.iter().collect::<Vec<_>>(), unknown_writes)
+    linearization::check_order(model, &UnknownWrites::new(model))
 }
 
 /// Returns, for each put that may have committed, the interval from its invocation to the first
@@ -105,7 +87,7 @@ fn list_put_lifetimes(model: &KeyModel) -> Vec<Interval> {
         if write.is_put() {
             let absence_end = absences.get_before(!write.interval.end).map_or(INFINITY, |end| !end);
             lifetimes.push(Interval { start: write.interval.start, end: absence_end.min(higher_delete_end) });
-        } else if !model.may_restart_versions {
+        } else {
             higher_delete_end = higher_delete_end.min(write.interval.end);
         }
     }

@@ -17,8 +17,6 @@ pub struct KeyModel<'a> {
     pub predicate_reads: Vec<PredicateRead<'a>>,
     /// With the time from which each may take effect.
     pub unknown_writes: Vec<(u64, WritePayload)>,
-    /// Whether the bucket may have been recreated among the events, which restarts versions.
-    pub may_restart_versions: bool,
 }
 
 pub struct CommittedWrite<'a> {
@@ -90,11 +88,7 @@ enum PutStatus {
 /// A summary digest, the status of its put, and the index of the request.
 type PutEntry = (u64, PutStatus, usize);
 
-pub fn build_model<'a>(
-    events: &'a [KeyEvent],
-    requests: Vec<Request<'a>>,
-    may_restart_versions: bool,
-) -> Result<KeyModel<'a>, Conflict> {
+pub fn build_model<'a>(events: &'a [KeyEvent], requests: Vec<Request<'a>>) -> Result<KeyModel<'a>, Conflict> {
     let mut puts: Vec<PutEntry> = Vec::with_capacity(requests.len());
     for (index, request) in requests.iter().enumerate() {
         let status = match request.state {
@@ -106,12 +100,7 @@ pub fn build_model<'a>(
     }
     puts.sort_unstable();
     let last_reads = vec![None; requests.len()];
-    let model = KeyModel {
-        writes: Vec::new(),
-        predicate_reads: Vec::new(),
-        unknown_writes: Vec::new(),
-        may_restart_versions,
-    };
+    let model = KeyModel { writes: Vec::new(), predicate_reads: Vec::new(), unknown_writes: Vec::new() };
     let mut builder = ModelBuilder { requests, puts, last_reads, model };
     events.iter().try_for_each(|event| builder.add_read(event))?;
     builder.check_single_commit()?;
@@ -148,8 +137,7 @@ impl<'a> ModelBuilder<'a> {
         let committed = self.find_puts(summary, PutStatus::Committed(version));
         let index = match (committed, self.find_puts(summary, PutStatus::Unknown)) {
             ([], []) => return Err(self.explain_unmatched_read(event, version, summary)),
-            ([put], []) | ([], [put]) => put.2,
-            ([put], _) if !self.model.may_restart_versions => put.2,
+            ([put], _) | ([], [put]) => put.2,
             _ => {
                 self.add_predicate_read(event, Predicate::Present);
                 return Ok(());

@@ -57,8 +57,7 @@ impl UnknownWrites {
                         .entry(version)
                         .or_insert(EarliestChanges::NONE)
                         .add_write(is_put, start);
-                    model.may_restart_versions
-                        || model.writes.binary_search_by_key(&version, |write| write.version).is_err()
+                    model.writes.binary_search_by_key(&version, |write| write.version).is_err()
                 }
             };
             if may_follow_unknown_put && !is_put {

@@ -16,13 +16,16 @@ fn build_history_with_deleted_bucket() -> History {
 }
 
 #[test]
-fn accept_lower_versions_only_across_recreation() {
-    let history = build_history_with_deleted_bucket()
-        .add_next(create_bucket(), DONE)
-        .add_next(put_object("k", 3), return_version(5))
-        .add_next(get_object("k"), return_record(3, 5));
-    history.assert_valid();
-    history.add_next(put_object("k", 4), return_version(4)).assert_violation(VersionRegression, "k");
+fn require_increasing_versions_across_recreation() {
+    for creation_result in [DONE, return_error(OutcomeUnknown)] {
+        let history = build_history_with_deleted_bucket().add_next(create_bucket(), creation_result);
+        history.add_next(put_object("k", 3), return_version(7)).assert_valid();
+        for version in [4, 5, 6] {
+            history
+                .add_next(put_object("k", 3), return_version(version))
+                .assert_violation(VersionRegression, "k");
+        }
+    }
 }
 
 #[test]

@@ -102,7 +102,7 @@ impl History {
     #[track_caller]
     pub fn assert_valid(&self) {
         let report = check_events(&self.0, &CheckOptions::default());
-        assert_eq!((report.violations, report.inconclusive_key_count), (vec![], 0));
+        assert_eq!(report.violations, []);
     }
 
     #[track_caller]

@@ -118,29 +118,24 @@ impl Generator {
     }
 }
 
-/// Returns the number of inconclusive keys.
-fn assert_histories_are_valid(workload: Workload) -> u64 {
-    let check_seed = |seed| {
+fn assert_histories_are_valid(workload: Workload) {
+    for seed in 0..get_seed_count(1000) {
         let report = check_events(&generate_history(seed, workload, 100), &CheckOptions::default());
         assert!(report.violations.is_empty(), "seed {seed}: {}", report.violations[0]);
-        report.inconclusive_key_count
-    };
-    (0..get_seed_count(1000)).map(check_seed).sum()
+    }
 }
 
 #[test]
 fn accept_valid_concurrent_histories_of_one_key() {
-    assert_eq!(assert_histories_are_valid(Workload::SingleKey), 0);
+    assert_histories_are_valid(Workload::SingleKey);
 }
 
 #[test]
 fn accept_valid_concurrent_histories_with_listings_and_replays() {
-    assert_eq!(assert_histories_are_valid(Workload::StableBucket), 0);
+    assert_histories_are_valid(Workload::StableBucket);
 }
 
 #[test]
 fn accept_valid_concurrent_histories_with_bucket_recreation() {
-    let inconclusive_key_count = assert_histories_are_valid(Workload::RecreatedBucket);
-    println!("inconclusive_key_count={inconclusive_key_count}");
-    assert!(inconclusive_key_count <= get_seed_count(1000) / 100);
+    assert_histories_are_valid(Workload::RecreatedBucket);
 }

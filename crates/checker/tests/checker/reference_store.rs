@@ -11,7 +11,6 @@ pub struct ReferenceStore {
     pub has_bucket: bool,
     /// The write ID and the version of each object.
     pub objects: BTreeMap<String, (u64, u64)>,
-    /// Restarts when the bucket is created.
     pub last_version: u64,
     outcomes: BTreeMap<Uuid, Result<u64, ErrorCode>>,
 }
@@ -26,7 +25,7 @@ impl ReferenceStore {
             Operation::GetOutcome { request_id } => self.get_outcome(request_id.uuid),
             Operation::CreateBucket { .. } if self.has_bucket => return_error(ErrorCode::BucketExists),
             Operation::CreateBucket { .. } => {
-                (self.has_bucket, self.last_version) = (true, 0);
+                self.has_bucket = true;
                 Ok(Output::Done)
             }
             _ if !self.has_bucket => return_error(ErrorCode::NoSuchBucket),
