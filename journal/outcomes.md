@@ -52,6 +52,17 @@ rows peaked at 1.25 times the unexpired ones (`sweep_keeps_up_with_the_write_rat
 The catalog does not purge deleted buckets by age. Its clock and a shard's differ, so a retry could miss its
 outcome in the old bucket and apply again in the new one.
 
+## Lookups without a bucket
+
+A fence is a row in the key's shard, and a bucket that does not exist has no shard. A lookup that finds no
+outcome in the deleted buckets of the name therefore answers `no_such_bucket`: the write has not committed, but
+it can still commit if the bucket is created. For the same reason a write that got `no_such_bucket` records no
+outcome.
+
+`not_committed` would be wrong, because it promises finality. Fences in the controller would make it final, but
+every write would have to consult them, and any misspelled bucket name would write to the controller. Neither
+was built.
+
 ## Garbage
 
 A superseded location is garbage only if it shares no byte with a location of the new record. Comparing for

@@ -85,6 +85,8 @@ fn build_reply(body: RequestBody, map: &Arc<ClusterMap>) -> Reply {
                 creation_token: 0,
                 deletion_attempt: 0,
                 deletion_phase: None,
+                version_base: 0,
+                max_version_counter: 0,
             };
             Reply::CachedBucket(Some(Box::new(CatalogEntry {
                 name,

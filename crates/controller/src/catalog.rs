@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::limits::{MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, validate_range};
+use zonemeta_protocol::limits::{MAX_INTEGER, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, validate_range};
 use zonemeta_protocol::{BucketId, BucketInfo, BucketLayout, CatalogEntry, DeletionPhase, Error, Timestamp};
 
-/// A name with this many deleted buckets cannot be created again. An encoded bucket takes at most 40 bytes,
-/// so an entry stays below 400 KiB.
+/// A name with this many deleted buckets cannot be created again. An encoded bucket takes at most 54 bytes,
+/// so an entry stays below 530 KiB.
 pub const MAX_DELETED_BUCKETS_PER_NAME: usize = 10_000;
 
 /// A page ends once it holds this many deleted buckets, which keeps it below 1 MiB.
-const MAX_DELETED_BUCKETS_PER_PAGE: usize = 10_000;
+const MAX_DELETED_BUCKETS_PER_PAGE: usize = 5_000;
 
 /// The controller's machine state.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -90,6 +90,9 @@ impl Catalog {
         let parameter = format!("the count of deleted buckets named {name:?}");
         validate_range(&parameter, entry.deleted.len(), 0, MAX_DELETED_BUCKETS_PER_NAME - 1)?;
         validate_range("the count of buckets ever created", self.counters.last_bucket_id, 0, u32::MAX - 1)?;
+        let version_base =
+            entry.deleted.last().map_or(0, |bucket| bucket.version_base + bucket.max_version_counter);
+        validate_range(&format!("the version_base of bucket {name:?}"), version_base, 0, MAX_INTEGER - 1)?;
         self.counters.last_bucket_id += 1;
         entry.current = Some(BucketInfo {
             layout: BucketLayout { bucket_id: BucketId(self.counters.last_bucket_id), stripe_count },
@@ -97,13 +100,21 @@ impl Catalog {
             creation_token,
             deletion_attempt: 0,
             deletion_phase: None,
+            version_base,
+            max_version_counter: 0,
         });
         Ok(Some(self.assign_version(entry)))
     }
 
-    pub fn begin_deletion(&mut self, name: &str, bucket_id: BucketId) -> Option<CatalogEntry> {
+    pub fn begin_deletion(
+        &mut self,
+        name: &str,
+        bucket_id: BucketId,
+        last_attempt: u64,
+    ) -> Option<CatalogEntry> {
         let mut entry = self.get_entry(name);
-        let bucket = find_current(&mut entry, bucket_id).filter(|bucket| bucket.deletion_phase.is_none())?;
+        let bucket = find_current(&mut entry, bucket_id)
+            .filter(|bucket| bucket.deletion_attempt == last_attempt && bucket.deletion_phase.is_none())?;
         bucket.deletion_attempt += 1;
         bucket.deletion_phase = Some(DeletionPhase::Fencing);
         Some(self.assign_version(entry))
@@ -115,13 +126,18 @@ impl Catalog {
         bucket_id: BucketId,
         attempt: u64,
         is_empty: bool,
+        max_version_counter: u64,
     ) -> Option<CatalogEntry> {
         let mut entry = self.get_entry(name);
         let bucket = find_current(&mut entry, bucket_id).filter(|bucket| {
             bucket.deletion_attempt == attempt && bucket.deletion_phase == Some(DeletionPhase::Fencing)
         })?;
-        bucket.deletion_phase =
-            Some(if is_empty { DeletionPhase::Committing } else { DeletionPhase::Aborting });
+        if is_empty {
+            bucket.deletion_phase = Some(DeletionPhase::Committing);
+            bucket.max_version_counter = max_version_counter;
+        } else {
+            bucket.deletion_phase = Some(DeletionPhase::Aborting);
+        }
         Some(self.assign_version(entry))
     }
 

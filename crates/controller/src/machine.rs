@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use zonemeta_protocol::limits::validate_bucket_name;
+use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_range};
 use zonemeta_protocol::{
     BucketId, CatalogEntry, ClusterMap, ControlRequest, ControlResponse, Error, MonotonicTime, Operation,
     Rejection, Reply, ShardRequest, Timestamp, codec,
@@ -104,11 +104,12 @@ impl ControlMachine {
                 let created_at = Timestamp(context.now.wall_ms);
                 (name, catalog.create_bucket(name, *stripe_count, *creation_token, created_at)?)
             }
-            ControlRequest::BeginDeletion { name, bucket_id } => {
-                (name, catalog.begin_deletion(name, *bucket_id))
+            ControlRequest::BeginDeletion { name, bucket_id, last_attempt } => {
+                (name, catalog.begin_deletion(name, *bucket_id, *last_attempt))
             }
-            ControlRequest::DecideDeletion { name, bucket_id, attempt, is_empty } => {
-                (name, catalog.decide_deletion(name, *bucket_id, *attempt, *is_empty))
+            ControlRequest::DecideDeletion { name, bucket_id, attempt, is_empty, max_version_counter } => {
+                validate_range("max_version_counter", *max_version_counter, 0, MAX_INTEGER)?;
+                (name, catalog.decide_deletion(name, *bucket_id, *attempt, *is_empty, *max_version_counter))
             }
             ControlRequest::FinishDeletion { name, bucket_id, attempt } => {
                 (name, catalog.finish_deletion(name, *bucket_id, *attempt))

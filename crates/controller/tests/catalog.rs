@@ -12,6 +12,9 @@ use zonemeta_replication::*;
 use zonemeta_storage::Engine;
 use zonemeta_storage::memory::MemoryEngine;
 
+/// The `max_version_counter` of each decision of `run_deletion`.
+const VERSION_COUNTER: u64 = 40;
+
 fn build_map(node_count: u16) -> Arc<ClusterMap> {
     let build_node =
         |id| NodeInfo { id: NodeId(id), zone: (id % 3).to_string(), address: format!("node{id}:7400") };
@@ -117,9 +120,17 @@ impl Controller {
 
     fn run_deletion(&mut self, name: &str, bucket_id: BucketId, is_empty: bool) -> CatalogEntry {
         let name = name.to_owned();
-        let entry = self.fetch_entry(BeginDeletion { name: name.clone(), bucket_id });
+        let last_attempt =
+            self.fetch_entry(GetBucket { name: name.clone() }).current.unwrap().deletion_attempt;
+        let entry = self.fetch_entry(BeginDeletion { name: name.clone(), bucket_id, last_attempt });
         let attempt = entry.current.unwrap().deletion_attempt;
-        self.fetch_entry(DecideDeletion { name: name.clone(), bucket_id, attempt, is_empty });
+        self.fetch_entry(DecideDeletion {
+            name: name.clone(),
+            bucket_id,
+            attempt,
+            is_empty,
+            max_version_counter: VERSION_COUNTER,
+        });
         self.fetch_entry(FinishDeletion { name, bucket_id, attempt })
     }
 
@@ -184,7 +195,11 @@ fn rule_11_never_reuses_a_bucket_id() {
     );
     assert_eq!(entry.deleted[0].layout.bucket_id, first_id);
     assert_eq!(
-        controller.fetch_entry(BeginDeletion { name: "photos".to_owned(), bucket_id: first_id }),
+        controller.fetch_entry(BeginDeletion {
+            name: "photos".to_owned(),
+            bucket_id: first_id,
+            last_attempt: 0
+        }),
         entry
     );
 }
@@ -195,9 +210,14 @@ fn rule_11_keeps_the_first_decision_of_an_attempt() {
     let bucket_id = controller.create_bucket("photos", 1);
     assert_eq!(controller.run_deletion("photos", bucket_id, false).current.unwrap().deletion_phase, None);
     let name = "photos".to_owned();
-    let begin = BeginDeletion { name: name.clone(), bucket_id };
-    let build_decide =
-        |attempt, is_empty| DecideDeletion { name: name.clone(), bucket_id, attempt, is_empty };
+    let begin = BeginDeletion { name: name.clone(), bucket_id, last_attempt: 1 };
+    let build_decide = |attempt, is_empty| DecideDeletion {
+        name: name.clone(),
+        bucket_id,
+        attempt,
+        is_empty,
+        max_version_counter: 0,
+    };
     let build_finish = |attempt| FinishDeletion { name: name.clone(), bucket_id, attempt };
 
     let fencing_entry = controller.fetch_entry(begin.clone());
@@ -212,10 +232,35 @@ fn rule_11_keeps_the_first_decision_of_an_attempt() {
 }
 
 #[test]
+fn rule_11_ignores_a_delayed_begin_after_its_attempt_was_aborted() {
+    let mut controller = Controller::new(3);
+    let bucket_id = controller.create_bucket("photos", 1);
+    let entry = controller.run_deletion("photos", bucket_id, false);
+    for last_attempt in [0, 2] {
+        let begin = BeginDeletion { name: "photos".to_owned(), bucket_id, last_attempt };
+        assert_eq!(controller.fetch_entry(begin), entry);
+    }
+}
+
+#[test]
+fn accumulate_version_base_across_recreations() {
+    let mut controller = Controller::new(3);
+    for index in 0..3 {
+        let bucket = controller.fetch_entry(build_create("photos", index)).current.unwrap();
+        assert_eq!(bucket.version_base, index * VERSION_COUNTER);
+        for is_empty in [false, true] {
+            controller.run_deletion("photos", bucket.layout.bucket_id, is_empty);
+        }
+        controller.change_leader(3);
+    }
+    assert_eq!(controller.fetch_entry(build_create("videos", 1)).current.unwrap().version_base, 0);
+}
+
+#[test]
 fn rule_11_resumes_a_deletion_after_a_crash() {
     let mut controller = Controller::new(3);
     let bucket_id = controller.create_bucket("photos", 1);
-    controller.fetch_entry(BeginDeletion { name: "photos".to_owned(), bucket_id });
+    controller.fetch_entry(BeginDeletion { name: "photos".to_owned(), bucket_id, last_attempt: 0 });
     controller.change_leader(3);
     assert_eq!(controller.run_ticks(2), []);
     let resumption = Operation::ResumeBucketDeletion { bucket: "photos".to_owned(), bucket_id };
@@ -230,7 +275,7 @@ fn resumptions_are_rate_limited_and_fair() {
     for index in 0..160 {
         let name = format!("bucket{index}");
         let bucket_id = controller.create_bucket(&name, 1);
-        controller.fetch_entry(BeginDeletion { name, bucket_id });
+        controller.fetch_entry(BeginDeletion { name, bucket_id, last_attempt: 0 });
     }
     let mut counts: BTreeMap<String, usize> = BTreeMap::new();
     for operation in controller.run_ticks(11) {
@@ -278,10 +323,14 @@ fn entries_and_pages_stay_below_the_frame_limit() {
         creation_token: u64::MAX,
         deletion_attempt: u64::MAX,
         deletion_phase: None,
+        version_base: limits::MAX_INTEGER,
+        max_version_counter: limits::MAX_INTEGER,
     };
     let mut controller = Controller::new(3);
     for version in 1..=20 {
-        let deleted = vec![largest_bucket.clone(); MAX_DELETED_BUCKETS_PER_NAME];
+        // The largest page is an entry just below the page limit, followed by a full one.
+        let deleted_count = if version == 1 { 4_999 } else { MAX_DELETED_BUCKETS_PER_NAME };
+        let deleted = vec![largest_bucket.clone(); deleted_count];
         let entry = CatalogEntry { name: format!("bucket{version}"), version, current: None, deleted };
         let key = row_keys::encode_shard_key(ShardId::CONTROLLER, &[b"\x03", entry.name.as_bytes()].concat());
         let mut batch = zonemeta_storage::WriteBatchBuilder::default();
@@ -291,6 +340,8 @@ fn entries_and_pages_stay_below_the_frame_limit() {
     let page = controller.fetch_page(ListChanges { after_version: 0 });
     assert!(!page.is_empty() && codec::encode(&page).len() < 1 << 20);
     let result = controller.execute_request(build_create("bucket1", 1));
+    assert!(matches!(result, Err(Rejection::InvalidArgument(message)) if message.contains("version_base")));
+    let result = controller.execute_request(build_create("bucket2", 1));
     assert!(
         matches!(result, Err(Rejection::InvalidArgument(message)) if message.contains("deleted buckets"))
     );
@@ -304,6 +355,13 @@ fn invalid_requests_are_rejected() {
         CreateBucket { name: "photos".to_owned(), stripe_count: 0, creation_token: 1 },
         CreateBucket { name: "photos".to_owned(), stripe_count: 1025, creation_token: 1 },
         GetBucket { name: "x".repeat(64) },
+        DecideDeletion {
+            name: "photos".to_owned(),
+            bucket_id: BucketId(1),
+            attempt: 1,
+            is_empty: true,
+            max_version_counter: limits::MAX_INTEGER + 1,
+        },
     ];
     for request in requests {
         assert!(matches!(controller.execute_request(request), Err(Rejection::InvalidArgument(_))));

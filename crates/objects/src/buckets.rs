@@ -24,8 +24,8 @@ pub(crate) struct BucketStatus {
 impl BucketStatus {
     const INITIAL: BucketStatus = BucketStatus { attempt: 0, state: BucketState::Open };
 
-    fn into_reply(self, is_empty: bool) -> Reply {
-        Reply::BucketState { attempt: self.attempt, state: self.state, is_empty }
+    fn into_reply(self, is_empty: bool, version_counter: u64) -> Reply {
+        Reply::BucketState { attempt: self.attempt, state: self.state, is_empty, version_counter }
     }
 }
 
@@ -79,7 +79,7 @@ impl ObjectMachine {
     }
 
     /// Answers with the bucket's status once that is applied. Every write that a fence did not reject is
-    /// applied by then, so the emptiness check sees it.
+    /// applied by then, so the emptiness check sees it and the version counter includes it.
     pub(crate) fn report_bucket(
         &mut self,
         context: &mut MachineContext<'_>,
@@ -90,7 +90,7 @@ impl ObjectMachine {
         if let Some(waiters) = self.pipeline.find_waiters(sequence) {
             waiters.push(Waiter::BucketReport(ticket, layout));
         } else if status.state == BucketState::Open {
-            context.effects.responses.push((ticket, Ok(status.into_reply(false))));
+            context.effects.responses.push((ticket, Ok(status.into_reply(false, self.version_counter))));
         } else {
             let range = self.range.clone();
             start_read(context, move |reader| {
@@ -102,7 +102,8 @@ impl ObjectMachine {
 
     pub(crate) fn handle_emptiness(&mut self, context: &mut MachineContext<'_>, check: EmptinessCheck) {
         if self.buckets.get_status(check.layout.bucket_id).value == check.status {
-            context.effects.responses.push((check.ticket, Ok(check.status.into_reply(check.is_empty))));
+            let reply = check.status.into_reply(check.is_empty, self.version_counter);
+            context.effects.responses.push((check.ticket, Ok(reply)));
         } else {
             // The bucket may have accepted writes during the check.
             self.report_bucket(context, check.ticket, check.layout);

@@ -22,7 +22,13 @@ pub(crate) struct KeyRequest {
     pub position: Position,
     pub uuid: Uuid,
     /// `None` for an outcome lookup.
-    pub write: Option<(Condition, Mutation)>,
+    pub write: Option<KeyWrite>,
+}
+
+pub(crate) struct KeyWrite {
+    pub condition: Condition,
+    pub mutation: Mutation,
+    pub version_base: u64,
 }
 
 /// The latest values of a request's rows.

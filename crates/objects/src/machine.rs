@@ -15,7 +15,7 @@ use zonemeta_storage::{CachedRead, RowReader, StorageResult};
 
 use crate::buckets::{BucketStatus, BucketTable, EmptinessCheck};
 use crate::in_flight::InFlightRows;
-use crate::lookup::{KeyRequest, Lookup};
+use crate::lookup::{KeyRequest, KeyWrite, Lookup};
 use crate::outcome_filter::OutcomeFilter;
 use crate::pipeline::{Pipeline, Waiter};
 use crate::rows::{self, RECORD_FAMILY, StoredOutcome};
@@ -36,7 +36,7 @@ pub struct ObjectSettings {
 /// What each proposal passes to the next leader.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct MachineState {
-    last_version: u64,
+    version_counter: u64,
     pub time: ShardTime,
     newest_outcome_ms: u64,
     oldest_outcome_ms: Option<u64>,
@@ -72,8 +72,9 @@ pub struct ObjectMachine {
     pub(crate) range: PositionRange,
     load_state: LoadState,
     pub(crate) buckets: BucketTable,
-    /// One counter for all keys, so a key's version increases across deletion and recreation.
-    pub(crate) last_version: u64,
+    /// One counter for all keys, so a key's version increases across deletion and recreation. A version
+    /// is the write's `version_base` plus this; the base never changes the counter, which buckets share.
+    pub(crate) version_counter: u64,
     pub(crate) clock: ShardClock,
     pub(crate) pipeline: Pipeline,
     /// `None` for a deleted record.
@@ -101,7 +102,7 @@ impl ObjectMachine {
             range: descriptor.range.clone(),
             load_state: LoadState::NotStarted,
             buckets: BucketTable::default(),
-            last_version: state.last_version,
+            version_counter: state.version_counter,
             clock: ShardClock::new(state.time, settings.outcome_retention),
             pipeline: Pipeline::new(state.time),
             in_flight_records: InFlightRows::new(),
@@ -121,7 +122,7 @@ impl ObjectMachine {
 
     fn seal_proposal(&mut self) {
         self.pipeline.seal_proposal(&MachineState {
-            last_version: self.last_version,
+            version_counter: self.version_counter,
             time: self.clock.time,
             newest_outcome_ms: self.outcome_filter.get_newest_ms(),
             oldest_outcome_ms: self.sweep.oldest_ms,
@@ -162,8 +163,8 @@ impl ObjectMachine {
                     Ok(ReadResult::Reply(ticket, Reply::Scan(scan_stripe(reader, &scan, &shard_end)?)))
                 });
             }
-            ShardRequest::Write(WriteRequest { position, uuid, condition, mutation }) => {
-                let write = Some((condition, mutation));
+            ShardRequest::Write(WriteRequest { position, uuid, condition, mutation, version_base }) => {
+                let write = Some(KeyWrite { condition, mutation, version_base });
                 self.handle_key_request(context, KeyRequest { ticket, position, uuid, write })?;
             }
             ShardRequest::GetOutcome { position, uuid } => {

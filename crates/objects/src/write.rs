@@ -1,7 +1,7 @@
 //! Evaluates a write or an outcome lookup into an answer and row changes (safety rules 7, 8, 10 and 13).
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
+use zonemeta_protocol::limits::{MAX_INTEGER, MAX_REQUEST_ID_SKEW_MS};
 use zonemeta_protocol::{
     BucketState, Condition, Location, Mutation, Position, Rejection, Reply, Timestamp, Uuid, WriteOutcome,
     codec, get_uuid_time_ms,
@@ -10,7 +10,7 @@ use zonemeta_replication::MachineContext;
 use zonemeta_storage::StorageResult;
 
 use crate::garbage::exclude_retained;
-use crate::lookup::{KeyRequest, KeyRows};
+use crate::lookup::{KeyRequest, KeyRows, KeyWrite};
 use crate::machine::ObjectMachine;
 use crate::pipeline::{Sequence, Sequenced};
 use crate::rows::{
@@ -47,8 +47,7 @@ impl ObjectMachine {
             return Ok(self.answer_expired(request.uuid));
         }
         let record = rows.record.value.as_deref().map(RecordRow::decode).transpose()?;
-        let digest =
-            request.write.as_ref().map(|(condition, mutation)| self.encode_write(*condition, mutation));
+        let digest = request.write.as_ref().map(|write| self.encode_write(write.condition, &write.mutation));
         let recorded = match record.as_ref().filter(|record| record.uuid == request.uuid) {
             Some(record) => Some(Sequenced { value: record.get_outcome(), sequence: rows.record.sequence }),
             None => rows.outcome,
@@ -61,14 +60,16 @@ impl ObjectMachine {
         }
         let outcome = match request.write.as_ref().zip(digest) {
             None => self.record_fence(request),
-            Some(((condition, _), digest)) if !is_condition_met(*condition, record.as_ref()) => {
+            Some((write, digest)) if !is_condition_met(write.condition, record.as_ref()) => {
                 self.record_outcome(request, WriteOutcome::PreconditionFailed, Some(digest))
             }
-            Some(((_, Mutation::Put(content)), digest)) => {
+            Some((KeyWrite { mutation: Mutation::Put(content), version_base, .. }, digest)) => {
                 self.supersede_record(&request.position, record, &content.locations)?;
-                self.put_record(request, digest, get_modification_time(context))
+                self.put_record(request, *version_base, digest, get_modification_time(context))
             }
-            Some(((_, Mutation::Delete), digest)) => self.delete_record(request, digest, record)?,
+            Some((KeyWrite { mutation: Mutation::Delete, version_base, .. }, digest)) => {
+                self.delete_record(request, *version_base, digest, record)?
+            }
         };
         Ok(Sequenced { value: Ok(outcome), sequence: self.pipeline.get_last_sequence() })
     }
@@ -103,24 +104,35 @@ impl ObjectMachine {
                  {MAX_REQUEST_ID_SKEW_MS} ms",
                 request.uuid
             )),
-            (_, Some((_, Mutation::Put(_)))) if context.is_disk_full => Rejection::InsufficientStorage,
+            (_, Some(write)) if write.version_base.saturating_add(self.version_counter) >= MAX_INTEGER => {
+                Rejection::InvalidArgument(format!(
+                    "version_base is {} and the shard's next counter is {}; expected a sum of at most \
+                     {MAX_INTEGER}",
+                    write.version_base,
+                    self.version_counter + 1
+                ))
+            }
+            (_, Some(KeyWrite { mutation: Mutation::Put(_), .. })) if context.is_disk_full => {
+                Rejection::InsufficientStorage
+            }
             _ => return None,
         };
         Some(Sequenced { value: Err(rejection), sequence: bucket.sequence })
     }
 
-    fn assign_version(&mut self) -> u64 {
-        self.last_version += 1;
-        self.last_version
+    fn assign_version(&mut self, version_base: u64) -> u64 {
+        self.version_counter += 1;
+        version_base + self.version_counter
     }
 
     fn put_record(
         &mut self,
         request: &KeyRequest,
+        version_base: u64,
         digest: RequestDigest,
         modified_at: Timestamp,
     ) -> WriteOutcome {
-        let version = self.assign_version();
+        let version = self.assign_version(version_base);
         let stamp = RecordStamp { version, revision: version, modified_at };
         let value = rows::encode_record(request.uuid, digest, &stamp, &self.encoded_content);
         let (sequence, batch) = self.pipeline.open_proposal();
@@ -132,6 +144,7 @@ impl ObjectMachine {
     fn delete_record(
         &mut self,
         request: &KeyRequest,
+        version_base: u64,
         digest: RequestDigest,
         record: Option<RecordRow<'_>>,
     ) -> StorageResult<WriteOutcome> {
@@ -141,7 +154,7 @@ impl ObjectMachine {
             self.in_flight_records.insert_row(request.position.clone(), None, sequence);
         }
         self.supersede_record(&request.position, record, &[])?;
-        let version = self.assign_version();
+        let version = self.assign_version(version_base);
         Ok(self.record_outcome(request, WriteOutcome::Committed { version, revision: version }, Some(digest)))
     }
 

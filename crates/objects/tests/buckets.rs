@@ -6,8 +6,8 @@ use common::*;
 use zonemeta_protocol::BucketState::{Deleted, Fenced, Open};
 use zonemeta_protocol::*;
 
-fn build_report(attempt: u64, state: BucketState, is_empty: bool) -> Answer {
-    Ok(Reply::BucketState { attempt, state, is_empty })
+fn build_report(attempt: u64, state: BucketState, is_empty: bool, version_counter: u64) -> Answer {
+    Ok(Reply::BucketState { attempt, state, is_empty, version_counter })
 }
 
 #[test]
@@ -19,7 +19,7 @@ fn rule_11_checks_emptiness_after_in_flight_writes_are_applied() {
         shard.submit_request(build_put(&format!("key{index}"), uuid, &[]));
         let fence = shard.submit_request(build_state_change(1, Fenced));
         shard.run_until_idle();
-        assert_eq!(shard.take_answer(fence), build_report(1, Fenced, false));
+        assert_eq!(shard.take_answer(fence), build_report(1, Fenced, false, 1));
     }
 }
 
@@ -30,7 +30,7 @@ fn rule_11_rejects_a_write_whose_lookup_spans_the_fence() {
     let uuid = shard.generate_uuid();
     let write = shard.submit_request(build_put("key", uuid, &[]));
     let delayed_job = shard.read_jobs.remove(0);
-    assert_eq!(shard.execute_request(build_state_change(1, Fenced)), build_report(1, Fenced, true));
+    assert_eq!(shard.execute_request(build_state_change(1, Fenced)), build_report(1, Fenced, true, 0));
     shard.read_jobs.push(delayed_job);
     shard.run_until_idle();
     assert_eq!(shard.take_answer(write), Err(Rejection::BucketFenced));
@@ -39,12 +39,12 @@ fn rule_11_rejects_a_write_whose_lookup_spans_the_fence() {
 #[test]
 fn rule_11_ignores_a_delayed_fence_or_reopening() {
     let mut shard = Shard::new();
-    assert_eq!(shard.execute_request(build_state_change(1, Open)), build_report(1, Open, false));
-    assert_eq!(shard.execute_request(build_state_change(1, Fenced)), build_report(1, Open, false));
+    assert_eq!(shard.execute_request(build_state_change(1, Open)), build_report(1, Open, false, 0));
+    assert_eq!(shard.execute_request(build_state_change(1, Fenced)), build_report(1, Open, false, 0));
     let (_, version) = shard.put_object("key", &[]);
-    assert_eq!(shard.execute_request(build_state_change(2, Fenced)), build_report(2, Fenced, false));
+    assert_eq!(shard.execute_request(build_state_change(2, Fenced)), build_report(2, Fenced, false, version));
     shard.change_leader();
-    assert_eq!(shard.execute_request(build_state_change(1, Open)), build_report(2, Fenced, false));
+    assert_eq!(shard.execute_request(build_state_change(1, Open)), build_report(2, Fenced, false, version));
     let uuid = shard.generate_uuid();
     assert_eq!(shard.execute_request(build_delete("key", uuid)), Err(Rejection::BucketFenced));
     assert_eq!(shard.execute_request(build_lookup("key", uuid)), build_answer(WriteOutcome::Aborted));
@@ -63,7 +63,7 @@ fn rule_11_keeps_a_tombstone_across_leaders() {
     shard.change_leader();
 
     let commit_count = shard.commit_count;
-    assert_eq!(shard.execute_request(build_state_change(2, Open)), build_report(1, Deleted, true));
+    assert_eq!(shard.execute_request(build_state_change(2, Open)), build_report(1, Deleted, true, 1));
     assert_eq!(shard.execute_request(build_lookup("key", recorded_uuid)), recorded_answer);
     let range = LAYOUT.iter_stripe_ranges().next().unwrap();
     let scan =
@@ -82,6 +82,34 @@ fn deletion_ignores_other_buckets() {
     shard.put_object("key", &[]);
     let layout = BucketLayout { bucket_id: BucketId(8), stripe_count: 1024 };
     let request = ShardRequest::SetBucketState { layout, attempt: 1, state: Fenced };
-    assert_eq!(shard.execute_request(request), build_report(1, Fenced, true));
+    assert_eq!(shard.execute_request(request), build_report(1, Fenced, true, 1));
     shard.put_object("key", &[]);
+}
+
+fn set_version_base(request: ShardRequest, version_base: u64) -> ShardRequest {
+    let ShardRequest::Write(write) = request else { panic!("request is {request:?}; expected a write") };
+    ShardRequest::Write(WriteRequest { version_base, ..write })
+}
+
+#[test]
+fn add_version_base_without_changing_the_counter_or_the_digest() {
+    let mut shard = Shard::new();
+    let put = build_put("key", shard.generate_uuid(), &[]);
+    let delete = build_delete("key", shard.generate_uuid());
+    assert_eq!(get_version(shard.execute_request(set_version_base(put.clone(), 1000))), 1001);
+    assert_eq!(get_version(shard.execute_request(set_version_base(put, u64::MAX))), 1001);
+    assert_eq!(get_version(shard.execute_request(set_version_base(delete, 1000))), 1002);
+    shard.change_leader();
+    assert_eq!(shard.execute_request(build_state_change(1, Fenced)), build_report(1, Fenced, true, 2));
+}
+
+#[test]
+fn reject_version_above_max_integer() {
+    let mut shard = Shard::new();
+    let put = build_put("key", shard.generate_uuid(), &[]);
+    for version_base in [limits::MAX_INTEGER, u64::MAX] {
+        assert_invalid(shard.execute_request(set_version_base(put.clone(), version_base)), "version_base");
+    }
+    let answer = shard.execute_request(set_version_base(put, limits::MAX_INTEGER - 1));
+    assert_eq!(get_version(answer), limits::MAX_INTEGER);
 }

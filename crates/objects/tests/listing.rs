@@ -96,8 +96,13 @@ impl Cluster {
 
     fn execute_write(&mut self, position: Position, mutation: Mutation) -> u64 {
         let shard = self.find_shard(&position);
-        let write =
-            WriteRequest { position, uuid: shard.generate_uuid(), condition: Condition::None, mutation };
+        let write = WriteRequest {
+            position,
+            uuid: shard.generate_uuid(),
+            condition: Condition::None,
+            mutation,
+            version_base: 0,
+        };
         get_version(shard.execute_request(ShardRequest::Write(write)))
     }
 

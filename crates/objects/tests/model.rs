@@ -261,7 +261,7 @@ impl Simulation {
                 self.check_outcome(write_index, outcome)
             }
             (Expectation::Outcome { .. }, Err(Rejection::BucketFenced)) => "bucket_fenced",
-            (Expectation::BucketState, Ok(Reply::BucketState { attempt, state, is_empty })) => {
+            (Expectation::BucketState, Ok(Reply::BucketState { attempt, state, is_empty, .. })) => {
                 if state == BucketState::Fenced && (attempt, state) == self.bucket_status {
                     self.is_fence_confirmed = true;
                     assert_eq!(is_empty, self.states.iter().all(|states| states.last() == Some(&None)));

@@ -3,7 +3,8 @@
 //! Deleting a bucket takes five idempotent steps, which any number of clients may run concurrently:
 //!
 //! 1. [`ControlRequest::BeginDeletion`] starts an attempt, or returns the unfinished one.
-//! 2. Every shard of the bucket is set to [`BucketState::Fenced`] and reports whether it holds an object.
+//! 2. Every shard of the bucket is set to [`BucketState::Fenced`] and reports whether it holds an object,
+//!    and its version counter.
 //! 3. [`ControlRequest::DecideDeletion`] commits or aborts the attempt. The first decision wins.
 //! 4. Every shard is set to [`BucketState::Deleted`] or back to [`BucketState::Open`].
 //! 5. [`ControlRequest::FinishDeletion`] ends the attempt. The bucket exists until this step.
@@ -41,6 +42,11 @@ pub struct BucketInfo {
     pub deletion_attempt: u64,
     /// Set while that attempt is unfinished.
     pub deletion_phase: Option<DeletionPhase>,
+    /// A write's version is this plus its shard's counter. No earlier bucket of the name has a higher
+    /// version, whichever shards it used.
+    pub version_base: u64,
+    /// At least the counter of every write to the bucket once its deletion is committing; 0 before.
+    pub max_version_counter: u64,
 }
 
 /// Everything that the catalog holds under one name.
@@ -67,10 +73,18 @@ pub enum ControlRequest {
     ListBuckets { start_after: String },
     /// Returns `Entries`: up to 1,000 entries with a version above `after_version`, by version.
     ListChanges { after_version: u64 },
-    /// Returns `Entry`. Has no effect unless `bucket_id` is the current bucket.
-    BeginDeletion { name: String, bucket_id: BucketId },
-    /// Returns `Entry`. Has no effect unless `attempt` of `bucket_id` is fencing.
-    DecideDeletion { name: String, bucket_id: BucketId, attempt: u64, is_empty: bool },
+    /// Returns `Entry`. Has no effect unless `last_attempt` is the latest attempt of `bucket_id` and is
+    /// finished, so a delayed duplicate starts no second attempt.
+    BeginDeletion { name: String, bucket_id: BucketId, last_attempt: u64 },
+    /// Returns `Entry`. Has no effect unless `attempt` of `bucket_id` is fencing. `max_version_counter` is
+    /// the highest counter that the fenced shards reported.
+    DecideDeletion {
+        name: String,
+        bucket_id: BucketId,
+        attempt: u64,
+        is_empty: bool,
+        max_version_counter: u64,
+    },
     /// Returns `Entry`. Has no effect unless `attempt` of `bucket_id` is decided.
     FinishDeletion { name: String, bucket_id: BucketId, attempt: u64 },
     /// Returns `Map`.

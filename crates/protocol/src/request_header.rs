@@ -89,6 +89,7 @@ mod tests {
                 uuid,
                 condition: Condition::None,
                 mutation: Mutation::Delete,
+                version_base: 0,
             }),
         ];
         for (request, id) in requests.into_iter().zip([0, 127, 128, u64::MAX]) {

@@ -28,6 +28,8 @@ pub struct WriteRequest {
     pub uuid: Uuid,
     pub condition: Condition,
     pub mutation: Mutation,
+    /// [`crate::BucketInfo::version_base`] of the bucket in `position`. Deduplication ignores it.
+    pub version_base: u64,
 }
 
 /// What happened to the write with a given request ID. Every value is final until it becomes `Expired`.

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Covers client messages, peer messages and heartbeats.
-pub const WIRE_VERSION: u32 = 1;
+pub const WIRE_VERSION: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
@@ -68,6 +68,8 @@ pub enum Reply {
         attempt: u64,
         state: BucketState,
         is_empty: bool,
+        /// The shard's counter. Unless the state is `Open`, no write to the bucket has used a higher one.
+        version_counter: u64,
     },
     Control(Box<ControlResponse>),
     VerificationStarted {

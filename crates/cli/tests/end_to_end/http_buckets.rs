@@ -50,6 +50,33 @@ fn delete_only_empty_bucket() {
 }
 
 #[test]
+fn increase_version_across_bucket_recreation() {
+    let cluster = get_shared_cluster();
+    let bucket = generate_bucket_name();
+    let mut versions: Vec<u64> = Vec::new();
+    // Each bucket has fewer writes than the one before, and its key is usually in another shard.
+    for (index, stripe_count) in [1, 16, 3, 1, 5, 2].into_iter().enumerate() {
+        let (client, writer) = (cluster.connect_http(0), cluster.connect_http(index % 3));
+        let creation = json!({ "bucket": bucket, "stripe_count": stripe_count });
+        client.call_operation("create_bucket", creation).expect_success();
+        let stale_versions = versions.clone();
+        for _ in index..6 {
+            let written = writer.put_object(&bucket, "key", json!({})).expect_success();
+            versions.push(written["version"].as_u64().unwrap());
+        }
+        for version in stale_versions {
+            writer
+                .put_object(&bucket, "key", json!({ "if_version": version }))
+                .expect_error(412, "precondition_failed");
+        }
+        let deleted = writer.delete_object(&bucket, "key", json!({})).expect_success();
+        versions.push(deleted["version"].as_u64().unwrap());
+        client.call_operation("delete_bucket", json!({ "bucket": bucket })).expect_success();
+    }
+    assert!(versions.is_sorted_by(|left, right| left < right), "versions are {versions:?}");
+}
+
+#[test]
 fn keep_outcomes_across_bucket_recreation() {
     let cluster = get_shared_cluster();
     let (client, stale_client) = (cluster.connect_http(0), cluster.connect_http(2));

@@ -25,6 +25,7 @@ struct Broadcast {
     state: BucketState,
     unanswered_count: usize,
     is_empty: bool,
+    max_version_counter: u64,
 }
 
 #[derive(Default)]
@@ -39,9 +40,8 @@ pub(crate) struct DeletionTask {
     joined_attempt: Option<u64>,
     /// Whether `joined_attempt` is known to be aborted.
     is_aborted: bool,
+    /// Whether an attempt that can delete the bucket may have begun.
     has_begun: bool,
-    /// Whether a delayed `BeginDeletion` may start another attempt, which nodes would resume.
-    is_begin_ambiguous: bool,
     broadcast: Option<Broadcast>,
 }
 
@@ -57,8 +57,7 @@ impl DeletionTask {
             return Ok(None);
         };
         if tag == BEGIN_TAG {
-            self.has_begun |= result.reply.is_ok();
-            self.is_begin_ambiguous |= result.is_ambiguous;
+            self.has_begun |= result.reply.is_ok() || result.is_ambiguous;
         }
         let step = match tag {
             SHARD_TAG => self.handle_shard_result(context, result),
@@ -68,7 +67,7 @@ impl DeletionTask {
     }
 
     fn classify_error(&self, error: Error) -> Error {
-        if self.is_begin_ambiguous || (self.has_begun && !self.is_aborted) {
+        if self.has_begun && !self.is_aborted {
             build_outcome_unknown(&error, None)
         } else if self.is_aborted && !self.is_resuming {
             self.build_not_empty()
@@ -96,7 +95,12 @@ impl DeletionTask {
             }
             None if self.is_resuming => return Ok(Some(Output::Done)),
             None => {
-                let request = ControlRequest::BeginDeletion { name: self.name.clone(), bucket_id };
+                // Whoever begins the next attempt does so after this read, and no copy of the request can
+                // begin another.
+                let last_attempt = bucket.deletion_attempt;
+                self.joined_attempt = Some(last_attempt + 1);
+                let request =
+                    ControlRequest::BeginDeletion { name: self.name.clone(), bucket_id, last_attempt };
                 context.start_call(BEGIN_TAG, CallRequest::from_control(request));
             }
             Some(phase) => self.start_broadcast(context, bucket, phase),
@@ -118,24 +122,40 @@ impl DeletionTask {
         self.is_aborted = phase == DeletionPhase::Aborting && self.joined_attempt.is_some();
         let shard_ids = collect_shard_ids(&context.get_map(), layout);
         let (bucket_id, unanswered_count) = (layout.bucket_id, shard_ids.len());
-        self.broadcast = Some(Broadcast { bucket_id, attempt, state, unanswered_count, is_empty: true });
+        self.broadcast = Some(Broadcast {
+            bucket_id,
+            attempt,
+            state,
+            unanswered_count,
+            is_empty: true,
+            max_version_counter: 0,
+        });
         for shard_id in shard_ids {
             let request = ShardRequest::SetBucketState { layout, attempt, state };
             context.start_call(SHARD_TAG, CallRequest::Shard(shard_id, request));
         }
     }
 
+    /// A shard is past the requested state only after the attempt was decided. The controller then ignores
+    /// the decision that this broadcast sends, so the state in a reply needs no check.
     fn handle_shard_result(&mut self, context: &mut Context, result: CallResult) -> Step {
-        let Reply::BucketState { is_empty, .. } = result.reply.map_err(Failure::into_error)? else {
+        let Reply::BucketState { is_empty, version_counter, .. } =
+            result.reply.map_err(Failure::into_error)?
+        else {
             return Err(build_protocol_error("BucketState"));
         };
         let broadcast = self.broadcast.as_mut().expect("shard calls belong to a broadcast");
         broadcast.is_empty &= is_empty;
+        broadcast.max_version_counter = broadcast.max_version_counter.max(version_counter);
         broadcast.unanswered_count -= 1;
-        if let Broadcast { bucket_id, attempt, state, is_empty, unanswered_count: 0 } = *broadcast {
+        if let Broadcast { bucket_id, attempt, state, is_empty, max_version_counter, unanswered_count: 0 } =
+            *broadcast
+        {
             let name = self.name.clone();
             let request = match state {
-                BucketState::Fenced => ControlRequest::DecideDeletion { name, bucket_id, attempt, is_empty },
+                BucketState::Fenced => {
+                    ControlRequest::DecideDeletion { name, bucket_id, attempt, is_empty, max_version_counter }
+                }
                 BucketState::Open | BucketState::Deleted => {
                     ControlRequest::FinishDeletion { name, bucket_id, attempt }
                 }

@@ -38,8 +38,9 @@ impl ListTask {
                     context.cancel_calls();
                 }
                 self.is_bucket_confirmed = matches!(event, Event::Catalog { source: Source::Controller, .. });
-                let layout = self.resolver.handle_event(context, event)?;
-                self.merge = layout.map(|layout| ListingMerge::new(layout, &self.request)).transpose()?;
+                let bucket = self.resolver.handle_event(context, event)?;
+                self.merge =
+                    bucket.map(|bucket| ListingMerge::new(bucket.layout, &self.request)).transpose()?;
             }
         }
         Ok(self.advance_merge(context))

@@ -2,8 +2,8 @@
 
 use rand::RngExt;
 use zonemeta_protocol::{
-    BucketLayout, Condition, Error, ErrorCode, Mutation, Outcome, Output, Reply, RequestId, ShardRequest,
-    Uuid, WriteOutcome, WriteRequest, Written, build_uuid, codec,
+    BucketInfo, Condition, Error, ErrorCode, Mutation, Outcome, Output, Reply, RequestId, ShardRequest, Uuid,
+    WriteOutcome, WriteRequest, Written, build_uuid, codec,
 };
 
 use super::resolver::{BucketResolver, History};
@@ -67,16 +67,16 @@ impl ObjectTask {
                 self.convert_result(result).map(Some)
             }
             event => {
-                if let Some(layout) = self.resolver.handle_event(context, event)? {
-                    context.start_call(0, CallRequest::Positioned(self.build_request(layout)));
+                if let Some(bucket) = self.resolver.handle_event(context, event)? {
+                    context.start_call(0, CallRequest::Positioned(self.build_request(&bucket)));
                 }
                 Ok(None)
             }
         }
     }
 
-    fn build_request(&self, layout: BucketLayout) -> ShardRequest {
-        let (position, uuid) = (layout.locate_key(&self.key), self.uuid);
+    fn build_request(&self, bucket: &BucketInfo) -> ShardRequest {
+        let (position, uuid) = (bucket.layout.locate_key(&self.key), self.uuid);
         match &self.action {
             Action::Get => ShardRequest::Get { position },
             Action::GetOutcome => ShardRequest::GetOutcome { position, uuid },
@@ -85,6 +85,7 @@ impl ObjectTask {
                 uuid,
                 condition: *condition,
                 mutation: mutation.clone(),
+                version_base: bucket.version_base,
             }),
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use zonemeta_protocol::{BucketId, BucketLayout, CatalogEntry, Error};
+use zonemeta_protocol::{BucketId, BucketInfo, CatalogEntry, Error};
 
 use super::{Context, Event, build_no_such_bucket};
 use crate::buckets::Source;
@@ -39,11 +39,7 @@ impl BucketResolver {
 
     /// Returns the next bucket, or `None` until a later event. Pass a finished call only if it was answered
     /// with `BucketDeleted`.
-    pub fn handle_event(
-        &mut self,
-        context: &mut Context,
-        event: Event,
-    ) -> Result<Option<BucketLayout>, Error> {
+    pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Result<Option<BucketInfo>, Error> {
         let is_just_read = matches!(event, Event::Catalog { source: Source::Controller, .. });
         match event {
             Event::Start => self.entry = context.buckets.find_entry(&self.name).cloned(),
@@ -56,8 +52,8 @@ impl BucketResolver {
             }
             Event::CallFinished { .. } | Event::DelayElapsed => {}
         }
-        if let Some(layout) = self.select_bucket() {
-            return Ok(Some(layout));
+        if let Some(bucket) = self.select_bucket() {
+            return Ok(Some(bucket));
         }
         match self.entry.as_ref().map(|entry| entry.current.is_some()) {
             None => context.read_catalog(&self.name, Source::Node),
@@ -69,16 +65,16 @@ impl BucketResolver {
         Ok(None)
     }
 
-    fn select_bucket(&mut self) -> Option<BucketLayout> {
+    fn select_bucket(&mut self) -> Option<BucketInfo> {
         let entry = self.entry.as_ref()?;
         let deleted = match self.history {
             History::None => &[][..],
             History::SinceFirstResolution if self.last_bucket_id == BucketId(0) => &[],
             History::SinceFirstResolution | History::All => &entry.deleted,
         };
-        let mut layouts = deleted.iter().chain(&entry.current).map(|bucket| bucket.layout);
-        let layout = layouts.find(|layout| layout.bucket_id > self.last_bucket_id)?;
-        self.last_bucket_id = layout.bucket_id;
-        Some(layout)
+        let mut buckets = deleted.iter().chain(&entry.current);
+        let bucket = buckets.find(|bucket| bucket.layout.bucket_id > self.last_bucket_id)?;
+        self.last_bucket_id = bucket.layout.bucket_id;
+        Some(bucket.clone())
     }
 }

@@ -4,6 +4,8 @@ use DeletionPhase::{Aborting, Committing, Fencing};
 use crate::harness::*;
 
 const BUCKET_ID: BucketId = BucketId(1);
+/// The version counter of each shard.
+const VERSION_COUNTERS: [u64; 2] = [70, 30];
 
 fn build_attempt_entry(attempt: u64, phase: Option<DeletionPhase>) -> CatalogEntry {
     let mut entry = build_entry(&[], Some(1));
@@ -20,9 +22,9 @@ fn start_deletion(entry: CatalogEntry) -> Harness {
 }
 
 impl Harness {
-    fn answer_begin(&mut self, entry: CatalogEntry) {
+    fn answer_begin(&mut self, last_attempt: u64, entry: CatalogEntry) {
         self.answer_control(
-            ControlRequest::BeginDeletion { name: BUCKET.into(), bucket_id: BUCKET_ID },
+            ControlRequest::BeginDeletion { name: BUCKET.into(), bucket_id: BUCKET_ID, last_attempt },
             entry,
         );
     }
@@ -30,7 +32,13 @@ impl Harness {
     fn answer_decide(&mut self, attempt: u64, is_empty: bool, entry: CatalogEntry) {
         let name = BUCKET.into();
         self.answer_control(
-            ControlRequest::DecideDeletion { name, bucket_id: BUCKET_ID, attempt, is_empty },
+            ControlRequest::DecideDeletion {
+                name,
+                bucket_id: BUCKET_ID,
+                attempt,
+                is_empty,
+                max_version_counter: VERSION_COUNTERS[0],
+            },
             entry,
         );
     }
@@ -42,8 +50,9 @@ impl Harness {
 
     fn answer_shards(&mut self, attempt: u64, state: BucketState, is_empty_per_shard: [bool; 2]) {
         let layout = BucketLayout { bucket_id: BUCKET_ID, stripe_count: 2 };
-        for (shard_id, is_empty) in (1..).zip(is_empty_per_shard) {
-            let sent = self.answer_next(1, Ok(Reply::BucketState { attempt, state, is_empty }));
+        for ((shard_id, is_empty), version_counter) in (1..).zip(is_empty_per_shard).zip(VERSION_COUNTERS) {
+            let sent =
+                self.answer_next(1, Ok(Reply::BucketState { attempt, state, is_empty, version_counter }));
             let request = ShardRequest::SetBucketState { layout, attempt, state };
             assert_eq!(sent.request.body, RequestBody::Shard(ShardId(shard_id), request));
         }
@@ -60,7 +69,7 @@ impl Harness {
 #[test]
 fn delete_empty_bucket() {
     let mut harness = start_deletion(build_attempt_entry(0, None));
-    harness.answer_begin(build_attempt_entry(1, Some(Fencing)));
+    harness.answer_begin(0, build_attempt_entry(1, Some(Fencing)));
     harness.answer_shards(1, Fenced, [true; 2]);
     harness.answer_decide(1, true, build_attempt_entry(1, Some(Committing)));
     harness.answer_shards(1, Deleted, [true; 2]);
@@ -72,18 +81,17 @@ fn delete_empty_bucket() {
 #[test]
 fn reopen_bucket_that_is_not_empty() {
     let mut harness = start_deletion(build_attempt_entry(0, None));
-    harness.answer_begin(build_attempt_entry(1, Some(Fencing)));
+    harness.answer_begin(0, build_attempt_entry(1, Some(Fencing)));
     harness.abort_attempt(1);
     assert_eq!(harness.take_error().code, ErrorCode::BucketNotEmpty);
 }
 
 #[test]
 fn begin_new_attempt_after_finishing_one_that_was_already_aborting() {
-    let mut harness = start_deletion(build_attempt_entry(0, None));
-    harness.answer_begin(build_attempt_entry(1, Some(Aborting)));
+    let mut harness = start_deletion(build_attempt_entry(1, Some(Aborting)));
     harness.answer_shards(1, Open, [false; 2]);
     harness.answer_finish(1, build_attempt_entry(1, None));
-    harness.answer_begin(build_attempt_entry(2, Some(Fencing)));
+    harness.answer_begin(1, build_attempt_entry(2, Some(Fencing)));
     harness.abort_attempt(2);
     assert_eq!(harness.take_error().code, ErrorCode::BucketNotEmpty);
 }
@@ -105,17 +113,34 @@ fn report_no_such_bucket() {
 #[test]
 fn report_outcome_unknown_after_attempt_has_begun() {
     let mut harness = start_deletion(build_attempt_entry(0, None));
-    harness.answer_begin(build_attempt_entry(1, Some(Fencing)));
+    harness.answer_begin(0, build_attempt_entry(1, Some(Fencing)));
     harness.advance_time(5000);
     assert_eq!(harness.take_error().code, ErrorCode::OutcomeUnknown);
 }
 
 #[test]
-fn report_outcome_unknown_when_delayed_copy_could_begin_another_attempt() {
+fn report_bucket_not_empty_after_ambiguous_begin() {
     let mut harness = start_deletion(build_attempt_entry(0, None));
     harness.answer_next(1, Err(Rejection::Indeterminate));
-    harness.answer_begin(build_attempt_entry(1, Some(Fencing)));
+    harness.answer_begin(0, build_attempt_entry(1, Some(Fencing)));
     harness.abort_attempt(1);
+    assert_eq!(harness.take_error().code, ErrorCode::BucketNotEmpty);
+}
+
+#[test]
+fn report_bucket_not_empty_when_another_client_aborted_the_requested_attempt() {
+    for entry in [build_attempt_entry(1, None), build_attempt_entry(2, Some(Fencing))] {
+        let mut harness = start_deletion(build_attempt_entry(0, None));
+        harness.answer_begin(0, entry);
+        assert_eq!(harness.take_error().code, ErrorCode::BucketNotEmpty);
+        harness.assert_idle();
+    }
+}
+
+#[test]
+fn report_outcome_unknown_when_begin_is_unanswered() {
+    let mut harness = start_deletion(build_attempt_entry(0, None));
+    harness.advance_time(5000);
     assert_eq!(harness.take_error().code, ErrorCode::OutcomeUnknown);
 }
 

@@ -228,6 +228,8 @@ pub fn build_entry(deleted_ids: &[u32], current_id: Option<u32>) -> CatalogEntry
         creation_token: 0,
         deletion_attempt: 0,
         deletion_phase: None,
+        version_base: 0,
+        max_version_counter: 0,
     };
     CatalogEntry {
         name: BUCKET.into(),

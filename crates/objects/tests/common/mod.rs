@@ -238,7 +238,13 @@ pub fn build_location(volume_id: u64) -> Location {
 }
 
 pub fn build_write(key: &str, uuid: Uuid, condition: Condition, mutation: Mutation) -> ShardRequest {
-    ShardRequest::Write(WriteRequest { position: LAYOUT.locate_key(key), uuid, condition, mutation })
+    ShardRequest::Write(WriteRequest {
+        position: LAYOUT.locate_key(key),
+        uuid,
+        condition,
+        mutation,
+        version_base: 0,
+    })
 }
 
 pub fn build_mutation(locations: &[Location]) -> Mutation {

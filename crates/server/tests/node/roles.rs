@@ -33,6 +33,7 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
         uuid,
         condition: Condition::None,
         mutation: Mutation::Put(content),
+        version_base: 0,
     };
     let scan = ScanRequest { range, prefix_length: 0, delimiter: "/".into(), max_entries: 10 };
     vec![
@@ -57,7 +58,10 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
             Role::Administrator,
             to_controller(ControlRequest::CreateBucket { name: name(), stripe_count: 1, creation_token: 1 }),
         ),
-        (Role::Administrator, to_controller(ControlRequest::BeginDeletion { name: name(), bucket_id })),
+        (
+            Role::Administrator,
+            to_controller(ControlRequest::BeginDeletion { name: name(), bucket_id, last_attempt: 0 }),
+        ),
         (
             Role::Administrator,
             to_controller(ControlRequest::DecideDeletion {
@@ -65,6 +69,7 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
                 bucket_id,
                 attempt: 1,
                 is_empty: true,
+                max_version_counter: 0,
             }),
         ),
         (

@@ -35,6 +35,7 @@ impl Cluster {
             position: self.locate_key(shard_id, key),
             uuid: build_uuid(START_WALL_MS + self.time.as_millis() as u64, random),
             condition: Condition::None,
+            version_base: 0,
             mutation: Mutation::Put(ObjectContent { size: value, ..ObjectContent::default() }),
         }
     }
