@@ -77,6 +77,7 @@ fn rule_6_serves_nothing_before_applying_entry_of_own_term() {
 #[test]
 fn rule_6_discards_evaluation_from_earlier_term() {
     let (mut cluster, [leader, ..]) = Cluster::start();
+    cluster.put_value(SHARD, "other", 1);
     cluster[leader]
         .disk
         .set_engine_faults(EngineFaults { would_block_probability: 1.0, ..Default::default() });
@@ -87,14 +88,15 @@ fn rule_6_discards_evaluation_from_earlier_term() {
     let isolation = cluster.network.isolate_node(leader);
     cluster.wait_for_failover(SHARD, leader);
     assert_eq!(cluster.wait_for_response(request_id), Err(Rejection::Indeterminate));
-    cluster.put_value(SHARD, "other", 1);
     cluster.network.remove_rule(isolation);
     cluster.wait_until("the first leader leads again", |cluster| cluster.find_leader(SHARD) == Some(leader));
-    // The reads of the earlier term complete now, just before a read that has the same ticket in this term.
-    let read = cluster.submit_request(leader, SHARD, cluster.build_get(SHARD, "other"));
+    // The reads of the earlier term complete now, while requests of this term have the same tickets.
+    let reads = [(); 3].map(|()| cluster.submit_request(leader, SHARD, cluster.build_get(SHARD, "other")));
     cluster.run_step();
     cluster[leader].conditions.read_latency = STEP;
-    assert!(matches!(cluster.wait_for_response(read), Ok(Reply::Record(Some(_)))));
+    for read in reads {
+        assert!(matches!(cluster.wait_for_response(read), Ok(Reply::Record(Some(_)))));
+    }
     cluster.run_for(100 * MILLISECOND);
     assert_eq!(cluster.get_value(SHARD, "key"), None);
     assert_eq!(get_outcome(&mut cluster, &write), WriteOutcome::Aborted);
