@@ -13,6 +13,7 @@ use zonemeta_transport::{
     read_monotonic_clock,
 };
 
+use crate::connection_pacing::get_pause;
 use crate::host::Host;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
@@ -97,7 +98,7 @@ pub(crate) async fn serve_client(host: &Host, connection: Connection) -> Result<
         ClientSession::open(host, connection.remote_role, sender).ok_or(TransportError::Closed)?;
     tokio::select! {
         biased;
-        result = writer.write_frames(connection.write_half) => result,
+        result = writer.write_paced_frames(connection.write_half, get_pause) => result,
         result = session.read_requests(connection.reader) => result,
     }
 }
@@ -130,6 +131,14 @@ impl<'a> ClientSession<'a> {
             if request_count >= MAX_BATCH_REQUEST_COUNT {
                 request_count = 0;
                 tokio::task::yield_now().await;
+            }
+            if let Some(pause) = get_pause() {
+                // Only a drained socket pauses, so that no backlog forms where its delay is not measured.
+                tokio::select! {
+                    biased;
+                    result = reader.wait_for_frame() => result?,
+                    () = std::future::ready(()) => tokio::time::sleep(pause).await,
+                }
             }
         }
     }

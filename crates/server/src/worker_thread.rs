@@ -14,6 +14,7 @@ use zonemeta_protocol::{Now, Operation, Response};
 use zonemeta_storage::StorageResult;
 use zonemeta_transport::{PreciseTimer, read_clocks, read_monotonic_clock};
 
+use crate::connection_pacing::ConnectionPacer;
 use crate::host::Host;
 use crate::job_pool::JobPool;
 use crate::log_thread::LogCommand;
@@ -60,6 +61,7 @@ impl WorkerDriver {
         let inbox = &host.inboxes[self.worker_index];
         let mut timer = PreciseTimer::new()?;
         let (mut inputs, mut effects) = (Vec::new(), Vec::new());
+        let mut pacer = ConnectionPacer::default();
         loop {
             inbox.take_inputs(&mut inputs);
             self.handle_inputs(&mut inputs)?;
@@ -67,8 +69,12 @@ impl WorkerDriver {
             self.dispatch_effects(&mut effects);
             inbox.publish_gate(self.worker.get_gate());
 
+            let (now, has_backlog) = (read_monotonic_clock(), self.worker.has_queued_requests());
+            let connection_count = host.get_metrics().client_connections.get() as usize / host.inboxes.len();
+            pacer.record_round(now, has_backlog, connection_count as u32);
+
             let deadline = self.worker.get_deadline();
-            if self.worker.has_queued_requests() || inbox.has_inputs() || read_monotonic_clock() >= deadline {
+            if has_backlog || inbox.has_inputs() || now >= deadline {
                 // Waiting would return at once, and the sockets would never be served.
                 tokio::task::yield_now().await;
                 continue;

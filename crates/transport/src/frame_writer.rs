@@ -15,6 +15,9 @@ use crate::{FRAME_HEADER_BYTES, PreciseTimer, TransportError, read_monotonic_clo
 /// A larger buffer is freed after its write.
 const RETAINED_BUFFER_BYTES: usize = 128 << 10;
 
+/// A larger write amortizes its system call without a pause.
+const MAX_PACED_WRITE_BYTES: usize = 32 << 10;
+
 /// The message was not queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SendError {
@@ -130,11 +133,23 @@ pub struct FrameWriter(Arc<Queue>);
 
 impl FrameWriter {
     /// Writes until `sink` fails. Each write carries everything that was queued since the previous one.
-    pub async fn write_frames(self, mut sink: impl AsyncWrite + Unpin) -> Result<Infallible, TransportError> {
+    pub async fn write_frames(self, sink: impl AsyncWrite + Unpin) -> Result<Infallible, TransportError> {
+        self.write_paced_frames(sink, || None).await
+    }
+
+    /// Like [`FrameWriter::write_frames`], but waits for the result of `get_pause` after each small write.
+    pub async fn write_paced_frames(
+        self,
+        mut sink: impl AsyncWrite + Unpin,
+        get_pause: impl Fn() -> Option<Duration>,
+    ) -> Result<Infallible, TransportError> {
         let mut buffer = Vec::new();
         loop {
             self.take_frames(&mut buffer).await;
             self.write_buffer(&mut sink, &buffer).await?;
+            if let Some(pause) = get_pause().filter(|_| buffer.len() < MAX_PACED_WRITE_BYTES) {
+                tokio::time::sleep(pause).await;
+            }
             buffer.clear();
             buffer.shrink_to(RETAINED_BUFFER_BYTES);
         }
