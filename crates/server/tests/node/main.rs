@@ -6,6 +6,7 @@ mod configuration;
 mod connections;
 mod fuzzing;
 mod lifecycle;
+mod overload;
 mod roles;
 mod tls;
 

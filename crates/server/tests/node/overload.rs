@@ -1,0 +1,49 @@
+//! More requests than a node can serve.
+
+use tokio::io::AsyncWriteExt;
+use zonemeta_protocol::{
+    BucketId, Position, Rejection, Reply, Request, RequestBody, Response, ShardRequest, codec,
+};
+
+use crate::cluster::{TEST_TIMEOUT, TestCluster, wait_until};
+use crate::connections::build_frame;
+
+const REQUEST_COUNT: usize = 500_000;
+
+#[tokio::test]
+async fn answer_each_request_of_a_flood_exactly_once() {
+    let mut cluster = TestCluster::start(true).await;
+    let mut connection = cluster.connect_as(0, "administrator").await;
+    let map = connection.fetch_map().await;
+    let shard = map.shards.iter().find(|shard| shard.nodes[0] == cluster.configs[0].id).unwrap();
+    let position = Position::new(shard.range.start.split().unwrap().0, BucketId(1), b"key");
+    let body = RequestBody::Shard(shard.id, ShardRequest::Get { position });
+    wait_until("the node leads the shard", async || connection.send_request(body.clone()).await.is_ok())
+        .await;
+
+    let encode_frame =
+        |id| build_frame(&codec::encode(&Request { id, timeout_ms: 2000, body: body.clone() }));
+    let frames: Vec<u8> = (0..REQUEST_COUNT as u64).flat_map(encode_frame).collect();
+    let (reader, writer) = (&mut connection.0.reader, &mut connection.0.write_half);
+    let send_requests = async {
+        writer.write_all(&frames).await.unwrap();
+        writer.flush().await.unwrap();
+    };
+    let receive_responses = async {
+        let mut answers = vec![None; REQUEST_COUNT];
+        for _ in 0..REQUEST_COUNT {
+            let Response { id, result } = reader.read_message().await.unwrap();
+            let is_served = match result {
+                Ok(Reply::Record(None)) => true,
+                Err(Rejection::Overloaded { retry_after_ms: 1.. } | Rejection::NotLeader { .. }) => false,
+                result => panic!("request {id} returned {result:?}"),
+            };
+            assert_eq!(answers[id as usize].replace(is_served), None, "request {id} has two responses");
+        }
+        answers
+    };
+    let flood = async { tokio::join!(send_requests, receive_responses).1 };
+    let answers = tokio::time::timeout(TEST_TIMEOUT, flood).await.expect("a request has no response");
+    assert!(answers.contains(&Some(true)));
+    cluster.assert_serving().await;
+}
