@@ -15,7 +15,7 @@ use zonemeta_protocol::{ClusterMap, DiskId, NodeId, codec};
 use zonemeta_storage::{DiskSpace, FileSystem, StorageError, StorageResult};
 
 /// Covers the identity file, the log records and the rows.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const IDENTITY_FILE_NAME: &str = "identity";
 const DISK_DIRECTORY_PREFIX: &str = "disk-";
 

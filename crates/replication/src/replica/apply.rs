@@ -9,7 +9,7 @@ use super::Replica;
 use crate::Environment;
 use crate::command::Command;
 use crate::log_record::EntryId;
-use crate::membership::MembershipChange;
+use crate::membership::{MembershipChange, Role};
 
 impl Replica {
     /// Returns how many of `entries` are proposals of the current term.
@@ -69,6 +69,9 @@ impl Replica {
         change: MembershipChange,
     ) -> WriteBatch {
         tracing::debug!(shard_id = self.get_shard_id().0, ?change, "applying a membership change");
+        if let Some(promoted) = self.header.membership.find_role(Role::Incoming) {
+            self.unsynced_promotion = Some((environment.log_write_number, promoted.id));
+        }
         let raft_change = self.header.membership.apply_change(change);
         if let Err(error) = self.node.apply_conf_change(&raft_change) {
             panic!("shard {} cannot apply {change:?}: {error}", self.get_shard_id());

@@ -4,6 +4,7 @@
 //! it neither votes nor campaigns. The binding ends with the epoch, with a release from the leader, with a
 //! transfer, or when a later term has a leader. Every unbound voter campaigns, the successor first.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raft::StateRole;
@@ -39,6 +40,8 @@ struct DeferredVote {
 pub(super) struct Election {
     pub binding: Option<Binding>,
     deferred_vote: Option<DeferredVote>,
+    /// A candidate's latest response from each voter. They wait until its own vote is synced.
+    vote_responses: BTreeMap<ReplicaId, RaftMessage>,
     campaign_at: Option<MonotonicTime>,
     /// When `campaign_at` was set.
     delayed_at: MonotonicTime,
@@ -132,6 +135,31 @@ impl Replica {
         }
     }
 
+    pub(super) fn handle_vote_response(
+        &mut self,
+        environment: &mut Environment,
+        from: ReplicaId,
+        message: RaftMessage,
+    ) {
+        let raft = &self.node.raft;
+        if raft.state == StateRole::Candidate && raft.term == message.term {
+            self.election.vote_responses.insert(from, message);
+        } else {
+            self.step_raft(environment, from, message);
+        }
+    }
+
+    /// Call only while raft-rs has no output pending. Returns whether it has some afterwards.
+    pub(super) fn count_vote_responses(&mut self, environment: &mut Environment) -> bool {
+        if self.election.vote_responses.is_empty() || self.has_unsynced_writes() {
+            return false;
+        }
+        for (from, message) in std::mem::take(&mut self.election.vote_responses) {
+            self.step_raft(environment, from, message);
+        }
+        self.node.has_ready()
+    }
+
     /// A replica that has stepped down never leads the same term again, so the answer is final.
     pub(super) fn handle_leader_check(&mut self, environment: &mut Environment, from: ReplicaId, term: u64) {
         if self.leadership.is_none() || self.node.raft.term != term {
@@ -180,7 +208,7 @@ impl Replica {
         campaign_at.min(self.election.delayed_at + max_timeout) <= environment.now.monotonic
     }
 
-    /// A vote or a vote request has just left, after its sync. The election's time counts from here, so a
+    /// A vote has just been synced. The election's time counts from here, so a
     /// slow disk does not restart it.
     pub(super) fn restart_campaign_timer(&mut self, environment: &mut Environment) {
         if self.election.campaign_at.is_some() && self.node.raft.leader_id == raft::INVALID_ID {
@@ -194,7 +222,8 @@ impl Replica {
             self.election.campaign_at = None;
             return;
         }
-        if self.unsynced.is_empty() {
+        // Without a leader, an unsynced write is a vote in an election that is still in progress.
+        if self.unsynced.is_empty() || self.node.raft.leader_id != raft::INVALID_ID {
             self.node.campaign().expect("a campaign has no error case");
             self.election.campaign_count += 1;
         }
@@ -214,7 +243,7 @@ impl Replica {
         CAMPAIGN_TIMEOUT * backoff + self.estimate_election_sync_time(environment)
     }
 
-    /// The candidate's sync and the voter's are sequential.
+    /// A vote can wait for one sync before its own.
     pub(super) fn estimate_election_sync_time(&self, environment: &Environment) -> Duration {
         let peer_latencies = self.iter_live_voters(environment).map(|peer| peer.disk.sync_latency);
         2 * peer_latencies.fold(environment.view.disk.sync_latency, Duration::max).min(Duration::from_secs(5))

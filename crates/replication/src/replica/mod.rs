@@ -53,8 +53,8 @@ pub struct Replica {
     applied: AppliedState,
     node: RawNode<LogStore>,
     unsynced: VecDeque<UnsyncedReady>,
-    /// The unsynced log write, if any, that records the commit of the latest applied membership change.
-    membership_write_number: Option<u64>,
+    /// The unsynced log write that records the commit of a promotion, and the promoted replica.
+    unsynced_promotion: Option<(u64, ReplicaId)>,
     election: Election,
     /// Present exactly while raft-rs is in the leader state.
     leadership: Option<Leadership>,
@@ -93,7 +93,7 @@ impl Replica {
             applied,
             node,
             unsynced: VecDeque::new(),
-            membership_write_number: None,
+            unsynced_promotion: None,
             election: Election::default(),
             leadership: None,
             snapshot_receiver: None,
@@ -188,7 +188,8 @@ impl Replica {
                 self.learn_commit_index(&message);
                 self.step_raft(environment, from, message);
             }
-            Kind::PreVoteResponse | Kind::VoteResponse => self.step_raft(environment, from, message),
+            Kind::PreVoteResponse => self.step_raft(environment, from, message),
+            Kind::VoteResponse => self.handle_vote_response(environment, from, message),
         }
     }
 

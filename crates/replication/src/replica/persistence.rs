@@ -1,6 +1,6 @@
 //! Turns the output of raft-rs into log records and messages, in the order that durability requires.
 
-use raft::prelude::Message;
+use raft::prelude::{Message, MessageType};
 use zonemeta_storage::StorageResult;
 
 use super::Replica;
@@ -20,12 +20,14 @@ impl Replica {
     /// proposals of the current term.
     pub fn advance(&mut self, environment: &mut Environment) -> StorageResult<usize> {
         let mut proposal_count = 0;
-        while self.node.has_ready() {
+        while self.node.has_ready() || self.count_vote_responses(environment) {
             let mut ready = self.node.ready();
             // A leader's appends leave before its own write is synced.
             self.send_raft_messages(environment, ready.take_messages());
-            let (committed_entries, messages) =
-                (ready.take_committed_entries(), ready.take_persisted_messages());
+            let committed_entries = ready.take_committed_entries();
+            let (messages, urgent_messages): (Vec<_>, _) =
+                ready.take_persisted_messages().into_iter().partition(|message| self.needs_sync(message));
+            self.send_raft_messages(environment, urgent_messages);
             let (ready_number, must_sync) = (ready.number(), ready.must_sync());
             if must_sync {
                 let entries = ready.take_entries();
@@ -53,6 +55,18 @@ impl Replica {
         Ok(proposal_count)
     }
 
+    /// raft-rs holds every message of a non-leader until its writes are synced, which would put four syncs in
+    /// sequence before an election ends. A pre-vote promises nothing. A vote request may leave beside the
+    /// candidate's own vote, which is counted only once synced, if the log that it describes is durable.
+    fn needs_sync(&self, message: &Message) -> bool {
+        let log = &self.node.raft.raft_log;
+        match message.msg_type {
+            MessageType::MsgRequestPreVoteResponse => false,
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => log.persisted < log.last_index(),
+            _ => true,
+        }
+    }
+
     /// Holds back all later messages until the log write being built is synced.
     pub(super) fn wait_for_log_write(&mut self, environment: &Environment) {
         let write_number = environment.log_write_number;
@@ -65,7 +79,6 @@ impl Replica {
         let first_index = self.node.store().get_last_index() + 1;
         self.write_log_record(environment, LogChange::Append { first_index, entries: Vec::new() });
         self.wait_for_log_write(environment);
-        self.membership_write_number = Some(environment.log_write_number);
     }
 
     pub fn has_unsynced_writes(&self) -> bool {
@@ -74,7 +87,7 @@ impl Replica {
 
     /// The worker's log writes up to `write_number` are durable.
     pub fn handle_log_synced(&mut self, environment: &mut Environment, write_number: u64) {
-        self.membership_write_number.take_if(|number| *number <= write_number);
+        self.unsynced_promotion.take_if(|&mut (number, _)| number <= write_number);
         while let Some(ready) = self.unsynced.pop_front_if(|ready| ready.write_number <= write_number) {
             self.finish_ready(environment, ready.ready_number, ready.messages);
             if self.unsynced.is_empty() {

@@ -90,8 +90,16 @@ impl Replica {
     pub fn is_voter(&self) -> bool {
         let member = self.header.membership.find_member(self.header.replica_id);
         !self.header.is_installing
-            && self.membership_write_number.is_none()
-            && member.is_some_and(|member| member.role == Role::Voter)
+            && member.is_some_and(|member| self.get_durable_role(member) == Role::Voter)
+    }
+
+    /// A crash would undo a promotion whose commit is not durable.
+    fn get_durable_role(&self, member: &Member) -> Role {
+        if self.unsynced_promotion.is_some_and(|(_, id)| id == member.id) {
+            Role::Incoming
+        } else {
+            member.role
+        }
     }
 
     pub fn get_status(&self, environment: &Environment, now: MonotonicTime) -> ReplicaStatus {
@@ -104,9 +112,7 @@ impl Replica {
                 } else {
                     Self::find_replacement_disk(environment, member).is_some()
                 };
-                // A crash would undo a promotion whose commit is not durable.
-                let is_pending = is_local && self.membership_write_number.is_some();
-                roles.contains(if is_pending { &Role::Learner } else { &member.role }) && !is_lost
+                roles.contains(&self.get_durable_role(member)) && !is_lost
             });
             let mut node_ids: Vec<NodeId> = members.map(|member| member.id.get_node_id()).collect();
             node_ids.sort_unstable();
