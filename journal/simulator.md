@@ -1,0 +1,51 @@
+# The simulator
+
+**Problem.** Elections, leases, snapshots and disk replacement fail only in rare interleavings, and a test on
+real processes takes seconds per fault and cannot repeat a failure. The goal was 100,000 reproducible seeds in
+about 10 minutes on 16 cores, or 0.1 s of CPU each.
+
+## Choices
+
+| Question | Choice | Reason |
+|---|---|---|
+| Simulated async runtime, or an event queue | One queue | The node, liveness and client are sans-I/O already. Each server thread is an inbox and a wakeup time, so one can pause alone |
+| Log | The real `SharedLog` on an in-memory file system | Torn writes and recycling are where its bugs would be |
+| Engine | A `BTreeMap` | RocksDB has its own threads and clock |
+| Client connections | Each message is lost or delayed alone, never duplicated | Covers everything that TCP can do, with no per-connection queue |
+| Faults per seed | A random 20%, 50% or 100% of the kinds | With all kinds at once a cluster is mostly down, and rarely completes a multi-step repair |
+| Rollback | Recover the damaged image first, and use it only if a peer has witnessed a lost batch | Otherwise the documented limit shows up as a failure. There is no mode with unrestricted damage |
+| Liveness | Also checked with one zone still down | Healing everything hides states that only the third replica can resolve |
+
+Most runs have 3 nodes, because heartbeats grow with nodes times peers. A seed simulates 17 s and 44,000 events
+on average. It cost 0.05 s of CPU in one run of 6,000 seeds, and 0.09 s with the machine's load average near 100.
+No function exceeds 12% of the profile, so nothing was optimized.
+
+## Bugs found
+
+Seeds reproduce on the commit before each fix. None of these gave a wrong answer.
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 33 | Frames grew until the run stalled | A replica that was installing a snapshot answered each append with a heartbeat response, and raft-rs answers that with an append | It answers an append only with a snapshot request |
+| 903 | A shard never had a leader again | The commit of `LeaveJoint` was not durable. After a crash the replicas were back in the joint configuration, and a second lost disk left its old half without a quorum | Applying a membership change logs the commit index, and the replica counts as a voter only after that sync |
+| 7165 | A leader offered the same snapshot forever | A follower had erased its rows, and its log started at 9. The new leader had lost its commit index in a crash and offered index 8, and could commit nothing without that follower | A leader learns the commit index from the responses of its term |
+| 16916 | No leader 10 s after a zone outage | One hung sync of 4.7 s set the campaign timeout of the only electable replica, and its vote request went unanswered | The current sync latency also limits the wait |
+
+A fifth was found by reading the code for the simulator, and led to the zone outage phase: a leader sent snapshots
+only after committing an entry of its term, which needed the follower that was waiting for the snapshot.
+
+## Wrong expectations in the simulator
+
+- `create_bucket` on an existing bucket may return `outcome_unknown` in a healthy cluster. A copy sent on a stale
+  connection could still create the bucket after a later deletion.
+- A replica that a snapshot takes past the verification's log index has no digest, so `VerifyShard` is repeated.
+- `insufficient_storage` outlasts a full disk by up to a second, the interval of the measurement.
+- A job can report an injected I/O error after the fault has ended.
+
+Only the first three are retried in the final phase, up to six times.
+
+## Strength
+
+All nine deliberate bugs in docs/simulator.md were found without changing the faults. The narrow timing windows
+are the weak point: over three versions of the code, voting right after a restart took 159, 58 and 441 seeds, and
+a missing drift margin 334, 1,472 and 586. The 50 seeds of `cargo test` would miss both.
