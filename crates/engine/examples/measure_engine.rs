@@ -1,7 +1,6 @@
-//! Prints the latency of log syncs and engine writes on one disk: `measure_engine DIRECTORY MIB_PER_SECOND`.
+//! Prints the latency of log syncs and engine writes on one disk: `measure_engine DIRECTORY`.
 //!
 //! The load is 16,000 rows/s of 260 bytes, logged every 4 ms, with a flush after every 64 MiB of log.
-//! `MIB_PER_SECOND` is the engine's limit on background writes.
 
 use std::error::Error;
 use std::path::PathBuf;
@@ -33,12 +32,11 @@ fn print_latencies(name: &str, mut latencies: Vec<Duration>) {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
-    let [_, directory, rate] = &std::env::args().collect::<Vec<_>>()[..] else {
-        return Err("usage: measure_engine DIRECTORY MIB_PER_SECOND".into());
+    let [_, directory] = &std::env::args().collect::<Vec<_>>()[..] else {
+        return Err("usage: measure_engine DIRECTORY".into());
     };
     let directory = tempfile::tempdir_in(PathBuf::from(directory))?;
-    let options =
-        EngineOptions { background_bytes_per_second: rate.parse::<u64>()? << 20, ..Default::default() };
+    let options = EngineOptions::default();
     let engine = Arc::new(RocksEngine::open(&directory.path().join("engine"), &options)?);
     let mut log =
         SharedLog::open(Arc::new(OsFileSystem), directory.path(), LogOptions::default(), &mut |_| Ok(()))?;
@@ -48,6 +46,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (batch, start) = (generate_batch(&mut random), Instant::now());
         let position = log.append(std::slice::from_ref(&batch.0))?;
         let sync_latency = start.elapsed();
+        options.scheduler.update_scheduler(|scheduler, now| scheduler.record_log_sync(now, sync_latency));
         engine.write(&[batch])?;
         write_latencies.push(start.elapsed() - sync_latency);
         sync_latencies.push(sync_latency);

@@ -3,6 +3,7 @@
 mod directory;
 mod error;
 mod options;
+mod pacing;
 mod reader;
 
 use std::io;
@@ -16,6 +17,7 @@ use zonemeta_storage::{CachedRead, Engine, RowChange, RowReader, StorageResult, 
 use crate::error::convert_error;
 pub use crate::options::EngineOptions;
 use crate::options::LEVEL_0_COMPACTION_FILE_COUNT;
+pub use crate::pacing::{SharedScheduler, lower_thread_priority};
 use crate::reader::{RocksSnapshot, copy_value};
 
 /// Each backlog adds no write pressure at its first value, and stops admission at its second.

@@ -14,8 +14,12 @@ const SLOW_SYNC_COUNT: u32 = 3;
 const SLOW_SYNC_THRESHOLD: Duration = Duration::from_millis(100);
 /// A disk stays slow for this long afterwards, so that an intermittent fault moves its leaders once.
 const SLOW_DISK_PENALTY: Duration = Duration::from_secs(10);
+/// Less than this replays in a moment, however small `checkpoint_bytes` is.
+const MIN_REPLAY_UNIT_BYTES: u64 = 8 << 20;
 
 struct Checkpoint {
+    /// The size of the log when the checkpoint began.
+    total_bytes: u64,
     write_number: u64,
     /// No later than the sequence at which that write is synced.
     sequence: u64,
@@ -35,6 +39,8 @@ pub(crate) struct LogProgress {
     /// All workers count the whole log's bytes, so their checkpoints share one engine flush.
     checkpoint_count: u64,
     checkpoint: Option<Checkpoint>,
+    /// The size of the log when the latest durable checkpoint began.
+    released_bytes: u64,
 }
 
 impl LogProgress {
@@ -50,6 +56,7 @@ impl LogProgress {
             checkpoint_bytes,
             checkpoint_count: 0,
             checkpoint: None,
+            released_bytes: 0,
         }
     }
 
@@ -101,8 +108,12 @@ impl LogProgress {
             return false;
         }
         self.checkpoint_count = checkpoint_count;
-        self.checkpoint =
-            Some(Checkpoint { write_number, sequence: self.position.sequence + 1, is_flushed: false });
+        self.checkpoint = Some(Checkpoint {
+            total_bytes: self.position.total_bytes,
+            write_number,
+            sequence: self.position.sequence + 1,
+            is_flushed: false,
+        });
         true
     }
 
@@ -115,6 +126,15 @@ impl LogProgress {
         let is_durable = |checkpoint: &mut Checkpoint| {
             checkpoint.is_flushed && checkpoint.write_number <= self.synced_number
         };
-        self.checkpoint.take_if(is_durable).map(|checkpoint| checkpoint.sequence)
+        let checkpoint = self.checkpoint.take_if(is_durable)?;
+        self.released_bytes = checkpoint.total_bytes;
+        Some(checkpoint.sequence)
+    }
+
+    /// Returns a write pressure that bounds the replay at a restart when flushes are slow: 0 up to 1.5 times
+    /// `checkpoint_bytes` of unreleased log, and 1 at 2.5 times.
+    pub fn compute_replay_pressure(&self) -> f64 {
+        let unit_bytes = self.checkpoint_bytes.max(MIN_REPLAY_UNIT_BYTES);
+        ((self.position.total_bytes - self.released_bytes) as f64 / unit_bytes as f64 - 1.5).max(0.0)
     }
 }

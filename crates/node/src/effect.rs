@@ -89,6 +89,7 @@ pub(crate) enum JobResult {
     Read { shard_id: ShardId, term: u64, output: ReadOutput, permit: Option<ReadPermit> },
     Replica { shard_id: ShardId, replica_id: ReplicaId, output: JobOutput },
     CheckpointFlushed,
+    SnapshotsFlushed { started_at: MonotonicTime, replicas: Vec<(ShardId, ReplicaId)> },
     DiskSpace(DiskSpace),
     Done,
 }

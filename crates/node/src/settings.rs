@@ -42,7 +42,7 @@ impl NodeSettings {
             worker_count: 1,
             shards_per_node: 16,
             outcome_retention: Duration::from_secs(3600),
-            checkpoint_bytes: 64 << 20,
+            checkpoint_bytes: 48 << 20,
             retained_log_bytes: 256 << 20,
             min_free_bytes: None,
             busy_message_count: 150,

@@ -9,14 +9,15 @@ use zonemeta_liveness::LivenessView;
 use zonemeta_protocol::{DiskId, MonotonicTime, NodeId, Now, ShardId, codec};
 use zonemeta_storage::{Engine, StorageResult};
 
-use crate::{JobOutput, LogRecord, ReplicaId, ShardMessage};
+use crate::{JobOutput, LogRecord, RepairPacer, ReplicaId, ShardMessage};
 
 #[derive(Clone, Debug)]
 pub struct ReplicationSettings {
     /// Row bytes per snapshot message.
     pub snapshot_chunk_bytes: usize,
-    /// The rate at which one worker sends snapshots, and the rate at which it receives them.
-    pub snapshot_bytes_per_second: u64,
+    /// The highest rate at which one worker sends repair data, and at which it receives it. It limits the CPU
+    /// time of repair where the disk does not.
+    pub repair_bytes_per_second: u64,
     /// How long a preferred node must have been live before leadership returns to it.
     pub leader_return_delay: Duration,
 }
@@ -25,16 +26,9 @@ impl Default for ReplicationSettings {
     fn default() -> ReplicationSettings {
         ReplicationSettings {
             snapshot_chunk_bytes: 256 << 10,
-            snapshot_bytes_per_second: 8 << 20,
+            repair_bytes_per_second: 32 << 20,
             leader_return_delay: Duration::from_secs(3),
         }
-    }
-}
-
-impl ReplicationSettings {
-    /// Returns the time that `size_bytes` of a snapshot take at the configured rate.
-    pub(crate) fn compute_snapshot_time(&self, size_bytes: usize) -> Duration {
-        Duration::from_secs_f64(size_bytes as f64 / self.snapshot_bytes_per_second as f64)
     }
 }
 
@@ -65,11 +59,14 @@ pub struct Environment {
     pub engine: Arc<dyn Engine>,
     pub now: Now,
     pub view: Arc<LivenessView>,
-    /// The latest result of [`Engine::get_write_pressure`].
+    /// As from [`Engine::get_write_pressure`], and raised by checkpoints that are overdue.
     pub write_pressure: f64,
 
     pub messages: Vec<(NodeId, ShardMessage)>,
+    pub repair: RepairPacer,
     pub jobs: Vec<(ShardId, ReplicaId, ReplicaJob)>,
+    /// Replicas that expect [`crate::Replica::finish_installation`] after the next [`Engine::flush`] to begin.
+    pub flush_requests: Vec<(ShardId, ReplicaId)>,
     /// Encoded [`LogRecord`]s that the worker submits as write number `log_write_number`.
     pub log_buffer: Vec<u8>,
     pub log_write_number: u64,
@@ -80,8 +77,6 @@ pub struct Environment {
 
     pub(crate) rng: SmallRng,
     pub(crate) transfer_pacer: Pacer,
-    pub(crate) snapshot_send_pacer: Pacer,
-    pub(crate) snapshot_receive_pacer: Pacer,
     /// Each snapshot being sent holds a clone, so the reference count limits their number.
     pub(crate) snapshot_permit: Arc<()>,
 }
@@ -98,6 +93,7 @@ impl Environment {
         Environment {
             node_id,
             disk_id,
+            repair: RepairPacer::new(settings.repair_bytes_per_second),
             settings,
             engine,
             now: Now::default(),
@@ -105,20 +101,26 @@ impl Environment {
             write_pressure: 0.0,
             messages: Vec::new(),
             jobs: Vec::new(),
+            flush_requests: Vec::new(),
             log_buffer: Vec::new(),
             log_write_number: 1,
             election_count: 0,
             transfer_count: 0,
             rng: SmallRng::seed_from_u64(seed),
             transfer_pacer: Pacer::default(),
-            snapshot_send_pacer: Pacer::default(),
-            snapshot_receive_pacer: Pacer::default(),
             snapshot_permit: Arc::new(()),
         }
     }
 
     pub fn append_log_record(&mut self, record: &LogRecord) {
         codec::encode_into(record, &mut self.log_buffer);
+    }
+
+    /// Moves the repair messages that are due to `messages`.
+    pub fn release_repair_messages(&mut self) {
+        self.repair.release_messages(self.now.monotonic, self.write_pressure, |message| {
+            self.messages.push((message.to.get_node_id(), message))
+        });
     }
 
     pub(crate) fn send_message(&mut self, message: ShardMessage) {

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use raft::prelude::{Entry, Snapshot};
 use raft::{GetEntriesContext, RaftState, StorageError};
@@ -54,6 +55,20 @@ impl LogStore {
 
     pub fn iter_entries_after(&self, index: u64) -> impl Iterator<Item = &StoredEntry> {
         self.entries.range((index - self.base.index) as usize..)
+    }
+
+    /// Whether the entries at `indexes` have more than `max_bytes` of data, or are no longer all retained.
+    pub fn exceeds_size(&self, indexes: Range<u64>, max_bytes: usize) -> bool {
+        if indexes.start <= self.base.index {
+            return true;
+        }
+        let mut size_bytes = 0;
+        self.iter_entries_after((indexes.start - 1).min(self.get_last_index())).zip(indexes).any(
+            |(entry, _)| {
+                size_bytes += entry.data.len();
+                size_bytes > max_bytes
+            },
+        )
     }
 
     /// Replaces the entries from `first_index` on.

@@ -26,7 +26,7 @@ impl ShardMessage {
     /// Returns an upper estimate of the encoded size.
     pub fn estimate_size_bytes(&self) -> usize {
         128 + match &self.body {
-            Body::Raft(message) => message.entries.iter().map(|entry| entry.data.len() + 16).sum(),
+            Body::Raft(message) => message.estimate_entry_bytes(),
             Body::SnapshotOffer(_) => 4096,
             Body::SnapshotChunk { batch, .. } => batch.0.len(),
             _ => 0,
@@ -122,9 +122,15 @@ pub(crate) struct RaftMessage {
     pub bound_epoch: Option<u64>,
     /// From a leader: every replica has the entries up to this index.
     pub replicated_index: u64,
+    /// From a leader: the receiver is catching up, and no commit waits for it.
+    pub is_paced: bool,
 }
 
 impl RaftMessage {
+    pub fn estimate_entry_bytes(&self) -> usize {
+        self.entries.iter().map(|entry| entry.data.len() + 16).sum()
+    }
+
     pub fn from_raft(message: Message) -> RaftMessage {
         let &(kind, _) = MESSAGE_TYPES
             .iter()
@@ -142,6 +148,7 @@ impl RaftMessage {
             entries: message.entries.into_iter().map(StoredEntry::from).collect(),
             bound_epoch: None,
             replicated_index: 0,
+            is_paced: false,
         }
     }
 

@@ -19,6 +19,8 @@ pub struct RecoveredReplica {
     pub(crate) applied: AppliedState,
     pub(crate) vote_state: VoteState,
     pub(crate) log: LogStore,
+    /// Whether a replay of the shared log yields `log`. Restating it would then only write the replay again.
+    pub(crate) is_in_shared_log: bool,
 }
 
 impl RecoveredReplica {
@@ -36,7 +38,7 @@ impl RecoveredReplica {
             vote_state = VoteState { term: applied.entry.term, ..VoteState::default() };
         }
         vote_state.commit_index = vote_state.commit_index.clamp(applied.entry.index, log.get_last_index());
-        RecoveredReplica { header, applied, vote_state, log }
+        RecoveredReplica { header, applied, vote_state, log, is_in_shared_log: false }
     }
 
     pub fn get_shard_id(&self) -> ShardId {
@@ -109,7 +111,10 @@ impl LogReplay {
         let mut replicas = Vec::new();
         for (header, applied) in replica_rows::load_replicas(engine)? {
             let shard_id = header.descriptor.id;
-            let (vote_state, log) = self.replicas.remove(&(shard_id, header.replica_id)).unwrap_or_default();
+            let replayed = self.replicas.remove(&(shard_id, header.replica_id));
+            let is_in_shared_log =
+                replayed.as_ref().is_some_and(|(_, log)| log.contains_entry(applied.entry));
+            let (vote_state, log) = replayed.unwrap_or_default();
             self.replicas.retain(|&key, _| key.0 != shard_id || key.1 > header.replica_id);
             if log.get_base().index > applied.entry.index {
                 return Err(StorageError::Corruption(format!(
@@ -118,7 +123,10 @@ impl LogReplay {
                     log.get_base().index
                 )));
             }
-            replicas.push(RecoveredReplica::new(header, applied, vote_state, log));
+            replicas.push(RecoveredReplica {
+                is_in_shared_log,
+                ..RecoveredReplica::new(header, applied, vote_state, log)
+            });
         }
         // A replica that the engine lacks was still receiving its first snapshot, unless its log has entries.
         match self.replicas.iter().find(|(_, (_, log))| log.get_last_index() > 0) {

@@ -27,8 +27,6 @@ pub struct NodeConfig {
     /// Used only when the cluster bootstraps.
     pub shards_per_node: Option<usize>,
     pub cache_mib: Option<usize>,
-    /// The limit on the state engine's flush and compaction writes.
-    pub compaction_mib_s: Option<u64>,
     /// Puts are refused when less disk space is free.
     pub min_free_mib: Option<u64>,
     pub outcome_retention_s: Option<u64>,
@@ -78,7 +76,6 @@ impl NodeConfig {
             worker_count: None,
             shards_per_node: None,
             cache_mib: None,
-            compaction_mib_s: None,
             min_free_mib: None,
             outcome_retention_s: None,
             tls: None,
@@ -111,7 +108,6 @@ impl NodeConfig {
         validate_option("worker_count", self.worker_count, 1, 256)?;
         validate_option("shards_per_node", self.shards_per_node, 1, 1024)?;
         validate_option("cache_mib", self.cache_mib, 8, 1 << 24)?;
-        validate_option("compaction_mib_s", self.compaction_mib_s, 1, 1 << 20)?;
         validate_option("min_free_mib", self.min_free_mib, 0, 1 << 30)?;
         validate_option("outcome_retention_s", self.outcome_retention_s, 1, 366 * 86_400)?;
         let zone_rtt_ms = self.get_zone_rtt_ms();

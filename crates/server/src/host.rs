@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use zonemeta_engine::SharedScheduler;
 use zonemeta_protocol::{ClusterId, Hello, WIRE_VERSION};
 use zonemeta_transport::TlsContext;
 
@@ -17,6 +18,7 @@ pub(crate) struct Environment {
     pub config: NodeConfig,
     pub tls: Option<TlsContext>,
     pub metrics: Metrics,
+    pub scheduler: Arc<SharedScheduler>,
     pub max_client_count: usize,
     pub log_limiter: LogLimiter,
     /// Set by the first SIGTERM or SIGINT.

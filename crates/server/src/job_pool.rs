@@ -19,15 +19,19 @@ pub(crate) struct JobPool(Sender<(usize, Vec<Job>)>);
 
 impl JobPool {
     pub fn start(
-        name: &str,
+        is_foreground: bool,
         thread_count: usize,
         host: &Arc<Host>,
         engine: &Arc<dyn Engine>,
     ) -> anyhow::Result<JobPool> {
         let (sender, receiver) = crossbeam_channel::unbounded::<(usize, Vec<Job>)>();
+        let name = if is_foreground { "read" } else { "background" };
         for thread_index in 0..thread_count {
             let (receiver, host, engine) = (receiver.clone(), host.clone(), engine.clone());
             spawn_thread(format!("{name}-{thread_index}"), move || {
+                if !is_foreground {
+                    zonemeta_engine::lower_thread_priority();
+                }
                 for (worker_index, jobs) in receiver {
                     let completions: Vec<_> =
                         jobs.into_iter().map(|job| Input::Completion(job.run(&*engine))).collect();

@@ -59,8 +59,12 @@ impl Group {
         if !self.records.is_empty() {
             let started_at = Instant::now();
             let position = log.append(&self.records)?;
+            let latency = started_at.elapsed();
+            host.environment
+                .scheduler
+                .update_scheduler(|scheduler, now| scheduler.record_log_sync(now, latency));
             let metrics = host.get_metrics();
-            metrics.log_sync_seconds.observe(started_at.elapsed().as_secs_f64());
+            metrics.log_sync_seconds.observe(latency.as_secs_f64());
             metrics.log_bytes.inc_by(self.records.iter().map(|record| record.len() as u64).sum());
             for (worker_index, number) in self.numbers {
                 host.inboxes[worker_index].push_completions([Input::LogSynced { number, position }]);

@@ -64,9 +64,9 @@ pub(crate) fn run_member(
     })?;
 
     let services = WorkerServices {
-        read_pool: JobPool::start("read", READ_THREADS_PER_WORKER * worker_count, &host, &engine)?,
+        read_pool: JobPool::start(true, READ_THREADS_PER_WORKER * worker_count, &host, &engine)?,
         background_pool: JobPool::start(
-            "background",
+            false,
             MIN_BACKGROUND_THREAD_COUNT.max(worker_count),
             &host,
             &engine,

@@ -24,6 +24,8 @@ pub(crate) struct Metrics {
     pub failed_handshakes: Counter,
     pub refused_heartbeats: Counter,
     pub log_bytes: Counter,
+    pub catch_up_bytes: Counter,
+    pub background_budget: Gauge,
     pub log_sync_seconds: Histogram,
     rejections: Family<[(&'static str, &'static str); 1], Counter>,
     elections: Counter,
@@ -48,7 +50,8 @@ impl Metrics {
         let log_sync_seconds = Histogram::new(exponential_buckets(0.000_125, 2.0, 16));
         registry.register("log_sync_seconds", "Duration of one log write and sync", log_sync_seconds.clone());
         let rejections = register_metric(&mut registry, "rejections", "Native requests that were not served");
-        let [client_connections, leaders, replicas, ready] = [
+        let [background_budget, client_connections, leaders, replicas, ready] = [
+            ("background_budget_bytes_per_second", "The learned limit on flush, compaction and repair"),
             ("client_connections", "Open native connections from clients"),
             ("leaders", "Shards that this node leads"),
             ("replicas", "Shards of which this node has a replica"),
@@ -69,6 +72,11 @@ impl Metrics {
             log_bytes: register_counter("log_bytes", "Size of the records appended to the log"),
             elections: register_counter("elections", "Elections that this node won, including transfers"),
             transfers: register_counter("transfers", "Leadership transfers that this node ordered"),
+            catch_up_bytes: register_counter(
+                "catch_up_bytes",
+                "Size of the entries received as paced catch-up",
+            ),
+            background_budget,
             log_sync_seconds,
             rejections,
             client_connections,

@@ -2,18 +2,22 @@
 
 use std::fs::{File, TryLockError};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use zonemeta_engine::EngineOptions;
+use zonemeta_engine::{EngineOptions, SharedScheduler};
 use zonemeta_node::NodeSettings;
 use zonemeta_storage::{FileSystem, OsFileSystem};
 
 use crate::NodeConfig;
 
-/// The rest is for memtables, indexes, replication buffers and the page cache.
-const CACHE_MEMORY_DIVISOR: u64 = 4;
+/// Shares of the memory limit. At worst five memtables and twice the retained log exist at once, which leaves
+/// 3/16 for indexes, queues and the page cache.
+const CACHE_MEMORY_DIVISOR: usize = 4;
+const MEMTABLE_MEMORY_DIVISOR: usize = 16;
+const RETAINED_LOG_MEMORY_DIVISOR: usize = 8;
 const MAX_CLIENT_COUNT: u64 = 16_384;
 /// A killed process holds its lock until the kernel has finished its writes.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -27,18 +31,28 @@ pub(crate) fn build_node_settings(config: &NodeConfig) -> NodeSettings {
     settings.min_free_bytes = config.min_free_mib.map(|min_free_mib| min_free_mib << 20);
     settings.outcome_retention =
         config.outcome_retention_s.map_or(settings.outcome_retention, Duration::from_secs);
+    limit_memory(&mut settings, read_memory_limit() as usize);
     settings
 }
 
-pub(crate) fn build_engine_options(config: &NodeConfig, worker_count: usize) -> EngineOptions {
-    let default_cache_bytes = || (read_memory_limit() / CACHE_MEMORY_DIVISOR) as usize;
-    let default_bytes_per_second = EngineOptions::default().background_bytes_per_second * worker_count as u64;
+fn limit_memory(settings: &mut NodeSettings, memory_bytes: usize) {
+    settings.retained_log_bytes = settings.retained_log_bytes.min(memory_bytes / RETAINED_LOG_MEMORY_DIVISOR);
+    // The inverse of the memtable size in `build_engine_options`.
+    let max_checkpoint_bytes = memory_bytes / MEMTABLE_MEMORY_DIVISOR * 2 / 3;
+    settings.checkpoint_bytes = settings.checkpoint_bytes.min(max_checkpoint_bytes as u64);
+}
+
+pub(crate) fn build_engine_options(
+    config: &NodeConfig,
+    settings: &NodeSettings,
+    scheduler: Arc<SharedScheduler>,
+) -> EngineOptions {
+    let default_cache_bytes = || read_memory_limit() as usize / CACHE_MEMORY_DIVISOR;
     EngineOptions {
         cache_bytes: config.cache_mib.map_or_else(default_cache_bytes, |cache_mib| cache_mib << 20),
-        background_thread_count: worker_count.div_ceil(2),
-        background_bytes_per_second: config
-            .compaction_mib_s
-            .map_or(default_bytes_per_second, |mib| mib << 20),
+        background_thread_count: settings.worker_count.div_ceil(2),
+        memtable_bytes: settings.checkpoint_bytes as usize * 3 / 2,
+        scheduler,
     }
 }
 

@@ -50,6 +50,7 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         config,
         tls,
         metrics: Metrics::new(),
+        scheduler: Arc::default(),
         max_client_count: raise_descriptor_limit(),
         log_limiter: LogLimiter::default(),
         is_draining: false.into(),
@@ -73,7 +74,7 @@ fn load_credentials(config: &NodeConfig) -> anyhow::Result<(Option<TlsContext>, 
 
 fn open_and_serve(environment: Arc<Environment>, sockets: NodeSockets, client: Client) -> anyhow::Result<()> {
     let settings = build_node_settings(&environment.config);
-    let engine_options = build_engine_options(&environment.config, settings.worker_count);
+    let engine_options = build_engine_options(&environment.config, &settings, environment.scheduler.clone());
     environment.metrics.set_worker_count(settings.worker_count);
     let open_engine =
         |path: &Path| Ok(Arc::new(RocksEngine::open(path, &engine_options)?) as Arc<dyn Engine>);

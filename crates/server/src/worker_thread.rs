@@ -123,8 +123,19 @@ impl WorkerDriver {
                 // The queue is full only while the liveness thread is stalled; later reports supersede this one.
                 _ = services.reports.try_send(report);
                 services.host.get_metrics().record_worker(worker_index, self.worker.get_statistics());
+                self.update_repair_budget();
             }
         }
+    }
+
+    fn update_repair_budget(&mut self) {
+        let (environment, usage) = (&self.services.host.environment, self.worker.take_repair_usage());
+        environment.metrics.catch_up_bytes.inc_by(usage.size_bytes);
+        environment.scheduler.update_scheduler(|scheduler, now| {
+            scheduler.record_demand(now, usage, self.worker.get_write_pressure());
+            self.worker.set_repair_budget(scheduler.get_repair_bytes_per_second(now));
+            environment.metrics.background_budget.set(scheduler.get_bytes_per_second() as i64);
+        });
     }
 
     fn run_operation(&self, operation: Operation) {

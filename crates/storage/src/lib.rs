@@ -1,4 +1,4 @@
-//! The shared log and the file system and engine traits.
+//! The shared log, the I/O scheduler, and the file system and engine traits.
 
 mod engine;
 mod error;
@@ -6,6 +6,7 @@ mod file_system;
 mod log;
 pub mod memory;
 mod os_file_system;
+mod scheduler;
 mod write_batch;
 
 pub use engine::*;
@@ -13,4 +14,5 @@ pub use error::*;
 pub use file_system::*;
 pub use log::{LogOptions, LogPosition, SharedLog};
 pub use os_file_system::OsFileSystem;
+pub use scheduler::{IoScheduler, RepairUsage, WriteClass};
 pub use write_batch::*;

@@ -28,7 +28,7 @@ const MAX_READ_BYTES: usize = 16 << 20;
 /// The memory of a request in progress beyond its encoded size.
 const REQUEST_OVERHEAD_BYTES: usize = 512;
 const SCAN_ENTRY_BYTES: usize = 256;
-/// Snapshots pause at this write pressure, so mutations are paced only beyond it.
+/// Repair has slowed to its minimum below this write pressure, so it yields before mutations do.
 const PACING_PRESSURE: f64 = 0.5;
 /// How often the mutation budget halves between [`PACING_PRESSURE`] and 1.
 const PACING_HALVING_COUNT: f64 = 9.0;

@@ -44,14 +44,23 @@ impl Maintenance {
 
 impl Worker {
     pub fn get_deadline(&self) -> MonotonicTime {
-        let has_work = !self.dirty_shards.is_empty() || !self.environment.log_buffer.is_empty();
-        self.batching.find_deadline(has_work).into_iter().fold(self.maintenance.tick_at, MonotonicTime::min)
+        let release_at = self.environment.repair.get_deadline();
+        let has_work = !self.dirty_shards.is_empty()
+            || !self.environment.log_buffer.is_empty()
+            || release_at.is_some_and(|time| time <= self.environment.now.monotonic);
+        let release_at = release_at.filter(|&time| time > self.environment.now.monotonic);
+        self.batching
+            .find_deadline(has_work)
+            .into_iter()
+            .chain(release_at)
+            .fold(self.maintenance.tick_at, MonotonicTime::min)
     }
 
     pub(super) fn handle_tick(&mut self) -> StorageResult<()> {
         let now = self.environment.now.monotonic;
         self.maintenance.tick_at = now + HEARTBEAT_INTERVAL;
-        self.environment.write_pressure = self.environment.engine.get_write_pressure()?;
+        self.environment.write_pressure =
+            self.environment.engine.get_write_pressure()?.max(self.log.compute_replay_pressure());
         self.batching.handle_tick(self.node.settings.busy_message_count);
         self.outbox.read_window.adjust_limit(now);
         self.send_report();

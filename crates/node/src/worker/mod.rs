@@ -2,6 +2,7 @@
 
 mod maintenance;
 mod peers;
+mod repair;
 mod requests;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -71,6 +72,8 @@ pub struct Worker {
     /// Used by worker 0.
     catalog: CatalogCache,
     maintenance: Maintenance,
+    /// When received snapshots may next be flushed, or `None` while they are.
+    snapshot_flush_at: Option<MonotonicTime>,
 }
 
 impl Worker {
@@ -103,6 +106,7 @@ impl Worker {
             senders: Vec::new(),
             frame_sent_at: BTreeMap::new(),
             catalog: CatalogCache::default(),
+            snapshot_flush_at: Some(MonotonicTime::default()),
         };
         worker.update_all_shards(|_, _| ());
         worker
@@ -138,6 +142,8 @@ impl Worker {
                 self.advance_shards()?;
             }
             self.drive_checkpoint();
+            self.flush_snapshots();
+            self.environment.release_repair_messages();
             self.send_frames();
             self.submit_log_write();
         }
@@ -218,6 +224,9 @@ impl Worker {
                 });
             }
             JobResult::CheckpointFlushed => self.log.record_flush(),
+            JobResult::SnapshotsFlushed { started_at, replicas } => {
+                self.handle_snapshots_flushed(started_at, replicas)
+            }
             JobResult::DiskSpace(space) => self.handle_disk_space(space),
             JobResult::Done => {}
         }

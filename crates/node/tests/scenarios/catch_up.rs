@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use zonemeta_protocol::{Mutation, NodeId, ShardRequest, WriteRequest};
+use zonemeta_storage::memory::EngineFaults;
 
 use crate::harness::*;
 
@@ -101,7 +102,7 @@ fn limit_snapshot_rate() {
     const BYTES_PER_SECOND: u64 = 2000;
     let (mut cluster, [leader, _, third]) = Cluster::start_with(0, |settings| {
         force_snapshots(settings);
-        settings.replication.snapshot_bytes_per_second = BYTES_PER_SECOND;
+        settings.replication.repair_bytes_per_second = BYTES_PER_SECOND;
     });
     let rule = cluster.network.copy_packets(|header| header.is_message(SHARD, Kind::SnapshotChunk));
     restart_after_missed_writes(&mut cluster, third);
@@ -111,4 +112,89 @@ fn limit_snapshot_rate() {
     let size_bytes: usize = others.iter().map(|packet| packet.bytes.len()).sum();
     let rate = size_bytes as f64 / (last.header.sent_at - others[0].header.sent_at).as_secs_f64();
     assert!(rate <= BYTES_PER_SECOND as f64, "the rate is {rate} bytes per second");
+}
+
+const SLOW_REPAIR_BYTES_PER_SECOND: u64 = 128 << 10;
+
+fn start_with_slow_repair(node_id: NodeId) -> (Cluster, [NodeId; 3]) {
+    Cluster::start_with(0, |settings| {
+        if settings.node_id == node_id {
+            settings.replication.repair_bytes_per_second = SLOW_REPAIR_BYTES_PER_SECOND;
+        }
+    })
+}
+
+/// Leaves `node_id` about 1 MiB behind, in entries that the leader retains.
+fn miss_large_writes(cluster: &mut Cluster, node_id: NodeId) {
+    cluster[node_id].power_off();
+    cluster.run_for(SECOND);
+    for key_index in 0..1000 {
+        let write = cluster.build_put(SHARD, &format!("{key_index:01000}"), 1);
+        cluster.call_leader(SHARD, ShardRequest::Write(write)).unwrap();
+    }
+}
+
+#[test]
+fn limit_catch_up_rate_at_sender_and_at_receiver() {
+    for limited_index in [0, 2] {
+        let limited = Cluster::start().1[limited_index];
+        let (mut cluster, [leader, _, third]) = start_with_slow_repair(limited);
+        miss_large_writes(&mut cluster, third);
+        let rule = cluster
+            .network
+            .copy_packets(move |header| header.is_message(SHARD, Kind::Append) && header.to == third);
+        cluster[third].power_on();
+        cluster.wait_until("the follower is current", |c| {
+            c.get_applied_index(third) == c.get_applied_index(leader)
+        });
+        let packets = cluster.network.get_packets(rule);
+        let size_bytes: usize = packets.iter().map(|packet| packet.bytes.len()).sum();
+        let duration = packets.last().unwrap().header.sent_at - packets[0].header.sent_at;
+        // The first and the last window are not paced.
+        let max_bytes = duration.as_secs_f64() * SLOW_REPAIR_BYTES_PER_SECOND as f64 + (384 << 10) as f64;
+        assert!((800 << 10..max_bytes as usize).contains(&size_bytes), "{size_bytes} bytes in {duration:?}");
+    }
+}
+
+#[test]
+fn stop_pacing_when_commits_need_the_lagging_follower() {
+    let limited = Cluster::start().1[2];
+    let (mut cluster, [_, second, third]) = start_with_slow_repair(limited);
+    miss_large_writes(&mut cluster, third);
+    cluster[third].power_on();
+    cluster.run_for(SECOND);
+    cluster[second].power_off();
+    let start = cluster.time;
+    cluster.put_value(SHARD, "key", 2);
+    assert!(cluster.time - start < SECOND, "the write took {:?}", cluster.time - start);
+}
+
+#[test]
+fn drop_entries_while_the_engine_of_a_follower_is_far_behind() {
+    let (mut cluster, [leader, _, third]) = Cluster::start();
+    cluster[third].disk.set_engine_faults(EngineFaults { write_pressure: 2.0, ..EngineFaults::default() });
+    cluster.run_for(SECOND);
+    let applied_index = cluster.get_applied_index(leader);
+    cluster.put_values(SHARD, 10, 1);
+    cluster.run_for(SECOND);
+    assert!(cluster.get_applied_index(third) <= applied_index);
+    cluster[third].disk.set_engine_faults(EngineFaults::default());
+    cluster.assert_recovery();
+}
+
+#[test]
+fn replay_the_log_without_writing_it_again() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    cluster.put_values(SHARD, 200, 1);
+    cluster.run_for(SECOND);
+    let take_log_bytes = |cluster: &mut Cluster| {
+        cluster[third].log_records.drain(..).map(|record| record.len()).sum::<usize>()
+    };
+    let original_bytes = take_log_bytes(&mut cluster);
+    cluster[third].cycle_power();
+    cluster.run_for(SECOND);
+    let restart_bytes = take_log_bytes(&mut cluster);
+    assert!(restart_bytes < original_bytes / 10, "{restart_bytes} bytes after a log of {original_bytes}");
+    cluster[third].cycle_power();
+    cluster.assert_recovery();
 }

@@ -23,6 +23,10 @@ pub(super) struct Follower {
     bound_epoch: Option<u64>,
     /// The follower's matched index when the retransmission timer started, and that time.
     waiting_since: Option<(u64, MonotonicTime)>,
+    /// Whether the follower is down, or far behind the commit index.
+    pub is_lagging: bool,
+    /// Whether its entries count as repair.
+    pub is_paced: bool,
     pub needs_snapshot: bool,
     pub snapshot_sender: Option<SnapshotSender>,
 }
@@ -116,6 +120,8 @@ impl Replica {
                     member,
                     bound_epoch: None,
                     waiting_since: None,
+                    is_lagging: false,
+                    is_paced: false,
                     needs_snapshot: false,
                     snapshot_sender: None,
                 }),

@@ -3,6 +3,7 @@
 //! Call [`Replica::advance`] after any other method that takes `&mut self`.
 
 mod apply;
+mod catch_up;
 mod election;
 mod leadership;
 mod persistence;
@@ -38,13 +39,15 @@ use crate::{Environment, Proposal, RecoveredReplica, ReplicaId, ShardMessage};
 /// trip to every write, so this one covers a write that waits for two syncs of 300 ms.
 const MAX_INFLIGHT_APPEND_COUNT: usize = 1024;
 const MAX_APPEND_BYTES: u64 = 64 << 10;
+/// A node admits no writes from a pressure of 1, but other leaders do. From this pressure it drops their
+/// entries, which bounds its memtables and its replay. It catches up later.
+const MAX_FOLLOWER_WRITE_PRESSURE: f64 = 1.25;
 
 /// The result of a [`crate::ReplicaJob`].
 pub struct JobOutput(JobResult);
 
 enum JobResult {
     ChunkRead { snapshot_id: u64, chunk: Chunk },
-    SnapshotFlushed,
     Verified(ReplicaDigest),
 }
 
@@ -59,6 +62,8 @@ pub struct Replica {
     /// Present exactly while raft-rs is in the leader state.
     leadership: Option<Leadership>,
     snapshot_receiver: Option<SnapshotReceiver>,
+    /// While the leader paces this replica, the size of the entries that it has not acknowledged yet.
+    catch_up_bytes: Option<usize>,
     /// Every replica has the entries up to this index, so none will ask for them.
     replicated_index: u64,
     verification: Option<ReplicaDigest>,
@@ -66,7 +71,7 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(environment: &mut Environment, recovered: RecoveredReplica) -> Replica {
-        let RecoveredReplica { header, applied, vote_state, mut log } = recovered;
+        let RecoveredReplica { header, applied, vote_state, mut log, is_in_shared_log } = recovered;
         let hard_state = HardState {
             term: vote_state.term,
             vote: vote_state.vote,
@@ -97,11 +102,16 @@ impl Replica {
             election: Election::default(),
             leadership: None,
             snapshot_receiver: None,
+            catch_up_bytes: None,
             replicated_index: 0,
             verification: None,
         };
         // After a snapshot, `vote_state` may hold a vote that is not durable yet.
-        replica.write_checkpoint(environment);
+        if is_in_shared_log {
+            replica.write_vote_state(environment);
+        } else {
+            replica.write_checkpoint(environment);
+        }
         replica.wait_for_log_write(environment);
         replica
     }
@@ -199,6 +209,11 @@ impl Replica {
         from: ReplicaId,
         mut message: RaftMessage,
     ) {
+        if environment.write_pressure >= MAX_FOLLOWER_WRITE_PRESSURE
+            && message.entries.iter().any(|entry| !entry.data.is_empty())
+        {
+            return;
+        }
         if self.header.is_installing {
             self.send_body(environment, from, Body::RequestSnapshot);
             // A heartbeat response makes the leader send an append, so answering that with another would never end.
@@ -208,6 +223,7 @@ impl Replica {
             // The term and the binding still advance.
             message = RaftMessage { kind: Kind::Heartbeat, term: message.term, ..RaftMessage::default() };
         }
+        self.record_catch_up(&message);
         let (term, replicated_index) = (message.term, message.replicated_index);
         self.step_raft(environment, from, message);
         if self.node.raft.term == term {
@@ -254,7 +270,7 @@ impl Replica {
     /// Runs the timers. Returns whether any is still needed; if not, none is until the next input.
     pub fn handle_tick(&mut self, environment: &mut Environment) -> bool {
         if self.leadership.is_none() {
-            return self.tick_campaign(environment) | self.acknowledge_snapshot_part(environment);
+            return self.tick_campaign(environment);
         }
         self.retransmit_entries(environment)
             | self.tick_snapshots(environment)
@@ -267,7 +283,6 @@ impl Replica {
             JobResult::ChunkRead { snapshot_id, chunk } => {
                 self.handle_chunk_read(environment, snapshot_id, chunk)
             }
-            JobResult::SnapshotFlushed => self.finish_installation(environment),
             JobResult::Verified(digest) => self.record_digest(digest),
         }
     }

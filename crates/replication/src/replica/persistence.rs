@@ -5,7 +5,7 @@ use zonemeta_storage::StorageResult;
 
 use super::Replica;
 use crate::log_record::{LogChange, ReplicaRecord, StoredEntry};
-use crate::message::{Body, RaftMessage};
+use crate::message::RaftMessage;
 use crate::{Environment, LogRecord, ReplicaId};
 
 /// Output of raft-rs that takes effect once log write `write_number` is synced.
@@ -20,6 +20,7 @@ impl Replica {
     /// proposals of the current term.
     pub fn advance(&mut self, environment: &mut Environment) -> StorageResult<usize> {
         let mut proposal_count = 0;
+        self.classify_followers(environment);
         while self.node.has_ready() || self.count_vote_responses(environment) {
             let mut ready = self.node.ready();
             // A leader's appends leave before its own write is synced.
@@ -76,8 +77,7 @@ impl Replica {
     /// raft-rs uses a membership only once it knows that it is committed. A replica that forgot this in a crash
     /// would need a quorum of the earlier membership, whose replicas may be lost by then.
     pub(super) fn persist_commit_index(&mut self, environment: &mut Environment) {
-        let first_index = self.node.store().get_last_index() + 1;
-        self.write_log_record(environment, LogChange::Append { first_index, entries: Vec::new() });
+        self.write_vote_state(environment);
         self.wait_for_log_write(environment);
     }
 
@@ -101,13 +101,13 @@ impl Replica {
         self.send_raft_messages(environment, messages);
     }
 
-    fn send_raft_messages(&self, environment: &mut Environment, messages: Vec<Message>) {
+    fn send_raft_messages(&mut self, environment: &mut Environment, messages: Vec<Message>) {
         for message in messages {
             let to = ReplicaId(message.to);
             let mut message = RaftMessage::from_raft(message);
             message.bound_epoch = self.election.find_bound_epoch(to, message.term);
             message.replicated_index = self.replicated_index;
-            self.send_body(environment, to, Body::Raft(message));
+            self.send_raft_message(environment, to, message);
         }
     }
 
@@ -116,6 +116,11 @@ impl Replica {
         let applied = self.applied.entry;
         let entries = self.node.store().iter_entries_after(applied.index).cloned().collect();
         self.write_log_record(environment, LogChange::Checkpoint { applied, entries });
+    }
+
+    pub(super) fn write_vote_state(&self, environment: &mut Environment) {
+        let first_index = self.node.store().get_last_index() + 1;
+        self.write_log_record(environment, LogChange::Append { first_index, entries: Vec::new() });
     }
 
     fn write_log_record(&self, environment: &mut Environment, change: LogChange) {

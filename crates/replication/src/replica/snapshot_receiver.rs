@@ -5,27 +5,20 @@
 
 use zonemeta_storage::{StorageResult, WriteBatch, WriteBatchBuilder};
 
-use super::{JobOutput, JobResult, Replica};
+use super::Replica;
 use crate::log_record::{EntryId, VoteState};
 use crate::log_store::LogStore;
 use crate::message::{Body, Kind, RaftMessage, SnapshotOffer};
+use crate::repair::RepairMessage;
 use crate::replica_rows::{AppliedState, ReplicaHeader};
-use crate::{Environment, RecoveredReplica, ReplicaId, ReplicaJob, ShardMessage, row_keys};
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    /// The acknowledgement of the latest part waits for the pacer or for the engine.
-    Throttled,
-    Acknowledged,
-    /// All rows are written, and the engine is making them durable.
-    Flushing,
-}
+use crate::{Environment, RecoveredReplica, ReplicaId, ShardMessage, row_keys};
 
 pub(super) struct SnapshotReceiver {
     leader: ReplicaId,
     offer: SnapshotOffer,
     part_number: u64,
-    phase: Phase,
+    /// All rows are written, and the engine is making them durable.
+    is_flushing: bool,
 }
 
 impl Replica {
@@ -63,7 +56,7 @@ impl Replica {
             is_installing: true,
         };
         let (applied, vote_state, log) = (AppliedState::default(), VoteState::default(), LogStore::default());
-        let mut replica = Replica::new(environment, RecoveredReplica { header, applied, vote_state, log });
+        let mut replica = Replica::new(environment, RecoveredReplica::new(header, applied, vote_state, log));
         replica.handle_snapshot_offer(environment, leader, offer)?;
         Ok(Some(replica))
     }
@@ -76,8 +69,8 @@ impl Replica {
     ) -> StorageResult<()> {
         let heartbeat = RaftMessage { kind: Kind::Heartbeat, term: offer.term, ..RaftMessage::default() };
         self.handle_leader_message(environment, leader, heartbeat);
-        match &mut self.snapshot_receiver {
-            Some(receiver) if receiver.phase == Phase::Flushing => return Ok(()),
+        match &self.snapshot_receiver {
+            Some(receiver) if receiver.is_flushing => return Ok(()),
             Some(receiver) if receiver.offer.snapshot_id == offer.snapshot_id => {
                 self.repeat_acknowledgement(environment);
                 return Ok(());
@@ -96,9 +89,8 @@ impl Replica {
             builder.delete_range(&start, &end);
         }
         environment.engine.write(&[builder.take_batch()])?;
-        self.snapshot_receiver =
-            Some(SnapshotReceiver { leader, offer, part_number: 0, phase: Phase::Throttled });
-        self.acknowledge_snapshot_part(environment);
+        self.snapshot_receiver = Some(SnapshotReceiver { leader, offer, part_number: 0, is_flushing: false });
+        self.acknowledge_snapshot_part(environment, 0);
         Ok(())
     }
 
@@ -137,57 +129,49 @@ impl Replica {
             self.repeat_acknowledgement(environment);
             return Ok(());
         }
-        let duration = environment.settings.compute_snapshot_time(batch.0.len());
-        environment.snapshot_receive_pacer.reserve_time(environment.now.monotonic, duration);
         receiver.part_number = part_number;
-        receiver.phase = if is_last { Phase::Flushing } else { Phase::Throttled };
+        receiver.is_flushing = is_last;
+        let size_bytes = batch.0.len();
         let mut builder = WriteBatchBuilder::default();
         if is_last {
             let shard_id = self.header.descriptor.id;
             build_header(self.header.replica_id, &receiver.offer).put_row(&mut builder);
             receiver.offer.applied.put_row(shard_id, &mut builder);
-            let job: ReplicaJob =
-                Box::new(|engine| engine.flush().map(|()| JobOutput(JobResult::SnapshotFlushed)));
-            environment.jobs.push((shard_id, self.header.replica_id, job));
+            environment.flush_requests.push((shard_id, self.header.replica_id));
         }
         environment.engine.write(&[batch, builder.take_batch()])?;
-        self.acknowledge_snapshot_part(environment);
+        self.acknowledge_snapshot_part(environment, size_bytes);
         Ok(())
     }
 
-    fn repeat_acknowledgement(&mut self, environment: &mut Environment) {
-        if let Some(receiver) = &mut self.snapshot_receiver
-            && receiver.phase == Phase::Acknowledged
+    fn repeat_acknowledgement(&self, environment: &mut Environment) {
+        if let Some(receiver) = &self.snapshot_receiver
+            && !environment.repair.acknowledgements.has_message(self.get_shard_id(), receiver.leader)
         {
-            receiver.phase = Phase::Throttled;
+            self.acknowledge_snapshot_part(environment, 0);
         }
-        self.acknowledge_snapshot_part(environment);
     }
 
-    /// Returns whether the acknowledgement must still wait.
-    pub(super) fn acknowledge_snapshot_part(&mut self, environment: &mut Environment) -> bool {
-        let Some(receiver) =
-            self.snapshot_receiver.as_mut().filter(|receiver| receiver.phase == Phase::Throttled)
-        else {
-            return false;
+    /// Queues the acknowledgement of the latest part, which has `size_bytes` that are not paid for yet.
+    fn acknowledge_snapshot_part(&self, environment: &mut Environment, size_bytes: usize) {
+        let Some(receiver) = self.snapshot_receiver.as_ref().filter(|receiver| !receiver.is_flushing) else {
+            return;
         };
-        // Snapshots stop at half the pressure that stops client writes.
-        if environment.write_pressure >= 0.5
-            || !environment.snapshot_receive_pacer.is_available(environment.now.monotonic)
-        {
-            return true;
-        }
-        receiver.phase = Phase::Acknowledged;
-        let (leader, snapshot_id, part_number) =
-            (receiver.leader, receiver.offer.snapshot_id, receiver.part_number);
-        self.send_body(environment, leader, Body::SnapshotAcknowledgement { snapshot_id, part_number });
-        false
+        let (snapshot_id, part_number) = (receiver.offer.snapshot_id, receiver.part_number);
+        let body = Body::SnapshotAcknowledgement { snapshot_id, part_number };
+        let (shard_id, from, to) = (self.get_shard_id(), self.header.replica_id, receiver.leader);
+        let message = ShardMessage { shard_id, from, to, body };
+        environment.repair.acknowledgements.push_message(RepairMessage {
+            message,
+            size_bytes,
+            uses_disk: false,
+        });
     }
 
     /// The snapshot is durable, so the replica may now claim its entries. It keeps its vote and its
     /// binding, and any acknowledged entries that follow the snapshot.
-    pub(super) fn finish_installation(&mut self, environment: &mut Environment) {
-        let receiver = self.snapshot_receiver.take_if(|receiver| receiver.phase == Phase::Flushing);
+    pub fn finish_installation(&mut self, environment: &mut Environment) {
+        let receiver = self.snapshot_receiver.take_if(|receiver| receiver.is_flushing);
         let Some(SnapshotReceiver { leader, offer, .. }) = receiver else { return };
         let entry = offer.applied.entry;
         tracing::debug!(shard_id = self.get_shard_id().0, log_index = entry.index, "installed a snapshot");

@@ -11,6 +11,7 @@ use zonemeta_storage::{RowReader, ScanStep, StorageResult, WriteBatch, WriteBatc
 use super::leadership::Follower;
 use super::{JobOutput, JobResult, Replica};
 use crate::message::{Body, SnapshotOffer};
+use crate::repair::RepairMessage;
 use crate::{Environment, ReplicaId, ReplicaJob, ShardMessage, row_keys};
 
 /// Per worker. Each snapshot pins engine files and log entries until it ends.
@@ -28,7 +29,7 @@ pub(super) struct Chunk {
 enum Phase {
     /// A job is reading the next chunk.
     Reading,
-    /// The message is sent at `send_at`, pacing permitting, and again until it is acknowledged.
+    /// The message is queued at `send_at`, and again until it is acknowledged.
     Sending { message: ShardMessage, send_at: MonotonicTime, remaining_spans: Spans },
 }
 
@@ -46,12 +47,13 @@ impl SnapshotSender {
         let now = environment.now.monotonic;
         if let Phase::Sending { message, send_at, .. } = &mut self.phase
             && *send_at <= now
-            && environment.snapshot_send_pacer.is_available(now)
         {
             *send_at = now + RETRANSMISSION_TIMEOUT;
-            let duration = environment.settings.compute_snapshot_time(message.estimate_size_bytes());
-            environment.snapshot_send_pacer.reserve_time(now, duration);
-            environment.send_message(message.clone());
+            let queue = &mut environment.repair.data;
+            if !queue.has_message(message.shard_id, message.to) {
+                let size_bytes = message.estimate_size_bytes();
+                queue.push_message(RepairMessage { message: message.clone(), size_bytes, uses_disk: true });
+            }
         }
     }
 }

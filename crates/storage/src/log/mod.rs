@@ -28,7 +28,7 @@ pub struct LogOptions {
 
 impl Default for LogOptions {
     fn default() -> LogOptions {
-        LogOptions { segment_bytes: 16 << 20 }
+        LogOptions { segment_bytes: 8 << 20 }
     }
 }
 

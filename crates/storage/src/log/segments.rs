@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use crate::{File, FileSystem};
 
-/// Released segments that are kept for recycling. With default options they hold the log of two checkpoints.
+/// Released segments that are kept for recycling. With default options they exceed the log of one checkpoint.
 pub const MAX_SPARE_SEGMENT_COUNT: usize = 8;
 
 pub struct SegmentDirectory {

@@ -1,0 +1,62 @@
+//! A worker's part in repair: its exchange with the I/O scheduler, and the flushes that end snapshots.
+
+use std::time::Duration;
+
+use zonemeta_protocol::{MonotonicTime, ShardId};
+use zonemeta_replication::ReplicaId;
+use zonemeta_storage::RepairUsage;
+
+use super::Worker;
+use crate::effect::JobResult;
+use crate::{Effect, Job};
+
+/// After a flush for snapshots, the next waits twice as long as it took, up to this. Snapshots that end meanwhile
+/// share a flush, because one each would add files faster than the engine compacts them.
+const MAX_SNAPSHOT_FLUSH_DELAY: Duration = Duration::from_secs(1);
+
+impl Worker {
+    pub fn get_write_pressure(&self) -> f64 {
+        self.environment.write_pressure
+    }
+
+    /// Returns the log writes of repair since the previous call.
+    pub fn take_repair_usage(&mut self) -> RepairUsage {
+        std::mem::take(&mut self.environment.repair.usage)
+    }
+
+    /// Limits the disk traffic of repair. `bytes_per_second` is for all workers of the node.
+    pub fn set_repair_budget(&mut self, bytes_per_second: u64) {
+        self.environment.repair.disk_bytes_per_second =
+            bytes_per_second / self.node.settings.worker_count as u64;
+    }
+
+    pub(super) fn flush_snapshots(&mut self) {
+        let now = self.environment.now.monotonic;
+        if self.environment.flush_requests.is_empty()
+            || self.snapshot_flush_at.take_if(|time| *time <= now).is_none()
+        {
+            return;
+        }
+        let replicas = std::mem::take(&mut self.environment.flush_requests);
+        let job = Job::new(false, move |engine| {
+            engine.flush().map(|()| JobResult::SnapshotsFlushed { started_at: now, replicas })
+        });
+        self.outbox.effects.push(Effect::Run(job));
+    }
+
+    pub(super) fn handle_snapshots_flushed(
+        &mut self,
+        started_at: MonotonicTime,
+        replicas: Vec<(ShardId, ReplicaId)>,
+    ) {
+        let now = self.environment.now.monotonic;
+        self.snapshot_flush_at = Some(now + ((now - started_at) * 2).min(MAX_SNAPSHOT_FLUSH_DELAY));
+        for (shard_id, replica_id) in replicas {
+            self.update_shard(shard_id, |shard, environment, _| {
+                if shard.replica.get_replica_id() == replica_id {
+                    shard.replica.finish_installation(environment);
+                }
+            });
+        }
+    }
+}

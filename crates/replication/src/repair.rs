@@ -1,0 +1,127 @@
+//! Paces repair, which is catch-up from the log and snapshots, by delaying its messages.
+//!
+//! A leader has little repair data in flight per follower. The sender delays that data and the receiver delays
+//! its acknowledgement, so each limits the total over all of its shards and peers. To the protocol this is only
+//! network delay.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zonemeta_protocol::{MonotonicTime, ShardId};
+use zonemeta_storage::RepairUsage;
+
+use crate::{ReplicaId, ShardMessage};
+
+/// Unused rate accumulates for this long, so that late wakeups do not lower the rate.
+const MAX_CREDIT: Duration = Duration::from_millis(10);
+/// The receiver slows down as the engine's write pressure approaches this, well before clients notice it.
+const MAX_WRITE_PRESSURE: f64 = 0.3;
+/// The fraction of its rate that a receiver keeps under that pressure, so that repair finishes.
+const MIN_RECEIVE_SHARE: f64 = 1.0 / 32.0;
+
+pub(crate) struct RepairMessage {
+    pub message: ShardMessage,
+    /// The data that the message carries or acknowledges.
+    pub size_bytes: usize,
+    /// Whether that data is read from or written to the disk directly: a snapshot at the sender, and entries at
+    /// the receiver. The scheduler counts a received snapshot when the engine flushes it.
+    pub uses_disk: bool,
+}
+
+/// First in, first out. It needs no bound of its own, because nothing is retransmitted while it is queued.
+#[derive(Default)]
+pub(crate) struct RepairQueue {
+    messages: VecDeque<RepairMessage>,
+    /// The bytes of the last released message that are not paid for yet. Negative for credit.
+    debt_bytes: f64,
+    is_debt_for_disk: bool,
+    updated_at: MonotonicTime,
+    release_at: Option<MonotonicTime>,
+}
+
+impl RepairQueue {
+    pub fn push_message(&mut self, message: RepairMessage) {
+        self.messages.push_back(message);
+    }
+
+    pub fn has_message(&self, shard_id: ShardId, to: ReplicaId) -> bool {
+        self.messages.iter().any(|queued| (queued.message.shard_id, queued.message.to) == (shard_id, to))
+    }
+
+    /// Both rates are in bytes per second. `disk_rate` may be 0.
+    fn release_messages(
+        &mut self,
+        now: MonotonicTime,
+        [max_rate, disk_rate]: [f64; 2],
+        usage: &mut RepairUsage,
+        send_message: &mut impl FnMut(ShardMessage),
+    ) {
+        let select_rate = |uses_disk| if uses_disk { disk_rate.min(max_rate) } else { max_rate };
+        let rate = select_rate(self.is_debt_for_disk);
+        let paid_bytes = rate * (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f64();
+        self.debt_bytes = (self.debt_bytes - paid_bytes).max(-rate * MAX_CREDIT.as_secs_f64());
+        while let Some(queued) = self.messages.pop_front_if(|_| self.debt_bytes <= 0.0) {
+            usage.is_receiving = true;
+            self.debt_bytes += queued.size_bytes as f64;
+            self.is_debt_for_disk = queued.uses_disk;
+            usage.size_bytes += if queued.uses_disk { queued.size_bytes as u64 } else { 0 };
+            send_message(queued.message);
+        }
+        let (rate, is_waiting) = (select_rate(self.is_debt_for_disk), !self.messages.is_empty());
+        usage.is_limited |= is_waiting && rate < max_rate;
+        self.release_at = (is_waiting && rate > 0.0)
+            .then(|| now + Duration::from_secs_f64(self.debt_bytes / rate).max(MAX_CREDIT / 4));
+    }
+}
+
+/// The repair traffic of one worker.
+pub struct RepairPacer {
+    pub(crate) data: RepairQueue,
+    pub(crate) acknowledgements: RepairQueue,
+    max_bytes_per_second: u64,
+    /// This worker's share of the I/O scheduler's budget.
+    pub disk_bytes_per_second: u64,
+    /// For the I/O scheduler.
+    pub usage: RepairUsage,
+}
+
+impl RepairPacer {
+    pub(crate) fn new(max_bytes_per_second: u64) -> RepairPacer {
+        RepairPacer {
+            data: RepairQueue::default(),
+            acknowledgements: RepairQueue::default(),
+            max_bytes_per_second,
+            disk_bytes_per_second: max_bytes_per_second,
+            usage: RepairUsage::default(),
+        }
+    }
+
+    /// Returns when the next message is due.
+    pub fn get_deadline(&self) -> Option<MonotonicTime> {
+        self.data.release_at.into_iter().chain(self.acknowledgements.release_at).min()
+    }
+
+    pub(crate) fn release_messages(
+        &mut self,
+        now: MonotonicTime,
+        write_pressure: f64,
+        mut send_message: impl FnMut(ShardMessage),
+    ) {
+        let [max_rate, disk_rate] =
+            [self.max_bytes_per_second, self.disk_bytes_per_second].map(|rate| rate as f64);
+        let receive_rate = max_rate * (1.0 - write_pressure / MAX_WRITE_PRESSURE).max(MIN_RECEIVE_SHARE);
+        // Reads do not delay log syncs on every disk, so they must not count as evidence of spare bandwidth.
+        self.data.release_messages(
+            now,
+            [max_rate, disk_rate],
+            &mut RepairUsage::default(),
+            &mut send_message,
+        );
+        self.acknowledgements.release_messages(
+            now,
+            [receive_rate, disk_rate],
+            &mut self.usage,
+            &mut send_message,
+        );
+    }
+}

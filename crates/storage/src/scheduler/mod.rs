@@ -1,0 +1,120 @@
+//! Shares a disk among the log, the engine and repair. It reads no clock and does no I/O.
+//!
+//! The log never waits. Everything else draws on one budget, which keeps the log's syncs fast: flushes before
+//! compactions, and repair with half of it while the engine writes and all of it otherwise.
+
+mod budget;
+
+use std::time::Duration;
+
+use zonemeta_protocol::MonotonicTime;
+
+use self::budget::{BudgetController, Interval};
+
+/// The period over which Linux enforces a cgroup's I/O limit, so every interval of a saturated disk has a stall.
+const CONTROL_INTERVAL: Duration = Duration::from_millis(100);
+/// A smaller write costs as much as this, so the budget limits operations as well as bytes.
+const MIN_WRITE_COST_BYTES: u64 = 64 << 10;
+/// Budget that was unused for up to this long is still available, so late wakeups do not lower the rate.
+const MAX_CREDIT: Duration = Duration::from_millis(10);
+/// The time that a flush has to produce its next chunk before a compaction may write.
+const FLUSH_RESERVATION: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteClass {
+    Flush,
+    Compaction,
+}
+
+/// The log writes of one worker's repair since its previous report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RepairUsage {
+    pub size_bytes: u64,
+    /// Whether entries or snapshots arrived. The latter reach the disk as flushes.
+    pub is_receiving: bool,
+    /// Whether repair waited for its share of the budget.
+    pub is_limited: bool,
+}
+
+/// `now` must not decrease between calls.
+#[derive(Default)]
+pub struct IoScheduler {
+    budget: BudgetController,
+    interval: Interval,
+    interval_started_at: MonotonicTime,
+    /// When the I/O granted so far is paid for.
+    available_at: MonotonicTime,
+    flush_reserved_until: MonotonicTime,
+    engine_active_until: MonotonicTime,
+}
+
+impl IoScheduler {
+    /// Returns the budget of all background I/O.
+    pub fn get_bytes_per_second(&self) -> u64 {
+        self.budget.get_bytes_per_second()
+    }
+
+    /// Returns the rate at which all workers together may repair.
+    pub fn get_repair_bytes_per_second(&self, now: MonotonicTime) -> u64 {
+        self.get_bytes_per_second() / if now < self.engine_active_until { 2 } else { 1 }
+    }
+
+    pub fn record_log_sync(&mut self, now: MonotonicTime, latency: Duration) {
+        self.interval.max_sync_latency = self.interval.max_sync_latency.max(Some(latency));
+        self.advance_interval(now);
+    }
+
+    /// Call at least once per 100 ms. `write_pressure` is above 0 if flushes or compactions are behind.
+    pub fn record_demand(&mut self, now: MonotonicTime, usage: RepairUsage, write_pressure: f64) {
+        self.interval.is_engine_behind |= write_pressure > 0.0;
+        self.interval.is_repairing |= usage.is_receiving;
+        self.interval.is_limited |= usage.is_limited;
+        self.charge_bytes(now, usage.size_bytes);
+        self.advance_interval(now);
+    }
+
+    /// Grants a write of the engine, or returns the delay after which to request it again.
+    pub fn request_write(
+        &mut self,
+        now: MonotonicTime,
+        class: WriteClass,
+        size_bytes: u64,
+    ) -> Result<(), Duration> {
+        self.advance_interval(now);
+        let mut start_at = self.available_at.max(now);
+        if self.get_bytes_per_second() == 0 {
+            start_at = now + CONTROL_INTERVAL;
+        }
+        self.interval.is_limited |= start_at > now;
+        self.engine_active_until = start_at + CONTROL_INTERVAL;
+        match class {
+            WriteClass::Flush => self.flush_reserved_until = start_at + FLUSH_RESERVATION,
+            WriteClass::Compaction => start_at = start_at.max(self.flush_reserved_until),
+        }
+        if start_at > now {
+            return Err(start_at - now);
+        }
+        self.charge_bytes(now, size_bytes.max(MIN_WRITE_COST_BYTES));
+        Ok(())
+    }
+
+    fn charge_bytes(&mut self, now: MonotonicTime, size_bytes: u64) {
+        self.interval.background_bytes += size_bytes;
+        let bytes_per_second = self.get_bytes_per_second();
+        if size_bytes > 0 && bytes_per_second > 0 {
+            let cost = Duration::from_secs_f64(size_bytes as f64 / bytes_per_second as f64);
+            let earliest = MonotonicTime(now.0.saturating_sub(MAX_CREDIT.as_nanos() as u64));
+            self.available_at = self.available_at.max(earliest) + cost;
+        }
+    }
+
+    fn advance_interval(&mut self, now: MonotonicTime) {
+        let duration = now - self.interval_started_at;
+        if duration >= CONTROL_INTERVAL {
+            self.interval_started_at = now;
+            self.budget.record_interval(duration, std::mem::take(&mut self.interval));
+            // A writer that is still waiting may not ask again within the new interval.
+            self.interval.is_limited = now < self.available_at && now < self.engine_active_until;
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Runs the I/O scheduler against a model of a throttled disk, in steps of 1 ms of virtual time.
+
+use std::time::Duration;
+
+use zonemeta_protocol::MonotonicTime;
+use zonemeta_storage::{IoScheduler, RepairUsage, WriteClass};
+
+const MIB: u64 = 1 << 20;
+const CHUNK_BYTES: u64 = 256 << 10;
+const STEP: Duration = Duration::from_millis(1);
+const LOG_BYTES_PER_SECOND: u64 = 6 * MIB;
+
+#[derive(Default)]
+struct Model {
+    scheduler: IoScheduler,
+    now: MonotonicTime,
+    disk_bytes_per_second: u64,
+    /// Added to every sync, whatever the load.
+    sync_delay: Duration,
+    /// Bytes submitted and not yet written. The disk absorbs 50 ms of them without a delay.
+    queued_bytes: u64,
+    /// The completion time and latency of the sync in progress.
+    sync: (MonotonicTime, Duration),
+    /// Each writer has one request at a time, and the time at which it asks next.
+    writers: Vec<(WriteClass, MonotonicTime)>,
+    write_bytes: u64,
+    is_repairing: bool,
+}
+
+/// Rates are in MiB/s.
+#[derive(Debug, Default)]
+struct Summary {
+    flush_rate: f64,
+    compaction_rate: f64,
+    repair_rate: f64,
+    max_sync_latency: Duration,
+}
+
+impl Model {
+    fn new(disk_mib_s: u64, classes: &[WriteClass]) -> Model {
+        let writers = classes.iter().map(|&class| (class, MonotonicTime::default())).collect();
+        Model {
+            disk_bytes_per_second: disk_mib_s * MIB,
+            writers,
+            write_bytes: CHUNK_BYTES,
+            ..Model::default()
+        }
+    }
+
+    fn run_seconds(&mut self, duration_s: u64) -> Summary {
+        let mut summary = Summary::default();
+        let convert_to_rate = |size_bytes: u64| size_bytes as f64 / (MIB * duration_s) as f64;
+        for _ in 0..duration_s * 1000 {
+            self.now = self.now + STEP;
+            self.queued_bytes = (self.queued_bytes + LOG_BYTES_PER_SECOND / 1000)
+                .saturating_sub(self.disk_bytes_per_second / 1000);
+            summary.max_sync_latency = summary.max_sync_latency.max(self.advance_log());
+            summary.repair_rate += convert_to_rate(self.advance_repair());
+            // Like the engine, a writer waits for its previous chunk.
+            let queue_delay = self.compute_queue_delay();
+            for (class, request_at) in self.writers.iter_mut().filter(|(_, time)| *time <= self.now) {
+                if let Err(delay) = self.scheduler.request_write(self.now, *class, self.write_bytes) {
+                    *request_at = self.now + delay;
+                    continue;
+                }
+                *request_at = self.now + queue_delay;
+                self.queued_bytes += self.write_bytes;
+                *match class {
+                    WriteClass::Flush => &mut summary.flush_rate,
+                    WriteClass::Compaction => &mut summary.compaction_rate,
+                } += convert_to_rate(self.write_bytes);
+            }
+        }
+        summary
+    }
+
+    fn compute_queue_delay(&self) -> Duration {
+        Duration::from_secs_f64(self.queued_bytes as f64 / self.disk_bytes_per_second as f64)
+            .saturating_sub(Duration::from_millis(50))
+    }
+
+    /// Returns the latency of the latest sync.
+    fn advance_log(&mut self) -> Duration {
+        if self.sync.0 <= self.now {
+            self.scheduler.record_log_sync(self.now, self.sync.1);
+            let latency = STEP + self.sync_delay + self.compute_queue_delay();
+            self.sync = (self.now + latency, latency);
+        }
+        self.sync.1
+    }
+
+    fn advance_repair(&mut self) -> u64 {
+        let size_bytes =
+            u64::from(self.is_repairing) * self.scheduler.get_repair_bytes_per_second(self.now) / 1000;
+        self.scheduler.record_demand(
+            self.now,
+            RepairUsage { size_bytes, is_receiving: self.is_repairing, is_limited: self.is_repairing },
+            0.5,
+        );
+        self.queued_bytes += size_bytes;
+        size_bytes
+    }
+
+    /// Asserts that flushes get most of the bandwidth that the log leaves, at a small cost to the log.
+    fn assert_convergence(&mut self) {
+        self.run_seconds(20);
+        let summary = self.run_seconds(30);
+        let spare_rate = ((self.disk_bytes_per_second - LOG_BYTES_PER_SECOND) / MIB) as f64;
+        assert!(summary.flush_rate > 0.75 * spare_rate, "{summary:?}; spare_rate={spare_rate}");
+        assert!(summary.max_sync_latency < Duration::from_millis(40), "{summary:?}; spare_rate={spare_rate}");
+    }
+}
+
+#[test]
+fn learn_the_limit_of_slow_and_fast_disks() {
+    for disk_mib_s in [12, 32, 200] {
+        Model::new(disk_mib_s, &[WriteClass::Flush]).assert_convergence();
+    }
+}
+
+#[test]
+fn follow_a_limit_that_changes() {
+    let mut model = Model::new(0, &[WriteClass::Flush]);
+    for disk_mib_s in [32, 128, 16, 64] {
+        model.disk_bytes_per_second = disk_mib_s * MIB;
+        model.assert_convergence();
+    }
+}
+
+#[test]
+fn keep_flushing_when_syncs_are_slow_for_another_reason() {
+    for delay_ms in [20, 300] {
+        let mut model = Model::new(32, &[WriteClass::Flush]);
+        model.run_seconds(10);
+        model.sync_delay = Duration::from_millis(delay_ms);
+        model.run_seconds(10);
+        let summary = model.run_seconds(20);
+        assert!(summary.flush_rate > 13.0, "{summary:?}; delay_ms={delay_ms}");
+        model.sync_delay = Duration::ZERO;
+        model.assert_convergence();
+    }
+}
+
+#[test]
+fn keep_a_minimum_rate_when_the_log_nearly_saturates_the_disk() {
+    let summary = Model::new(7, &[WriteClass::Flush]).run_seconds(60);
+    assert!(summary.flush_rate > 1.0, "{summary:?}");
+}
+
+#[test]
+fn serve_flushes_before_compactions() {
+    let mut model = Model::new(32, &[WriteClass::Compaction, WriteClass::Flush]);
+    let summary = model.run_seconds(20);
+    assert!(summary.flush_rate > 15.0 && summary.compaction_rate < 0.1, "{summary:?}");
+    model.writers.pop();
+    let summary = model.run_seconds(20);
+    assert!(summary.compaction_rate > 15.0, "{summary:?}");
+}
+
+#[test]
+fn give_repair_half_of_the_budget_or_all_that_is_unused() {
+    let mut model = Model { is_repairing: true, ..Model::new(32, &[WriteClass::Flush]) };
+    let summary = model.run_seconds(20);
+    assert!(summary.repair_rate > 9.0 && summary.flush_rate > 9.0, "{summary:?}");
+    model.writers.clear();
+    let summary = model.run_seconds(20);
+    assert!(
+        summary.repair_rate > 19.0 && summary.max_sync_latency < Duration::from_millis(100),
+        "{summary:?}"
+    );
+}
+
+#[test]
+fn limit_the_count_of_small_writes() {
+    let mut model = Model { write_bytes: 4096, ..Model::new(32, &[WriteClass::Flush]) };
+    let write_count = model.run_seconds(1).flush_rate * 256.0;
+    assert!((150.0..250.0).contains(&write_count), "write_count={write_count}");
+}
+
+#[test]
+fn forget_a_budget_that_is_not_used() {
+    let mut model = Model::new(200, &[WriteClass::Flush]);
+    model.assert_convergence();
+    model.writers.clear();
+    model.run_seconds(90);
+    assert_eq!(model.scheduler.get_bytes_per_second(), IoScheduler::default().get_bytes_per_second());
+}
