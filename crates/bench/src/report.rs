@@ -30,6 +30,7 @@ pub struct Report {
     pub server_cpu_us_per_op: Option<f64>,
     pub max_node_rss_mib: Option<u64>,
     pub election_count: Option<u64>,
+    pub transfer_count: Option<u64>,
     pub target: TargetReport,
     pub totals: TotalsReport,
     pub attempts: AttemptReport,

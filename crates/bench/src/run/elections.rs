@@ -1,4 +1,4 @@
-//! Counts the elections after time 0 from the nodes' metrics.
+//! Counts the elections and leadership transfers after time 0 from the nodes' metrics.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 use zonemeta_testbed::{Action, Fault, Testbed};
 
-const METRIC_NAME: &str = "zonemeta_elections_total";
+const METRIC_NAMES: [&str; 2] = ["zonemeta_elections_total", "zonemeta_transfers_total"];
 const MAX_RESPONSE_BYTES: u64 = 16 << 20;
 /// Ends before the next progress line, also if a node is silent.
 const SCRAPE_TIMEOUT: Duration = Duration::from_millis(800);
@@ -21,31 +21,40 @@ const FIRST_SCRAPE_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct ElectionCounter<'a> {
     testbed: &'a Testbed,
     faults: &'a [Fault],
-    initial_count: u64,
+    initial_counts: Counts,
     /// By node index and the number of times that the node has been stopped.
-    counts: BTreeMap<(usize, usize), u64>,
+    counts: BTreeMap<(usize, usize), Counts>,
+}
+
+/// In the order of [`METRIC_NAMES`].
+type Counts = [u64; 2];
+
+fn sum_counts(counts: &BTreeMap<(usize, usize), Counts>) -> Counts {
+    [0, 1].map(|index| counts.values().map(|counts| counts[index]).sum())
 }
 
 impl<'a> ElectionCounter<'a> {
     pub async fn start(testbed: &'a Testbed, faults: &'a [Fault]) -> Result<ElectionCounter<'a>> {
         let mut counts = BTreeMap::new();
         for (node_index, node) in testbed.get_nodes().iter().enumerate() {
-            let count = fetch_election_count(node.http_address, FIRST_SCRAPE_TIMEOUT).await;
+            let count = fetch_counts(node.http_address, FIRST_SCRAPE_TIMEOUT).await;
             counts
                 .insert((node_index, 0), count.with_context(|| format!("GET /metrics of node {}", node.id))?);
         }
-        Ok(ElectionCounter { testbed, faults, initial_count: counts.values().sum(), counts })
+        Ok(ElectionCounter { testbed, faults, initial_counts: sum_counts(&counts), counts })
     }
 
-    pub fn count_elections(&self) -> u64 {
-        self.counts.values().sum::<u64>() - self.initial_count
+    /// Returns the count of all elections, and the count of transfers among them.
+    pub fn count_elections(&self) -> [u64; 2] {
+        let counts = sum_counts(&self.counts);
+        [0, 1].map(|index| counts[index] - self.initial_counts[index])
     }
 
     pub async fn scrape_nodes(&mut self) {
         let stop_counts = self.count_stops();
         let addresses = self.testbed.get_nodes().iter().map(|node| node.http_address);
         let scrapes: Vec<_> =
-            addresses.map(|address| tokio::spawn(fetch_election_count(address, SCRAPE_TIMEOUT))).collect();
+            addresses.map(|address| tokio::spawn(fetch_counts(address, SCRAPE_TIMEOUT))).collect();
         let mut results = Vec::new();
         for scrape in scrapes {
             results.push(scrape.await);
@@ -80,7 +89,7 @@ impl<'a> ElectionCounter<'a> {
     }
 }
 
-async fn fetch_election_count(address: SocketAddr, limit: Duration) -> Result<u64> {
+async fn fetch_counts(address: SocketAddr, limit: Duration) -> Result<Counts> {
     let fetch_response = async {
         let mut stream = TcpStream::connect(address).await?;
         // With HTTP/1.0 the body is not chunked, and it ends with the connection.
@@ -89,10 +98,9 @@ async fn fetch_election_count(address: SocketAddr, limit: Duration) -> Result<u6
         stream.take(MAX_RESPONSE_BYTES).read_to_string(&mut response).await.map(|_| response)
     };
     let response = timeout(limit, fetch_response).await??;
-    // The metric may have one sample per label set.
-    let samples = response.lines().filter(|line| line.split([' ', '{']).next() == Some(METRIC_NAME));
-    samples
-        .filter_map(|line| line.rsplit(' ').next()?.parse::<u64>().ok())
-        .reduce(|sum, count| sum + count)
-        .with_context(|| format!("the response has no {METRIC_NAME}"))
+    let [election_count, transfer_count] = METRIC_NAMES.map(|name| {
+        let mut samples = response.lines().filter_map(|line| line.strip_prefix(name)?.trim().parse().ok());
+        samples.next().with_context(|| format!("the response has no {name}"))
+    });
+    Ok([election_count?, transfer_count?])
 }

@@ -156,6 +156,7 @@ fn report_generator(report: &mut Report, workload: &Workload, summaries: &[LoadS
 
 fn report_servers(report: &mut Report, usage: Usage) {
     report.election_count = usage.election_count;
+    report.transfer_count = usage.transfer_count;
     let samples = &usage.node_samples;
     let compute_usage = |start_s: usize, end_s: usize| -> Vec<NodeStatistics> {
         samples[end_s].iter().cloned().zip(&samples[start_s]).map(subtract_statistics).collect()

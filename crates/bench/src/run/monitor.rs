@@ -24,6 +24,7 @@ const SETTLING_TIME: Duration = Duration::from_secs(3);
 pub struct Usage {
     pub generator_cpu_time: Duration,
     pub election_count: Option<u64>,
+    pub transfer_count: Option<u64>,
     /// The nodes' counters at time 0 and at the end of each second.
     pub node_samples: Vec<Vec<NodeStatistics>>,
 }
@@ -86,8 +87,9 @@ impl<'a> Monitor<'a> {
                 elections.scrape_nodes().await;
             }
         }
-        let election_count = self.elections.map(|elections| elections.count_elections());
-        Usage { generator_cpu_time, election_count, node_samples }
+        let (election_count, transfer_count) =
+            self.elections.map(|elections| elections.count_elections().into()).unzip();
+        Usage { generator_cpu_time, election_count, transfer_count, node_samples }
     }
 }
 
