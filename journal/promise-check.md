@@ -1,0 +1,91 @@
+# Promise check
+
+## Problem
+
+The simulator and the benchmark share the system's client, types and assumptions, so a misreading of a promise passes
+both. [`tools/promise_check`](../docs/promise-check.md) was written independently of the system's code, from the design,
+the interface contract and the documents alone. It sees only HTTP responses, process IDs and data directories.
+
+## Promises
+
+| Promise | How it is checked |
+|---|---|
+| An acknowledged write survives the loss of any zone | Reads during faults; two zones alone after all nodes were killed; final read-back of every key after reopening |
+| Reads are linearizable | Per-key check of every get, write and failed condition |
+| Versions increase across delete, recreation and failover | Version order must be the linearization order |
+| A timed-out write is fully visible or never visible | Reads match a digest of the whole record; every request ID is looked up |
+| A replay returns the first result; `not_committed` is final; other content is rejected | Duplicates and lookups race with writes, and recur after later faults |
+| A write that got `retry_later` is never executed | A commit needs an earlier attempt that was not rejected |
+| Outcomes are retained for an hour, then `expired` | IDs 3,500 s and 3,700 s old; expiry observed with a 3 s retention |
+| Every shard accepts writes within 10 s of a zone loss | One probe key per shard, found with `locate_key` |
+| Overload gets an explicit answer | Bursts of 20 MB; each call to a healthy node must be answered |
+| Listings lag at most 5 s (documented: not at all) and show nothing uncommitted | Each entry and each omission is a linearizable read |
+| Listings follow S3's order, delimiters and pagination | 300 parameter combinations over 31 unusual keys; the same model under faults |
+| Only an empty bucket is deleted; `no_such_bucket` is definitive | Creation and deletion race with writes |
+| No zone is a majority of a configuration; one voter per zone | `get_status` samples; required after each recovery |
+| An empty, old or corrupt disk neither votes nor answers, and is rebuilt | 15 disk scenarios, three of them with only stale peers running |
+| Replicas are identical | `admin verify` after each scenario |
+| `dev` reopens its data, and SIGTERM stops its nodes | At the end of each run |
+| Error codes, bodies, limits, request timeouts, `Host` and `Origin` checks | About 2,300 contract assertions |
+
+Not checked: that a commit is *synced* (SIGKILL keeps the page cache), partitions, the three named failures (leader
+pile-up, election storm, repair starvation), capacity, full disks, clock faults, TLS and roles, and the command line
+other than `dev` and `admin verify`. The design's splits, versioning, garbage listing, relocation, dashboard and
+rebuilding on other nodes are not built.
+
+## The linearizability algorithm
+
+A general search is exponential in the number of writes with an unknown outcome, and a run has over 10,000. Here the
+final lookups decide every write and the versions order the committed ones, so the sequence of states is known. One pass
+then gives each operation the earliest matching state that real time allows. The method trusts neither input: a false
+outcome or version contradicts a read, or another report of the same ID.
+
+## Findings
+
+No run lost a write, read stale data, applied a write twice or produced a wrong listing.
+
+| # | Finding | Resolution |
+|---|---|---|
+| 1 | A key's version went backward after its bucket was deleted and recreated (587, then 176), and could repeat, so a stale `if_version` could match another record | Fixed in `414e206`; not seen since |
+| 2 | `get_outcome` answered `no_such_bucket`, which the contract did not list, and the ID could still commit later | Documented. The checker now accepts it only if the bucket may be absent and the ID has no recorded outcome |
+| 3a | During another node's rebuild, `get_status` showed a healthy leader as a learner, leaving one voter | Fixed in `1d36e5b`; not seen since |
+| 3b | After a rebuilt node restarts, `get_status` can show it as a learner of leaderless shards, leaving one voter, for about a second | Open at `0ceb0a5`. The shards then elected leaders. Not established: whether only the report is wrong |
+| 4 | The documents stated neither the limit of rollback detection nor the listing and failover promises | Stated in `docs/guarantees.md` |
+
+Two reports were faults of the check:
+
+- One call had no answer 3 s after its timeout. Calls to all three nodes were equally late, during a burst that the client
+  was encoding on an overloaded machine. The margin is now counted in ticks of the client's event loop, so the client's
+  own stall does not consume it. It has not recurred.
+- A paused node exited without a log line, at the moment that the shell that had launched the check ended. A paused
+  `sleep` dies of SIGHUP in the same way. The report now includes the exit status.
+
+## Runs
+
+Nodes and clients shared six cores of a machine with a load average of 80 to 140, so times are pessimistic. The last
+column includes zones lost while another was still restarting. From a healthy cluster, every shard was writable 0.46 to
+1.0 s after a zone loss.
+
+| Build | Nodes | Seed | Scenarios run | Calls | Findings | Slowest return of writes |
+|---|---|---|---|---|---|---|
+| First working build | 3 | 1 | 14 | 320,814 | 1, 2; the late answer | 0.98 s |
+| First working build | 9 | 1 | 14 | 347,787 | 1, 2 | 4.96 s |
+| `1859489` | 3 | 2 | 13 | 224,614 | 1, 2; ended by the SIGHUP | 4.16 s |
+| `ed0eb65` | 3 | 3 | 21 | 661,901 | 1, 2, 3 | 2.35 s |
+| `e792409` | 9 | 4 | 21 | 496,284 | 1, 3 | 2.52 s |
+| `83c4bd3` | 3 | 5 | 8 | 132,040 | 1, 3 | 1.6 s |
+| `bad3fc9` | 3 | 5 | 21 | 513,854 | 3 | 1.42 s |
+| `bad3fc9` | 9 | 6 | 21 | 447,768 | 3 | 4.75 s |
+| `0ceb0a5` | 3 | 3 | 10 | 283,612 | 3b | 0.92 s |
+| `0ceb0a5` | 9 | 7 | 5 | 148,550 | None | 1.1 s |
+
+The contract probes found 1 and 2, and passed at `bad3fc9`. The slowest return to three verified voters took 32 s.
+
+## Review of two changed tests
+
+- **The end-to-end HTTP client now repeats a request after `retry_later`.** Its assertions on results are unchanged. It
+  no longer notices a needless `retry_later` from a healthy cluster, which the contract allows; the contract probes
+  never repeat a request, and would notice.
+- **`lose_only_unsynced_data_on_power_loss_of_all_zones` makes up to five attempts.** Every attempt asserts that synced
+  data survives, and a testbed that always flushes fails all five. One that flushes only sometimes would pass, because
+  the write counter is read after the fault and cannot tell that flush from earlier writeback.
