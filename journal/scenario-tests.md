@@ -57,8 +57,8 @@ Six edits survived the first run. Five showed gaps in the tests:
 - A read output from an earlier term is harmful only if a request of the new term has the same ticket.
 - Status reports hide a learner whose disk is gone, so a leftover learner shows only by blocking the next replacement.
 
-The sixth, the check for unsynced writes before a campaign, is redundant for safety: vote requests queue behind earlier
-syncs anyway, and removing that order fails two tests.
+The sixth, the check for unsynced writes before a campaign, is redundant for safety: vote requests queue behind
+unsynced entries anyway.
 
 Not tried: the new half of a joint configuration, which decides a lease only if the replaced disk returns during the
 joint phase.

@@ -13,6 +13,8 @@ pub(super) struct UnsyncedReady {
     write_number: u64,
     ready_number: u64,
     messages: Vec<Message>,
+    /// Whether the write holds state that raft-rs takes for durable already, such as the log of a new replica.
+    is_barrier: bool,
 }
 
 impl Replica {
@@ -41,7 +43,12 @@ impl Replica {
             self.node.advance_append_async(ready);
             if must_sync {
                 let write_number = environment.log_write_number;
-                self.unsynced.push_back(UnsyncedReady { write_number, ready_number, messages });
+                self.unsynced.push_back(UnsyncedReady {
+                    write_number,
+                    ready_number,
+                    messages,
+                    is_barrier: false,
+                });
             } else if let Some(previous) = self.unsynced.back_mut() {
                 // These messages may acknowledge the previous write again.
                 previous.ready_number = ready_number;
@@ -63,7 +70,9 @@ impl Replica {
         let log = &self.node.raft.raft_log;
         match message.msg_type {
             MessageType::MsgRequestPreVoteResponse => false,
-            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => log.persisted < log.last_index(),
+            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
+                log.persisted < log.last_index() || self.unsynced.iter().any(|ready| ready.is_barrier)
+            }
             _ => true,
         }
     }
@@ -71,7 +80,12 @@ impl Replica {
     /// Holds back all later messages until the log write being built is synced.
     pub(super) fn wait_for_log_write(&mut self, environment: &Environment) {
         let write_number = environment.log_write_number;
-        self.unsynced.push_back(UnsyncedReady { write_number, ready_number: 0, messages: Vec::new() });
+        self.unsynced.push_back(UnsyncedReady {
+            write_number,
+            ready_number: 0,
+            messages: Vec::new(),
+            is_barrier: true,
+        });
     }
 
     /// raft-rs uses a membership only once it knows that it is committed. A replica that forgot this in a crash
