@@ -107,15 +107,7 @@ fn build_reply(body: RequestBody, shard_reply: &Reply) -> Reply {
         RequestBody::GetMap => Reply::Map(Arc::new(build_map())),
         RequestBody::GetCachedBucket { name } => {
             let layout = BucketLayout { bucket_id: BucketId(1), stripe_count: 16 };
-            let bucket = BucketInfo {
-                layout,
-                created_at: Timestamp(0),
-                creation_token: 0,
-                deletion_attempt: 0,
-                deletion_phase: None,
-                version_base: 0,
-                max_version_counter: 0,
-            };
+            let bucket = BucketInfo::new(layout, Timestamp(0), 0);
             Reply::CachedBucket(Some(Box::new(CatalogEntry {
                 name,
                 current: Some(bucket),

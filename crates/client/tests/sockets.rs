@@ -79,15 +79,7 @@ fn build_reply(body: RequestBody, map: &Arc<ClusterMap>) -> Reply {
         RequestBody::Ping => Reply::Pong,
         RequestBody::GetMap => Reply::Map(Arc::clone(map)),
         RequestBody::GetCachedBucket { name } => {
-            let bucket = BucketInfo {
-                layout,
-                created_at: Timestamp(0),
-                creation_token: 0,
-                deletion_attempt: 0,
-                deletion_phase: None,
-                version_base: 0,
-                max_version_counter: 0,
-            };
+            let bucket = BucketInfo::new(layout, Timestamp(0), 0);
             Reply::CachedBucket(Some(Box::new(CatalogEntry {
                 name,
                 version: 1,

@@ -94,15 +94,9 @@ impl Catalog {
             entry.deleted.last().map_or(0, |bucket| bucket.version_base + bucket.max_version_counter);
         validate_range(&format!("the version_base of bucket {name:?}"), version_base, 0, MAX_INTEGER - 1)?;
         self.counters.last_bucket_id += 1;
-        entry.current = Some(BucketInfo {
-            layout: BucketLayout { bucket_id: BucketId(self.counters.last_bucket_id), stripe_count },
-            created_at,
-            creation_token,
-            deletion_attempt: 0,
-            deletion_phase: None,
-            version_base,
-            max_version_counter: 0,
-        });
+        let layout = BucketLayout { bucket_id: BucketId(self.counters.last_bucket_id), stripe_count };
+        entry.current =
+            Some(BucketInfo { version_base, ..BucketInfo::new(layout, created_at, creation_token) });
         Ok(Some(self.assign_version(entry)))
     }
 

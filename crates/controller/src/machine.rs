@@ -47,14 +47,7 @@ pub struct ControlMachine {
 
 impl ControlMachine {
     /// `initial_map` is stored if the controller has no map yet.
-    ///
-    /// The outcome retention does not limit how long a deleted bucket stays in the catalog: its shards
-    /// still hold its garbage.
-    pub fn new(
-        initial_map: Arc<ClusterMap>,
-        machine_state: &[u8],
-        _outcome_retention: Duration,
-    ) -> StorageResult<ControlMachine> {
+    pub fn new(initial_map: Arc<ClusterMap>, machine_state: &[u8]) -> StorageResult<ControlMachine> {
         let mut catalog = Catalog::default();
         if !machine_state.is_empty() {
             catalog.counters = codec::decode(machine_state)?;

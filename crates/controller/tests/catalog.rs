@@ -23,7 +23,7 @@ fn build_map(node_count: u16) -> Arc<ClusterMap> {
 }
 
 fn build_machine(node_count: u16, machine_state: &[u8]) -> ControlMachine {
-    ControlMachine::new(build_map(node_count), machine_state, Duration::from_secs(3600)).unwrap()
+    ControlMachine::new(build_map(node_count), machine_state).unwrap()
 }
 
 fn build_create(name: &str, creation_token: u64) -> ControlRequest {

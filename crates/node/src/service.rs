@@ -27,11 +27,11 @@ pub(crate) struct Service {
 impl Service {
     pub fn new(node: &NodeContext, replica: &Replica, term: u64) -> StorageResult<Service> {
         let (descriptor, state) = (replica.get_descriptor(), replica.get_machine_state());
-        let outcome_retention = node.settings.outcome_retention;
         let machine: Box<dyn StateMachine> = if descriptor.id == ShardId::CONTROLLER {
-            Box::new(ControlMachine::new(node.map.clone(), state, outcome_retention)?)
+            Box::new(ControlMachine::new(node.map.clone(), state)?)
         } else {
-            Box::new(ObjectMachine::new(descriptor, state, ObjectSettings { outcome_retention })?)
+            let settings = ObjectSettings { outcome_retention: node.settings.outcome_retention };
+            Box::new(ObjectMachine::new(descriptor, state, settings)?)
         };
         Ok(Service {
             term,

@@ -49,6 +49,21 @@ pub struct BucketInfo {
     pub max_version_counter: u64,
 }
 
+impl BucketInfo {
+    /// Returns a bucket whose deletion was never attempted, with a `version_base` of 0.
+    pub fn new(layout: BucketLayout, created_at: Timestamp, creation_token: u64) -> BucketInfo {
+        BucketInfo {
+            layout,
+            created_at,
+            creation_token,
+            deletion_attempt: 0,
+            deletion_phase: None,
+            version_base: 0,
+            max_version_counter: 0,
+        }
+    }
+}
+
 /// Everything that the catalog holds under one name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogEntry {

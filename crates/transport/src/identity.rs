@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use zonemeta_protocol::{ControlRequest, Error, ErrorCode, NodeId, Operation, RequestBody, ShardRequest};
+use zonemeta_protocol::{Error, ErrorCode, NodeId, Operation, RequestBody, ShardRequest};
 
 /// A DNS name in every node certificate and in no other. Dialers verify it in place of the host name.
 pub const NODE_SERVER_NAME: &str = "node.zonemeta.invalid";
@@ -75,18 +75,9 @@ impl Role {
 
 fn get_required_role(request: &ShardRequest) -> Role {
     match request {
-        ShardRequest::Get { .. }
-        | ShardRequest::Scan(_)
-        | ShardRequest::Control(
-            ControlRequest::GetBucket { .. }
-            | ControlRequest::ListBuckets { .. }
-            | ControlRequest::ListChanges { .. }
-            | ControlRequest::GetMap,
-        ) => Role::ReadOnly,
+        _ if !request.is_mutation() => Role::ReadOnly,
         ShardRequest::Write(_) | ShardRequest::GetOutcome { .. } => Role::ReadWrite,
-        ShardRequest::Control(_) | ShardRequest::SetBucketState { .. } | ShardRequest::StartVerification => {
-            Role::Administrator
-        }
+        _ => Role::Administrator,
     }
 }
 
