@@ -1,4 +1,5 @@
-//! Seeded mutations of real frames, heartbeats, snapshot chunks and log records. No decoder may panic.
+//! Seeded mutations of real frames, heartbeats, snapshot chunks, log records and request IDs. No decoder may
+//! panic.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +7,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zonemeta_liveness::Heartbeat;
 use zonemeta_node::PeerFrame;
-use zonemeta_protocol::codec;
+use zonemeta_protocol::{ErrorCode, RequestId, build_uuid, codec, limits};
 use zonemeta_replication::LogReplay;
 use zonemeta_storage::memory::MemoryEngine;
 use zonemeta_storage::{Engine, WriteBatch, WriteBatchBuilder};
@@ -111,5 +112,30 @@ fn replay_mutated_log_records() {
         let mut replay = LogReplay::default();
         let is_decoded = replay.replay_write(bytes).is_ok();
         is_decoded && replay.recover_replicas(&*engine).is_ok()
+    });
+}
+
+#[test]
+fn parse_mutated_request_ids() {
+    let uuid = build_uuid(1_800_000_000_000, [7; 10]);
+    let keys =
+        ["k".to_owned(), "a:b/\u{e9}\u{10ffff}\0/".to_owned(), "\u{e9}".repeat(limits::MAX_KEY_BYTES / 2)];
+    let samples = keys.map(|key| format!("{uuid}:photos/{key}").into_bytes());
+    fuzz_decoder(&samples, |bytes| {
+        let text = String::from_utf8_lossy(bytes);
+        match text.parse::<RequestId>() {
+            Ok(id) => {
+                assert_eq!(id.uuid.get_version_num(), 7);
+                assert!(limits::validate_bucket_name(&id.bucket).and(limits::validate_key(&id.key)).is_ok());
+                assert!(text.ends_with(&format!(":{}/{}", id.bucket, id.key)), "{text:?} became {id}");
+                assert_eq!(id.to_string().parse(), Ok(id));
+                true
+            }
+            Err(error) => {
+                assert!(error.code == ErrorCode::InvalidArgument && error.message.len() < 1500, "{error}");
+                assert!(!error.message.contains(char::is_control), "{error:?}");
+                false
+            }
+        }
     });
 }

@@ -1,6 +1,8 @@
 //! Scripted failure scenarios on virtual time. docs/guarantees.md maps each safety rule to its tests.
 
+mod bad_requests;
 mod bootstrap;
+mod candidates;
 mod catch_up;
 mod crashes;
 mod damaged_disks;
