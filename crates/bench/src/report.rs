@@ -115,7 +115,6 @@ pub struct VerificationReport {
     pub event_count: u64,
     /// Includes the violations that `violations` omits.
     pub history_violation_count: u64,
-    pub inconclusive_key_count: u64,
 }
 
 impl LatencyReport {

@@ -76,7 +76,6 @@ impl Collector {
             violation_count: state.violation_count,
             event_count,
             key_count,
-            inconclusive_key_count: 0,
         }
     }
 }

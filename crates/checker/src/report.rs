@@ -35,8 +35,6 @@ pub struct Report {
     pub violation_count: u64,
     pub event_count: u64,
     pub key_count: u64,
-    /// Always 0: versions order the writes of a key, so every check is conclusive.
-    pub inconclusive_key_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -169,7 +169,6 @@ fn finish_report(plan: &RunPlan, mut report: Report) -> Result<Report> {
         Ok(check) => {
             report.verification.event_count = check.event_count;
             report.verification.history_violation_count = check.violation_count;
-            report.verification.inconclusive_key_count = check.inconclusive_key_count;
             report.violations.extend(check.violations.into_iter().map(Violation::History));
         }
         Err(error) => report.errors.push(format!("{error:#}")),
