@@ -20,6 +20,8 @@ const RECOVERY_TIMEOUT: Nanos = 30 * SECOND;
 const FINAL_OPERATION_TIMEOUT: Nanos = 15 * SECOND;
 /// Exceeds the number of clients, each of which may hold a connection to a stopped process.
 const MAX_RETRY_COUNT: u32 = 6;
+/// A put is repeated only until the nodes have measured their free space again.
+const MAX_PUT_RETRY_COUNT: u32 = 2;
 const MAX_FINAL_LOOKUP_COUNT: usize = 32;
 
 impl World {
@@ -99,7 +101,7 @@ impl World {
             .push(Operation::ListObjects(ListObjects { bucket: STABLE_BUCKET.into(), ..Default::default() }));
         self.run_operations(reads, 0)?;
         let puts = keys.iter().map(|(bucket, key)| self.generate_put(bucket, key, Condition::None)).collect();
-        self.run_operations(puts, MAX_RETRY_COUNT)?;
+        self.run_operations(puts, MAX_PUT_RETRY_COUNT)?;
 
         let shards = self.invariants.list_shard_ids().map(|shard_id| Operation::VerifyShard { shard_id });
         self.run_operations(shards.collect(), MAX_RETRY_COUNT)
@@ -117,14 +119,16 @@ impl World {
         let mut repeated_operations = Vec::new();
         for (operation, result) in self.workload.results.take().unwrap_or_default() {
             match result {
-                // A replica that a snapshot takes past the verification's log index has no digest.
-                Ok(Output::Verification(verification))
-                    if retry_count > 0
-                        && verification.replicas.iter().any(|(_, digest)| digest.is_none()) =>
-                {
-                    repeated_operations.push(operation)
+                Ok(Output::Verification(verification)) => {
+                    check_digests_agree(&verification)?;
+                    // A replica that a snapshot takes past the verification's log index has no digest.
+                    if verification.replicas.iter().any(|(_, digest)| digest.is_none()) {
+                        if retry_count == 0 {
+                            return Err(format!("replica digests are missing: {verification:?}"));
+                        }
+                        repeated_operations.push(operation)
+                    }
                 }
-                Ok(Output::Verification(verification)) => check_verification(&verification)?,
                 Ok(_) => {}
                 Err(error) => match error.code {
                     ErrorCode::NoSuchKey | ErrorCode::NoSuchBucket | ErrorCode::BucketExists => {}
@@ -154,15 +158,14 @@ impl World {
             origin_wall_ms: Some(ORIGIN_WALL_MS),
         };
         let report = check_events(&self.workload.history, &options);
-        self.activity.add_count("inconclusive_keys", report.inconclusive_key_count);
         report.violations.first().map_or(Ok(()), |violation| Err(format!("history: {violation}")))
     }
 }
 
-fn check_verification(verification: &ShardVerification) -> CheckResult {
-    let first_digest = verification.replicas[0].1;
-    if first_digest.is_some() && verification.replicas.iter().all(|(_, digest)| *digest == first_digest) {
+fn check_digests_agree(verification: &ShardVerification) -> CheckResult {
+    let digests: Vec<_> = verification.replicas.iter().filter_map(|(_, digest)| *digest).collect();
+    if digests.iter().all(|digest| *digest == digests[0]) {
         return Ok(());
     }
-    Err(format!("replica digests differ or are missing: {verification:?}"))
+    Err(format!("replica digests differ: {verification:?}"))
 }

@@ -19,6 +19,11 @@ fn build_history_with_deleted_bucket() -> History {
 fn require_increasing_versions_across_recreation() {
     for creation_result in [DONE, return_error(OutcomeUnknown)] {
         let history = build_history_with_deleted_bucket().add_next(create_bucket(), creation_result);
+        let rewritten = history
+            .add_next(put_object("k", 3), return_version(8))
+            .add_next(get_object("k"), return_record(3, 8));
+        rewritten.assert_valid();
+        rewritten.add_next(put_object("k", 4), return_version(7)).assert_violation(VersionRegression, "k");
         history.add_next(put_object("k", 3), return_version(7)).assert_valid();
         for version in [4, 5, 6] {
             history

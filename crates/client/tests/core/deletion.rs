@@ -138,6 +138,26 @@ fn report_bucket_not_empty_when_another_client_aborted_the_requested_attempt() {
 }
 
 #[test]
+fn reopen_bucket_when_another_client_is_aborting_the_requested_attempt() {
+    let mut harness = start_deletion(build_attempt_entry(0, None));
+    harness.answer_begin(0, build_attempt_entry(1, Some(Aborting)));
+    harness.answer_shards(1, Open, [false; 2]);
+    harness.answer_finish(1, build_attempt_entry(1, None));
+    assert_eq!(harness.take_error().code, ErrorCode::BucketNotEmpty);
+    harness.assert_idle();
+}
+
+#[test]
+fn report_outcome_unknown_when_ambiguous_begin_is_followed_by_rejections() {
+    let mut harness = start_deletion(build_attempt_entry(0, None));
+    harness.answer_next(1, Err(Rejection::Indeterminate));
+    while let Some(sent) = harness.wait_for_request() {
+        harness.answer(&sent, Err(OVERLOADED));
+    }
+    assert_eq!(harness.take_error().code, ErrorCode::OutcomeUnknown);
+}
+
+#[test]
 fn report_outcome_unknown_when_begin_is_unanswered() {
     let mut harness = start_deletion(build_attempt_entry(0, None));
     harness.advance_time(5000);

@@ -237,7 +237,9 @@ fn send_only_pings_until_an_unreachable_replica_answers() {
         }
         harness.advance_time(1);
     }
-    assert!(harness.requests.drain(..).count() <= 3, "expected at most one copy per replica");
+    let nodes: Vec<_> = harness.requests.drain(..).map(|sent| sent.node).collect();
+    // A refused ping can reveal that the last replica is unreachable before its copy is sent.
+    assert!(matches!(nodes[..], [1, 2] | [1, 2, 3]), "copies were sent to nodes {nodes:?}");
     harness.silent_nodes.remove(&3);
     let restarted_at_ms = harness.now_ms;
     harness

@@ -30,7 +30,16 @@ fn move_no_leader_while_every_quorum_has_slow_disk() {
         for &node_id in &nodes[..slow_node_count] {
             cluster[node_id].conditions.sync_latency = SLOW_SYNC_LATENCY;
         }
+        let (mut writes, election_count) = (Vec::new(), cluster.count_elections());
+        for value in 0..250 {
+            writes.push(cluster.submit_put(nodes[0], SHARD, &format!("key-{value}"), value));
+            cluster.assert_throughout(20 * MILLISECOND, "the leader serves", |cluster| {
+                cluster.find_leader(SHARD) == Some(nodes[0])
+            });
+        }
+        writes.into_iter().for_each(|write| cluster.wait_for_commit(write));
         cluster.write_for(20 * MILLISECOND, 8 * SECOND);
+        assert_eq!(cluster.count_elections(), election_count);
         assert_eq!(cluster.list_served_terms(), terms, "{slow_node_count} slow disks");
         assert!(cluster.list_packets(start, |header| header.kind == Kind::PreVote).is_empty());
     }

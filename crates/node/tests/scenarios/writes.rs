@@ -92,8 +92,11 @@ fn rule_6_discards_evaluation_from_earlier_term() {
     cluster.wait_until("the first leader leads again", |cluster| cluster.find_leader(SHARD) == Some(leader));
     // The reads of the earlier term complete now, while requests of this term have the same tickets.
     let reads = [(); 3].map(|()| cluster.submit_request(leader, SHARD, cluster.build_get(SHARD, "other")));
+    let other = WriteRequest { condition: Condition::IfAbsent, ..cluster.build_put(SHARD, "other", 2) };
+    let other_id = cluster.submit_request(leader, SHARD, ShardRequest::Write(other));
     cluster.run_step();
     cluster[leader].conditions.read_latency = STEP;
+    assert_eq!(cluster.wait_for_response(other_id), Ok(Reply::Outcome(WriteOutcome::PreconditionFailed)));
     for read in reads {
         assert!(matches!(cluster.wait_for_response(read), Ok(Reply::Record(Some(_)))));
     }
