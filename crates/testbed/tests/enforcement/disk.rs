@@ -1,3 +1,4 @@
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -6,55 +7,80 @@ use crate::fixture::{Fixture, SILENCE_INTERVAL, send_command, wait_until};
 /// The kernel's throttle allows a short burst, so tests require this fraction of the ideal time.
 const MIN_TIME_FRACTION: f64 = 0.7;
 
-/// Cuts the power of all zones and checks that synced data is kept and unsynced data is lost.
-/// Returns false, without the second check, if the kernel wrote dirty pages back beforehand.
-fn check_power_loss() -> bool {
+/// The dirty data of the control node. It exceeds what periodic journal commits write.
+const CONTROL_BYTES: u64 = 1 << 20;
+/// Each device has its own flusher thread, so the control node's may run later.
+const WRITEBACK_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Runs `check` while a node of another testbed, which gets no fault, holds dirty data. Returns whether
+/// `check` passed. It may fail only if the kernel wrote that data back, which shows machine-wide writeback.
+fn check_with_control_node(check: impl FnOnce() -> Result<(), String>) -> bool {
+    let (dirty_sender, dirty_receiver) = mpsc::channel();
+    let (result_sender, result_receiver) = mpsc::channel();
+    // Namespaces belong to a thread.
+    let control_thread = thread::spawn(move || {
+        let control = Fixture::start(3, "");
+        let get_write_bytes = || control.testbed.get_statistics()[0].disk.map_or(0, |disk| disk.write_bytes);
+        let flushed_bytes = get_write_bytes() + CONTROL_BYTES;
+        control.run_command(0, &format!("write dirty none {CONTROL_BYTES} 1"));
+        dirty_sender.send(()).unwrap();
+        let Ok(Err(message)) = result_receiver.recv() else { return true };
+        let deadline = Instant::now() + WRITEBACK_TIMEOUT;
+        while get_write_bytes() < flushed_bytes {
+            assert!(Instant::now() < deadline, "{message}, without writeback on the control node");
+            thread::sleep(Duration::from_millis(10));
+        }
+        false
+    });
+    dirty_receiver.recv().unwrap();
+    result_sender.send(check()).unwrap();
+    control_thread.join().unwrap()
+}
+
+/// Cuts the power of all zones and asserts that synced data is kept. Fails if unsynced data is kept too.
+fn check_power_loss() -> Result<(), String> {
     let faults = (0..3).map(|zone| format!("[[faults]]\nat_s = 0\nzone = {zone}\naction = 'kill'\n"));
     let fixture = Fixture::start(3, &faults.collect::<String>());
     if !fixture.check_enforced("faults[0].action") {
-        return true;
+        return Ok(());
     }
     let run_on_all_nodes = |commands: &[&str]| {
         for command in commands {
             (0..3).for_each(|index| _ = fixture.run_command(index, command));
         }
     };
-    let get_write_bytes = || -> u64 {
-        fixture.testbed.get_statistics().iter().map(|node| node.disk.unwrap().write_bytes).sum()
-    };
     run_on_all_nodes(&[
         "zero overwritten 16384",
         "write overwritten fdatasync 4096 1",
         "write extended fsync 4096 1",
         "write synced fdatasync 4096 4",
-    ]);
-    let synced_bytes = get_write_bytes();
-    run_on_all_nodes(&[
         "write overwritten none 4096 4",
         "write extended none 4096 4",
         "write new none 4096 4",
     ]);
     fixture.apply_faults();
-    // Each shutdown writes one block, the journal's superblock.
-    let is_without_writeback = get_write_bytes() <= synced_bytes + 3 * 4096;
     let events = fixture.testbed.get_fault_events();
     assert_eq!(events.iter().map(|event| event.started_at).collect::<Vec<_>>(), [events[0].started_at; 3]);
     fixture.testbed.restore_nodes().unwrap();
-    for index in 0..3 {
+    let node_sizes = [0, 1, 2].map(|index| {
         let sizes = ["synced", "overwritten", "extended", "new"]
             .map(|name| fixture.query_node(index, &format!("get_size {name}")).parse::<usize>().unwrap());
         assert!(sizes[0] == 16384 && sizes[1] >= 4096 && sizes[2] >= 4096, "synced data is lost: {sizes:?}");
-        if is_without_writeback {
-            assert_eq!(sizes, [16384, 4096, 4096, 0]);
-        }
+        sizes
+    });
+    if node_sizes != [[16384, 4096, 4096, 0]; 3] {
+        return Err(format!("unsynced data is kept: {node_sizes:?}"));
     }
-    is_without_writeback
+    Ok(())
 }
 
 #[test]
 fn lose_only_unsynced_data_on_power_loss_of_all_zones() {
     // Memory reclaim in any cgroup of the machine can start writeback on all devices.
-    assert!((0..5).any(|_| check_power_loss()), "unsynced data reached the device in all 5 attempts");
+    assert!(
+        (0..5).any(|_| check_with_control_node(check_power_loss)),
+        "writeback occurred in all 5 attempts"
+    );
 }
 
 #[test]
