@@ -78,8 +78,10 @@ column includes zones lost while another was still restarting. From a healthy cl
 | `bad3fc9` | 9 | 6 | 21 | 447,768 | 3 | 4.75 s |
 | `0ceb0a5` | 3 | 3 | 10 | 283,612 | 3b | 0.92 s |
 | `0ceb0a5` | 9 | 7 | 5 | 148,550 | None | 1.1 s |
+| `36387a1` | 3 | 8 | 8 | 183,479 | None | 0.9 s |
 
-The contract probes found 1 and 2, and passed at `bad3fc9`. The slowest return to three verified voters took 32 s.
+The contract probes found 1 and 2, and passed at `bad3fc9` and `36387a1`. The two runs without a finding used a
+subset of the scenarios, and do not show that 3b is gone. The slowest return to three verified voters took 32 s.
 
 ## Review of two changed tests
 
