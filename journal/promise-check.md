@@ -91,3 +91,4 @@ subset of the scenarios, and do not show that 3b is gone. The slowest return to 
 - **`lose_only_unsynced_data_on_power_loss_of_all_zones` makes up to five attempts.** Every attempt asserts that synced
   data survives, and a testbed that always flushes fails all five. One that flushes only sometimes would pass, because
   the write counter is read after the fault and cannot tell that flush from earlier writeback.
+  Since `24969e8`, a retry requires writeback on a control node that gets no fault, which closes that gap.
