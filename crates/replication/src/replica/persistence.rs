@@ -43,12 +43,8 @@ impl Replica {
             self.node.advance_append_async(ready);
             if must_sync {
                 let write_number = environment.log_write_number;
-                self.unsynced.push_back(UnsyncedReady {
-                    write_number,
-                    ready_number,
-                    messages,
-                    is_barrier: false,
-                });
+                let unsynced = UnsyncedReady { write_number, ready_number, messages, is_barrier: false };
+                self.unsynced.push_back(unsynced);
             } else if let Some(previous) = self.unsynced.back_mut() {
                 // These messages may acknowledge the previous write again.
                 previous.ready_number = ready_number;
