@@ -14,6 +14,9 @@ use crate::time::{Clock, Nanos, SECOND, Wakeups};
 
 pub const MAX_WORKER_COUNT: usize = 2;
 
+/// The time from an I/O error until a running process reports it.
+const MAX_IO_ERROR_DELAY: Nanos = SECOND;
+
 pub struct Machine {
     pub disk: VirtualDisk,
     pub clock: Clock,
@@ -114,6 +117,19 @@ impl Machine {
 
     pub fn may_report_io_error(&self) -> bool {
         self.process_start_time <= self.conditions.disk_failing_until
+    }
+
+    /// Whether an injected fault explains an I/O error at `time`. Only a pause or a slow disk delays its report.
+    pub fn is_io_error_expected(&self, time: Nanos) -> bool {
+        let conditions = &self.conditions;
+        let end_times = [
+            conditions.disk_failing_until,
+            conditions.disk_hung_until,
+            conditions.disk_slow_until,
+            conditions.process_paused_until,
+        ];
+        let mut end_times = end_times.iter().chain(&conditions.workers_paused_until);
+        self.may_report_io_error() && end_times.any(|end_time| time <= end_time + MAX_IO_ERROR_DELAY)
     }
 
     pub fn get_member(&self) -> Option<&Member> {

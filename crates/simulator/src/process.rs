@@ -109,7 +109,7 @@ impl World {
             StorageError::Corruption(reason) if machine.get_member().is_some() => {
                 self.abandon_disk(node, &reason)
             }
-            StorageError::Io(_) if machine.may_report_io_error() => {
+            StorageError::Io(_) if machine.is_io_error_expected(self.get_time()) => {
                 tracing::info!("exits: {error}");
                 self.activity.add_count("exits_after_io_error", 1);
                 self.end_io_errors(node);
