@@ -23,9 +23,9 @@ the limit.
 - Every stall trigger is disabled. `get_write_pressure` reports immutable memtables, level 0 files and pending
   compaction bytes, and admission control slows writes.
 - Indexes and bloom filters stay in memory, so a cache-only read of an absent key rarely blocks.
-- Background threads have the lowest CPU priority, and write 256 KiB chunks at a fixed rate.
+- At first, background threads had the lowest CPU priority, and wrote 256 KiB chunks at a fixed rate.
 
-`cargo run --release -p zonemeta-engine --example measure_engine DIR RATE` logs and applies 16,000 rows/s for
+`cargo run --release -p zonemeta-engine --example measure_engine DIR`, which then also took the rate, logs and applies 16,000 rows/s for
 72 s. One run each on ext4 on a loop device capped at 32 MiB/s and 3,000 IOPS, on a shared virtual machine:
 
 | Background limit | Log sync p50 / p99 / max, ms | Write of 64 rows p50 / max, ms |
@@ -34,8 +34,8 @@ the limit.
 | **16 MiB/s** | 0.8 / 10.0 / 68 | 0.5 / 6.2 |
 
 That is worse than the 5 ms maximum of a preliminary test with plain 256 KiB chunks. The likely cause, not
-isolated: RocksDB never syncs the last 1 MiB of a file incrementally, so each file ends with a burst. The limit
-is a setting; nothing yet derives it from sync latency.
+isolated: RocksDB never syncs the last 1 MiB of a file incrementally, so each file ends with a burst. The
+[I/O scheduler](io-scheduler.md) has since replaced this limiter.
 
 ## Bounded scans
 

@@ -42,6 +42,8 @@ pub struct DiskCondition {
     pub sync_latency: Duration,
     /// Whether syncs have been slow for long enough that leaders should avoid the node.
     pub is_slow: bool,
+    /// Whether the node is receiving snapshots or catching up, which takes its spare bandwidth.
+    pub is_repairing: bool,
     /// Whether too little space is left for new objects.
     pub is_full: bool,
 }

@@ -148,6 +148,7 @@ impl Liveness {
                 .max()
                 .unwrap_or_default(),
             is_slow: self.workers.iter().any(|worker| worker.disk.is_slow),
+            is_repairing: self.workers.iter().any(|worker| worker.disk.is_repairing),
             is_full: self.workers.iter().any(|worker| worker.disk.is_full),
         }
     }

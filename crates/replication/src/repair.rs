@@ -18,6 +18,8 @@ const MAX_CREDIT: Duration = Duration::from_millis(10);
 const MAX_WRITE_PRESSURE: f64 = 0.3;
 /// The fraction of its rate that a receiver keeps under that pressure, so that repair finishes.
 const MIN_RECEIVE_SHARE: f64 = 1.0 / 32.0;
+/// Covers the gaps in a repair, such as the flush between two rounds of snapshots.
+const RECEIVE_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct RepairMessage {
     pub message: ShardMessage,
@@ -79,6 +81,7 @@ pub struct RepairPacer {
     pub(crate) data: RepairQueue,
     pub(crate) acknowledgements: RepairQueue,
     max_bytes_per_second: u64,
+    receiving_until: MonotonicTime,
     /// This worker's share of the I/O scheduler's budget.
     pub disk_bytes_per_second: u64,
     /// For the I/O scheduler.
@@ -91,9 +94,14 @@ impl RepairPacer {
             data: RepairQueue::default(),
             acknowledgements: RepairQueue::default(),
             max_bytes_per_second,
+            receiving_until: MonotonicTime::default(),
             disk_bytes_per_second: max_bytes_per_second,
             usage: RepairUsage::default(),
         }
+    }
+
+    pub fn is_receiving(&self, now: MonotonicTime) -> bool {
+        now < self.receiving_until
     }
 
     /// Returns when the next message is due.
@@ -107,6 +115,9 @@ impl RepairPacer {
         write_pressure: f64,
         mut send_message: impl FnMut(ShardMessage),
     ) {
+        if self.acknowledgements.messages.iter().any(|queued| queued.size_bytes > 0) {
+            self.receiving_until = now + RECEIVE_IDLE_TIMEOUT;
+        }
         let [max_rate, disk_rate] =
             [self.max_bytes_per_second, self.disk_bytes_per_second].map(|rate| rate as f64);
         let receive_rate = max_rate * (1.0 - write_pressure / MAX_WRITE_PRESSURE).max(MIN_RECEIVE_SHARE);

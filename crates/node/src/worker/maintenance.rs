@@ -130,7 +130,12 @@ impl Worker {
             worker_index: self.index,
             log_sequence: self.log.get_sequence(),
             unsynced_since: self.log.find_oldest_unsynced_time(),
-            disk: DiskCondition { sync_latency, is_slow, is_full: self.maintenance.is_disk_full },
+            disk: DiskCondition {
+                sync_latency,
+                is_slow,
+                is_repairing: self.environment.repair.is_receiving(now),
+                is_full: self.maintenance.is_disk_full,
+            },
             senders: std::mem::take(&mut self.senders),
         }));
     }

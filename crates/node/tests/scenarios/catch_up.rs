@@ -198,3 +198,15 @@ fn replay_the_log_without_writing_it_again() {
     cluster[third].cycle_power();
     cluster.assert_recovery();
 }
+
+#[test]
+fn return_no_leader_to_a_node_that_is_catching_up() {
+    let (mut cluster, [.., third]) = Cluster::start_with(0, |settings| {
+        settings.shards_per_node = 4;
+        settings.replication.repair_bytes_per_second = SLOW_REPAIR_BYTES_PER_SECOND;
+    });
+    miss_large_writes(&mut cluster, third);
+    cluster[third].power_on();
+    cluster.assert_throughout(6 * SECOND, "the node leads no shard", |c| c.count_leaders(third) == 0);
+    cluster.wait_until("a leader returns", |c| c.count_leaders(third) > 0);
+}

@@ -85,8 +85,10 @@ impl Replica {
         let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(target));
         let is_bound = follower.and_then(|follower| follower.find_promise_expiry(environment)) > Some(now);
         let peer = environment.view.find_live_peer(target.get_node_id());
-        let is_stable =
-            peer.is_some_and(|peer| now - peer.granted_since >= environment.settings.leader_return_delay);
+        let is_stable = peer.is_some_and(|peer| {
+            now - peer.granted_since >= environment.settings.leader_return_delay
+                && (!peer.disk.is_repairing || environment.view.disk.is_slow)
+        });
         is_bound
             && (is_stable || environment.view.is_draining)
             && self.is_caught_up(target)
