@@ -16,4 +16,6 @@ pub(crate) enum Command<'a> {
     ChangeMembership(MembershipChange),
     /// Each replica computes a digest of its rows as of this entry.
     Verify,
+    /// Changes nothing. Its commit shows that a majority has synced the commit of the preceding promotion.
+    ConfirmPromotion,
 }

@@ -19,7 +19,7 @@ pub(crate) struct LogStore {
     base: EntryId,
     entries: VecDeque<StoredEntry>,
     size_bytes: usize,
-    /// Read once, when the raft-rs node is created.
+    /// The state with which the raft-rs node was created.
     pub initial_state: RaftState,
     /// Followers whose next entry is no longer retained.
     pub snapshot_requests: RefCell<Vec<ReplicaId>>,

@@ -159,3 +159,16 @@ fn finish_replacement_after_second_wipe_at_each_entry() {
         cluster.assert_recovery();
     }
 }
+
+#[test]
+fn survive_wipe_of_leader_as_soon_as_it_reports_replacement_complete() {
+    let (mut cluster, [leader, _, third]) = Cluster::start();
+    cluster.put_value(SHARD, "key", 1);
+    cluster[third].wipe_disk();
+    let count_voters = |cluster: &Cluster| cluster.find_replica(leader, SHARD).unwrap().voters.len();
+    cluster.wait_until("the leader misses a voter", |cluster| count_voters(cluster) == 2);
+    cluster.wait_until("the leader reports three voters", |cluster| count_voters(cluster) == 3);
+    cluster[leader].wipe_disk();
+    cluster.wait_for_failover(SHARD, leader);
+    assert_eq!(cluster.get_value(SHARD, "key"), Some(1));
+}

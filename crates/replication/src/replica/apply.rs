@@ -39,6 +39,7 @@ impl Replica {
                 Command::ChangeMembership(change) => {
                     batches.push(self.apply_membership_change(environment, change))
                 }
+                Command::ConfirmPromotion => self.confirm_promotion(),
                 Command::Verify => {
                     self.write_applied_rows(environment, &mut batches)?;
                     self.start_digest(environment);
@@ -69,8 +70,8 @@ impl Replica {
         change: MembershipChange,
     ) -> WriteBatch {
         tracing::debug!(shard_id = self.get_shard_id().0, ?change, "applying a membership change");
-        if let Some(promoted) = self.header.membership.find_role(Role::Incoming) {
-            self.unsynced_promotion = Some((environment.log_write_number, promoted.id));
+        if let Some(&promoted) = self.header.membership.find_role(Role::Incoming) {
+            self.record_promotion(environment, promoted.id);
         }
         let raft_change = self.header.membership.apply_change(change);
         if let Err(error) = self.node.apply_conf_change(&raft_change) {

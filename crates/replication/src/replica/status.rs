@@ -93,15 +93,6 @@ impl Replica {
             && member.is_some_and(|member| self.get_durable_role(member) == Role::Voter)
     }
 
-    /// A crash would undo a promotion whose commit is not durable.
-    fn get_durable_role(&self, member: &Member) -> Role {
-        if self.unsynced_promotion.is_some_and(|(_, id)| id == member.id) {
-            Role::Incoming
-        } else {
-            member.role
-        }
-    }
-
     pub fn get_status(&self, environment: &Environment, now: MonotonicTime) -> ReplicaStatus {
         let is_serving = self.get_serving_term().is_some() && now < self.compute_lease_expiry(environment);
         let list_nodes = |roles: &[Role]| {
