@@ -1,5 +1,7 @@
 //! A leader's state machine for one term, with the requests that it has not answered yet.
 
+use std::collections::VecDeque;
+
 use rustc_hash::FxHashMap;
 use zonemeta_controller::ControlMachine;
 use zonemeta_objects::{ObjectMachine, ObjectSettings};
@@ -7,7 +9,7 @@ use zonemeta_protocol::{Flow, Rejection, Reply, ShardId, ShardRequest};
 use zonemeta_replication::{Environment, MachineContext, MachineEffects, Replica, StateMachine, Ticket};
 use zonemeta_storage::StorageResult;
 
-use crate::admission::{Caller, Outbox};
+use crate::admission::{Caller, Outbox, Sample};
 use crate::effect::JobResult;
 use crate::worker::NodeContext;
 use crate::{Effect, Job};
@@ -18,6 +20,8 @@ pub(crate) struct Service {
     machine_effects: MachineEffects,
     callers: FxHashMap<Ticket, Caller>,
     next_ticket: u64,
+    /// One for each proposal that is not applied yet, in order.
+    pub proposal_samples: VecDeque<Sample>,
     /// The flow of the request that the machine is evaluating, which pays for the reads that it starts.
     current_flow: Option<Flow>,
     /// The log index that each verification request waits for.
@@ -39,6 +43,7 @@ impl Service {
             machine_effects: MachineEffects::default(),
             callers: FxHashMap::default(),
             next_ticket: 0,
+            proposal_samples: VecDeque::new(),
             current_flow: None,
             verifications: Vec::new(),
         })
@@ -106,7 +111,7 @@ impl Service {
         let (shard_id, term) = (replica.get_descriptor().id, self.term);
         let flow = self.current_flow.take();
         for read in reads.drain(..) {
-            let permit = flow.map(|flow| outbox.read_window.start_job(environment.now.monotonic, flow));
+            let permit = flow.map(|flow| outbox.start_read_job(environment.now.monotonic, flow));
             let job = Job::new(true, move |engine| {
                 Ok(JobResult::Read { shard_id, term, output: read(engine)?, permit })
             });

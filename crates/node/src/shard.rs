@@ -141,6 +141,7 @@ impl Shard {
             })
         {
             self.replica.propose_changes(&proposal);
+            service.proposal_samples.push_back(outbox.mutation_bytes.start_sample(environment.now.monotonic));
         }
         if self.replica.is_transferring() && !service.has_mutation_callers() {
             self.replica.order_transfer(environment);
@@ -158,6 +159,9 @@ impl Shard {
         self.drop_stale_service(outbox);
         match (&mut self.service, self.replica.get_serving_term()) {
             (Some(service), _) if proposal_count > 0 => {
+                for sample in service.proposal_samples.drain(..proposal_count) {
+                    outbox.mutation_bytes.finish_sample(environment.now.monotonic, sample);
+                }
                 service.call_machine(environment, &self.replica, outbox, |machine, context| {
                     (0..proposal_count).try_for_each(|_| machine.handle_applied(context))
                 })?;

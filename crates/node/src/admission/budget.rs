@@ -15,7 +15,7 @@ pub(crate) struct Charge {
 
 /// The maps have an entry only while its amount is positive.
 #[derive(Default)]
-pub(super) struct Budget {
+pub(crate) struct Budget {
     total: usize,
     buckets: FxHashMap<BucketId, usize>,
     shards: FxHashMap<ShardId, usize>,

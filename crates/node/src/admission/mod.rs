@@ -6,24 +6,30 @@
 mod budget;
 mod fair_queue;
 mod gate;
-mod read_window;
 mod request_queue;
+mod window;
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use zonemeta_protocol::{Flow, MonotonicTime, Rejection, Reply, Response, ShardRequest};
 
 use self::budget::{Budget, Charge};
 pub use self::gate::Gate;
-pub(crate) use self::read_window::ReadPermit;
-use self::read_window::ReadWindow;
 pub(crate) use self::request_queue::{RequestQueue, Turn};
+pub(crate) use self::window::Sample;
+use self::window::Window;
 use crate::{ConnectionId, Effect};
 
 /// Mutations hold their budget until they commit. At 10,000 small writes per second this lasts about one
 /// second, which covers a slow sync.
 const MAX_MUTATION_BYTES: usize = 8 << 20;
+const MIN_MUTATION_BYTES: usize = 256 << 10;
+const TARGET_COMMIT_DELAY: Duration = Duration::from_millis(150);
+/// The lower bound keeps every thread of the read pool busy.
+const READ_JOB_COUNTS: RangeInclusive<usize> = 64..=8192;
+const TARGET_READ_DELAY: Duration = Duration::from_millis(50);
 const MAX_READ_BYTES: usize = 16 << 20;
 /// The memory of a request in progress beyond its encoded size.
 const REQUEST_OVERHEAD_BYTES: usize = 512;
@@ -57,12 +63,15 @@ pub(crate) struct Caller {
     pub is_mutation: bool,
 }
 
+/// One request's job in the read pool.
+pub(crate) struct ReadPermit(Charge, Sample);
+
 /// Collects a worker's effects, and returns a request's budget with its response.
-#[derive(Default)]
 pub(crate) struct Outbox {
     pub effects: Vec<Effect>,
-    pub read_window: ReadWindow,
-    mutation_bytes: Budget,
+    read_jobs: Window,
+    /// Its samples are proposals, because a retry can be answered without waiting for a commit.
+    pub mutation_bytes: Window,
     read_bytes: Budget,
     /// The mutations that were admitted within [`PACING_HOLD_TIME`] under write pressure.
     paced_bytes: Budget,
@@ -74,6 +83,35 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
+    pub fn new() -> Outbox {
+        Outbox {
+            effects: Vec::new(),
+            read_jobs: Window::new(READ_JOB_COUNTS, TARGET_READ_DELAY),
+            mutation_bytes: Window::new(MIN_MUTATION_BYTES..=MAX_MUTATION_BYTES, TARGET_COMMIT_DELAY),
+            read_bytes: Budget::default(),
+            paced_bytes: Budget::default(),
+            paced_charges: VecDeque::new(),
+            response_bytes: 0,
+            record_bytes: 0,
+        }
+    }
+
+    pub fn adjust_limits(&mut self, now: MonotonicTime) {
+        self.read_jobs.adjust_limit(now);
+        self.mutation_bytes.adjust_limit(now);
+    }
+
+    pub fn start_read_job(&mut self, now: MonotonicTime, flow: Flow) -> ReadPermit {
+        let charge = Charge { flow, amount: 1 };
+        self.read_jobs.budget.add_charge(charge);
+        ReadPermit(charge, self.read_jobs.start_sample(now))
+    }
+
+    pub fn finish_read_job(&mut self, now: MonotonicTime, ReadPermit(charge, sample): ReadPermit) {
+        self.read_jobs.budget.release_charge(charge);
+        self.read_jobs.finish_sample(now, sample);
+    }
+
     /// Returns `None` after rejecting the request.
     pub fn admit_request(
         &mut self,
@@ -89,10 +127,9 @@ impl Outbox {
             _ => 0,
         };
         let charge = Charge { flow, amount: arrival.size_bytes + response_bytes + REQUEST_OVERHEAD_BYTES };
-        let is_admitted = self.read_window.has_capacity(flow)
+        let is_admitted = self.read_jobs.has_capacity(flow)
             && if is_mutation {
-                self.mutation_bytes.has_capacity(flow, MAX_MUTATION_BYTES)
-                    && self.pace_mutation(now, write_pressure, charge)
+                self.mutation_bytes.has_capacity(flow) && self.pace_mutation(now, write_pressure, charge)
             } else {
                 self.read_bytes.has_capacity(flow, MAX_READ_BYTES.saturating_sub(self.response_bytes))
             };
@@ -125,7 +162,7 @@ impl Outbox {
     }
 
     fn get_budget(&mut self, is_mutation: bool) -> &mut Budget {
-        if is_mutation { &mut self.mutation_bytes } else { &mut self.read_bytes }
+        if is_mutation { &mut self.mutation_bytes.budget } else { &mut self.read_bytes }
     }
 
     pub fn answer_caller(&mut self, caller: Caller, result: Result<Reply, Rejection>) {
@@ -176,7 +213,7 @@ mod tests {
     /// Offers mutations that commit at once for one second, and returns how many are admitted from a bucket
     /// that sends 100 per millisecond and from one that sends 0.1.
     fn count_admitted_mutations(write_pressure: f64) -> [usize; 2] {
-        let (mut outbox, mut counts) = (Outbox::default(), [0; 2]);
+        let (mut outbox, mut counts) = (Outbox::new(), [0; 2]);
         for index in 0..100_000 {
             let (now, bucket_index) = (convert_ms(index / 100), usize::from(index % 1000 == 999));
             let request = ShardRequest::GetOutcome { position: Position::default(), uuid: Uuid::nil() };

@@ -62,7 +62,7 @@ impl Worker {
         self.environment.write_pressure =
             self.environment.engine.get_write_pressure()?.max(self.log.compute_replay_pressure());
         self.batching.handle_tick(self.node.settings.busy_message_count);
-        self.outbox.read_window.adjust_limit(now);
+        self.outbox.adjust_limits(now);
         self.send_report();
         if self.environment.view.is_started {
             self.tick_shards()?;

@@ -98,7 +98,7 @@ impl Worker {
             requests: RequestQueue::new(node.settings.round_cost),
             node,
             environment,
-            outbox: Outbox::default(),
+            outbox: Outbox::new(),
             shards,
             dirty_shards: Vec::new(),
             active_shards: BTreeSet::new(),
@@ -209,7 +209,7 @@ impl Worker {
         match result {
             JobResult::Read { shard_id, term, output, permit } => {
                 if let Some(permit) = permit {
-                    self.outbox.read_window.finish_job(self.environment.now.monotonic, permit);
+                    self.outbox.finish_read_job(self.environment.now.monotonic, permit);
                 }
                 self.update_shard(shard_id, |shard, environment, outbox| {
                     shard.handle_read_output(environment, outbox, term, output)

@@ -1,0 +1,165 @@
+//! A budget whose limit follows the delay of the work that holds it, like a congestion window.
+//!
+//! A saturated disk and a disk with slow syncs both show a long delay, but only the first gains from a lower
+//! limit. A delay that remains at the lowest limit is therefore the disk's own, and raises the threshold.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use zonemeta_protocol::{Flow, MonotonicTime};
+
+use super::budget::Budget;
+
+/// The start of one timed piece of work.
+#[derive(Clone, Copy)]
+pub(crate) struct Sample {
+    started_at: MonotonicTime,
+    total: usize,
+}
+
+pub(crate) struct Window {
+    pub budget: Budget,
+    limit: usize,
+    limits: RangeInclusive<usize>,
+    target_delay: Duration,
+    /// The delay without a queue. Zero unless it has exceeded `target_delay`.
+    base_delay: Duration,
+    /// The shortest delay since the last adjustment, with the budget's total when its work started. One stall
+    /// does not raise it; a standing queue does.
+    shortest: Option<(Duration, usize)>,
+    /// Work that started earlier does not reflect the current limit.
+    changed_at: MonotonicTime,
+}
+
+impl Window {
+    pub fn new(limits: RangeInclusive<usize>, target_delay: Duration) -> Window {
+        Window {
+            budget: Budget::default(),
+            limit: *limits.end(),
+            limits,
+            target_delay,
+            base_delay: Duration::ZERO,
+            shortest: None,
+            changed_at: MonotonicTime::default(),
+        }
+    }
+
+    pub fn has_capacity(&self, flow: Flow) -> bool {
+        self.budget.has_capacity(flow, self.limit)
+    }
+
+    pub fn start_sample(&self, now: MonotonicTime) -> Sample {
+        Sample { started_at: now, total: self.budget.get_total() }
+    }
+
+    pub fn finish_sample(&mut self, now: MonotonicTime, Sample { started_at, total }: Sample) {
+        let delay = now - started_at;
+        if started_at >= self.changed_at && self.shortest.is_none_or(|(shortest, _)| delay < shortest) {
+            self.shortest = Some((delay, total));
+        }
+    }
+
+    pub fn adjust_limit(&mut self, now: MonotonicTime) {
+        let Some((delay, total)) = self.shortest.take() else { return };
+        let (min_limit, max_limit) = (*self.limits.start(), *self.limits.end());
+        self.base_delay = if self.limit == min_limit && delay > self.get_threshold() {
+            delay
+        } else {
+            self.base_delay.min(delay)
+        };
+        let threshold = self.get_threshold();
+        let limit = if delay <= self.base_delay + self.base_delay / 4 {
+            4 * self.limit
+        } else if delay <= threshold / 4 {
+            2 * self.limit
+        } else if delay <= threshold {
+            self.limit + self.limit / 8
+        } else {
+            // A base delay that another node's load caused is forgotten step by step.
+            self.base_delay /= 2;
+            // By Little's law, the delay of a saturated disk is proportional to the total.
+            (self.limit.min(total) as f64 * threshold.div_duration_f64(delay).min(0.8)) as usize
+        };
+        let limit = limit.clamp(min_limit, max_limit);
+        if std::mem::replace(&mut self.limit, limit) != limit {
+            self.changed_at = now;
+        }
+    }
+
+    /// With group commit, a write waits for the sync in progress and then for its own.
+    fn get_threshold(&self) -> Duration {
+        self.target_delay + 2 * self.base_delay
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+    use crate::admission::budget::Charge;
+    use crate::admission::tests::{build_flow, convert_ms};
+
+    /// A disk that serves its jobs in order.
+    struct Disk {
+        window: Window,
+        jobs: VecDeque<Sample>,
+        time_ms: u64,
+    }
+
+    impl Disk {
+        fn new() -> Disk {
+            let window = Window::new(64..=8192, Duration::from_millis(50));
+            Disk { window, jobs: VecDeque::new(), time_ms: 0 }
+        }
+
+        /// Runs for 5 s. Returns the jobs completed in the last 3 s, and their longest delay in milliseconds.
+        fn run_phase(&mut self, offered_per_ms: usize, served_per_ms: usize, base_ms: u64) -> (usize, u128) {
+            let (charge, mut completed_count, mut max_delay_ms) =
+                (Charge { flow: build_flow(1, 1), amount: 1 }, 0, 0);
+            for elapsed_ms in 0..5000 {
+                self.time_ms += 1;
+                let now = convert_ms(self.time_ms);
+                for _ in 0..served_per_ms {
+                    let is_done = |job: &mut Sample| now - job.started_at >= Duration::from_millis(base_ms);
+                    let Some(job) = self.jobs.pop_front_if(is_done) else { break };
+                    self.window.budget.release_charge(charge);
+                    self.window.finish_sample(now, job);
+                    if elapsed_ms >= 2000 {
+                        completed_count += 1;
+                        max_delay_ms = max_delay_ms.max((now - job.started_at).as_millis());
+                    }
+                }
+                for _ in 0..offered_per_ms {
+                    if self.window.has_capacity(charge.flow) {
+                        self.window.budget.add_charge(charge);
+                        self.jobs.push_back(self.window.start_sample(now));
+                    }
+                }
+                if elapsed_ms % 50 == 0 {
+                    self.window.adjust_limit(now);
+                }
+            }
+            (completed_count, max_delay_ms)
+        }
+    }
+
+    #[test]
+    fn keep_a_saturated_disk_busy_with_a_short_queue() {
+        let mut disk = Disk::new();
+        for served_per_ms in [2, 40, 6] {
+            let (completed_count, max_delay_ms) = disk.run_phase(3 * served_per_ms, served_per_ms, 1);
+            assert_eq!(completed_count, 3000 * served_per_ms);
+            assert!(max_delay_ms < 150, "served_per_ms={served_per_ms} max_delay_ms={max_delay_ms}");
+        }
+    }
+
+    #[test]
+    fn admit_all_load_of_a_slow_disk_and_forget_its_delay_afterwards() {
+        let mut disk = Disk::new();
+        assert_eq!(disk.run_phase(10, 40, 1), (30_000, 1));
+        assert_eq!(disk.run_phase(10, 40, 300), (30_000, 300));
+        assert_eq!(disk.run_phase(10, 40, 1), (30_000, 1));
+        assert!(disk.run_phase(30, 10, 1).1 < 150);
+    }
+}
