@@ -14,6 +14,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use zonemeta_protocol::{Flow, MonotonicTime, Rejection, Reply, Response, ShardRequest};
+use zonemeta_storage::PACING_PRESSURE;
 
 use self::budget::{Budget, Charge};
 pub use self::gate::Gate;
@@ -34,8 +35,6 @@ const MAX_READ_BYTES: usize = 16 << 20;
 /// The memory of a request in progress beyond its encoded size.
 const REQUEST_OVERHEAD_BYTES: usize = 512;
 const SCAN_ENTRY_BYTES: usize = 256;
-/// Repair has slowed to its minimum below this write pressure, so it yields before mutations do.
-const PACING_PRESSURE: f64 = 0.5;
 /// How often the mutation budget halves between [`PACING_PRESSURE`] and 1.
 const PACING_HALVING_COUNT: f64 = 9.0;
 /// A paced mutation holds its budget this long, which turns the budget into a rate.

@@ -28,6 +28,8 @@ const UNUSED_DECAY_FACTOR: f64 = 1.0 - MIN_GROWTH;
 const LATENCY_MARGIN: Duration = Duration::from_millis(8);
 /// A sync that exceeds the threshold by this much lowers the budget without confirmation by a second one.
 const SEVERE_DELAY: Duration = Duration::from_millis(30);
+/// Clients whose writes are being rejected gain more from a finished flush than from syncs faster than this.
+const PACED_SYNC_LATENCY: Duration = Duration::from_millis(100);
 /// An episode of congestion ends after this many intervals without a slow sync.
 const EPISODE_END_INTERVAL_COUNT: u32 = 10;
 /// If this many decreases have not ended an episode, a pause tests whether background I/O is its cause.
@@ -48,6 +50,8 @@ pub(super) struct Interval {
     /// Whether background work waited for the budget.
     pub is_limited: bool,
     pub is_engine_behind: bool,
+    /// Whether admission control slows writes until flushes and compactions catch up.
+    pub is_pacing_writes: bool,
     pub is_repairing: bool,
 }
 
@@ -119,6 +123,14 @@ impl BudgetController {
             return;
         }
         self.advance_counters();
+        if interval.is_pacing_writes
+            && interval.max_sync_latency.is_none_or(|latency| latency <= PACED_SYNC_LATENCY)
+        {
+            if interval.is_limited && self.find_peak_throughput() >= self.bytes_per_second / 2.0 {
+                self.bytes_per_second *= 1.0 + MAX_GROWTH;
+            }
+            return;
+        }
         let is_idle = self.throughputs[..2] == [0.0; 2];
         let threshold = self.compute_threshold();
         match interval.max_sync_latency {

@@ -11,6 +11,8 @@ use zonemeta_protocol::MonotonicTime;
 
 use self::budget::{BudgetController, Interval};
 
+/// Admission control paces mutations beyond this write pressure. Repair has slowed to its minimum below it.
+pub const PACING_PRESSURE: f64 = 0.5;
 /// The period over which Linux enforces a cgroup's I/O limit, so every interval of a saturated disk has a stall.
 const CONTROL_INTERVAL: Duration = Duration::from_millis(100);
 /// A smaller write costs as much as this, so the budget limits operations as well as bytes.
@@ -67,6 +69,7 @@ impl IoScheduler {
     /// Call at least once per 100 ms. `write_pressure` is above 0 if flushes or compactions are behind.
     pub fn record_demand(&mut self, now: MonotonicTime, usage: RepairUsage, write_pressure: f64) {
         self.interval.is_engine_behind |= write_pressure > 0.0;
+        self.interval.is_pacing_writes |= write_pressure > PACING_PRESSURE;
         self.interval.is_repairing |= usage.is_receiving;
         self.interval.is_limited |= usage.is_limited;
         self.charge_bytes(now, usage.size_bytes);
