@@ -36,6 +36,11 @@ impl Budget {
                     || is_below_share(&self.shards, flow.shard_id, limit)))
     }
 
+    /// Whether the flow's bucket holds less than an equal share of `limit`, among at most `max_bucket_count`.
+    pub fn is_light_bucket(&self, flow: Flow, limit: usize, max_bucket_count: usize) -> bool {
+        self.buckets.len() <= max_bucket_count && is_below_share(&self.buckets, flow.bucket_id, limit)
+    }
+
     pub fn add_charge(&mut self, Charge { flow, amount }: Charge) {
         self.total += amount;
         *self.buckets.entry(flow.bucket_id).or_default() += amount;

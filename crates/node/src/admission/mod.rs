@@ -10,9 +10,11 @@ mod request_queue;
 mod window;
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use rustc_hash::{FxBuildHasher, FxHashSet};
 use zonemeta_protocol::{Flow, MonotonicTime, Rejection, Reply, Response, ShardRequest};
 use zonemeta_storage::PACING_PRESSURE;
 
@@ -60,6 +62,10 @@ pub(crate) struct Caller {
     request_id: u64,
     pub charge: Charge,
     pub is_mutation: bool,
+    /// Whether the charge is in the mutation budget, and not in the read budget.
+    is_new_mutation: bool,
+    /// The caller's entry in [`Outbox::write_hashes`].
+    write_hash: Option<u64>,
 }
 
 /// One request's job in the read pool.
@@ -71,7 +77,10 @@ pub(crate) struct Outbox {
     read_jobs: Window,
     /// Its samples are proposals, because a retry can be answered without waiting for a commit.
     pub mutation_bytes: Window,
+    /// Includes retries that join a write in progress: they need memory, but no disk.
     read_bytes: Budget,
+    /// The request ID and position of each write in progress. A collision only charges the wrong budget.
+    write_hashes: FxHashSet<u64>,
     /// The mutations that were admitted within [`PACING_HOLD_TIME`] under write pressure.
     paced_bytes: Budget,
     paced_charges: VecDeque<(MonotonicTime, Charge)>,
@@ -88,6 +97,7 @@ impl Outbox {
             read_jobs: Window::new(READ_JOB_COUNTS, TARGET_READ_DELAY),
             mutation_bytes: Window::new(MIN_MUTATION_BYTES..=MAX_MUTATION_BYTES, TARGET_COMMIT_DELAY),
             read_bytes: Budget::default(),
+            write_hashes: FxHashSet::default(),
             paced_bytes: Budget::default(),
             paced_charges: VecDeque::new(),
             response_bytes: 0,
@@ -126,8 +136,13 @@ impl Outbox {
             _ => 0,
         };
         let charge = Charge { flow, amount: arrival.size_bytes + response_bytes + REQUEST_OVERHEAD_BYTES };
+        let write_hash = match &arrival.request {
+            ShardRequest::Write(write) => Some(FxBuildHasher.hash_one((write.uuid, &write.position))),
+            _ => None,
+        };
+        let is_new_mutation = is_mutation && write_hash.is_none_or(|hash| !self.write_hashes.contains(&hash));
         let is_admitted = self.read_jobs.has_capacity(flow)
-            && if is_mutation {
+            && if is_new_mutation {
                 self.mutation_bytes.has_capacity(flow) && self.pace_mutation(now, write_pressure, charge)
             } else {
                 self.read_bytes.has_capacity(flow, MAX_READ_BYTES.saturating_sub(self.response_bytes))
@@ -136,8 +151,9 @@ impl Outbox {
             self.send_response(connection, request_id, Err(BUDGET_REJECTION));
             return None;
         }
-        self.get_budget(is_mutation).add_charge(charge);
-        Some(Caller { connection, request_id, charge, is_mutation })
+        self.get_budget(is_new_mutation).add_charge(charge);
+        let write_hash = write_hash.filter(|&hash| self.write_hashes.insert(hash));
+        Some(Caller { connection, request_id, charge, is_mutation, is_new_mutation, write_hash })
     }
 
     /// Returns whether compaction debt allows the mutation. The allowed rate falls geometrically as the
@@ -160,12 +176,15 @@ impl Outbox {
         is_allowed
     }
 
-    fn get_budget(&mut self, is_mutation: bool) -> &mut Budget {
-        if is_mutation { &mut self.mutation_bytes.budget } else { &mut self.read_bytes }
+    fn get_budget(&mut self, is_new_mutation: bool) -> &mut Budget {
+        if is_new_mutation { &mut self.mutation_bytes.budget } else { &mut self.read_bytes }
     }
 
     pub fn answer_caller(&mut self, caller: Caller, result: Result<Reply, Rejection>) {
-        self.get_budget(caller.is_mutation).release_charge(caller.charge);
+        self.get_budget(caller.is_new_mutation).release_charge(caller.charge);
+        if let Some(hash) = caller.write_hash {
+            self.write_hashes.remove(&hash);
+        }
         if let Ok(Reply::Record(Some(record))) = &result {
             self.response_bytes += record.len();
             self.record_bytes = record.len().max(self.record_bytes / 2);
@@ -185,7 +204,7 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
-    use zonemeta_protocol::{BucketId, Position, ShardId, Uuid};
+    use zonemeta_protocol::{BucketId, Condition, Mutation, Position, ShardId, Uuid, WriteRequest};
 
     use super::*;
 
@@ -228,6 +247,28 @@ mod tests {
                 .is_some()
         );
         counts
+    }
+
+    #[test]
+    fn admit_a_retry_only_while_its_write_is_in_progress_when_writes_are_stopped() {
+        let (mut outbox, now) = (Outbox::new(), convert_ms(0));
+        let build_write = |key: &[u8]| {
+            let position = Position::new(0, BucketId(1), key);
+            let write = WriteRequest {
+                position,
+                uuid: Uuid::nil(),
+                condition: Condition::None,
+                version_base: 0,
+                mutation: Mutation::Delete,
+            };
+            Arrival { request: ShardRequest::Write(write), ..build_get(build_flow(1, 1), now) }
+        };
+        let original = outbox.admit_request(now, 0.0, &build_write(b"a")).unwrap();
+        let retry = outbox.admit_request(now, 1.0, &build_write(b"a")).unwrap();
+        assert!(retry.is_mutation && outbox.admit_request(now, 1.0, &build_write(b"b")).is_none());
+        [original, retry].into_iter().for_each(|caller| outbox.answer_caller(caller, Ok(Reply::Pong)));
+        assert!(outbox.admit_request(now, 1.0, &build_write(b"a")).is_none());
+        assert_eq!((outbox.mutation_bytes.budget.get_total(), outbox.read_bytes.get_total()), (0, 0));
     }
 
     #[test]

@@ -10,6 +10,9 @@ use zonemeta_protocol::{Flow, MonotonicTime};
 
 use super::budget::Budget;
 
+/// Every bucket may exceed its share by one request, so with more buckets the limit would have no effect.
+const MAX_LIGHT_BUCKET_COUNT: usize = 256;
+
 /// The start of one timed piece of work.
 #[derive(Clone, Copy)]
 pub(crate) struct Sample {
@@ -44,8 +47,11 @@ impl Window {
         }
     }
 
+    /// After a decrease the total is far above the limit. A bucket within its share need not wait for it to fall.
     pub fn has_capacity(&self, flow: Flow) -> bool {
         self.budget.has_capacity(flow, self.limit)
+            || (self.budget.get_total() < 2 * self.limits.end()
+                && self.budget.is_light_bucket(flow, self.limit, MAX_LIGHT_BUCKET_COUNT))
     }
 
     pub fn start_sample(&self, now: MonotonicTime) -> Sample {
