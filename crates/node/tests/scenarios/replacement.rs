@@ -162,13 +162,16 @@ fn finish_replacement_after_second_wipe_at_each_entry() {
 
 #[test]
 fn survive_wipe_of_leader_as_soon_as_it_reports_replacement_complete() {
-    let (mut cluster, [leader, _, third]) = Cluster::start();
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
     cluster.put_value(SHARD, "key", 1);
     cluster[third].wipe_disk();
+    // The followers sync a commit later than the leader does, and then lose what they have not synced.
+    [successor, third].into_iter().for_each(|node_id| cluster[node_id].conditions.sync_latency = 20 * STEP);
     let count_voters = |cluster: &Cluster| cluster.find_replica(leader, SHARD).unwrap().voters.len();
     cluster.wait_until("the leader misses a voter", |cluster| count_voters(cluster) == 2);
     cluster.wait_until("the leader reports three voters", |cluster| count_voters(cluster) == 3);
     cluster[leader].wipe_disk();
+    [successor, third].into_iter().for_each(|node_id| cluster[node_id].cycle_power());
     cluster.wait_for_failover(SHARD, leader);
     assert_eq!(cluster.get_value(SHARD, "key"), Some(1));
 }
