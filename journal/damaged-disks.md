@@ -22,6 +22,12 @@ Peers witness each node's `(disk, incarnation, log sequence)`.
 
 We abandon the disk. Two nodes of one copyset that are both damaged before either is rebuilt leave their common shards without a quorum. Those shards stop, and the suspect data is kept.
 
+## When a rebuild is complete
+
+raft-rs uses a membership only once it knows that the change is committed. Survivors that still believe in the joint configuration need a quorum of its old half, which includes the lost replica. Losing the leader's disk at that moment stops the shard for good.
+
+Status first reported three voters as soon as the leader had synced the commit, so an operator who replaced disks back to back could hit that window. A first test of it passed without any fix, because the followers had the commit in memory. It fails once they also lose power before their sync. The leader now appends one more entry after the promotion, and reports the voter when that entry commits.
+
 ## Bootstrap
 
 The coordinator needs the consent of every initial node, not only of the controller's voters, because each initial replica is bound to a disk ID. A node whose identity file is lost but whose data remains never consents; otherwise losing that file everywhere would start a new cluster and delete the old one's data.

@@ -1,0 +1,50 @@
+# Failover with slow disks, gray failures and restarts
+
+All figures are single runs on a machine shared with other work, on 9 nodes with 20,000 objects each and shortened schedules. They show the direction of each change. `docs/performance.md` has the figures from an idle machine.
+
+## A zone loss while every quorum has a 300 ms sync
+
+`retry-storm.toml`; the time until every shard has acknowledged a probe. The target is 4 s.
+
+| Commit | Change | All shards writable |
+|---|---|---|
+| `d8551f2` | | 15.5 s |
+| `f8069fe` | 1,024 appends in flight instead of 16 | 5.3 s |
+| `1d36e5b` | Election syncs overlap | 3.6 s |
+
+Other commits landed between these rows, among them the first fair admission, so the gains are not isolated.
+
+**The append window.** We first suspected elections, but leaders were in place after about 5 s. A write waits for up to two syncs, 600 ms. With 16 appends in flight, it first waited that long again for a slot, and so outlasted all three attempts of 250 ms. The window had been sized for bytes, when entries are in fact small and many. Catch-up now has its own byte limit.
+
+**Syncs in sequence.** raft-rs holds every message of a non-leader until its writes are synced, and we had refused to campaign with any write unsynced, for a whole campaign timeout. Now:
+
+- A follower campaigns while the dead leader's last entries are syncing. Its request leaves once they are durable.
+- Pre-vote responses do not wait.
+- The vote request leaves beside the candidate's own vote, and responses are counted once that is synced.
+
+Sending the pre-vote before the entries were durable broke the test of safety rule 5, so we kept that wait. Review then found that a replica rebuilt from a snapshot treats retained entries as durable; its requests wait too.
+
+## Slow disks
+
+Ranking by the latest sync latency lets one stall of an idle node move its leaders, because the estimate decays per sync and an idle node syncs once a second. A disk is instead slow after three consecutive syncs above 100 ms, and for 10 s afterwards. Leaders move only if two live voters are fast: with one zone down, every quorum includes the slow disk anyway.
+
+The first transfers held all requests until the last write had committed, which raised lookup p99 to 635 ms while leaders left a slow zone. Serving reads until the transfer is ordered brought it to 22 ms.
+
+`gray-failures.toml` at `1d36e5b` failed no operation out of 7.0 million:
+
+| Fault | All shards writable |
+|---|---|
+| 300 ms syncs on one node | 0.63 s |
+| A hung disk on one node | 2.1 s |
+| One zone can receive but not send | 0.55 s |
+| Two zones cut from each other | 0.16 s |
+
+It had 194 elections, against 160 if each affected leader moved once and returned once. When the successor's log is shorter, the other survivor wins and then transfers, which probably explains the rest; transfers were not counted in that run. The hung disk costs 1.5 s of stall timeout plus 0.5 s of support. That timeout cannot go much lower while a 300 ms sync must cause no election.
+
+## Restarts
+
+SIGTERM marks the node as draining in its heartbeats, which ranks it last everywhere, so the same code moves its leaders away and keeps others from arriving. `rolling-restart.toml` at `1d36e5b` failed no operation out of 4.1 million, and no shard waited longer than the probe interval.
+
+## Not done
+
+The election storm was not reproduced by removing the defenses. The scripted tests fail without each one, but nobody has measured the storm on real processes.
