@@ -30,7 +30,7 @@ Ranking by the latest sync latency lets one stall of an idle node move its leade
 
 The first transfers held all requests until the last write had committed, which raised lookup p99 to 635 ms while leaders left a slow zone. Serving reads until the transfer is ordered brought it to 22 ms.
 
-`gray-failures.toml` at `1d36e5b` failed no operation out of 7.0 million:
+`gray-failures.toml` at `36387a1` failed no operation out of 7.0 million:
 
 | Fault | All shards writable |
 |---|---|
@@ -39,11 +39,11 @@ The first transfers held all requests until the last write had committed, which 
 | One zone can receive but not send | 0.55 s |
 | Two zones cut from each other | 0.16 s |
 
-It had 194 elections, against 160 if each affected leader moved once and returned once. When the successor's log is shorter, the other survivor wins and then transfers, which probably explains the rest; transfers were not counted in that run. The hung disk costs 1.5 s of stall timeout plus 0.5 s of support. That timeout cannot go much lower while a 300 ms sync must cause no election.
+Its 194 elections were 130 transfers and 64 others, one for each shard led by the hung node or the cut zone. The hung disk costs 1.5 s of stall timeout plus 0.5 s of support. That timeout cannot go much lower while a 300 ms sync must cause no election.
 
 ## Restarts
 
-SIGTERM marks the node as draining in its heartbeats, which ranks it last everywhere, so the same code moves its leaders away and keeps others from arriving. `rolling-restart.toml` at `1d36e5b` failed no operation out of 4.1 million, and no shard waited longer than the probe interval.
+SIGTERM marks the node as draining in its heartbeats, which ranks it last everywhere, so the same code moves its leaders away and keeps others from arriving. `rolling-restart.toml` at `36387a1` failed no operation out of 4.1 million, and no shard waited longer than the probe interval.
 
 ## Not done
 

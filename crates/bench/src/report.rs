@@ -31,6 +31,8 @@ pub struct Report {
     pub max_node_rss_mib: Option<u64>,
     pub election_count: Option<u64>,
     pub transfer_count: Option<u64>,
+    pub longest_outage_start_s: f64,
+    pub longest_outage_s: f64,
     pub target: TargetReport,
     pub totals: TotalsReport,
     pub attempts: AttemptReport,
@@ -202,6 +204,10 @@ impl Report {
             );
         }
         print_entries("other error", totals.first_other_error.as_slice());
+        println!(
+            "longest write outage of a shard: {:.3} s from {:.1} s",
+            self.longest_outage_s, self.longest_outage_start_s
+        );
         print_entries("fault", &self.faults);
         print_entries("target miss", &self.target.misses);
         println!("target {}", if self.target.is_met { "met" } else { "not met" });

@@ -65,6 +65,8 @@ impl Run<'_> {
             report.faults =
                 build_fault_reports(&workload.faults, &testbed.get_fault_events(), origin, &probe_log);
         }
+        (report.longest_outage_start_s, report.longest_outage_s) =
+            probe_log.find_longest_outage_s(workload.duration_s);
         let statistics = measurements.into_inner().expect("no worker panicked").statistics;
         report_results(report, workload, &statistics);
         report_generator(report, workload, &summaries, &usage);

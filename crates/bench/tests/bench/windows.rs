@@ -101,3 +101,14 @@ fn ignore_probes_sent_before_the_fault() {
     log.record_acknowledgement(1, 10.6, 10.7);
     assert_eq!(log.find_writable_time_s(10.0), Some(10.7));
 }
+
+#[test]
+fn find_longest_outage_without_fault_times() {
+    let mut log = ProbeLog::new(2);
+    for (sent_s, acknowledged_s) in [(0.5, 1.0), (1.0, 1.5), (3.5, 4.0), (1.5, 4.5)] {
+        log.record_acknowledgement(0, sent_s, acknowledged_s);
+    }
+    log.record_acknowledgement(1, 2.0, 2.5);
+    assert_eq!(log.find_longest_outage_s(4.5), (1.0, 3.0));
+    assert_eq!(log.find_longest_outage_s(9.0), (2.0, 7.0));
+}
