@@ -117,6 +117,10 @@ impl LogProgress {
         true
     }
 
+    pub fn is_flushing(&self) -> bool {
+        self.checkpoint.as_ref().is_some_and(|checkpoint| !checkpoint.is_flushed)
+    }
+
     pub fn record_flush(&mut self) {
         self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.is_flushed = true);
     }

@@ -27,6 +27,11 @@ impl Worker {
         !self.requests.is_empty()
     }
 
+    /// Whether a checkpoint waits for a flush, or flushes or compactions are behind.
+    pub fn is_engine_busy(&self) -> bool {
+        self.log.is_flushing() || self.environment.write_pressure > 0.0
+    }
+
     /// Returns the gate that applies until the next [`Worker::collect_effects`], during overload only.
     pub fn get_gate(&self) -> Option<Arc<Gate>> {
         self.requests.get_gate()
