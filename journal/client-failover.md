@@ -25,7 +25,7 @@ Any response proves that a node is alive, so a busy connection carries no pings 
 - A successor may still redirect to the suspect node. The client follows, and asks the successor again every 100 ms.
 - The first two hops of an attempt are immediate. Later ones wait 2 to 32 ms, so a redirect cycle sends fewer than 30 requests in 500 ms.
 - A connection that is silent for 1 s is closed, and dialed again only when a request needs the node. Keeping it would leave requests behind TCP's retransmission backoff when the node returns.
-- A node that answers pings may be partitioned from its peers, or reject for overload without being the leader. An attempt timeout, or every third overload rejection, therefore directs the next attempt to another replica.
+- A node that answers pings may be partitioned from its peers, or reject for overload without being the leader. An attempt timeout, or every third overload rejection by a node that has not served the shard for 100 ms, therefore directs the next attempt to another replica.
 - Late answers to a timed-out attempt are discarded. Accepting them would raise goodput under overload, but the workloads define a timed-out attempt as failed.
 
 A call is *ambiguous* once a copy is unanswered, lost with its connection, or answered `Indeterminate`. From then on a write ends with its recorded outcome or `outcome_unknown`. A bucket tombstone is the one exception, since it proves that no copy can commit in that bucket. A failed dial is not ambiguous, so a cluster that refuses connections gives `retry_later`.

@@ -1,0 +1,40 @@
+# Admission control
+
+## Problem
+
+The first version had one byte budget for writes, one for reads, and rejected a request after 100 ms in a FIFO queue. It could not tell buckets apart, and its write budget was about a second of work for a saturated disk.
+
+All figures are single runs on a shared AMD EPYC virtual machine, with 3 nodes of one core unless stated. They are successes per second and node at 120,000 offered. The machine's speed varied by 40% between runs minutes apart, and other changes landed between some pairs, so only large differences mean anything.
+
+## What each defense gains
+
+| Defense | Without | With |
+|---|---|---|
+| Fair queue: success of other buckets during one bucket's flood | 46% | 100%, 99.99% |
+| Rejection from the header, with three immediate attempts | 22,700; 1.9% of attempts timed out | 53,800; none |
+| Connection pacing, at 1,000 connections per node | 11,000 | 38,500 |
+| The same at 20,000 offered | 13% failed | 0.1% failed |
+| Write window: puts/s on 4 MiB/s | 250; 369,000 timeouts | 2,200; 73,000 (first version) |
+| Joins outside the write budget, and the share of light buckets: timeouts on 12 MiB/s | 35,000, 60,000 | 12,000, 35,000 |
+| Flush budget grows while writes are paced | No write succeeded 3 to 5 s after the overload | All succeed after 3 s |
+| Worker sleeps for the engine: success of other buckets; recovery | 95%; over 3 s | 99.99%; 1 s |
+| Client parks calls: time per put while all nodes are silent, or refuse | 61 µs, 176 µs | 9 µs, 9 µs |
+
+The window for disk reads has a unit test and no cluster measurement. The pacing by write pressure was not measured by itself.
+
+## Wrong guesses and failures
+
+- **The first version was expected to collapse under immediate retries. It did not:** 59,400, with 0.05% timeouts, in a quiet minute. It allocated and rejected in one pass, with warm caches. A fair queue holds every decoded request until its turn, which is why it needs the gate; the pair buys fairness, not throughput.
+- **A gate for the whole worker oscillated.** It listed every backlogged flow. The expiry of a flood's backlog emptied the queue, the next round went to the flood alone, and the other bucket got a credit of 3. Limits are now per flow, start only after that flow has waited, and outlast an empty queue.
+- **Fairness inflated the throughput.** With the two groups of `peak.toml`, equal shares moved the mix from 72% to 80% lookups. The throughput workloads have one group.
+- **A commit delay cannot tell a saturated disk from a 300 ms fsync.** Limiting the second rejects writes for no gain. The window drops to its floor, and takes a delay that remains there as the base. A floor of 64 KiB and a target of 100 ms reacted to the 100 ms periods of the cgroup throttle, and a jump to the maximum after learning the base refilled the queue at once. It now grows fourfold per round trip.
+- **The window has a price.** When one zone's syncs become slow, every shard was writable after 0.6 to 0.7 s without it and 1.9 to 2.6 s with it. It stays because the alternative on a saturated disk is a collapse.
+- **The base delay is still learned wrongly** on a node whose disk is busy with other leaders' entries. That is the probable cause of the remaining timeouts in `overload-disk.toml`. Flow control from followers to leaders would fix it.
+- **The log starved the flush twice.** On a saturated disk the background budget fell to its minimum, and on a saturated core nice 10 left the flush a tenth of it. Both drove the write pressure to 1, which stops the writes of every bucket. The worker's sleep costs throughput near capacity: 38,400 offered gave 31,600 in the second of a flush.
+- **Larger rounds for many connections** were rejected by calculation. A pass over 1,000 sockets takes about 45 ms, and a write needs four passes.
+
+## The generator's lag
+
+Two causes were found. The kernel ran six of nine generator threads on one core: 6.6 s of lag with no thread over 24% busy, and 51 ms once each was pinned.
+
+During a total outage, each redial made every waiting call clone, encode and queue its request: 16 copies per put against silent nodes and 56 against refusing ones. A call whose replicas are all unreachable now waits for the answer to a ping. The `measure_core` example measures both cases.
