@@ -33,8 +33,14 @@ The window for disk reads has a unit test and no cluster measurement. The pacing
 - **The log starved the flush twice.** On a saturated disk the background budget fell to its minimum, and on a saturated core nice 10 left the flush a tenth of it. Both drove the write pressure to 1, which stops the writes of every bucket. The worker's sleep costs throughput near capacity: 38,400 offered gave 31,600 in the second of a flush.
 - **Larger rounds for many connections** were rejected by calculation. A pass over 1,000 sockets takes about 45 ms, and a write needs four passes.
 
+## The retry storm
+
+One run of `retry-storm.toml` on 9 nodes, shortened to 56 s and 30,000 objects per node: every shard was writable 3.5 s after the zone loss, at least 7,900 of 9,200 operations/s per node succeeded from 22 s, and all did from 41 s. Both windows from 50 s had a write p99 of 33 ms. Earlier versions took 20 s (before the append window was widened), 5.3 s and 4.6 s. Shortened runs on 3 nodes and busy cores took 2.9 s without the write window, and 3.4, 7.5 and 7.9 s with versions of it; gets timed out in the slow ones too, and the cause was not found.
+
 ## The generator's lag
 
 Two causes were found. The kernel ran six of nine generator threads on one core: 6.6 s of lag with no thread over 24% busy, and 51 ms once each was pinned.
 
 During a total outage, each redial made every waiting call clone, encode and queue its request: 16 copies per put against silent nodes and 56 against refusing ones. A call whose replicas are all unreachable now waits for the answer to a ping. The `measure_core` example measures both cases.
+
+With both changes, `power-loss.toml` on 3 nodes and 28 s lagged by at most 54 ms.
