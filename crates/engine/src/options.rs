@@ -70,6 +70,8 @@ fn configure_background_work(options: &mut Options, engine_options: &EngineOptio
     // A reader that drops the last reference to a file must not wait for its deletion.
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_writable_file_max_buffer_size(CHUNK_BYTES as u64);
+    // A cache miss queues behind this read. The default of 2 MiB takes 60 ms at 32 MiB/s.
+    options.set_compaction_readahead_size(CHUNK_BYTES);
 }
 
 fn disable_write_stalls(options: &mut Options) {
