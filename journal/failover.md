@@ -45,6 +45,18 @@ Its 194 elections were 130 transfers and 64 others, one for each shard led by th
 
 SIGTERM marks the node as draining in its heartbeats, which ranks it last everywhere, so the same code moves its leaders away and keeps others from arriving. `rolling-restart.toml` at `36387a1` failed no operation out of 4.1 million, and no shard waited longer than the probe interval.
 
-## Not done
+## The election storm, reproduced
 
-The election storm was not reproduced by removing the defenses. The scripted tests fail without each one, but nobody has measured the storm on real processes.
+We removed two defenses from `b1533fe` and ran the first 45 s of `retry-storm.toml` once each. The zone loss orphans 72 shards.
+
+- **Heartbeats that do not wait for the disk.** Removed by shortening support by the peer's sync latency, which models a heartbeat that queues behind a sync.
+- **Campaign timeouts that follow sync latency.** Removed by a fixed 150 ms, with no backoff and no wait for an unsynced vote.
+
+| Defenses | Elections other than transfers | Successes from 25 to 40 s | All shards writable |
+|---|---|---|---|
+| Neither | 457 | 26% | 20.5 s |
+| Only the timeouts | 208 | 36% | 20.6 s |
+| Only the heartbeats | 74 | 50% | 20.5 s |
+| Both | 73 | 92% | 3.3 s |
+
+20.5 s is when the disks recover: without either defense, some shards never commit while the fault lasts. The two fail differently. Heartbeats behind the disk depose working leaders again and again. A fixed timeout restarts each election before its votes are synced, so no one wins and the election count looks normal. An election count alone would miss it. No variant gave a wrong answer.
