@@ -49,7 +49,7 @@ No run lost a write, read stale data, applied a write twice or produced a wrong 
 | 1 | A key's version went backward after its bucket was deleted and recreated (587, then 176), and could repeat, so a stale `if_version` could match another record | Fixed in `414e206`; not seen since |
 | 2 | `get_outcome` answered `no_such_bucket`, which the contract did not list, and the ID could still commit later | Documented. The checker now accepts it only if the bucket may be absent and the ID has no recorded outcome |
 | 3a | During another node's rebuild, `get_status` showed a healthy leader as a learner, leaving one voter | Fixed in `1d36e5b`; not seen since |
-| 3b | After a rebuilt node restarts, `get_status` can show it as a learner of leaderless shards, leaving one voter, for about a second | Open at `0ceb0a5`. The shards then elected leaders. Not established: whether only the report is wrong |
+| 3b | After a rebuilt node restarts, `get_status` can show it as a learner of leaderless shards, leaving one voter, for about a second | Only the report was wrong: replay marked a durable promotion as unsynced. Fixed in `cdc649e`, with a related real fault; see [damaged disks](damaged-disks.md#when-a-rebuild-is-complete) |
 | 4 | The documents stated neither the limit of rollback detection nor the listing and failover promises | Stated in `docs/guarantees.md` |
 
 Two reports were faults of the check:
@@ -79,9 +79,11 @@ column includes zones lost while another was still restarting. From a healthy cl
 | `0ceb0a5` | 3 | 3 | 10 | 283,612 | 3b | 0.92 s |
 | `0ceb0a5` | 9 | 7 | 5 | 148,550 | None | 1.1 s |
 | `36387a1` | 3 | 8 | 8 | 183,479 | None | 0.9 s |
+| `4c36178` | 3 | 3 | 21 | 370,061 | None | 1.32 s |
+| `4c36178` | 9 | 11 | 21 | 352,590 | None | 1.28 s |
 
-The contract probes found 1 and 2, and passed at `bad3fc9` and `36387a1`. The two runs without a finding used a
-subset of the scenarios, and do not show that 3b is gone. The slowest return to three verified voters took 32 s.
+The contract probes found 1 and 2, and passed at `bad3fc9`, `36387a1` and `4c36178`. The last two runs follow
+every fix and use all scenarios. The slowest return to three verified voters took over 30 s.
 
 ## Review of two changed tests
 

@@ -1,0 +1,24 @@
+# Long runs on real processes
+
+## Random faults, 30 minutes, 9 nodes
+
+| Commit | Where | Faults | Events | Result |
+|---|---|---|---|---|
+| `d8551f2` | One machine | 169 | 14.9 million | No violation; 1,150,786 keys read back; replicas equal |
+| `d8551f2` | Nine machines, TLS | About 110 | 8.0 million | **Broke** before the read-back; no violation in the history |
+| `cdc649e` | One machine | 185 | 14.8 million | No violation; 1,152,730 keys read back; replicas equal |
+| `cdc649e` | Nine machines, TLS | 113 | 8.8 million | No violation; 584,625 keys read back; replicas equal |
+
+The broken run ended with "shard 0 has no leader after 120s", which looked like a failed recovery. Eight nodes had never been started after a power loss in all zones: their logs had no start line. The restart script ran 0.4 s after the kill ended, and skipped a node whose process name it still found, probably as a zombie. Once started by hand, they led all 144 shards within 6 s. The script now ignores zombies and checks twice, and the run was repeated in full.
+
+## Ten minutes of peak load: compaction falls behind
+
+One run of `peak.toml --duration-s 600` at `4c36178`, on a machine whose other cores and disk were saturated by other work. All 124 elections were transfers, so none came from a timeout, and 62.5 million events had no violation.
+
+It did not hold the load. Write p99 was 70 to 200 ms from the first minute. From about 350 s, up to 5,000 operations per second got `retry_later`, 279,011 in all, and one shard acknowledged no probe for 8.5 s. The workers used nearly their whole cores, so the likely cause is that compaction got too little CPU and write pressure rose. That was not confirmed, and the run must be repeated on an idle machine. The transfers suggest that an overloaded worker is taken for a slow disk, because sync latency is measured at the worker.
+
+## A zone cut off on separate machines
+
+One run at `4c36178`: nine 1-core virtual machines with TLS, disks capped at 32 MiB/s and 3,000 IOPS, and the mix of `zone-loss.toml` at 1,000 operations/s per node with 20,000 objects each. One zone was cut off silently.
+
+No operation failed, and the longest write outage of a shard was at most 0.96 s. Write p99 was about 65 ms before the fault and 60 to 150 ms after it, which misses the 50 ms target. These machines spend over 100 µs on each message, and were 95% busy even at 300 operations/s per node. A 1 ms frame interval sends too many messages for them.
