@@ -49,3 +49,6 @@ Only the first three are retried in the final phase, up to six times.
 All nine deliberate bugs in docs/simulator.md were found without changing the faults. The narrow timing windows
 are the weak point: over three versions of the code, voting right after a restart took 159, 58 and 441 seeds, and
 a missing drift margin 334, 1,472 and 586. The 50 seeds of `cargo test` would miss both.
+
+At `4bfc719`, the rolled-back-disk bug first tripped a Raft assertion after 3 seeds, and first gave a client a wrong
+answer after 331.
