@@ -1,0 +1,56 @@
+# Measuring the fault workloads
+
+All runs are of `74b43ca`; [docs/performance.md](../docs/performance.md) has the hardware, commands and targets. No run
+had a violation, an error or an unenforced setting.
+
+Latencies are in ms; "failed" as a p99 means that over 1% failed. "Writable" is `all_shards_writable_s` for each kill,
+stop or wipe, or for the slow disks of `slow-fsync.toml`, and in parentheses the time after the revert. "Outage" is
+`longest_outage_s`. Elections include transfers.
+
+| Run | Cores | Offered | `retry_later`; timed out | Writable, s | Outage, s | Elections; transfers | RSS, MiB | CPU, µs/op | Lag p99 |
+|---|---|---|---|---|---|---|---|---|---|
+| zone-loss, zone 0 | 0-15 | 5,135,477 | 0; 0 | 0.64 | 0.73 | 49; 0 | 445 | 78.0 | 0.6 |
+| zone-loss, zone 1 | 0-15 | 5,135,477 | 0; 0 | 0.73 | 0.81 | 49; 1 | 437 | 75.5 | 2.8 |
+| zone-loss, zone 2 | 0-15 | 5,135,477 | 0; 0 | 0.57 | 0.65 | 48; 0 | 458 | 78.1 | 1.1 |
+| retry-storm 1 | 16-31 | 5,797,952 | 29,093; 154,020 | 2.89 | 2.96 | 194; 121 | 632 | 70.4 | 3.2 |
+| retry-storm 2 | 16-31 | 5,797,952 | 40,845; 132,705 | 3.10 | 4.26 | 194; 121 | 655 | 68.2 | 3.1 |
+| retry-storm 3 | 16-31 | 5,797,952 | 29,972; 144,450 | 3.07 | 3.18 | 194; 121 | 650 | 71.1 | 2.4 |
+| slow-fsync | 0-15 | 3,310,662 | 12,228; 5 | 0.93 | 2.98 | 2; 2 | 250 | 86.1 | 0.8 |
+| rolling-restart | 16-31 | 4,144,492 | 0; 0 | 0.12, 0.11, 0.11 (0.12 each) | 0.17 | 290; 236 | 280 | 89.6 | 4.4 |
+| hot-shard | 0-15 | 6,342,844 | 0; 0 | 0.59, 0.57, 0.67 (0.44, 0.47, 0.48) | 0.77 | 290; 145 | 377 | 86.9 | 0.6 |
+| node-rebuild | 16-31 | 3,312,528 | 0; 0 | 0.53 (0.29) | 0.62 | 34; 17 | 258 | 94.7 | 7.5 |
+| power-loss | 0-15 | 3,726,684 | 80,735; 379,102 | 7.15 (2.15) | 7.22 | 175; 24 | 280 | 96.2 | 2.2 |
+| peak | 16-31 | 4,969,132 | 0; 0 | | 0.19 | 0; 0 | 241 | 92.9 | 7.0 |
+
+A window misses if its success ratio is under 0.999 or its write or lookup p99 is at least 50 ms.
+
+| Run | Windows considered | Worst success ratio | Worst p99: write; lookup | Starts of missed windows, s | Overall write p50; p99 | Overall lookup p50; p99 |
+|---|---|---|---|---|---|---|
+| zone-loss, zone 0 | Outside 20-22 s | 1 | 100.9; 11.2 | 7-11 | 11.5; 34.3 | 2.7; 10.6 |
+| zone-loss, zone 1 | Outside 20-22 s | 1 | 104.4; 20.1 | 0-1, 29-32 | 16.8; 64.8 | 3.4; 17.5 |
+| zone-loss, zone 2 | Outside 20-22 s | 1 | 64.5; 21.9 | 10-14, 38-43 | 13.2; 43.3 | 2.9; 11.5 |
+| retry-storm 1 | From 50 s | 1 | 65.3; 13.6 | 62-65 | 15.9; failed | 3.3; 663.6 |
+| retry-storm 2 | From 50 s | 1 | 84.5; 23.2 | 50, 52-56 | 19.7; failed | 4.2; 487.4 |
+| retry-storm 3 | From 50 s | 1 | 41.2; 27.4 | None | 15.9; failed | 3.6; 561.2 |
+| slow-fsync | From 10 s | 0.927 | failed; 12.7 | All; no latency target | 481.3; failed | 2.5; 9.7 |
+| rolling-restart | All | 1 | 167.9; 169.0 | 23-29 | 10.6; 34.8 | 2.7; 27.8 |
+| hot-shard | Outside 2 s after each kill | 1 | 39.9; 35.6 | None | 10.6; 41.0 | 2.7; 16.5 |
+| node-rebuild | From 5 s | 1 | 71.2; 69.1 | 7-11, 22-32 | 10.1; 47.4 | 2.7; 43.3 |
+| power-loss | All | 0 | failed; failed | 10-22 | 10.3; failed | 2.7; failed |
+| peak | All | 1 | 82.4; 80.4 | 16-21, 29-34, 39-42, 47-51 | 9.7; 48.4 | 2.6; 39.9 |
+
+- `retry-storm.toml`: the lowest successful throughput from 30 s was 71,465, 73,575 and 75,458 operations/s. The number
+  of shards that lost their leader was not recorded; the bound of 96 elections assumes a third of the shards.
+- `hot-shard.toml`: from the "starting" log line to the "serving" line, nodes 0 to 8 took 0.97, 1.73, 1.00, 1.23, 1.48,
+  1.76, 0.71, 1.48 and 1.01 s.
+- `node-rebuild.toml`: the wiped node wrote 19 MiB/s from 5 to 20 s, or 17 MiB/s from 5 to 24 s, and 4 MiB/s at rest,
+  of a permitted 32. That is 53% or 48% of the spare bandwidth, including compaction. The repair's end was not recorded.
+
+## Doubts
+
+- The cause of the p99 misses is unknown. `e792409` had a worst `peak.toml` window of 14 ms
+  [with the machine to itself](baseline.md). Here two clusters shared it, the virtual CPUs waited 322 s for the host in
+  470 s on 32 cores, and the generator's lag p99 reached 7.5 ms instead of 1 ms. Three `zone-loss.toml` runs with one
+  cluster at a time would separate interference from a regression.
+- An earlier series on `55015c5` gave no figures, because its summary script read a field that the report no longer
+  has. The repeat had time for only one run of most workloads, and none of `zone-return.toml` or a 600 s `peak.toml`.
