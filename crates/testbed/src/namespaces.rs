@@ -10,6 +10,8 @@ use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use crate::check_errno;
 
+pub(crate) const NETWORK_NAMESPACE_PATH: &str = "/proc/thread-self/ns/net";
+
 /// The result of [`enter_namespaces`]. The default value stands for the machine's namespaces, in
 /// which the testbed creates no firewall rule, route or mount.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,7 +50,7 @@ pub fn enter_namespaces() -> Result<Namespaces> {
 }
 
 fn get_network_inode() -> Result<u64> {
-    Ok(std::fs::metadata("/proc/thread-self/ns/net").context("cannot identify the network namespace")?.ino())
+    Ok(std::fs::metadata(NETWORK_NAMESPACE_PATH).context("cannot identify the network namespace")?.ino())
 }
 
 fn enable_loopback() -> std::io::Result<()> {

@@ -5,6 +5,7 @@
 //! packet, including the ACK, FIN and RST segments that the kernel generates without a process.
 //! Clients keep the default source address, 127.0.0.1.
 
+use std::fs::File;
 use std::net::Ipv4Addr;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
@@ -12,7 +13,7 @@ use std::os::unix::net::{SocketAddr, UnixDatagram};
 use anyhow::{Context, Result};
 
 use crate::command::{find_program, run_program};
-use crate::namespaces::Namespaces;
+use crate::namespaces::{NETWORK_NAMESPACE_PATH, Namespaces};
 use crate::settings::{Action, Fault};
 
 /// Start of a range that neither Debian nor systemd allocates.
@@ -25,8 +26,8 @@ pub(crate) fn get_user_id(node_index: usize) -> u32 {
 }
 
 /// Binds an abstract socket: a lock per network namespace that leaves no file behind.
-fn acquire_lock(name: &str) -> std::io::Result<UnixDatagram> {
-    UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(format!("zonemeta-testbed-{name}"))?)
+fn lock_subnet(number: u8) -> std::io::Result<UnixDatagram> {
+    UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(format!("zonemeta-testbed-{number}"))?)
 }
 
 /// A loopback /24 subnet that no other testbed in the network namespace uses.
@@ -38,7 +39,7 @@ pub(crate) struct Subnet {
 impl Subnet {
     pub fn reserve() -> Result<Self> {
         (0..=u8::MAX)
-            .find_map(|number| Some(Self { number, _lock: acquire_lock(&number.to_string()).ok()? }))
+            .find_map(|number| Some(Self { number, _lock: lock_subnet(number).ok()? }))
             .context("all 256 subnets of 127.77.0.0/16 are used by other testbeds")
     }
 
@@ -50,16 +51,18 @@ impl Subnet {
 pub(crate) struct Firewall {
     namespaces: Namespaces,
     addresses: Vec<Ipv4Addr>,
-    _lock: UnixDatagram,
+    /// The network namespace, locked exclusively.
+    lock: File,
 }
 
 impl Firewall {
     pub fn create(namespaces: Namespaces, addresses: Vec<Ipv4Addr>) -> Result<Self> {
         namespaces.check_private()?;
         find_program("setpriv")?;
-        let lock = acquire_lock("firewall").context("another testbed is running in these namespaces")?;
-        replace_routes(&addresses)?;
-        let firewall = Self { namespaces, addresses, _lock: lock };
+        let lock = File::open(NETWORK_NAMESPACE_PATH)?;
+        lock.try_lock().context("another testbed is running in these namespaces")?;
+        let firewall = Self { namespaces, addresses, lock };
+        replace_routes(&firewall.addresses)?;
         firewall.set_faults(&[])?;
         Ok(firewall)
     }
@@ -104,6 +107,8 @@ impl Drop for Firewall {
     fn drop(&mut self) {
         // The next testbed replaces the routes, and the namespace's destruction removes them.
         let _ = self.set_faults(&[]);
+        // Closing is not enough: a child that another thread has forked shares the descriptor until its `exec`.
+        let _ = self.lock.unlock();
     }
 }
 
@@ -120,4 +125,21 @@ fn replace_routes(addresses: &[Ipv4Addr]) -> Result<()> {
         script += &format!("rule add preference 1 uidrange {user_id}-{user_id} lookup {user_id}\n");
     }
     run_program("ip", &["-batch", "-"], &script).map(drop)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn release_the_lock_while_its_descriptor_is_shared() {
+        let namespaces = crate::enter_namespaces().unwrap();
+        let result = Firewall::create(namespaces, Vec::new());
+        assert_eq!(result.is_ok(), namespaces.is_private());
+        let Ok(firewall) = result else { return };
+        let _inherited = firewall.lock.try_clone().unwrap();
+        assert!(Firewall::create(namespaces, Vec::new()).is_err());
+        drop(firewall);
+        Firewall::create(namespaces, Vec::new()).unwrap();
+    }
 }
