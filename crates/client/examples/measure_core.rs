@@ -124,6 +124,7 @@ fn build_map() -> ClusterMap {
         id: ShardId(u64::from(index) + 1),
         range: PositionRange { start: build_bound(index), end: build_bound(index + 1) },
         nodes: (0..3).map(|offset| NodeId((index as u16 + offset) % NODE_COUNT + 1)).collect(),
+        ..ShardDescriptor::default()
     };
     let build_node =
         |id| NodeInfo { id: NodeId(id), zone: (id % 3).to_string(), address: format!("node-{id}:1") };

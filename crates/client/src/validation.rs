@@ -38,7 +38,7 @@ pub(crate) fn validate_operation(operation: &Operation, options: &Options) -> Re
         Operation::ListBuckets
         | Operation::GetStatus
         | Operation::VerifyShard { .. }
-        | Operation::ListCatalogChanges { .. } => Ok(()),
+        | Operation::CallShard { .. } => Ok(()),
     }
 }
 

@@ -31,7 +31,12 @@ async fn start_nodes(behaviors: &[Behavior]) -> ClientConfig {
         listeners.push(listener);
     }
     let range = PositionRange { start: Position::from_slot(0), end: Position::from_slot(SLOT_COUNT) };
-    let shard = ShardDescriptor { id: ShardId(1), range, nodes: nodes.iter().map(|node| node.id).collect() };
+    let shard = ShardDescriptor {
+        id: ShardId(1),
+        range,
+        nodes: nodes.iter().map(|node| node.id).collect(),
+        ..ShardDescriptor::default()
+    };
     let controller = ShardDescriptor { id: ShardId::CONTROLLER, ..shard.clone() };
     let map =
         Arc::new(ClusterMap { cluster_id: ClusterId(1), version: 1, nodes, controller, shards: vec![shard] });

@@ -4,8 +4,8 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use zonemeta_protocol::{
-    BucketSummary, CatalogEntry, ClusterStatus, Error, ErrorCode, ObjectContent, Outcome, Output, Page,
-    RequestId, ShardId, ShardVerification, Timestamp, Written,
+    BucketSummary, ClusterStatus, Error, ErrorCode, ObjectContent, Outcome, Output, Page, Reply, RequestId,
+    ShardId, ShardVerification, Timestamp, Written,
 };
 
 /// Suggested with a `retry_later` error that carries no delay of its own.
@@ -30,7 +30,7 @@ pub enum SuccessBody {
     Shard { shard_id: ShardId },
     Status(ClusterStatus),
     Verification(ShardVerification),
-    CatalogChanges { entries: Vec<CatalogEntry> },
+    Reply(Box<Reply>),
 }
 
 #[derive(Debug, Serialize)]
@@ -62,7 +62,7 @@ impl SuccessBody {
             Output::Shard(shard_id) => SuccessBody::Shard { shard_id },
             Output::Status(status) => SuccessBody::Status(status),
             Output::Verification(verification) => SuccessBody::Verification(verification),
-            Output::CatalogChanges(entries) => SuccessBody::CatalogChanges { entries },
+            Output::Reply(reply) => SuccessBody::Reply(reply),
         }
     }
 }

@@ -174,7 +174,7 @@ impl ObjectMachine {
                 self.set_bucket_status(layout.bucket_id, BucketStatus { attempt, state });
                 self.report_bucket(context, ticket, layout);
             }
-            ShardRequest::Control(_) | ShardRequest::StartVerification => {
+            ShardRequest::Control(_) | ShardRequest::StartVerification | ShardRequest::Reconfigure(_) => {
                 unreachable!("validation rejects {request:?}")
             }
         }

@@ -41,7 +41,7 @@ fn validate_fields(request: &ShardRequest) -> Result<Option<&Position>, Error> {
         ShardRequest::SetBucketState { layout, .. } => {
             return validate_range("stripe_count", layout.stripe_count, 1, MAX_STRIPE_COUNT).map(|()| None);
         }
-        ShardRequest::Control(_) | ShardRequest::StartVerification => {
+        ShardRequest::Control(_) | ShardRequest::StartVerification | ShardRequest::Reconfigure(_) => {
             return Err(Error::invalid_argument("request is a control request; expected an object request"));
         }
     };

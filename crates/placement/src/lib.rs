@@ -37,10 +37,13 @@ pub fn plan_initial_map(
 
     let copysets = copysets::choose_copysets(&zones, shard_count);
     let ordered_voters = leaders::order_voters(&copysets, nodes.len());
-    let describe_shard = |id, range, voters: Voters| ShardDescriptor {
+    let describe_shard = |id: ShardId, range, voters: Voters| ShardDescriptor {
         id,
+        generation: 1,
         range,
+        next_id: (1..shard_count as u64).contains(&id.0).then_some(ShardId(id.0 + 1)),
         nodes: voters.iter().map(|&node_index| nodes[node_index].id).collect(),
+        ..ShardDescriptor::default()
     };
     let shards = (slots::arrange_shards(&zones, &ordered_voters).into_iter().enumerate())
         .map(|(index, voters)| {

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BucketId, CatalogEntry, ClusterStatus, Condition, ObjectContent, ObjectSummary, Record, RequestId,
-    ShardId, ShardVerification, Timestamp,
+    BucketId, ClusterStatus, Condition, ControlRequest, ObjectContent, ObjectSummary, Record, Reply,
+    RequestId, ShardId, ShardRequest, ShardVerification, Timestamp,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -65,8 +65,18 @@ pub enum Operation {
     VerifyShard { shard_id: ShardId },
     /// Used by nodes: completes an unfinished deletion attempt, and never begins one. Returns `Done`.
     ResumeBucketDeletion { bucket: String, bucket_id: BucketId },
-    /// Used by nodes to follow the catalog. Returns `CatalogChanges`.
-    ListCatalogChanges { after_version: u64 },
+    /// Used by nodes and by operator commands: sends one idempotent request to the leader of a shard. Returns
+    /// `Reply`.
+    CallShard { shard_id: ShardId, request: Box<ShardRequest> },
+}
+
+impl From<ControlRequest> for Operation {
+    fn from(request: ControlRequest) -> Operation {
+        Operation::CallShard {
+            shard_id: ShardId::CONTROLLER,
+            request: Box::new(ShardRequest::Control(request)),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,5 +124,5 @@ pub enum Output {
     Shard(ShardId),
     Status(ClusterStatus),
     Verification(ShardVerification),
-    CatalogChanges(Vec<CatalogEntry>),
+    Reply(Box<Reply>),
 }

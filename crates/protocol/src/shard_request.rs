@@ -4,7 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BucketLayout, BucketState, ControlRequest, ObjectContent, ObjectSummary, Position, PositionRange, Uuid,
+    BucketLayout, BucketState, ControlRequest, ObjectContent, ObjectSummary, Position, PositionRange,
+    Reconfiguration, Uuid,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +99,8 @@ pub enum ShardRequest {
     Control(ControlRequest),
     /// Returns `VerificationStarted`. Each replica computes a digest of its rows at that log index.
     StartVerification,
+    /// Returns `Descriptor`: the applied one, once the change is applied or has been found to have no effect.
+    Reconfigure(Reconfiguration),
 }
 
 impl ShardRequest {

@@ -13,13 +13,64 @@ pub struct NodeInfo {
     pub address: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Replaces the voter on `from` by one on `to`, a node of the same zone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaMove {
+    pub from: NodeId,
+    pub to: NodeId,
+}
+
+/// Each shard replicates its own descriptor. Maps hold copies, which may be stale.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardDescriptor {
     pub id: ShardId,
-    /// Empty for the controller.
+    /// From 1. Increases with every change to another field. A map uses 0 for a shard that it knows only as
+    /// the `next_id` of another.
+    pub generation: u64,
+    /// Empty for the controller. The start never changes, and a split lowers the end.
     pub range: PositionRange,
+    /// The shard that starts at `range.end`. Following these from a stale descriptor finds any later split.
+    pub next_id: Option<ShardId>,
     /// The nodes of the voters, one per zone, in order of preference for leadership.
     pub nodes: Vec<NodeId>,
+    /// The leader completes it by itself: `to` then takes the index of `from` in `nodes`.
+    pub pending_move: Option<ReplicaMove>,
+    /// The node of a learner that is never promoted: the third copy while a zone is down.
+    pub extra_copy: Option<NodeId>,
+}
+
+/// Where a shard is split.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SplitPoint {
+    /// The first position of the child.
+    At(Position),
+    /// Where the leader estimates that half of the load is on each side.
+    MedianLoad,
+    /// Where the leader estimates that half of the bytes are on each side.
+    MedianSize,
+}
+
+/// A change to a [`ShardDescriptor`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardChange {
+    /// The child takes the upper part of the range, on the same nodes.
+    Split {
+        child_id: ShardId,
+        point: SplitPoint,
+    },
+    /// A permutation of `nodes`.
+    SetPreference(Vec<NodeId>),
+    StartMove(ReplicaMove),
+    /// Has no effect once the new replica votes.
+    CancelMove,
+    SetExtraCopy(Option<NodeId>),
+}
+
+/// Has no effect unless the shard's descriptor is at `generation`, so duplicates are harmless.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reconfiguration {
+    pub generation: u64,
+    pub change: ShardChange,
 }
 
 impl ShardDescriptor {
@@ -27,12 +78,18 @@ impl ShardDescriptor {
     pub fn get_successor(&self, leader: Option<NodeId>) -> Option<NodeId> {
         self.nodes.iter().copied().find(|&node_id| Some(node_id) != leader)
     }
+
+    /// Iterates over the nodes of the voters and the learners.
+    pub fn iter_replica_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let target = self.pending_move.map(|pending| pending.to);
+        self.nodes.iter().copied().chain(target).chain(self.extra_copy)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub cluster_id: ClusterId,
-    /// Increases with every change.
+    /// The controller's version. The map includes every change up to it, and may include later ones.
     pub version: u64,
     /// Sorted by ID.
     pub nodes: Vec<NodeInfo>,
@@ -54,5 +111,48 @@ impl ClusterMap {
     /// Iterates over the controller, then the object shards.
     pub fn iter_groups(&self) -> impl Iterator<Item = &ShardDescriptor> {
         std::iter::once(&self.controller).chain(&self.shards)
+    }
+
+    /// Merges a committed descriptor of any age. Shards never merge, so boundaries are only added, and the
+    /// order of calls does not matter. Returns whether the map has changed.
+    pub fn merge_descriptor(&mut self, mut descriptor: ShardDescriptor) -> bool {
+        if descriptor.id == ShardId::CONTROLLER {
+            let is_newer = descriptor.generation > self.controller.generation;
+            if is_newer {
+                self.controller = descriptor;
+            }
+            return is_newer;
+        }
+        let shard_count = self.shards.len();
+        let index = self.insert_boundary(&descriptor.range.start, descriptor.id);
+        if let Some(next_id) = descriptor.next_id {
+            self.insert_boundary(&descriptor.range.end, next_id);
+        }
+        let known = &mut self.shards[index];
+        let is_newer = descriptor.generation > known.generation;
+        if is_newer {
+            (descriptor.range, descriptor.next_id) = (known.range.clone(), known.next_id);
+            *known = descriptor;
+        }
+        is_newer || self.shards.len() > shard_count
+    }
+
+    /// Returns the index of the shard that starts at `start`. A new one is assumed to be on its parent's nodes.
+    fn insert_boundary(&mut self, start: &Position, id: ShardId) -> usize {
+        let index = self.find_shard_index(start);
+        let parent = &mut self.shards[index];
+        if parent.range.start >= *start {
+            return index;
+        }
+        let end = std::mem::replace(&mut parent.range.end, start.clone());
+        let child = ShardDescriptor {
+            id,
+            range: PositionRange { start: start.clone(), end },
+            next_id: parent.next_id.replace(id),
+            nodes: parent.nodes.clone(),
+            ..ShardDescriptor::default()
+        };
+        self.shards.insert(index + 1, child);
+        index + 1
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BucketState, CatalogEntry, ClusterId, ClusterMap, ControlResponse, EncodedRecord, NodeId, ReplicaStatus,
-    ScanResponse, ShardId, ShardRequest, WriteOutcome,
+    ScanResponse, ShardDescriptor, ShardId, ShardRequest, WriteOutcome,
 };
 
 /// Covers client messages, peer messages and heartbeats.
@@ -75,6 +75,7 @@ pub enum Reply {
     VerificationStarted {
         log_index: u64,
     },
+    Descriptor(Box<ShardDescriptor>),
     Pong,
     Map(Arc<ClusterMap>),
     CachedBucket(Option<Box<CatalogEntry>>),

@@ -40,8 +40,8 @@ impl Role {
             | Operation::GetObject { .. }
             | Operation::ListObjects(_)
             | Operation::LocateKey { .. }
-            | Operation::GetStatus
-            | Operation::ListCatalogChanges { .. } => Role::ReadOnly,
+            | Operation::GetStatus => Role::ReadOnly,
+            Operation::CallShard { request, .. } => get_required_role(request),
             // An outcome lookup fences the request ID, so it can abort another client's write.
             Operation::PutObject(_) | Operation::DeleteObject(_) | Operation::GetOutcome { .. } => {
                 Role::ReadWrite

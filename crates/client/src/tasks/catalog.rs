@@ -21,9 +21,6 @@ pub(crate) enum CatalogTask {
     },
     /// Holds the buckets of the pages so far.
     ListBuckets(Vec<BucketSummary>),
-    ListChanges {
-        after_version: u64,
-    },
     /// Bypasses the cache, because no shard is asked that could report a deleted bucket.
     LocateKey {
         bucket: String,
@@ -54,7 +51,6 @@ impl CatalogTask {
             CatalogTask::ListBuckets(buckets) => ControlRequest::ListBuckets {
                 start_after: buckets.last().map(|bucket| bucket.name.clone()).unwrap_or_default(),
             },
-            &CatalogTask::ListChanges { after_version } => ControlRequest::ListChanges { after_version },
             CatalogTask::LocateKey { bucket, .. } => ControlRequest::GetBucket { name: bucket.clone() },
         }
     }
@@ -76,7 +72,6 @@ impl CatalogTask {
                 }
                 Output::Buckets(std::mem::take(buckets))
             }
-            CatalogTask::ListChanges { .. } => Output::CatalogChanges(expect_entries(result)?),
             CatalogTask::LocateKey { bucket, key } => {
                 let info = expect_entry(result.reply)?.current.ok_or_else(|| build_no_such_bucket(bucket))?;
                 let map = context.get_map();

@@ -1,6 +1,7 @@
 //! One state machine per kind of operation. A task starts calls and catalog lookups, and consumes their
 //! results until it has an output.
 
+mod call;
 mod catalog;
 mod context;
 mod deletion;
@@ -17,6 +18,7 @@ use zonemeta_protocol::{
     Reply, RequestId,
 };
 
+use self::call::CallTask;
 use self::catalog::CatalogTask;
 pub(crate) use self::context::{Context, Progress, Wait};
 use self::deletion::DeletionTask;
@@ -47,6 +49,7 @@ pub(crate) type Step = Result<Option<Output>, Error>;
 pub(crate) enum Task {
     Object(ObjectTask),
     List(Box<ListTask>),
+    Call(CallTask),
     Catalog(CatalogTask),
     Deletion(DeletionTask),
     Status(StatusTask),
@@ -72,9 +75,7 @@ impl Task {
                 Task::Catalog(CatalogTask::CreateBucket { bucket, stripe_count, creation_token })
             }
             Operation::ListBuckets => Task::Catalog(CatalogTask::ListBuckets(Vec::new())),
-            Operation::ListCatalogChanges { after_version } => {
-                Task::Catalog(CatalogTask::ListChanges { after_version })
-            }
+            Operation::CallShard { shard_id, request } => Task::Call(CallTask::new(shard_id, request)),
             Operation::LocateKey { bucket, key } => Task::Catalog(CatalogTask::LocateKey { bucket, key }),
             Operation::DeleteBucket { bucket } => Task::Deletion(DeletionTask::new(bucket, None)),
             Operation::ResumeBucketDeletion { bucket, bucket_id } => {
@@ -89,6 +90,7 @@ impl Task {
         match self {
             Task::Object(task) => task.handle_event(context, event),
             Task::List(task) => task.handle_event(context, event),
+            Task::Call(task) => task.handle_event(context, event),
             Task::Catalog(task) => task.handle_event(context, event),
             Task::Deletion(task) => task.handle_event(context, event),
             Task::Status(task) => task.handle_event(context, event),

@@ -208,6 +208,7 @@ pub fn build_map() -> ClusterMap {
         id: ShardId(id),
         range: PositionRange { start: Position::from_slot(start), end: Position::from_slot(end) },
         nodes: [1, 2, 3].map(NodeId).into(),
+        ..ShardDescriptor::default()
     };
     let build_node =
         |id| NodeInfo { id: NodeId(id), zone: format!("zone-{id}"), address: format!("node-{id}:1") };

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use zonemeta_liveness::{DiskCondition, HEARTBEAT_INTERVAL, WorkerReport};
-use zonemeta_protocol::{Error, MonotonicTime, Operation, Output, ShardId};
+use zonemeta_protocol::{ControlRequest, ControlResponse, Error, MonotonicTime, Output, Reply, ShardId};
 use zonemeta_replication::LogRecord;
 use zonemeta_storage::{DiskSpace, StorageResult};
 
@@ -211,12 +211,14 @@ impl Worker {
 
     fn request_catalog_changes(&mut self) {
         self.maintenance.catalog_request_at = self.environment.now.monotonic + CATALOG_RETRY_INTERVAL;
-        let operation = Operation::ListCatalogChanges { after_version: self.catalog.get_version() };
+        let operation = ControlRequest::ListChanges { after_version: self.catalog.get_version() }.into();
         self.outbox.effects.push(Effect::RunOperation(operation));
     }
 
     pub(super) fn handle_operation_result(&mut self, result: Result<Output, Error>) {
-        let Ok(Output::CatalogChanges(changes)) = result else { return };
+        let Ok(Output::Reply(reply)) = result else { return };
+        let Reply::Control(response) = *reply else { return };
+        let ControlResponse::Entries(changes) = *response else { return };
         self.maintenance.catalog_request_at = self.environment.now.monotonic;
         if !changes.is_empty() {
             self.catalog.apply_changes(changes);

@@ -49,7 +49,7 @@ impl Shard {
     }
 
     pub fn with_range(range: PositionRange, seed: u64) -> Shard {
-        let descriptor = ShardDescriptor { id: ShardId(1), range, nodes: Vec::new() };
+        let descriptor = ShardDescriptor { id: ShardId(1), range, ..ShardDescriptor::default() };
         let settings = ObjectSettings { outcome_retention: Duration::from_millis(RETENTION_MS) };
         Shard {
             machine: ObjectMachine::new(&descriptor, &[], settings).unwrap(),

@@ -1,0 +1,27 @@
+//! What nodes report to the controller's planner, and what operators ask of it.
+
+use serde::{Deserialize, Serialize};
+
+/// What the leader of a shard has measured.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardLoad {
+    /// Lookups per second, with a scan counted as several. Only the leader serves them.
+    pub read_rate: u32,
+    /// Writes per second. Every replica applies them.
+    pub write_rate: u32,
+    pub size_bytes: u64,
+    /// False if the load is on a single key or a sequential tail, so that a split would not divide it.
+    pub is_load_divisible: bool,
+}
+
+/// What the operator wants of a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeMode {
+    #[default]
+    Active,
+    /// Keeps its replicas, but leads none and receives no new one. Its replicas are not rebuilt while it is down.
+    Drained,
+    /// Gives up all of its replicas, and then leaves the registry.
+    Decommissioning,
+}
