@@ -5,15 +5,18 @@
 
 mod assignment;
 mod copysets;
+mod input;
 mod leaders;
 mod slots;
 mod zones;
 
 use zonemeta_protocol::limits::validate_range;
 use zonemeta_protocol::{
-    ClusterId, ClusterMap, Error, NodeInfo, PositionRange, SLOT_COUNT, ShardDescriptor, ShardId,
+    Blocker, ClusterId, ClusterMap, Error, NodeId, NodeInfo, PlannedChange, PositionRange, SLOT_COUNT,
+    ShardDescriptor, ShardId,
 };
 
+pub use input::*;
 pub use zones::validate_nodes;
 
 const ZONE_COUNT: usize = 3;
@@ -52,4 +55,14 @@ pub fn plan_initial_map(
         .collect();
     let controller = describe_shard(ShardId::CONTROLLER, PositionRange::default(), copysets[0]);
     Ok(ClusterMap { cluster_id, version: 1, nodes, controller, shards })
+}
+
+/// Returns the next changes, most urgent first. Not implemented yet: the plan is empty.
+pub fn plan_changes(_input: &PlannerInput) -> Vec<PlannedChange> {
+    Vec::new()
+}
+
+/// Returns what keeps `node_ids` from reaching their modes in `input`. Not implemented yet.
+pub fn find_blockers(_input: &PlannerInput, _node_ids: &[NodeId]) -> Vec<Blocker> {
+    Vec::new()
 }

@@ -12,6 +12,8 @@ pub struct ShardLoad {
     pub size_bytes: u64,
     /// False if the load is on a single key or a sequential tail, so that a split would not divide it.
     pub is_load_divisible: bool,
+    /// True if every voter is live and its log is at most a few seconds behind the leader's.
+    pub are_voters_caught_up: bool,
 }
 
 /// What the operator wants of a node.

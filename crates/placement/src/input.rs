@@ -1,0 +1,75 @@
+//! The planner's input.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zonemeta_protocol::{ClusterMap, NodeId, NodeMode, ShardId, ShardLoad};
+
+#[derive(Clone, Debug)]
+pub struct PlannerInput {
+    pub map: Arc<ClusterMap>,
+    /// A node without an entry has the default state.
+    pub nodes: FxHashMap<NodeId, NodeState>,
+    /// Smoothed measurements. A shard must have no entry until it has been measured over its current range.
+    pub loads: FxHashMap<ShardId, ShardLoad>,
+    pub settings: PlannerSettings,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct NodeState {
+    pub mode: NodeMode,
+    pub health: NodeHealth,
+    /// 0 if unknown.
+    pub core_count: u16,
+    pub disk: Option<DiskSpace>,
+    /// Whether the node rejects requests for lack of capacity, so that its shards' rates understate demand.
+    pub is_overloaded: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum NodeHealth {
+    /// Not heard from yet, as after a controller failover. Such a node neither gains nor loses replicas.
+    #[default]
+    Unknown,
+    /// Live, and never seen down.
+    Live,
+    /// Live for this long, after having been down.
+    Recovered(Duration),
+    /// Down for this long.
+    Down(Duration),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    pub total_bytes: u64,
+    pub available_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PlannerSettings {
+    /// How long a node is down before its replicas are rebuilt in its zone.
+    pub node_repair_delay: Duration,
+    /// How long a zone is down before each shard gets an extra copy in another zone.
+    pub zone_repair_delay: Duration,
+    /// The most concurrent copies that a node sends, and the most that it receives. 0 pauses all copying.
+    pub max_copies_per_node: u32,
+    pub max_shard_size_bytes: u64,
+    /// Load causes no change while the busiest node's is below this, in lookups per second and core.
+    pub min_balanced_load: u32,
+    /// Bounds the size of a plan, and therefore of the map's deltas.
+    pub max_changes_per_round: usize,
+}
+
+impl Default for PlannerSettings {
+    fn default() -> Self {
+        Self {
+            node_repair_delay: Duration::from_secs(5 * 60),
+            zone_repair_delay: Duration::from_secs(15 * 60),
+            max_copies_per_node: 2,
+            max_shard_size_bytes: 4 << 30,
+            min_balanced_load: 2_000,
+            max_changes_per_round: 2_000,
+        }
+    }
+}
