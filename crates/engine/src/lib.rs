@@ -90,6 +90,10 @@ impl Engine for RocksEngine {
         Arc::new(RocksSnapshot::new(self))
     }
 
+    fn estimate_size_bytes(&self, start: &[u8], end: &[u8]) -> u64 {
+        self.database.get_approximate_sizes(&[rocksdb::Range::new(start, end.max(start))]).iter().sum()
+    }
+
     fn flush(&self) -> StorageResult<()> {
         self.database.flush().map_err(convert_error)
     }

@@ -61,6 +61,9 @@ pub trait Engine: RowReader {
     fn get_cached(&self, key: &[u8]) -> StorageResult<CachedRead>;
     /// Returns an immutable view of the current rows. Never waits for the disk.
     fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader>;
+    /// Returns the approximate stored size of the rows in `start..end`, which may include superseded rows.
+    /// Takes microseconds, and never waits for the disk.
+    fn estimate_size_bytes(&self, start: &[u8], end: &[u8]) -> u64;
     /// Blocks until every earlier write is durable.
     fn flush(&self) -> StorageResult<()>;
     /// Returns how far background work is behind: 0 for not at all, 1 or more when the node must stop

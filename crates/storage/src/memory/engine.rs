@@ -184,6 +184,11 @@ impl Engine for MemoryEngine {
         Arc::new(MemoryEngine::from_rows(state.rows.clone(), state.faults, state.random.random()))
     }
 
+    fn estimate_size_bytes(&self, start: &[u8], end: &[u8]) -> u64 {
+        let state = self.lock_state();
+        iter_range(&state.rows, start, end).map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+
     fn flush(&self) -> StorageResult<()> {
         let mut state = self.lock_state();
         if state.faults.failure == Some(EngineFailure::Io) {
