@@ -14,6 +14,9 @@ use crate::effect::JobResult;
 use crate::worker::NodeContext;
 use crate::{Effect, Job};
 
+/// Takes the log index that the request has waited for.
+type BuildReply = fn(&Replica, u64) -> Reply;
+
 pub(crate) struct Service {
     pub term: u64,
     machine: Box<dyn StateMachine>,
@@ -24,8 +27,8 @@ pub(crate) struct Service {
     pub proposal_samples: VecDeque<Sample>,
     /// The flow of the request that the machine is evaluating, which pays for the reads that it starts.
     current_flow: Option<Flow>,
-    /// The log index that each verification request waits for.
-    verifications: Vec<(u64, Ticket)>,
+    /// The requests that the replica serves without the machine, each with the log index that it waits for.
+    replica_requests: Vec<(u64, Ticket, BuildReply)>,
 }
 
 impl Service {
@@ -45,7 +48,7 @@ impl Service {
             next_ticket: 0,
             proposal_samples: VecDeque::new(),
             current_flow: None,
-            verifications: Vec::new(),
+            replica_requests: Vec::new(),
         })
     }
 
@@ -70,14 +73,29 @@ impl Service {
         self.next_ticket += 1;
         let flow = caller.charge.flow;
         self.callers.insert(ticket, caller);
-        if matches!(request, ShardRequest::StartVerification) {
-            self.verifications.push((replica.propose_verification(), ticket));
-            return Ok(());
+        let (log_index, build_reply): (_, BuildReply) = match request {
+            ShardRequest::StartVerification => {
+                (Ok(replica.propose_verification()), |_, log_index| Reply::VerificationStarted { log_index })
+            }
+            ShardRequest::Reconfigure(reconfiguration) => {
+                (replica.propose_reconfiguration(environment, reconfiguration), |replica, _| {
+                    Reply::Descriptor(Box::new(replica.get_descriptor().clone()))
+                })
+            }
+            request => {
+                self.current_flow = Some(flow);
+                return self.call_machine(environment, replica, outbox, |machine, context| {
+                    machine.handle_request(context, ticket, request)
+                });
+            }
+        };
+        match log_index {
+            Ok(log_index) => self.replica_requests.push((log_index, ticket, build_reply)),
+            Err(reason) => {
+                self.machine_effects.responses.push((ticket, Err(Rejection::InvalidArgument(reason))))
+            }
         }
-        self.current_flow = Some(flow);
-        self.call_machine(environment, replica, outbox, |machine, context| {
-            machine.handle_request(context, ticket, request)
-        })
+        Ok(())
     }
 
     /// Runs `call` and passes on the machine's effects.
@@ -97,10 +115,10 @@ impl Service {
         };
         let result = call(&mut *self.machine, &mut context);
         let MachineEffects { responses, reads, operations } = &mut self.machine_effects;
-        for (log_index, ticket) in
-            self.verifications.extract_if(.., |(index, _)| *index <= replica.get_applied_index())
+        for (log_index, ticket, build_reply) in
+            self.replica_requests.extract_if(.., |(index, ..)| *index <= replica.get_applied_index())
         {
-            responses.push((ticket, Ok(Reply::VerificationStarted { log_index })));
+            responses.push((ticket, Ok(build_reply(replica, log_index))));
         }
         for (ticket, response) in responses.drain(..) {
             // The caller is gone if it was dismissed while the lease had lapsed.

@@ -1,6 +1,7 @@
 //! The content of a log entry. The entry that a new leader appends is empty.
 
 use serde::{Deserialize, Serialize};
+use zonemeta_protocol::ShardDescriptor;
 
 use crate::membership::MembershipChange;
 
@@ -18,4 +19,13 @@ pub(crate) enum Command<'a> {
     Verify,
     /// Changes nothing. Its commit shows that a majority has synced the commit of the preceding promotion.
     ConfirmPromotion,
+    /// Leaves the range as it is.
+    SetDescriptor(ShardDescriptor),
+}
+
+impl Command<'_> {
+    /// Whether the command changes the descriptor or the membership.
+    pub fn is_reconfiguration(&self) -> bool {
+        !matches!(self, Command::ChangeRows { .. } | Command::Verify | Command::ConfirmPromotion)
+    }
 }

@@ -12,6 +12,7 @@ mod elections;
 mod harness;
 mod leases;
 mod load;
+mod preference;
 mod replacement;
 mod slow_disks;
 mod writes;

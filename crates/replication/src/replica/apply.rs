@@ -39,6 +39,7 @@ impl Replica {
                 Command::ChangeMembership(change) => {
                     batches.push(self.apply_membership_change(environment, change))
                 }
+                Command::SetDescriptor(descriptor) => batches.push(self.apply_descriptor(descriptor)),
                 Command::ConfirmPromotion => self.confirm_promotion(),
                 Command::Verify => {
                     self.write_applied_rows(environment, &mut batches)?;

@@ -8,6 +8,7 @@ mod election;
 mod leadership;
 mod persistence;
 mod preference;
+mod reconfiguration;
 mod replacement;
 mod snapshot_receiver;
 mod snapshot_sender;
@@ -157,6 +158,8 @@ impl Replica {
         let mut entry = Entry { data: codec::encode(command).into_boxed_slice().into(), ..Entry::default() };
         if matches!(command, Command::ChangeMembership(_)) {
             entry.entry_type = EntryType::EntryConfChangeV2;
+        }
+        if command.is_reconfiguration() {
             raft.pending_conf_index = index;
         }
         assert!(raft.append_entry(&mut [entry]), "the size of uncommitted entries has no limit");

@@ -6,6 +6,7 @@
 mod disk;
 mod machine;
 mod network;
+mod reconfiguration;
 mod requests;
 
 use std::collections::BTreeMap;

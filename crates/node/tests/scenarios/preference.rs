@@ -1,0 +1,32 @@
+//! Changes to a shard's order of preference.
+
+use zonemeta_protocol::{Reconfiguration, Rejection, Reply, ShardChange, ShardRequest};
+
+use crate::harness::*;
+
+#[test]
+fn follow_new_preference_with_leader_and_successor() {
+    let (mut cluster, [first, second, third]) = Cluster::start();
+    let descriptor = cluster.reconfigure_shard(SHARD, ShardChange::SetPreference(vec![third, second, first]));
+    assert_eq!((descriptor.generation, descriptor.nodes), (2, vec![third, second, first]));
+    cluster.write_until(5 * MILLISECOND, |cluster| cluster.find_leader(SHARD) == Some(third));
+    cluster[second].cycle_power();
+    cluster.run_for(2 * SECOND);
+    cluster[third].power_off();
+    assert_eq!(cluster.wait_for_leader(SHARD), second);
+}
+
+#[test]
+fn ignore_reconfiguration_of_other_generation_and_reject_nonsense() {
+    let (mut cluster, [first, second, third]) = Cluster::start();
+    let before = cluster.read_descriptor(SHARD);
+    let mut set_preference = |generation, nodes| {
+        let change = ShardChange::SetPreference(nodes);
+        cluster.call_leader(SHARD, ShardRequest::Reconfigure(Reconfiguration { generation, change }))
+    };
+    assert_eq!(set_preference(2, vec![second, first, third]), Ok(Reply::Descriptor(Box::new(before))));
+    for nodes in [vec![], vec![first, first, second], vec![first, second, third, third]] {
+        let result = set_preference(1, nodes);
+        assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "got {result:?}");
+    }
+}
