@@ -9,14 +9,16 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zonemeta_liveness::DiskHistory;
 use zonemeta_protocol::{ClusterMap, DiskId, NodeId, codec};
 use zonemeta_storage::{DiskSpace, FileSystem, StorageError, StorageResult};
 
-/// Covers the identity file, the log records and the rows.
+/// Covers the identity and map files, the log records and the rows.
 const FORMAT_VERSION: u32 = 2;
 const IDENTITY_FILE_NAME: &str = "identity";
+const MAP_FILE_NAME: &str = "map";
 const DISK_DIRECTORY_PREFIX: &str = "disk-";
 
 /// The outcome of the cluster's one bootstrap.
@@ -56,7 +58,7 @@ impl Disk {
         let [disk_id, spare_disk_id] = random_ids.map(DiskId);
         let identity = Identity { node_id, disk_id, genesis: None, history: DiskHistory::default() };
         let mut disk = Disk { fs, directory, identity, spare_disk_id };
-        match disk.read_identity() {
+        match disk.read_file::<Identity>(IDENTITY_FILE_NAME) {
             Ok(identity) if identity.node_id != node_id => {
                 let message = format!(
                     "{} belongs to node {}; the configured id is {node_id}",
@@ -75,27 +77,47 @@ impl Disk {
         Ok(disk)
     }
 
-    /// The file is a CRC-32 of the rest, the format version and the encoded identity.
-    fn read_identity(&self) -> StorageResult<Identity> {
-        let path = self.directory.join(IDENTITY_FILE_NAME);
+    /// The file is a CRC-32 of the rest, the format version and the encoded value.
+    fn read_file<T: DeserializeOwned>(&self, name: &str) -> StorageResult<T> {
+        let path = self.directory.join(name);
         let bytes = self.fs.read_file(&path)?;
         let (_, body) = bytes
             .split_first_chunk()
             .filter(|(checksum, body)| u32::from_le_bytes(**checksum) == crc32fast::hash(body))
             .ok_or_else(|| StorageError::Corruption(format!("{} fails its checksum", path.display())))?;
-        let (version, encoded_identity): (u32, _) = codec::decode_prefix(body)?;
+        let (version, encoded_value): (u32, _) = codec::decode_prefix(body)?;
         if version != FORMAT_VERSION {
             let message =
                 format!("{} has version {version}; this build reads {FORMAT_VERSION}", path.display());
             return Err(StorageError::UnsupportedFormat(message));
         }
-        Ok(codec::decode(encoded_identity)?)
+        Ok(codec::decode(encoded_value)?)
+    }
+
+    fn write_file(&self, name: &str, value: &impl Serialize) -> StorageResult<()> {
+        let body = codec::encode(&(FORMAT_VERSION, value));
+        let bytes = [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat();
+        Ok(self.fs.replace_file(&self.directory.join(name), &bytes)?)
     }
 
     pub(crate) fn write_identity(&self) -> StorageResult<()> {
-        let body = codec::encode(&(FORMAT_VERSION, &self.identity));
-        let bytes = [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat();
-        Ok(self.fs.replace_file(&self.directory.join(IDENTITY_FILE_NAME), &bytes)?)
+        self.write_file(IDENTITY_FILE_NAME, &self.identity)
+    }
+
+    /// Returns the stored map, or that of `genesis` if there is none. The controller supplies what it lacks.
+    pub(crate) fn read_map(&self, genesis: &Genesis) -> StorageResult<ClusterMap> {
+        match self.read_file::<ClusterMap>(MAP_FILE_NAME) {
+            Ok(map) if map.cluster_id == genesis.map.cluster_id => return Ok(map),
+            Ok(_) => {}
+            Err(StorageError::Corruption(reason)) => tracing::error!(reason, "ignoring the stored map"),
+            Err(StorageError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+        Ok(genesis.map.clone())
+    }
+
+    pub(crate) fn write_map(&self, map: &ClusterMap) -> StorageResult<()> {
+        self.write_file(MAP_FILE_NAME, map)
     }
 
     /// Makes the next [`crate::open_node`] start with an empty log and engine under a new disk ID.

@@ -1,4 +1,4 @@
-//! How a node with an empty disk finds its cluster, or helps to bootstrap it.
+//! How a node with an empty disk finds its cluster, or helps to bootstrap it. Any member admits a registered node.
 //!
 //! The initial node with the lowest ID coordinates. It creates the cluster only when every other initial node
 //! has consented to its current proposal, and a node that belongs to a cluster never consents. A node that
@@ -13,7 +13,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{ClusterId, DiskId, NodeId};
+use zonemeta_protocol::{ClusterId, ClusterMap, DiskId, NodeId, NodeInfo, ShardDescriptor};
 use zonemeta_storage::StorageResult;
 
 use crate::disk::{Disk, Genesis};
@@ -37,10 +37,18 @@ pub(crate) enum JoinMessage {
     Response {
         nonce: u64,
         genesis: Arc<Genesis>,
+        /// The member's registry and controller, with which the node can fetch the rest of the map.
+        nodes: Vec<NodeInfo>,
+        controller: Box<ShardDescriptor>,
     },
 }
 
 impl JoinMessage {
+    pub fn build_response(nonce: u64, genesis: Arc<Genesis>, map: &ClusterMap) -> JoinMessage {
+        let (nodes, controller) = (map.nodes.clone(), Box::new(map.controller.clone()));
+        JoinMessage::Response { nonce, genesis, nodes, controller }
+    }
+
     pub fn into_frame(self) -> PeerFrame {
         PeerFrame(FrameBody::Join(self))
     }
@@ -119,7 +127,10 @@ impl Joiner {
                     self.bootstrap_cluster()?;
                 }
             }
-            JoinMessage::Response { nonce, genesis } if nonce == self.nonce => self.join_cluster(genesis)?,
+            JoinMessage::Response { nonce, genesis, nodes, controller } if nonce == self.nonce => {
+                let map = ClusterMap { nodes, controller: *controller, ..genesis.map.clone() };
+                self.join_cluster(genesis, &map)?;
+            }
             _ => {}
         }
         Ok(Vec::new())
@@ -133,16 +144,19 @@ impl Joiner {
             *shards_per_node,
         )
         .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error.message))?;
-        self.join_cluster(Arc::new(Genesis { map, disk_ids: self.consents.clone() }))
+        self.join_cluster(Arc::new(Genesis { map: map.clone(), disk_ids: self.consents.clone() }), &map)
     }
 
-    fn join_cluster(&mut self, genesis: Arc<Genesis>) -> StorageResult<()> {
+    fn join_cluster(&mut self, genesis: Arc<Genesis>, map: &ClusterMap) -> StorageResult<()> {
         let node_id = self.settings.node_id;
-        if genesis.map.find_node(node_id).is_none() {
+        if map.find_node(node_id).is_none() {
             let message = format!("id is {node_id}, but cluster {} has no such node", genesis.map.cluster_id);
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message).into());
         }
         tracing::info!(cluster_id = genesis.map.cluster_id.0, "joined the cluster");
+        if *map != genesis.map {
+            self.disk.write_map(map)?;
+        }
         self.disk.identity.genesis = Some(genesis);
         self.disk.write_identity()
     }

@@ -15,6 +15,7 @@ mod peer_frame;
 mod service;
 mod settings;
 mod shard;
+mod shared_map;
 mod worker;
 
 pub use admission::Gate;
@@ -25,5 +26,6 @@ pub use log_writer::LogWriter;
 pub use open::{Node, OpenEngine, Opened, open_node};
 pub use peer_frame::{MAX_PEER_FRAME_BYTES, PeerFrame, find_shard_worker};
 pub use settings::NodeSettings;
+pub use shared_map::SharedMap;
 pub use worker::{Worker, WorkerStatistics, get_worker_index};
 pub use zonemeta_replication::ReplicationSettings;

@@ -9,14 +9,13 @@ use std::sync::atomic::AtomicUsize;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zonemeta_liveness::Liveness;
-use zonemeta_protocol::ClusterMap;
 use zonemeta_replication::{Environment, LogReplay, create_initial_replicas, has_replicas};
 use zonemeta_storage::{Engine, FileSystem, SharedLog, StorageError, StorageResult};
 
 use crate::disk::Genesis;
 use crate::peer_frame::find_shard_worker;
 use crate::worker::NodeContext;
-use crate::{Disk, Joiner, LogWriter, NodeSettings, Worker};
+use crate::{Disk, Joiner, LogWriter, NodeSettings, SharedMap, Worker};
 
 /// Opens the engine in a directory, and creates it if the directory is empty.
 pub type OpenEngine<'a> = &'a dyn Fn(&Path) -> StorageResult<Arc<dyn Engine>>;
@@ -28,7 +27,7 @@ pub enum Opened {
 }
 
 pub struct Node {
-    pub map: Arc<ClusterMap>,
+    pub map: Arc<SharedMap>,
     pub liveness: Liveness,
     pub workers: Vec<Worker>,
     pub log: LogWriter,
@@ -110,7 +109,7 @@ fn recover_node(
     disk.write_identity()?;
     let liveness =
         Liveness::new(genesis.map.cluster_id, node_id, disk.identity.history.clone(), peers, worker_count);
-    let map = Arc::new(override_addresses(genesis.map.clone(), settings));
+    let map = Arc::new(SharedMap::new(disk.read_map(&genesis)?, settings.initial_nodes.clone()));
     let context = Arc::new(NodeContext {
         settings: settings.clone(),
         genesis,
@@ -121,18 +120,10 @@ fn recover_node(
     });
     let create_worker = |(index, replicas)| {
         let (settings, view) = (settings.replication.clone(), liveness.get_view());
-        let environment = Environment::new(node_id, disk_id, settings, engine.clone(), view, rng.random());
+        let environment =
+            Environment::new(node_id, disk_id, settings, engine.clone(), view, map.get_map(), rng.random());
         Worker::new(index, context.clone(), environment, position, replicas)
     };
     let workers = replicas.into_iter().enumerate().map(create_worker).collect();
     Ok(Node { map, liveness, workers, log: LogWriter::new(log, worker_count), engine, disk })
-}
-
-fn override_addresses(mut map: ClusterMap, settings: &NodeSettings) -> ClusterMap {
-    for node in &mut map.nodes {
-        if let Some(configured) = settings.initial_nodes.iter().find(|configured| configured.id == node.id) {
-            node.address.clone_from(&configured.address);
-        }
-    }
-    map
 }

@@ -1,6 +1,7 @@
 //! A leader's state machine for one term, with the requests that it has not answered yet.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use zonemeta_controller::ControlMachine;
@@ -35,7 +36,7 @@ impl Service {
     pub fn new(node: &NodeContext, replica: &Replica, term: u64) -> StorageResult<Service> {
         let (descriptor, state) = (replica.get_descriptor(), replica.get_machine_state());
         let machine: Box<dyn StateMachine> = if descriptor.id == ShardId::CONTROLLER {
-            Box::new(ControlMachine::new(node.map.clone(), state)?)
+            Box::new(ControlMachine::new(Arc::new(node.genesis.map.clone()), state)?)
         } else {
             let settings = ObjectSettings { outcome_retention: node.settings.outcome_retention };
             Box::new(ObjectMachine::new(descriptor, state, settings)?)

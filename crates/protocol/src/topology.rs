@@ -98,7 +98,45 @@ pub struct ClusterMap {
     pub shards: Vec<ShardDescriptor>,
 }
 
+/// The changes to the map after some version.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapDelta {
+    /// The version of the last change included.
+    pub version: u64,
+    pub added_nodes: Vec<NodeInfo>,
+    /// Their IDs are never used again.
+    pub removed_nodes: Vec<NodeId>,
+    pub descriptors: Vec<ShardDescriptor>,
+}
+
 impl ClusterMap {
+    /// `delta` must start at or before this map's version.
+    pub fn apply_delta(&mut self, delta: MapDelta) {
+        if delta.version <= self.version {
+            return;
+        }
+        self.version = delta.version;
+        for node in delta.added_nodes {
+            if let Err(index) = self.nodes.binary_search_by_key(&node.id, |node| node.id) {
+                self.nodes.insert(index, node);
+            }
+        }
+        self.nodes.retain(|node| !delta.removed_nodes.contains(&node.id));
+        self.merge_descriptors(delta.descriptors);
+    }
+
+    /// Like [`ClusterMap::merge_descriptor`] for each, in one pass over the map.
+    pub fn merge_descriptors(&mut self, mut descriptors: Vec<ShardDescriptor>) {
+        descriptors.sort_by(|left, right| left.range.start.cmp(&right.range.start));
+        let mut remaining = std::mem::take(&mut self.shards).into_iter().peekable();
+        for descriptor in descriptors {
+            let end = &descriptor.range.end;
+            self.shards.extend(std::iter::from_fn(|| remaining.next_if(|shard| shard.range.start <= *end)));
+            self.merge_descriptor(descriptor);
+        }
+        self.shards.extend(remaining);
+    }
+
     pub fn find_node(&self, node_id: NodeId) -> Option<&NodeInfo> {
         self.nodes.binary_search_by_key(&node_id, |node| node.id).ok().map(|index| &self.nodes[index])
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use zonemeta_liveness::LivenessView;
-use zonemeta_protocol::{DiskId, MonotonicTime, NodeId, Now, ShardId, codec};
+use zonemeta_protocol::{ClusterMap, DiskId, MonotonicTime, NodeId, Now, ShardId, codec};
 use zonemeta_storage::{Engine, StorageResult};
 
 use crate::{JobOutput, LogRecord, RepairPacer, ReplicaId, ShardMessage};
@@ -59,6 +59,8 @@ pub struct Environment {
     pub engine: Arc<dyn Engine>,
     pub now: Now,
     pub view: Arc<LivenessView>,
+    /// The node's copy. It may be stale, and may lack shards that the node holds.
+    pub map: Arc<ClusterMap>,
     /// As from [`Engine::get_write_pressure`], and raised by checkpoints that are overdue.
     pub write_pressure: f64,
 
@@ -88,6 +90,7 @@ impl Environment {
         settings: ReplicationSettings,
         engine: Arc<dyn Engine>,
         view: Arc<LivenessView>,
+        map: Arc<ClusterMap>,
         seed: u64,
     ) -> Environment {
         Environment {
@@ -98,6 +101,7 @@ impl Environment {
             engine,
             now: Now::default(),
             view,
+            map,
             write_pressure: 0.0,
             messages: Vec::new(),
             jobs: Vec::new(),

@@ -20,11 +20,16 @@ const MAX_DATAGRAM_BYTES: usize = 1 << 16;
 /// A flood of datagrams cannot keep the thread from sending its own.
 const MAX_DATAGRAMS_PER_ROUND: usize = 256;
 const RESOLUTION_INTERVAL: Duration = Duration::from_secs(2);
+/// A peer that has had no heartbeat for this long is forgotten.
+const DESTINATION_TIMEOUT: Duration = Duration::from_secs(60);
+const MAX_QUEUED_RESOLUTIONS: usize = 256;
 
 struct Destination {
     /// `None` until the peer's name has resolved.
     address: Option<SocketAddr>,
     delay: Duration,
+    /// When the registry and the name were last consulted.
+    refreshed_at: MonotonicTime,
 }
 
 pub(crate) struct HeartbeatSocket {
@@ -32,6 +37,7 @@ pub(crate) struct HeartbeatSocket {
     codec: HeartbeatCodec,
     environment: Arc<Environment>,
     destinations: BTreeMap<NodeId, Destination>,
+    resolution_requests: Sender<NodeInfo>,
     resolutions: Receiver<(NodeId, SocketAddr)>,
     /// In order of send time, because every injected delay is the same.
     delayed: VecDeque<(MonotonicTime, SocketAddr, Vec<u8>)>,
@@ -49,27 +55,38 @@ impl HeartbeatSocket {
         socket: UdpSocket,
         codec: HeartbeatCodec,
         environment: Arc<Environment>,
-        peer_ids: impl Iterator<Item = NodeId>,
     ) -> anyhow::Result<HeartbeatSocket> {
-        let (mut destinations, mut named_peers) = (BTreeMap::new(), Vec::new());
-        for peer_id in peer_ids {
-            let peer = environment.config.find_node(peer_id);
-            let peer =
-                peer.with_context(|| format!("node {peer_id} of the cluster is missing from [[nodes]]"))?;
-            let address = peer.address.parse().ok();
-            named_peers.extend(address.is_none().then(|| peer.clone()));
-            destinations.insert(
-                peer_id,
-                Destination { address, delay: environment.config.get_send_delay(&peer.zone) },
-            );
+        let (resolution_requests, requests) = crossbeam_channel::bounded(MAX_QUEUED_RESOLUTIONS);
+        let (sender, resolutions) = crossbeam_channel::bounded(MAX_QUEUED_RESOLUTIONS);
+        let is_ipv6 = socket.local_addr()?.is_ipv6();
+        spawn_thread("resolver".into(), move || resolve_peers(&requests, is_ipv6, &sender))?;
+        Ok(HeartbeatSocket {
+            socket,
+            codec,
+            environment,
+            destinations: BTreeMap::new(),
+            resolution_requests,
+            resolutions,
+            delayed: VecDeque::new(),
+            buffer: vec![0; MAX_DATAGRAM_BYTES],
+        })
+    }
+
+    /// Returns the address of a peer and the delay to inject, or `None` while the address is unknown.
+    fn find_destination(&mut self, now: MonotonicTime, peer_id: NodeId) -> Option<(SocketAddr, Duration)> {
+        let known = self.destinations.get(&peer_id);
+        if let Some(known) = known.filter(|known| now - known.refreshed_at < RESOLUTION_INTERVAL) {
+            return Some((known.address?, known.delay));
         }
-        let (sender, resolutions) = crossbeam_channel::bounded(named_peers.len());
-        if !named_peers.is_empty() {
-            let is_ipv6 = socket.local_addr()?.is_ipv6();
-            spawn_thread("resolver".into(), move || resolve_peers(&named_peers, is_ipv6, &sender))?;
-        }
-        let (delayed, buffer) = (VecDeque::new(), vec![0; MAX_DATAGRAM_BYTES]);
-        Ok(HeartbeatSocket { socket, codec, environment, destinations, resolutions, delayed, buffer })
+        let peer = self.environment.find_node(peer_id)?;
+        let delay = self.environment.config.get_send_delay(&peer.zone);
+        let address = peer.address.parse().ok().or_else(|| {
+            _ = self.resolution_requests.try_send(peer);
+            known?.address
+        });
+        self.destinations.retain(|_, destination| now - destination.refreshed_at < DESTINATION_TIMEOUT);
+        self.destinations.insert(peer_id, Destination { address, delay, refreshed_at: now });
+        Some((address?, delay))
     }
 
     /// Passes the authentic heartbeats that have arrived to `handle_heartbeat`.
@@ -90,8 +107,7 @@ impl HeartbeatSocket {
         }
         let now = read_monotonic_clock();
         for heartbeat in heartbeats {
-            let Some(&Destination { address: Some(address), delay }) = self.destinations.get(&heartbeat.to)
-            else {
+            let Some((address, delay)) = self.find_destination(now, heartbeat.to) else {
                 continue;
             };
             let datagram = self.codec.encode_datagram(heartbeat);
@@ -119,18 +135,16 @@ impl HeartbeatSocket {
 
 /// A peer whose name fails to resolve keeps its previous address.
 fn resolve_peers(
-    peers: &[NodeInfo],
+    requests: &Receiver<NodeInfo>,
     is_ipv6: bool,
     resolutions: &Sender<(NodeId, SocketAddr)>,
 ) -> anyhow::Result<()> {
     loop {
-        for peer in peers {
-            let mut addresses = peer.address.to_socket_addrs().into_iter().flatten();
-            match addresses.find(|address| address.is_ipv6() == is_ipv6) {
-                Some(address) => resolutions.send((peer.id, address))?,
-                None => tracing::warn!("cannot resolve {:?}, the address of node {}", peer.address, peer.id),
-            }
+        let peer = requests.recv()?;
+        let mut addresses = peer.address.to_socket_addrs().into_iter().flatten();
+        match addresses.find(|address| address.is_ipv6() == is_ipv6) {
+            Some(address) => resolutions.send((peer.id, address))?,
+            None => tracing::warn!("cannot resolve {:?}, the address of node {}", peer.address, peer.id),
         }
-        std::thread::sleep(RESOLUTION_INTERVAL);
     }
 }

@@ -1,10 +1,11 @@
 //! The state that a node's threads share.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 
 use zonemeta_engine::SharedScheduler;
-use zonemeta_protocol::{ClusterId, Hello, WIRE_VERSION};
+use zonemeta_node::SharedMap;
+use zonemeta_protocol::{ClusterId, Hello, NodeId, NodeInfo, WIRE_VERSION};
 use zonemeta_transport::TlsContext;
 
 use crate::NodeConfig;
@@ -23,6 +24,18 @@ pub(crate) struct Environment {
     pub log_limiter: LogLimiter,
     /// Set by the first SIGTERM or SIGINT.
     pub is_draining: AtomicBool,
+    /// Set once the node is a member.
+    pub map: OnceLock<Arc<SharedMap>>,
+}
+
+impl Environment {
+    /// Consults the registry, or the configuration until the node has joined.
+    pub fn find_node(&self, node_id: NodeId) -> Option<NodeInfo> {
+        match self.map.get() {
+            Some(map) => map.get_map().find_node(node_id).cloned(),
+            None => self.config.find_node(node_id).cloned(),
+        }
+    }
 }
 
 /// Lasts for one phase: joining, or membership. Connections do not outlive it, so a member's peer frames

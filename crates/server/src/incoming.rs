@@ -36,8 +36,10 @@ async fn receive_peer_frames(
     from: NodeId,
     mut connection: Connection,
 ) -> Result<Infallible, TransportError> {
-    if host.environment.config.find_node(from).is_none() {
-        let message = format!("the remote node_id is {from}; expected the id of an entry in [[nodes]]");
+    if host.environment.find_node(from).is_none() {
+        let message = format!(
+            "the remote node_id is {from}; expected an initial node, or one that `zonemeta admin add-node` registered"
+        );
         return Err(TransportError::Unauthenticated(message));
     }
     connection.reader.set_max_frame_bytes(MAX_PEER_FRAME_BYTES);

@@ -42,8 +42,9 @@ pub(crate) fn run_member(
 ) -> anyhow::Result<()> {
     let Node { map, liveness, workers, log, engine, disk } = node;
     let worker_count = workers.len();
-    tracing::info!(cluster_id = %map.cluster_id, worker_count, "serving as a member of the cluster");
-    let host = Arc::new(Host::new(environment.clone(), Some(map.cluster_id), worker_count));
+    let cluster_id = environment.map.get_or_init(|| map).get_map().cluster_id;
+    tracing::info!(%cluster_id, worker_count, "serving as a member of the cluster");
+    let host = Arc::new(Host::new(environment.clone(), Some(cluster_id), worker_count));
     let terminator = Arc::new(Terminator::new(disk));
 
     let (log_sender, commands) = crossbeam_channel::unbounded();
@@ -54,10 +55,7 @@ pub(crate) fn run_member(
     })?;
 
     let (report_sender, reports) = crossbeam_channel::bounded(QUEUED_REPORTS_PER_WORKER * worker_count);
-    let view = liveness.get_view();
-    let peer_ids = view.peers.iter().map(|peer| peer.node_id);
-    let socket =
-        HeartbeatSocket::new(sockets.heartbeat_socket, sockets.heartbeat_codec, environment, peer_ids)?;
+    let socket = HeartbeatSocket::new(sockets.heartbeat_socket, sockets.heartbeat_codec, environment)?;
     let (liveness_host, liveness_terminator) = (host.clone(), terminator.clone());
     spawn_thread("liveness".into(), move || {
         run_liveness(liveness, socket, &reports, &liveness_host, &liveness_terminator)

@@ -60,7 +60,7 @@ impl PeerConnections {
     }
 
     fn dial_and_send(&mut self, to: NodeId, frame: &PeerFrame) -> Result<usize, SendError> {
-        let peer = self.host.environment.config.find_node(to).ok_or(SendError::Closed)?.clone();
+        let peer = self.host.environment.find_node(to).ok_or(SendError::Closed)?;
         let (sender, writer) = create_frame_queue(SEND_QUEUE_BYTES);
         let result = sender.send_message(frame);
         self.connections.insert(to, PeerConnection { sender, dialed_at: read_monotonic_clock() });

@@ -54,6 +54,7 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         max_client_count: raise_descriptor_limit(),
         log_limiter: LogLimiter::default(),
         is_draining: false.into(),
+        map: Default::default(),
     });
     install_handlers(environment.clone())?;
     let client = start_http(environment.clone(), http_listener)?;

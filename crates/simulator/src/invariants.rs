@@ -83,11 +83,11 @@ impl World {
 
     fn check_maps(&mut self) -> CheckResult {
         for member in self.machines.iter().filter_map(|machine| machine.get_member()) {
-            let cluster_id = self.invariants.map.get_or_insert_with(|| member.map.clone()).cluster_id;
-            if member.map.cluster_id != cluster_id {
+            let cluster_id = self.invariants.map.get_or_insert_with(|| member.map.get_map()).cluster_id;
+            if member.map.get_map().cluster_id != cluster_id {
                 return Err(format!(
                     "cluster {} bootstrapped after cluster {cluster_id}",
-                    member.map.cluster_id
+                    member.map.get_map().cluster_id
                 ));
             }
         }

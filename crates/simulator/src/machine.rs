@@ -49,7 +49,7 @@ pub enum Process {
 }
 
 pub struct Member {
-    pub map: Arc<ClusterMap>,
+    pub map: Arc<zonemeta_node::SharedMap>,
     pub engine: Arc<dyn Engine>,
     pub disk: Disk,
     pub workers: Vec<WorkerThread>,

@@ -34,7 +34,8 @@ pub(super) struct Maintenance {
 
 impl Maintenance {
     pub fn new(worker_index: usize, node: &NodeContext) -> Maintenance {
-        let groups = node.map.iter_groups().filter(|group| {
+        let map = node.map.get_map();
+        let groups = map.iter_groups().filter(|group| {
             group.nodes.contains(&node.settings.node_id)
                 && find_shard_worker(group.id, node.settings.worker_count) == worker_index
         });
@@ -59,6 +60,7 @@ impl Worker {
     pub(super) fn handle_tick(&mut self) -> StorageResult<()> {
         let now = self.environment.now.monotonic;
         self.maintenance.tick_at = now + HEARTBEAT_INTERVAL;
+        self.environment.map = self.node.map.get_map();
         self.environment.write_pressure =
             self.environment.engine.get_write_pressure()?.max(self.log.compute_replay_pressure());
         self.batching.handle_tick(self.node.settings.busy_message_count);

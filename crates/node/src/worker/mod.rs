@@ -12,7 +12,7 @@ use std::sync::atomic::AtomicUsize;
 use rustc_hash::FxHashMap;
 use zonemeta_controller::CatalogCache;
 use zonemeta_liveness::{Incarnation, LivenessView, Witness};
-use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, Now, ReplicaStatus, ShardId};
+use zonemeta_protocol::{MonotonicTime, NodeId, Now, ReplicaStatus, ShardId};
 use zonemeta_replication::{Environment, RecoveredReplica, Replica};
 use zonemeta_storage::{LogPosition, StorageResult};
 
@@ -24,13 +24,13 @@ use crate::checkpoint::LogProgress;
 use crate::disk::Genesis;
 use crate::effect::JobResult;
 use crate::shard::Shard;
-use crate::{Disk, Effect, Input, Job, NodeSettings};
+use crate::{Disk, Effect, Input, Job, NodeSettings, SharedMap};
 
 /// What the workers of a node share.
 pub(crate) struct NodeContext {
     pub settings: NodeSettings,
     pub genesis: Arc<Genesis>,
-    pub map: Arc<ClusterMap>,
+    pub map: Arc<SharedMap>,
     pub disk: Disk,
     pub incarnation: Incarnation,
     /// The workers that do not hold all of their voters yet.

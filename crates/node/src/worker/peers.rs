@@ -26,8 +26,11 @@ impl Worker {
                     messages.into_iter().try_for_each(|message| self.handle_message(from, message))?;
                 }
             }
-            FrameBody::Join(JoinMessage::Request { nonce, .. }) => {
-                let frame = JoinMessage::Response { nonce, genesis: self.node.genesis.clone() }.into_frame();
+            FrameBody::Join(JoinMessage::Request { nonce, .. })
+                if self.environment.map.find_node(from).is_some() =>
+            {
+                let genesis = self.node.genesis.clone();
+                let frame = JoinMessage::build_response(nonce, genesis, &self.environment.map).into_frame();
                 self.outbox.effects.push(Effect::Send { to: from, frame });
             }
             FrameBody::Join(_) => {}

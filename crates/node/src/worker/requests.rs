@@ -63,7 +63,7 @@ impl Worker {
                 return turn.map_or(Ok(()), |turn| self.handle_turn(turn));
             }
             RequestBody::Ping => Reply::Pong,
-            RequestBody::GetMap => Reply::Map(self.node.map.clone()),
+            RequestBody::GetMap => Reply::Map(self.environment.map.clone()),
             RequestBody::GetCachedBucket { name } => {
                 Reply::CachedBucket(self.catalog.get_entry(&name).cloned().map(Box::new))
             }

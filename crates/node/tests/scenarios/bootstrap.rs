@@ -7,7 +7,7 @@ use crate::harness::*;
 const COORDINATOR: NodeId = NODE_IDS[0];
 
 fn find_cluster_id(cluster: &Cluster, node_id: NodeId) -> Option<ClusterId> {
-    cluster[node_id].get_node().map(|node| node.map.cluster_id)
+    cluster[node_id].get_node().map(|node| node.map.get_map().cluster_id)
 }
 
 fn assert_single_cluster(cluster: &mut Cluster) -> ClusterId {

@@ -123,7 +123,7 @@ fn rule_15_replaces_each_wiped_controller_voter() {
     for node_id in cluster.get_preferred_nodes(ShardId::CONTROLLER) {
         cluster[node_id].wipe_disk();
         cluster.assert_recovery();
-        assert_eq!(cluster[node_id].get_node().unwrap().map.cluster_id, cluster_id);
+        assert_eq!(cluster[node_id].get_node().unwrap().map.get_map().cluster_id, cluster_id);
     }
     let lookup = ShardRequest::Control(ControlRequest::GetBucket { name });
     assert_eq!(cluster.call_leader(ShardId::CONTROLLER, lookup), Ok(created));

@@ -124,7 +124,7 @@ impl Cluster {
                 assert_eq!(previous, None, "request {} is answered twice", response.id);
             }
             if let Some(node) = machine.get_node() {
-                self.map = Some(node.map.clone());
+                self.map = Some(node.map.get_map());
             }
         }
         self.check_leases();

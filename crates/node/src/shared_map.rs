@@ -1,0 +1,42 @@
+//! The node's copy of the map. It is a cache: it may be stale, and never creates a voter.
+
+use std::sync::{Arc, Mutex};
+
+use zonemeta_protocol::{ClusterMap, MapDelta, NodeInfo};
+
+/// The lock is held only to copy or replace the pointer.
+pub struct SharedMap {
+    map: Mutex<Arc<ClusterMap>>,
+    /// Their addresses override those of the registry.
+    configured_nodes: Vec<NodeInfo>,
+}
+
+impl SharedMap {
+    pub(crate) fn new(mut map: ClusterMap, configured_nodes: Vec<NodeInfo>) -> SharedMap {
+        override_addresses(&mut map, &configured_nodes);
+        SharedMap { map: Mutex::new(Arc::new(map)), configured_nodes }
+    }
+
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        self.map.lock().expect("a panic aborts the process").clone()
+    }
+
+    /// Copies the whole map, so it does not run on a worker. Calls must not overlap.
+    pub fn apply_delta(&self, delta: MapDelta) -> Arc<ClusterMap> {
+        let previous = self.get_map();
+        let mut map = ClusterMap::clone(&previous);
+        map.apply_delta(delta);
+        override_addresses(&mut map, &self.configured_nodes);
+        let map = Arc::new(map);
+        *self.map.lock().expect("a panic aborts the process") = map.clone();
+        map
+    }
+}
+
+fn override_addresses(map: &mut ClusterMap, configured_nodes: &[NodeInfo]) {
+    for configured in configured_nodes {
+        if let Ok(index) = map.nodes.binary_search_by_key(&configured.id, |node| node.id) {
+            map.nodes[index].address.clone_from(&configured.address);
+        }
+    }
+}
