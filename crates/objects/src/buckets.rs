@@ -1,18 +1,17 @@
 //! A shard's part in bucket deletion (safety rule 11).
+//!
+//! A bucket's status has a row at the start of each part of a stripe that the shard holds. A split within a stripe
+//! adds one row, so each child inherits exactly the statuses of its own buckets.
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{BucketId, BucketLayout, BucketState, PositionRange, Reply, ShardId, codec};
-use zonemeta_replication::row_keys::encode_shard_key;
+use zonemeta_protocol::{BucketId, BucketLayout, BucketState, Position, PositionRange, Reply, codec};
 use zonemeta_replication::{MachineContext, Ticket};
 use zonemeta_storage::{RowReader, ScanStep, StorageResult};
 
 use crate::machine::{ObjectMachine, ReadResult, start_read};
 use crate::pipeline::{Sequenced, Waiter};
-use crate::rows::{RECORD_FAMILY, encode_position_key};
-
-/// The first byte of the suffix of a bucket's row in the shard family. The bucket ID follows.
-const BUCKET_ROW_KIND: u8 = 0;
+use crate::rows::{BUCKET_FAMILY, RECORD_FAMILY, encode_position_key};
 
 /// Ordered by precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -23,10 +22,6 @@ pub(crate) struct BucketStatus {
 
 impl BucketStatus {
     const INITIAL: BucketStatus = BucketStatus { attempt: 0, state: BucketState::Open };
-
-    fn into_reply(self, is_empty: bool, version_counter: u64) -> Reply {
-        Reply::BucketState { attempt: self.attempt, state: self.state, is_empty, version_counter }
-    }
 }
 
 /// The latest status, applied or not, of each bucket whose deletion was ever attempted.
@@ -34,17 +29,21 @@ impl BucketStatus {
 pub(crate) struct BucketTable(FxHashMap<BucketId, Sequenced<BucketStatus>>);
 
 impl BucketTable {
-    pub fn load_rows(reader: &dyn RowReader, shard_id: ShardId) -> StorageResult<BucketTable> {
-        let [start, end] =
-            [BUCKET_ROW_KIND, BUCKET_ROW_KIND + 1].map(|kind| encode_shard_key(shard_id, &[kind]));
+    pub fn load_rows(reader: &dyn RowReader, range: &PositionRange) -> StorageResult<BucketTable> {
+        let [start, end] = [&range.start, &range.end].map(|bound| encode_position_key(BUCKET_FAMILY, bound));
         let mut rows = Vec::new();
         reader.scan_fully(&start, &end, &mut |_, value| {
-            rows.push(
-                codec::decode(value).map(|(bucket_id, status)| (bucket_id, Sequenced::from_applied(status))),
-            );
+            rows.push(codec::decode::<(BucketId, BucketStatus)>(value));
             ScanStep::Continue
         })?;
-        Ok(BucketTable(rows.into_iter().collect::<Result<_, _>>()?))
+        let mut table = BucketTable::default();
+        for row in rows {
+            // A row that was added for a split that then failed is never updated.
+            let (bucket_id, status) = row?;
+            let latest = status.max(table.get_status(bucket_id).value);
+            table.0.insert(bucket_id, Sequenced::from_applied(latest));
+        }
+        Ok(table)
     }
 
     pub fn get_status(&self, bucket_id: BucketId) -> Sequenced<BucketStatus> {
@@ -67,15 +66,32 @@ impl ObjectMachine {
         status.value.state == BucketState::Deleted && status.sequence <= self.pipeline.get_applied_sequence()
     }
 
-    pub(crate) fn set_bucket_status(&mut self, bucket_id: BucketId, status: BucketStatus) {
+    pub(crate) fn set_bucket_status(&mut self, layout: BucketLayout, status: BucketStatus) {
+        let bucket_id = layout.bucket_id;
         let current = self.buckets.get_status(bucket_id).value;
         if current.state != BucketState::Deleted && status > current {
-            let suffix = [&[BUCKET_ROW_KIND][..], &bucket_id.0.to_be_bytes()].concat();
             let (sequence, batch) = self.pipeline.open_proposal();
-            batch.put_row(&encode_shard_key(self.shard_id, &suffix), &codec::encode(&(bucket_id, status)));
+            let value = codec::encode(&(bucket_id, status));
+            for part in layout.iter_stripe_ranges().filter_map(|stripe| stripe.intersect(&self.range)) {
+                batch.put_row(&encode_position_key(BUCKET_FAMILY, &part.start), &value);
+            }
             self.buckets.0.insert(bucket_id, Sequenced { value: status, sequence });
             self.seal_full_proposal();
         }
+    }
+
+    /// Gives a child that starts at `start` the status of the stripe that the split divides.
+    pub(crate) fn copy_bucket_status(&mut self, start: &Position) {
+        let Some((_, bucket_id, _)) = start.split() else { return };
+        let status = self.buckets.get_status(bucket_id).value;
+        if status != BucketStatus::INITIAL {
+            let key = encode_position_key(BUCKET_FAMILY, start);
+            self.pipeline.open_proposal().1.put_row(&key, &codec::encode(&(bucket_id, status)));
+        }
+    }
+
+    fn build_bucket_reply(&self, BucketStatus { attempt, state }: BucketStatus, is_empty: bool) -> Reply {
+        Reply::BucketState { attempt, state, is_empty, version_counter: self.version_counter }
     }
 
     /// Answers with the bucket's status once that is applied. Every write that a fence did not reject is
@@ -90,7 +106,7 @@ impl ObjectMachine {
         if let Some(waiters) = self.pipeline.find_waiters(sequence) {
             waiters.push(Waiter::BucketReport(ticket, layout));
         } else if status.state == BucketState::Open {
-            context.effects.responses.push((ticket, Ok(status.into_reply(false, self.version_counter))));
+            context.effects.responses.push((ticket, Ok(self.build_bucket_reply(status, false))));
         } else {
             let range = self.range.clone();
             start_read(context, move |reader| {
@@ -102,7 +118,7 @@ impl ObjectMachine {
 
     pub(crate) fn handle_emptiness(&mut self, context: &mut MachineContext<'_>, check: EmptinessCheck) {
         if self.buckets.get_status(check.layout.bucket_id).value == check.status {
-            let reply = check.status.into_reply(check.is_empty, self.version_counter);
+            let reply = self.build_bucket_reply(check.status, check.is_empty);
             context.effects.responses.push((check.ticket, Ok(reply)));
         } else {
             // The bucket may have accepted writes during the check.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
-    Position, PositionRange, Rejection, Reply, ScanRequest, ShardDescriptor, ShardId, ShardRequest, Uuid,
+    Position, PositionRange, Rejection, Reply, ScanRequest, ShardDescriptor, ShardRequest, Uuid,
     WriteRequest, codec,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, StateMachine, Ticket};
@@ -68,7 +68,6 @@ enum LoadState {
 /// Serves one shard for one term. Its queues hold only unanswered requests, which the node's admission
 /// control bounds.
 pub struct ObjectMachine {
-    pub(crate) shard_id: ShardId,
     pub(crate) range: PositionRange,
     load_state: LoadState,
     pub(crate) buckets: BucketTable,
@@ -98,7 +97,6 @@ impl ObjectMachine {
         let state =
             if machine_state.is_empty() { MachineState::default() } else { codec::decode(machine_state)? };
         Ok(ObjectMachine {
-            shard_id: descriptor.id,
             range: descriptor.range.clone(),
             load_state: LoadState::NotStarted,
             buckets: BucketTable::default(),
@@ -127,6 +125,16 @@ impl ObjectMachine {
             newest_outcome_ms: self.outcome_filter.get_newest_ms(),
             oldest_outcome_ms: self.sweep.oldest_ms,
         });
+    }
+
+    fn start_loading(&mut self, context: &mut MachineContext<'_>) {
+        if matches!(self.load_state, LoadState::NotStarted) {
+            self.load_state = LoadState::Loading(Vec::new());
+            let range = self.range.clone();
+            start_read(context, move |reader| {
+                BucketTable::load_rows(reader, &range).map(ReadResult::Buckets)
+            });
+        }
     }
 
     fn handle_buckets(
@@ -170,8 +178,8 @@ impl ObjectMachine {
             ShardRequest::GetOutcome { position, uuid } => {
                 self.handle_key_request(context, KeyRequest { ticket, position, uuid, write: None })?;
             }
-            ShardRequest::SetBucketState { layout, attempt, state } => {
-                self.set_bucket_status(layout.bucket_id, BucketStatus { attempt, state });
+            ShardRequest::SetBucketState { layout, attempt, state, .. } => {
+                self.set_bucket_status(layout, BucketStatus { attempt, state });
                 self.report_bucket(context, ticket, layout);
             }
             ShardRequest::Control(_) | ShardRequest::StartVerification | ShardRequest::Reconfigure(_) => {
@@ -206,16 +214,10 @@ impl StateMachine for ObjectMachine {
             context.effects.responses.push((ticket, Err(rejection)));
             return Ok(());
         }
+        self.start_loading(context);
         match &mut self.load_state {
-            LoadState::Loaded => self.dispatch_request(context, ticket, request)?,
             LoadState::Loading(requests) => requests.push((ticket, request)),
-            LoadState::NotStarted => {
-                self.load_state = LoadState::Loading(vec![(ticket, request)]);
-                let shard_id = self.shard_id;
-                start_read(context, move |reader| {
-                    BucketTable::load_rows(reader, shard_id).map(ReadResult::Buckets)
-                });
-            }
+            _ => self.dispatch_request(context, ticket, request)?,
         }
         Ok(())
     }
@@ -253,6 +255,15 @@ impl StateMachine for ObjectMachine {
         self.in_flight_records.remove_applied(applied);
         self.in_flight_outcomes.remove_applied(applied);
         Ok(())
+    }
+
+    fn prepare_split(&mut self, context: &mut MachineContext<'_>, start: &Position) -> bool {
+        self.start_loading(context);
+        let is_loaded = matches!(self.load_state, LoadState::Loaded);
+        if is_loaded {
+            self.copy_bucket_status(start);
+        }
+        is_loaded
     }
 
     fn handle_tick(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {

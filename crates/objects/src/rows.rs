@@ -18,6 +18,8 @@ use zonemeta_storage::{StorageError, StorageResult};
 pub const RECORD_FAMILY: u8 = 2;
 pub const OUTCOME_FAMILY: u8 = 3;
 pub const GARBAGE_FAMILY: u8 = 4;
+/// The status of a bucket, keyed by the first position of each of its stripes in the shard.
+pub const BUCKET_FAMILY: u8 = 7;
 
 const UUID_BYTES: usize = 16;
 const RECORD_HEADER_BYTES: usize = UUID_BYTES + size_of::<RequestDigest>();

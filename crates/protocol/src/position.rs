@@ -28,6 +28,9 @@ pub fn decode_key(encoded_key: &[u8]) -> Option<String> {
 }
 
 impl Position {
+    /// The length of the longest boundary between shards.
+    pub const MAX_BOUNDARY_BYTES: usize = STRIPE_PREFIX_BYTES + crate::limits::MAX_KEY_BYTES;
+
     pub fn new(slot: u16, bucket_id: BucketId, encoded_key: &[u8]) -> Position {
         Position([&slot.to_be_bytes()[..], &bucket_id.0.to_be_bytes(), encoded_key].concat().into())
     }
@@ -44,6 +47,22 @@ impl Position {
     pub fn split(&self) -> Option<(u16, BucketId, &[u8])> {
         let (&[s0, s1, b0, b1, b2, b3], encoded_key) = self.0.split_first_chunk::<STRIPE_PREFIX_BYTES>()?;
         Some((u16::from_be_bytes([s0, s1]), BucketId(u32::from_be_bytes([b0, b1, b2, b3])), encoded_key))
+    }
+
+    /// Whether a shard may start here. A `0x00` in the key could separate the rows of one key.
+    pub fn is_valid_boundary(&self) -> bool {
+        self.0.len() <= Position::MAX_BOUNDARY_BYTES
+            && self.split().is_some_and(|(_, _, encoded_key)| !encoded_key.contains(&0))
+    }
+
+    pub fn is_stripe_start(&self) -> bool {
+        self.0.len() == STRIPE_PREFIX_BYTES
+    }
+
+    /// Returns the shortest prefix of `upper` that is above this position and includes a bucket ID.
+    pub fn find_separator(&self, upper: &Position) -> Position {
+        let common_length = self.0.iter().zip(&upper.0).take_while(|(left, right)| left == right).count();
+        Position(upper.0.slice(..(common_length + 1).max(STRIPE_PREFIX_BYTES).min(upper.0.len())))
     }
 }
 

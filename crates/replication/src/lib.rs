@@ -20,6 +20,7 @@ mod repair;
 mod replica;
 mod replica_rows;
 pub mod row_keys;
+pub mod row_sizes;
 mod state_machine;
 
 pub use environment::*;

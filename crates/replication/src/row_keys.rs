@@ -2,11 +2,12 @@
 
 use std::ops::RangeInclusive;
 
-use zonemeta_protocol::{ShardDescriptor, ShardId};
+use zonemeta_protocol::{Position, PositionRange, ShardDescriptor, ShardId};
 
 /// Each replica's own state, keyed by shard ID. It is not replicated.
 pub const REPLICA_FAMILY: u8 = 0;
-/// Replicated rows that belong to a shard as a whole, keyed by shard ID and a suffix.
+/// Replicated rows that belong to a shard as a whole, keyed by shard ID and a suffix. A split leaves them
+/// with the parent.
 pub const SHARD_FAMILY: u8 = 1;
 /// Replicated rows that belong to an object key, keyed by its position and optionally `0x00` and a suffix.
 /// They contain no shard ID, so a split moves no row.
@@ -19,13 +20,14 @@ pub fn encode_shard_key(shard_id: ShardId, suffix: &[u8]) -> Vec<u8> {
 
 /// Returns the start and end keys of all replicated rows of a shard, in key order.
 pub fn list_spans(descriptor: &ShardDescriptor) -> Vec<(Vec<u8>, Vec<u8>)> {
-    let mut spans =
-        vec![(encode_shard_key(descriptor.id, &[]), encode_shard_key(ShardId(descriptor.id.0 + 1), &[]))];
-    let range = &descriptor.range;
-    if range.start < range.end {
-        spans.extend(POSITION_FAMILIES.map(|family| {
-            ([&[family][..], &range.start.0].concat(), [&[family][..], &range.end.0].concat())
-        }));
-    }
-    spans
+    let own = (encode_shard_key(descriptor.id, &[]), encode_shard_key(ShardId(descriptor.id.0 + 1), &[]));
+    std::iter::once(own).chain(iter_position_spans(&descriptor.range)).collect()
+}
+
+/// Iterates over the start and end keys of the rows of the positions in `range`, in key order.
+pub fn iter_position_spans(range: &PositionRange) -> impl Iterator<Item = (Vec<u8>, Vec<u8>)> {
+    let encode_key = |family, position: &Position| [&[family][..], &position.0].concat();
+    POSITION_FAMILIES
+        .filter(|_| range.start < range.end)
+        .map(move |family| (encode_key(family, &range.start), encode_key(family, &range.end)))
 }

@@ -7,7 +7,7 @@
 use std::any::Any;
 
 use bytes::Bytes;
-use zonemeta_protocol::{Now, Operation, Rejection, Reply, ShardRequest};
+use zonemeta_protocol::{Now, Operation, Position, Rejection, Reply, ShardRequest};
 use zonemeta_storage::{Engine, RowReader, StorageResult, WriteBatch};
 
 /// Names one request until it is answered.
@@ -80,6 +80,13 @@ pub trait StateMachine: Send {
 
     /// The oldest unapplied proposal is committed and applied. The engine may already hold later ones.
     fn handle_applied(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()>;
+
+    /// Adds to the next proposal whatever a child that starts at `start` needs besides the rows of its range and
+    /// the machine state. Returns false if a read must finish first; it is then called again. The split drops
+    /// the machine.
+    fn prepare_split(&mut self, _context: &mut MachineContext<'_>, _start: &Position) -> bool {
+        true
+    }
 
     /// Called about once a second while the replica holds the lease.
     fn handle_tick(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()>;
