@@ -14,6 +14,8 @@ pub struct ShardLoad {
     pub is_load_divisible: bool,
     /// True if every voter is live and its log is at most a few seconds behind the leader's.
     pub are_voters_caught_up: bool,
+    /// True if the descriptor has an `extra_copy`, and that learner has finished its snapshot.
+    pub is_extra_copy_complete: bool,
 }
 
 /// What the operator wants of a node.
