@@ -1,11 +1,16 @@
 //! The command line, and the overrides that it applies to a workload.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Parser};
+use serde::Deserialize;
+use zonemeta_testbed::Fault;
 
+use crate::generator::history::KeySample;
 use crate::random_faults::draw_faults;
+use crate::share::Share;
 use crate::workload::validation::validate_bounds;
 use crate::workload::{Workload, ZONE_COUNT};
 
@@ -19,6 +24,8 @@ pub enum Command {
     Capacity(CapacityArguments),
     /// Run a workload against an existing cluster, without its faults and environment
     Load(LoadArguments),
+    /// Combine the output directories of the load processes of one run
+    Merge(MergeArguments),
     /// Check a recorded history
     Check {
         /// The output directory of a run, or a directory of history files
@@ -43,12 +50,21 @@ pub struct WorkloadArguments {
     /// Override the workload's objects_per_node
     #[arg(long, value_name = "N")]
     pub objects_per_node: Option<f64>,
+    /// Override the workload's clients.count_per_node
+    #[arg(long, value_name = "N")]
+    pub clients_per_node: Option<f64>,
     /// Override the workload's duration_s
     #[arg(long, value_name = "SECONDS")]
     pub duration_s: Option<f64>,
     /// Override the workload's seed
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
+    /// The time between the probe writes of one shard
+    #[arg(long, default_value_t = 100, value_name = "MS", value_parser = clap::value_parser!(u64).range(10..=60_000))]
+    pub probe_interval_ms: u64,
+    /// Record and check every operation on one key in N, and no listing unless N is 1
+    #[arg(long, default_value_t = 1, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
+    pub sample_keys: u64,
 }
 
 #[derive(Clone, Debug, Args)]
@@ -106,6 +122,30 @@ pub struct LoadArguments {
     /// Prepend this to every bucket name; the buckets must not exist
     #[arg(long, default_value = "", value_name = "TEXT")]
     pub bucket_prefix: String,
+    #[command(flatten)]
+    pub share: Share,
+    /// Time 0 of the schedule, in seconds since 1970 [default: when the preparation ends]
+    #[arg(long, value_name = "UNIX_S")]
+    pub start_at: Option<u64>,
+}
+
+#[derive(Clone, Debug, Args)]
+pub struct MergeArguments {
+    /// The output directory of each load process
+    #[arg(required = true, value_name = "DIR")]
+    pub directories: Vec<PathBuf>,
+    /// Where to write the report and the timeline
+    #[arg(long, value_name = "DIR")]
+    pub output_dir: PathBuf,
+    /// A fault that was applied by other means, such as '{ at_s = 20, zone = 0, action = "kill" }'
+    #[arg(long = "fault", value_name = "TABLE", value_parser = parse_fault)]
+    pub faults: Vec<Fault>,
+}
+
+fn parse_fault(text: &str) -> Result<Fault> {
+    let fault = Fault::deserialize(text.parse::<toml::Value>()?)?;
+    fault.validate(crate::workload::validation::MAX_NODE_COUNT)?;
+    Ok(fault)
 }
 
 /// A validated workload with its overrides applied.
@@ -113,7 +153,12 @@ pub struct LoadArguments {
 pub struct RunPlan {
     pub workload: Workload,
     pub workload_path: PathBuf,
+    /// The factor of the per-node quantities: the cluster's node count, divided by the process count.
     pub node_count: usize,
+    pub share: Share,
+    pub start_at_unix_s: Option<u64>,
+    pub probe_interval: Duration,
+    pub key_sample: KeySample,
     pub output_directory: PathBuf,
     /// The names of the workload fields that the command line changed.
     pub overridden: Vec<String>,
@@ -154,11 +199,19 @@ impl WorkloadArguments {
             ("duration_s", override_field(&mut workload.duration_s, self.duration_s)),
             ("ops_per_node", override_field(&mut workload.ops_per_node, self.ops_per_node)),
             ("objects_per_node", override_field(&mut workload.objects_per_node, self.objects_per_node)),
+            (
+                "clients.count_per_node",
+                override_field(&mut workload.clients.count_per_node, self.clients_per_node),
+            ),
         ];
         Ok(RunPlan {
             workload,
             workload_path: self.workload.clone(),
             node_count: self.nodes,
+            share: Share::WHOLE,
+            start_at_unix_s: None,
+            probe_interval: Duration::from_millis(self.probe_interval_ms),
+            key_sample: KeySample { period: self.sample_keys },
             output_directory: self.output_dir.clone(),
             overridden: overridden
                 .into_iter()
@@ -211,7 +264,14 @@ impl LoadArguments {
             phase_groups.for_each(|name| name.insert_str(0, prefix));
             plan.bucket_prefix.clone_from(prefix);
         }
+        self.share.validate(plan.node_count)?;
+        self.share.restrict_workload(&mut plan.workload);
+        // The faults are not applied, so the testbed's limit on the node count is irrelevant.
+        let faults = std::mem::take(&mut plan.workload.faults);
         plan.validate()?;
+        plan.workload.faults = faults;
+        plan.node_count /= self.share.process_count;
+        (plan.share, plan.start_at_unix_s) = (self.share, self.start_at);
         Ok(plan)
     }
 }

@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use zonemeta_bench::arguments::Command;
-use zonemeta_bench::{capacity, run};
+use zonemeta_bench::{capacity, merge, run};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -38,6 +38,7 @@ fn execute_command(command: Command) -> Result<bool> {
             capacity::measure_capacity(&arguments, zonemeta_testbed::enter_namespaces()?)
         }
         Command::Load(arguments) => Ok(run::run_on_existing_cluster(&arguments)?.is_successful()),
+        Command::Merge(arguments) => Ok(merge::merge_processes(&arguments)?.is_successful()),
         Command::Check { directory } => {
             let report = run::check_history(&directory)?;
             report.violations.iter().for_each(|violation| println!("{violation}"));

@@ -3,19 +3,23 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use zonemeta_protocol::ShardVerification;
 use zonemeta_testbed::{Action, Fault, NodeStatistics};
 
+use crate::run::PlacementSample;
+use crate::share::Share;
 use crate::statistics::{ResultCounts, SecondRow, Window, format_latency};
 use crate::target::TargetReport;
 
+pub const REPORT_FILE: &str = "report.json";
 /// The number of entries of a list that the summary prints.
 const MAX_PRINTED_ENTRIES: usize = 5;
 /// A fifth of the latency target.
 const MAX_SCHEDULE_LAG_P99_MS: f64 = 10.0;
 
-#[derive(Debug, Default, Serialize)]
+/// A merge reads the fields that it cannot derive from the processes' measurements.
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     pub violations: Vec<Violation>,
     /// Why the run broke. Empty if it completed.
@@ -25,6 +29,11 @@ pub struct Report {
     pub workload: String,
     pub seed: u64,
     pub node_count: usize,
+    pub client_count: usize,
+    /// Set in the report of one `load` process.
+    #[serde(flatten)]
+    pub share: Option<Share>,
+    pub start_at_unix_s: Option<u64>,
     pub offered_ops_per_s: f64,
     pub server_cores: Option<usize>,
     pub server_cpu_us_per_op: Option<f64>,
@@ -33,21 +42,34 @@ pub struct Report {
     pub transfer_count: Option<u64>,
     pub longest_outage_start_s: f64,
     pub longest_outage_s: f64,
+    /// At the end of the schedule.
+    pub probed_shard_count: usize,
+    pub unprobed_shard_count: usize,
+    #[serde(skip_deserializing)]
     pub target: TargetReport,
+    #[serde(skip_deserializing)]
     pub totals: TotalsReport,
+    #[serde(skip_deserializing)]
     pub attempts: AttemptReport,
+    #[serde(skip_deserializing)]
     pub generator: GeneratorReport,
     pub verification: VerificationReport,
     /// CPU time and disk counters cover the schedule only.
+    #[serde(skip_deserializing)]
     pub nodes: Vec<NodeStatistics>,
     /// Like `nodes`, for each second of the schedule.
+    #[serde(skip_deserializing)]
     pub node_seconds: Vec<Vec<NodeStatistics>>,
+    #[serde(skip_deserializing)]
     pub faults: Vec<FaultReport>,
+    #[serde(skip_deserializing)]
     pub seconds: Vec<SecondRow>,
+    #[serde(skip_deserializing)]
     pub windows: Vec<Window>,
+    pub placement: Vec<PlacementSample>,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Violation {
     /// The replicas of a shard have different digests at one log index.
@@ -86,7 +108,7 @@ pub struct LatencyReport {
     pub max_ms: Option<f64>,
 }
 
-#[derive(Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct AttemptReport {
     /// Client calls. A conditional put makes two, and a listing one per page.
     pub calls: u64,
@@ -105,7 +127,7 @@ pub struct GeneratorReport {
     pub schedule_lag: LatencyReport,
 }
 
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct VerificationReport {
     /// Whether the faults were reverted after the schedule, because a shard had no quorum.
     pub were_faults_reverted: bool,
@@ -114,9 +136,19 @@ pub struct VerificationReport {
     pub read_back_key_count: u64,
     /// The shards, including the controller, whose replicas were compared.
     pub compared_shard_count: usize,
+    /// The history holds one key in this many.
+    pub key_sample_period: u64,
     pub event_count: u64,
     /// Includes the violations that `violations` omits.
     pub history_violation_count: u64,
+}
+
+impl AttemptReport {
+    pub fn add_attempts(&mut self, other: &AttemptReport) {
+        self.calls += other.calls;
+        self.timed_out += other.timed_out;
+        self.rejected += other.rejected;
+    }
 }
 
 impl LatencyReport {
@@ -170,7 +202,22 @@ impl Report {
         self.violations.is_empty() && self.errors.is_empty()
     }
 
-    pub fn print_summary(&self) {
+    pub fn add_history_check(&mut self, check: zonemeta_checker::Report) {
+        self.verification.event_count = check.event_count;
+        self.verification.history_violation_count = check.violation_count;
+        self.violations.extend(check.violations.into_iter().map(Violation::History));
+    }
+
+    /// Writes the report into `directory`, and prints its summary.
+    pub fn publish_report(&self, directory: &Path) -> Result<()> {
+        let path = directory.join(REPORT_FILE);
+        write_json(&path, self)?;
+        self.print_summary();
+        println!("report: {}", path.display());
+        Ok(())
+    }
+
+    fn print_summary(&self) {
         if !self.windows.is_empty() {
             self.print_measurements();
         }
@@ -208,6 +255,9 @@ impl Report {
             "longest write outage of a shard: {:.3} s from {:.1} s",
             self.longest_outage_s, self.longest_outage_start_s
         );
+        if self.unprobed_shard_count > 0 {
+            println!("warning: {} shards have no probe key", self.unprobed_shard_count);
+        }
         print_entries("fault", &self.faults);
         print_entries("target miss", &self.target.misses);
         println!("target {}", if self.target.is_met { "met" } else { "not met" });

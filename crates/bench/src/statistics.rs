@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hdrhistogram::Histogram;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::workload::{OperationClass, OperationKind};
 
@@ -29,7 +29,7 @@ pub struct Sample {
     pub latency_us: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResultCounts {
     pub offered: u64,
     pub succeeded: u64,
@@ -39,11 +39,12 @@ pub struct ResultCounts {
 }
 
 /// Durations in microseconds. A percentile is rounded up by less than 1%.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(into = "Vec<(u64, u64)>", try_from = "Vec<(u64, u64)>")]
 pub struct DurationHistogram(Histogram<u64>);
 
 /// The results and latencies of a set of operations.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
     pub counts: ResultCounts,
     /// Of the operations that succeeded.
@@ -71,7 +72,7 @@ pub struct Window {
     pub list_p99_ms: Option<f64>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Statistics {
     /// By second, then by group index and operation.
     seconds: Vec<BTreeMap<(u8, OperationKind), Summary>>,
@@ -80,6 +81,31 @@ pub struct Statistics {
 impl Default for DurationHistogram {
     fn default() -> DurationHistogram {
         DurationHistogram(Histogram::new(2).expect("2 significant digits are supported"))
+    }
+}
+
+/// Each recorded duration as its difference from the previous one, with its count.
+impl From<DurationHistogram> for Vec<(u64, u64)> {
+    fn from(histogram: DurationHistogram) -> Vec<(u64, u64)> {
+        let mut previous_us = 0;
+        let steps = histogram.0.iter_recorded().map(|step| {
+            let duration_us = step.value_iterated_to();
+            (duration_us - std::mem::replace(&mut previous_us, duration_us), step.count_at_value())
+        });
+        steps.collect()
+    }
+}
+
+impl TryFrom<Vec<(u64, u64)>> for DurationHistogram {
+    type Error = hdrhistogram::RecordError;
+
+    fn try_from(steps: Vec<(u64, u64)>) -> Result<DurationHistogram, Self::Error> {
+        let (mut histogram, mut duration_us) = (DurationHistogram::default(), 0u64);
+        for (difference_us, count) in steps {
+            duration_us = duration_us.saturating_add(difference_us);
+            histogram.0.record_n(duration_us, count)?;
+        }
+        Ok(histogram)
     }
 }
 
@@ -143,6 +169,23 @@ impl Statistics {
 
     pub fn count_seconds(&self) -> usize {
         self.seconds.len()
+    }
+
+    pub fn count_groups(&self) -> usize {
+        self.seconds
+            .iter()
+            .flatten()
+            .map(|((group_index, _), _)| usize::from(*group_index) + 1)
+            .max()
+            .unwrap_or(0)
+    }
+
+    pub fn add_statistics(&mut self, other: &Statistics) {
+        for (summaries, other_summaries) in self.seconds.iter_mut().zip(&other.seconds) {
+            for (key, summary) in other_summaries {
+                summaries.entry(*key).or_default().add_summary(summary);
+            }
+        }
     }
 
     pub fn record_sample(&mut self, sample: &Sample) {

@@ -123,7 +123,7 @@ impl Fault {
         start..end
     }
 
-    fn validate(&self, node_count: usize) -> Result<()> {
+    pub fn validate(&self, node_count: usize) -> Result<()> {
         let zones = 0.0..=(ZONE_COUNT - 1) as f64;
         check_range("at_s", Some(self.at_s), 0.0..=MAX_TIME_S)?;
         check_range("duration_s", self.duration_s, 0.001..=MAX_TIME_S)?;

@@ -2,6 +2,7 @@
 //! operation crosses a thread.
 
 pub mod audit;
+pub mod history;
 pub mod load;
 pub mod probes;
 pub mod session;
@@ -12,12 +13,12 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::Result;
 use rand::{RngExt, SeedableRng};
 use tokio::runtime::Runtime;
-use zonemeta_checker::HistoryWriter;
 use zonemeta_client::{Client, ClientConfig};
 use zonemeta_protocol::{
     Condition, DeleteObject, ObjectContent, Operation, PutObject, RequestId, build_uuid,
 };
 
+use self::history::{HistoryRecorder, KeySample};
 use crate::dataset::Random;
 
 pub struct Worker {
@@ -31,7 +32,7 @@ pub struct WorkerState {
     pub worker_count: usize,
     pub clients: Vec<Client>,
     pub audit: audit::Audit,
-    history: HistoryWriter,
+    history: HistoryRecorder,
     /// Time 0 of the history, which all workers share.
     history_origin: Instant,
 }
@@ -41,6 +42,7 @@ pub struct WorkerState {
 pub struct HistorySettings<'a> {
     pub directory: &'a Path,
     pub origin: Instant,
+    pub sample: KeySample,
 }
 
 /// Creates `worker_count` workers. Client `c` is number `c / worker_count` of worker `c % worker_count`.
@@ -67,7 +69,7 @@ pub fn create_workers(
             worker_count,
             clients,
             audit: audit::Audit::default(),
-            history: HistoryWriter::create(history.directory, &format!("{name}-{index}"))?,
+            history: HistoryRecorder::create(history.directory, &format!("{name}-{index}"), history.sample)?,
             history_origin: history.origin,
         };
         Ok(Worker { runtime, state })

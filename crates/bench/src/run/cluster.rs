@@ -6,7 +6,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail};
 use tokio::runtime::Runtime;
 use zonemeta_client::{Client, ClientConfig, Options};
-use zonemeta_protocol::{ClusterStatus, ErrorCode, Operation, Output, ShardStatus};
+use zonemeta_protocol::{
+    ClusterMap, ClusterStatus, ControlRequest, ControlResponse, Error, ErrorCode, Operation, Output, Reply,
+    ShardStatus,
+};
 use zonemeta_testbed::{Action, Fault, Testbed};
 
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -58,10 +61,34 @@ impl<'a> Cluster<'a> {
         (0..client_count).map(build_config).collect()
     }
 
-    pub async fn fetch_status(&self) -> Result<ClusterStatus, zonemeta_protocol::Error> {
+    pub async fn fetch_status(&self) -> Result<ClusterStatus, Error> {
         match self.client.execute(Operation::GetStatus, Options::with_timeout(STATUS_TIMEOUT)).await? {
             Output::Status(status) => Ok(status),
             output => unreachable!("GetStatus returned {output:?}"),
+        }
+    }
+
+    pub async fn call_controller(
+        &self,
+        request: ControlRequest,
+        options: Options,
+    ) -> Result<ControlResponse> {
+        if let Output::Reply(reply) = self.client.execute(request.into(), options).await?
+            && let Reply::Control(response) = *reply
+        {
+            return Ok(*response);
+        }
+        bail!("the controller sent a malformed reply; expected Control")
+    }
+
+    pub async fn fetch_map(&self) -> Result<ClusterMap> {
+        self.fetch_map_with_options(Options::with_timeout(STATUS_TIMEOUT)).await
+    }
+
+    pub async fn fetch_map_with_options(&self, options: Options) -> Result<ClusterMap> {
+        match self.call_controller(ControlRequest::GetMap, options).await? {
+            ControlResponse::Map(map) => Ok(map),
+            _ => bail!("the controller sent a malformed reply; expected Map"),
         }
     }
 

@@ -1,30 +1,35 @@
 //! Runs the schedule, the probes and the faults, and turns what they measured into the report.
 
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use zonemeta_client::{Options, RetryPolicy};
 use zonemeta_testbed::{DiskStatistics, Fault, FaultEvent, NodeStatistics};
 
+use super::Run;
 use super::monitor::{Monitor, Usage};
-use super::{Run, TIMELINE_FILE};
+use super::placement::PlacementObserver;
 use crate::generator::load::{LoadContext, LoadSummary, Measurements, execute_schedule};
-use crate::generator::probes::send_probes;
+use crate::generator::probes::{ProbeTargets, send_probes};
 use crate::generator::{WorkerState, join_thread, run_parallel_phase};
-use crate::report::{FaultReport, GeneratorReport, LatencyReport, Report};
+use crate::measurements::ScheduleMeasurements;
+use crate::report::{AttemptReport, FaultReport, Report};
 use crate::statistics::{DurationHistogram, Statistics};
-use crate::target::evaluate_target;
-use crate::timeline::write_timeline;
-use crate::workload::{Clients, OperationClass, Retry, Workload};
+use crate::workload::{Clients, Retry, Workload};
 use crate::writability::ProbeLog;
 
 /// Lets every thread start before time 0.
 const START_DELAY: Duration = Duration::from_millis(100);
+const MAX_START_DELAY: Duration = Duration::from_secs(86_400);
 
 impl Run<'_> {
     /// Returns the number of objects of each group after the schedule.
-    pub(super) fn measure_schedule(&mut self, report: &mut Report) -> Result<Vec<u64>> {
+    pub(super) fn measure_schedule(
+        &mut self,
+        initial_shard_count: usize,
+        report: &mut Report,
+    ) -> Result<Vec<u64>> {
         let (workload, testbed) = (&self.plan.workload, self.cluster.testbed);
         testbed.map(|testbed| testbed.apply_disk_limits()).transpose()?;
         let monitor = Monitor::new(self.cluster, self.plan)?;
@@ -34,12 +39,20 @@ impl Run<'_> {
             plan: self.plan,
             datasets: &self.datasets,
             options: build_options(&workload.clients),
-            origin: Instant::now() + START_DELAY,
+            origin: compute_origin(self.plan.start_at_unix_s)?,
             measurements: &measurements,
         };
         let origin = context.origin;
         testbed.map(|testbed| testbed.start_faults(origin)).transpose()?;
-        let (summaries, probe_log, usage) = std::thread::scope(|scope| {
+        let probe_targets = ProbeTargets::new(self.probe_keys.current.clone().into_iter().collect());
+        let observer = PlacementObserver {
+            cluster: self.cluster,
+            share: self.plan.share,
+            probe_keys: &mut self.probe_keys,
+            probe_targets: &probe_targets,
+            initial_shard_count,
+        };
+        let (summaries, probe_log, (usage, placement)) = std::thread::scope(|scope| {
             let load = scope.spawn(|| {
                 let phase = async |worker: &mut WorkerState| {
                     // A kernel may pack threads that sleep often onto one core, which delays the schedule.
@@ -52,10 +65,15 @@ impl Run<'_> {
             });
             let probes = scope.spawn(|| {
                 self.probe_worker
-                    .run_phase(async |worker| send_probes(worker, &self.probe_keys, &context).await)
+                    .run_phase(async |worker| send_probes(worker, &probe_targets, &context).await)
             });
-            let usage = monitor.observe_schedule(&context);
-            (join_thread(load), join_thread(probes), usage)
+            let observations = self.cluster.runtime.block_on(async {
+                tokio::join!(
+                    monitor.observe_schedule(&context),
+                    observer.observe_shards(origin, workload.duration_s)
+                )
+            });
+            (join_thread(load), join_thread(probes), observations)
         });
         let (mut summaries, probe_log) = (summaries?, probe_log?);
         if let Some(testbed) = testbed {
@@ -65,15 +83,32 @@ impl Run<'_> {
             report.faults =
                 build_fault_reports(&workload.faults, &testbed.get_fault_events(), origin, &probe_log);
         }
-        (report.longest_outage_start_s, report.longest_outage_s) =
-            probe_log.find_longest_outage_s(workload.duration_s);
+        report.placement = placement;
+        report.probed_shard_count = self.probe_keys.current.len();
+        report.unprobed_shard_count = self.probe_keys.unprobed_shard_count;
         let statistics = measurements.into_inner().expect("no worker panicked").statistics;
-        report_results(report, workload, &statistics);
-        report_generator(report, workload, &summaries, &usage);
+        let measurements = collect_measurements(workload, statistics, &summaries, &probe_log, &usage);
+        measurements.report_results(report, &self.plan.output_directory)?;
+        if testbed.is_none() {
+            measurements.write_file(&self.plan.output_directory)?;
+        }
         report_servers(report, usage);
-        write_timeline(&self.plan.output_directory.join(TIMELINE_FILE), report, &statistics)?;
         Ok(summaries.swap_remove(0).object_counts)
     }
+}
+
+/// Returns time 0 of the schedule. The wall clock is read only here.
+fn compute_origin(start_at_unix_s: Option<u64>) -> Result<Instant> {
+    let Some(start_at_unix_s) = start_at_unix_s else { return Ok(Instant::now() + START_DELAY) };
+    let now = SystemTime::UNIX_EPOCH.elapsed()?;
+    let delay = Duration::from_secs(start_at_unix_s).saturating_sub(now);
+    ensure!(
+        (START_DELAY..MAX_START_DELAY).contains(&delay),
+        "--start-at is {start_at_unix_s}; expected a time within a day after {:.1}, when the preparation ended",
+        now.as_secs_f64()
+    );
+    eprintln!("the schedule starts in {delay:.1?}");
+    Ok(Instant::now() + delay)
 }
 
 fn build_options(clients: &Clients) -> Options {
@@ -121,39 +156,31 @@ fn build_fault_reports(
     faults.iter().enumerate().filter_map(build_report).collect()
 }
 
-fn report_results(report: &mut Report, workload: &Workload, statistics: &Statistics) {
-    let seconds = 0..statistics.count_seconds();
-    let totals = &mut report.totals;
-    totals.counts = statistics.summarize_seconds(seconds.clone(), |_| true).counts;
-    [totals.write, totals.lookup, totals.list] = OperationClass::ALL.map(|class| {
-        let summary = statistics.summarize_class(seconds.clone(), class);
-        LatencyReport::from_percentiles(|permille| summary.get_percentile_ms(permille))
-    });
-    report.offered_ops_per_s = (totals.counts.offered as f64 / workload.duration_s).round();
-    let group_names: Vec<&str> = workload.groups.iter().map(|group| group.name.as_str()).collect();
-    report.seconds = statistics.build_rows(&group_names);
-    report.windows = statistics.build_windows();
-    report.target = evaluate_target(&report.faults, &report.windows);
-}
-
-fn report_generator(report: &mut Report, workload: &Workload, summaries: &[LoadSummary], usage: &Usage) {
-    let mut lags = DurationHistogram::default();
+fn collect_measurements(
+    workload: &Workload,
+    statistics: Statistics,
+    summaries: &[LoadSummary],
+    probe_log: &ProbeLog,
+    usage: &Usage,
+) -> ScheduleMeasurements {
+    let (mut schedule_lags, mut attempts) = (DurationHistogram::default(), AttemptReport::default());
     for summary in summaries {
-        lags.add_histogram(&summary.schedule_lags);
-        report.attempts.calls += summary.attempts.calls;
-        report.attempts.timed_out += summary.attempts.timed_out;
-        report.attempts.rejected += summary.attempts.rejected;
+        schedule_lags.add_histogram(&summary.schedule_lags);
+        attempts.add_attempts(&summary.attempts);
     }
-    report.totals.first_other_error = summaries.iter().find_map(|summary| summary.first_other_error.clone());
-    let cpu_time_s = usage.generator_cpu_time.as_secs_f64();
     let max_thread_cpu_time = summaries.iter().map(|summary| summary.cpu_time).max().unwrap_or_default();
-    report.generator = GeneratorReport {
+    ScheduleMeasurements {
+        duration_s: workload.duration_s,
+        group_names: workload.groups.iter().map(|group| group.name.clone()).collect(),
+        statistics,
+        outages: probe_log.list_longest_outages(workload.duration_s),
+        schedule_lags,
+        attempts,
+        first_other_error: summaries.iter().find_map(|summary| summary.first_other_error.clone()),
         thread_count: summaries.len(),
-        cpu_cores: cpu_time_s / workload.duration_s,
-        cpu_us_per_op: cpu_time_s * 1e6 / report.totals.counts.offered.max(1) as f64,
-        max_thread_utilization: max_thread_cpu_time.as_secs_f64() / workload.duration_s,
-        schedule_lag: LatencyReport::from_percentiles(|permille| lags.get_percentile_ms(permille, 0)),
-    };
+        cpu_time_s: usage.generator_cpu_time.as_secs_f64(),
+        max_thread_cpu_time_s: max_thread_cpu_time.as_secs_f64(),
+    }
 }
 
 fn report_servers(report: &mut Report, usage: Usage) {

@@ -1,9 +1,11 @@
 //! One run: preparation, the schedule, verification, the history check and the output files.
 
+mod buckets;
 mod cluster;
 mod elections;
 mod measurement;
 mod monitor;
+mod placement;
 mod preparation;
 mod verification;
 
@@ -17,16 +19,16 @@ use zonemeta_testbed::{Namespaces, Testbed, TestbedSettings};
 use zonemeta_transport::TlsFiles;
 
 use self::cluster::Cluster;
+pub use self::placement::PlacementSample;
 use crate::arguments::{ClusterArguments, LoadArguments, RunPlan};
 use crate::dataset::{GroupDataset, build_datasets};
-use crate::generator::probes::ProbeKey;
 use crate::generator::{HistorySettings, Worker, create_workers, join_thread};
-use crate::report::{Report, Violation, write_json};
+use crate::measurements::{MEASUREMENTS_FILE, TIMELINE_FILE};
+use crate::probe_keys::ProbeKeys;
+use crate::report::{REPORT_FILE, Report};
 use crate::workload::{ZONE_COUNT, scale_quantity};
 
 const HISTORY_DIRECTORY: &str = "history";
-const REPORT_FILE: &str = "report.json";
-const TIMELINE_FILE: &str = "timeline.svg";
 /// The operations in flight per node before and after the schedule: enough to fill the servers' batches.
 const PENDING_OPERATIONS_PER_NODE: usize = 512;
 
@@ -38,7 +40,7 @@ struct Run<'a> {
     load_workers: Vec<Worker>,
     /// Has its own thread and clients, so that the load does not delay the probes.
     probe_worker: Worker,
-    probe_keys: Vec<ProbeKey>,
+    probe_keys: ProbeKeys,
 }
 
 /// Starts a cluster, runs `plan` on it and stops it.
@@ -97,6 +99,7 @@ pub fn run_on_existing_cluster(arguments: &LoadArguments) -> Result<Report> {
         config.tls = Some(ClientTls::load(&TlsFiles::from_directory(directory)).context("--credentials")?);
     }
     let mut report = start_report(&plan)?;
+    (report.share, report.start_at_unix_s) = (Some(plan.share), plan.start_at_unix_s);
     let environment = &plan.workload.environment;
     let fields = [
         ("environment.zone_rtt_ms", environment.zone_rtt_ms > 0.0),
@@ -123,6 +126,10 @@ pub fn check_history(directory: &Path) -> Result<zonemeta_checker::Report> {
         started_at.elapsed()
     );
     Ok(report)
+}
+
+pub(crate) fn has_history(output_directory: &Path) -> bool {
+    zonemeta_checker::list_history_files(&output_directory.join(HISTORY_DIRECTORY)).is_ok()
 }
 
 /// Removes the history files of a run, and no other file.
@@ -152,31 +159,26 @@ fn start_report(plan: &RunPlan) -> Result<Report> {
     let directory = &plan.output_directory;
     std::fs::create_dir_all(directory)
         .with_context(|| format!("cannot create --output-dir {}", directory.display()))?;
-    remove_file(&directory.join(REPORT_FILE))?;
-    remove_file(&directory.join(TIMELINE_FILE))?;
+    for name in [REPORT_FILE, TIMELINE_FILE, MEASUREMENTS_FILE] {
+        remove_file(&directory.join(name))?;
+    }
     remove_history(directory)?;
     Ok(Report {
         overridden: plan.overridden.clone(),
         workload: plan.workload_path.display().to_string(),
         seed: plan.workload.seed,
-        node_count: plan.node_count,
+        node_count: plan.node_count * plan.share.process_count,
         ..Report::default()
     })
 }
 
 fn finish_report(plan: &RunPlan, mut report: Report) -> Result<Report> {
     match check_history(&plan.output_directory) {
-        Ok(check) => {
-            report.verification.event_count = check.event_count;
-            report.verification.history_violation_count = check.violation_count;
-            report.violations.extend(check.violations.into_iter().map(Violation::History));
-        }
+        Ok(check) => report.add_history_check(check),
         Err(error) => report.errors.push(format!("{error:#}")),
     }
-    let path = plan.output_directory.join(REPORT_FILE);
-    write_json(&path, &report)?;
-    report.print_summary();
-    println!("report: {}", path.display());
+    report.verification.key_sample_period = plan.key_sample.period;
+    report.publish_report(&plan.output_directory)?;
     Ok(report)
 }
 
@@ -192,7 +194,11 @@ fn execute_plan(plan: &RunPlan, cluster: &Cluster, report: &mut Report) -> Resul
 impl<'a> Run<'a> {
     fn new(plan: &'a RunPlan, cluster: &'a Cluster<'a>) -> Result<Run<'a>> {
         let history_directory = plan.output_directory.join(HISTORY_DIRECTORY);
-        let history = HistorySettings { directory: &history_directory, origin: Instant::now() };
+        let history = HistorySettings {
+            directory: &history_directory,
+            origin: Instant::now(),
+            sample: plan.key_sample,
+        };
         let client_count = scale_quantity(plan.workload.clients.count_per_node, plan.node_count) as usize;
         // The fewest threads that give the busiest one the fewest clients.
         let worker_count = client_count.div_ceil(client_count.div_ceil(count_cores()));
@@ -207,15 +213,17 @@ impl<'a> Run<'a> {
                 history,
             )?,
             probe_worker: create_workers("probes", 1, &cluster.build_configs(ZONE_COUNT), history)?.remove(0),
-            probe_keys: Vec::new(),
+            probe_keys: ProbeKeys::new(plan.share),
         })
     }
 
     fn execute_stages(&mut self, report: &mut Report) -> Result<()> {
         let status = self.cluster.wait_for_service().context("the cluster is not ready")?;
-        self.prepare_cluster(&status).context("preparation failed")?;
-        let object_counts = self.measure_schedule(report).context("the schedule failed")?;
-        self.verify_cluster(&status, &object_counts, report).context("verification failed")
+        report.client_count = self.load_workers.iter().map(|worker| worker.state.clients.len()).sum();
+        self.prepare_cluster().context("preparation failed")?;
+        let object_counts =
+            self.measure_schedule(status.shards.len(), report).context("the schedule failed")?;
+        self.verify_cluster(&object_counts, report).context("verification failed")
     }
 
     /// Returns the limit on each load worker's operations in flight before and after the schedule.

@@ -46,11 +46,9 @@ impl<'a> Monitor<'a> {
     }
 
     /// Returns at the end of the schedule.
-    pub fn observe_schedule(self, context: &LoadContext) -> Usage {
+    pub async fn observe_schedule(self, context: &LoadContext<'_>) -> Usage {
         let (cluster, plan) = (self.cluster, self.plan);
-        cluster.runtime.block_on(async {
-            tokio::join!(self.report_progress(context), guard_wipes(cluster, plan, context.origin)).0
-        })
+        tokio::join!(self.report_progress(context), guard_wipes(cluster, plan, context.origin)).0
     }
 
     /// Prints the faults and the unexpected exits since the previous call.

@@ -1,45 +1,25 @@
-//! Before time 0: buckets, probe keys, the preload and the clients' connections.
+//! Before time 0: the preload and the clients' connections.
 
 use std::time::Instant;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use rand::Rng;
-use zonemeta_protocol::{ClusterStatus, Condition, Operation};
+use zonemeta_protocol::{Condition, Operation};
 
 use super::Run;
 use crate::dataset::{derive_random, derive_seed, generate_content, iter_worker_objects};
-use crate::generator::probes::{ProbeKey, create_probe_keys, format_probe_bucket};
 use crate::generator::session::execute_operations;
 use crate::generator::{WorkerState, WriteBuilder, run_parallel_phase};
+use crate::probe_keys::ProbeKey;
 
 /// A client caches this many buckets of each group before time 0, the most popular ones.
 const MAX_WARM_BUCKET_COUNT: usize = 256;
 
 impl Run<'_> {
-    pub(super) fn prepare_cluster(&mut self, status: &ClusterStatus) -> Result<()> {
-        self.create_buckets()?;
-        self.probe_keys = self.probe_worker.run_phase(async |worker| {
-            create_probe_keys(worker, &self.plan.bucket_prefix, status.shards.len()).await
-        })?;
+    pub(super) fn prepare_cluster(&mut self) -> Result<()> {
+        self.prepare_buckets()?;
         self.preload_objects()?;
         self.warm_clients()
-    }
-
-    fn create_buckets(&mut self) -> Result<()> {
-        let names = self.datasets.iter().flat_map(|dataset| &dataset.bucket_names);
-        // The checker takes every key to be absent until the history writes it.
-        let existing = self.cluster.runtime.block_on(self.cluster.client.list_buckets())?;
-        let probe_bucket = format_probe_bucket(&self.plan.bucket_prefix, 0);
-        let is_existing = |name: &&String| existing.binary_search_by(|bucket| bucket.name.cmp(name)).is_ok();
-        if let Some(name) = names.clone().chain([&probe_bucket]).find(is_existing) {
-            bail!("bucket {name:?} already exists; choose an unused --bucket-prefix");
-        }
-        let creations =
-            names.map(|name| Operation::CreateBucket { bucket: name.clone(), stripe_count: None });
-        let max_pending_count = self.get_max_pending_count();
-        self.probe_worker
-            .run_phase(async |worker| execute_operations(worker, 0, max_pending_count, creations).await)?;
-        Ok(())
     }
 
     fn preload_objects(&mut self) -> Result<()> {
@@ -71,13 +51,14 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Makes every client connect to every leader and cache the buckets, as a long-lived client has.
+    /// Makes every client connect to every node and cache the buckets, as a long-lived client has.
     fn warm_clients(&mut self) -> Result<()> {
         let buckets =
             self.datasets.iter().flat_map(|dataset| dataset.bucket_names.iter().take(MAX_WARM_BUCKET_COUNT));
         let gets: Vec<Operation> = buckets
             .map(|bucket| Operation::GetObject { bucket: bucket.clone(), key: "warm-up".to_owned() })
-            .chain(self.probe_keys.iter().map(ProbeKey::build_get))
+            .chain(self.probe_keys.iter_keys().map(ProbeKey::build_get))
+            .chain([Operation::GetStatus])
             .collect();
         let max_pending_count = self.get_max_pending_count();
         let warm_worker = async |worker: &mut WorkerState| {

@@ -5,16 +5,16 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use zonemeta_client::Client;
-use zonemeta_protocol::{ClusterStatus, ErrorCode, NodeId, Operation, ShardId, ShardVerification};
+use zonemeta_protocol::{ErrorCode, NodeId, Operation, ShardId, ShardVerification};
 use zonemeta_testbed::Action;
 
 use super::Run;
 use super::cluster::{iter_groups, list_active_faults};
 use crate::dataset::iter_worker_objects;
 use crate::generator::audit::resolve_writes;
-use crate::generator::probes::ProbeKey;
 use crate::generator::session::execute_operations;
 use crate::generator::{WorkerState, run_parallel_phase};
+use crate::probe_keys::ProbeKey;
 use crate::report::{Report, Violation};
 use crate::workload::ZONE_COUNT;
 
@@ -22,19 +22,17 @@ use crate::workload::ZONE_COUNT;
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(120);
 
 impl Run<'_> {
-    /// `initial_status` is the status before any fault.
-    pub(super) fn verify_cluster(
-        &mut self,
-        initial_status: &ClusterStatus,
-        object_counts: &[u64],
-        report: &mut Report,
-    ) -> Result<()> {
+    pub(super) fn verify_cluster(&mut self, object_counts: &[u64], report: &mut Report) -> Result<()> {
         let mut faulty_nodes = self.list_faulty_nodes();
         if let Some(testbed) = self.cluster.testbed {
-            let has_quorum = iter_groups(initial_status).all(|shard| {
-                let faulty_count =
-                    shard.voters.iter().filter(|node_id| faulty_nodes.contains(node_id)).count();
-                2 * faulty_count < shard.voters.len().max(ZONE_COUNT)
+            // Without an answer from any node, there is no quorum either.
+            let status = self.cluster.runtime.block_on(self.cluster.fetch_status());
+            let has_quorum = status.is_ok_and(|status| {
+                iter_groups(&status).all(|shard| {
+                    let faulty_count =
+                        shard.voters.iter().filter(|node_id| faulty_nodes.contains(node_id)).count();
+                    2 * faulty_count < shard.voters.len().max(ZONE_COUNT)
+                })
             });
             if has_quorum {
                 testbed.remove_disk_limits()?;
@@ -48,11 +46,12 @@ impl Run<'_> {
         self.cluster.wait_for_service()?;
         report.verification.audit_operation_count = self.resolve_all_writes()?;
         report.verification.read_back_key_count = self.read_back_keys(object_counts)?;
+        let status = self.cluster.wait_for_service()?;
         if self.cluster.testbed.is_none() {
-            let nodes = self.cluster.wait_for_service()?.nodes;
-            faulty_nodes.extend(nodes.iter().filter(|node| !node.is_live).map(|node| node.id));
+            faulty_nodes.extend(status.nodes.iter().filter(|node| !node.is_live).map(|node| node.id));
         }
-        let shard_ids = iter_groups(initial_status)
+        let shard_ids = iter_groups(&status)
+            .filter(|shard| self.plan.share.owns_number(shard.id.0))
             .filter(|shard| shard.voters.iter().all(|node_id| !faulty_nodes.contains(node_id)))
             .map(|shard| shard.id);
         self.cluster.runtime.block_on(self.compare_replicas(&shard_ids.collect::<Vec<_>>(), report))
@@ -78,19 +77,22 @@ impl Run<'_> {
         Ok(counts.iter().sum::<u64>() + self.probe_worker.run_phase(resolve_worker)?)
     }
 
-    /// Gets every key that was ever written, so that the checker sees each lost write and delete.
+    /// Gets every sampled key that was ever written, so that the checker sees each lost write and delete.
     fn read_back_keys(&mut self, object_counts: &[u64]) -> Result<u64> {
         eprintln!("reading back {} objects", object_counts.iter().sum::<u64>());
         let max_pending_count = self.get_max_pending_count();
-        let (datasets, probe_keys) = (&self.datasets, &self.probe_keys);
+        let (datasets, probe_keys, sample) = (&self.datasets, &self.probe_keys, self.plan.key_sample);
         let counts = run_parallel_phase(&mut self.load_workers, async |worker: &mut WorkerState| {
             let objects = iter_worker_objects(object_counts, worker.index, worker.worker_count);
-            let gets = objects.map(|(group_index, object_index)| {
+            let gets = objects.filter_map(|(group_index, object_index)| {
                 let (bucket, key) = datasets[group_index].locate_object(object_index);
-                Operation::GetObject { bucket: bucket.to_owned(), key }
+                sample.contains_key(&key).then(|| Operation::GetObject { bucket: bucket.to_owned(), key })
             });
-            let probe_gets =
-                probe_keys.iter().skip(worker.index).step_by(worker.worker_count).map(ProbeKey::build_get);
+            let probe_gets = probe_keys
+                .iter_keys()
+                .skip(worker.index)
+                .step_by(worker.worker_count)
+                .map(ProbeKey::build_get);
             execute_operations(worker, 0, max_pending_count, gets.chain(probe_gets)).await
         })?;
         Ok(counts.iter().sum())

@@ -10,6 +10,7 @@ use super::key_template::KeyTemplate;
 use super::{Group, OperationKind, Phase, Popularity, Workload, ZONE_COUNT};
 use crate::dataset::MISSING_SUFFIX;
 
+pub const MAX_NODE_COUNT: usize = 999;
 pub const MAX_EXPONENT: f64 = 10.0;
 const MAX_DURATION_S: f64 = 86_400.0;
 const MAX_WEIGHT: f64 = 1e12;
@@ -35,8 +36,8 @@ fn validate_interval(field: &str, [low, high]: [u32; 2], minimum: u32, maximum: 
 impl Workload {
     pub fn validate(&self, node_count: usize) -> Result<()> {
         ensure!(
-            (1..=999).contains(&node_count) && node_count.is_multiple_of(ZONE_COUNT),
-            "--nodes is {node_count}; expected a multiple of {ZONE_COUNT} from 3 to 999"
+            (1..=MAX_NODE_COUNT).contains(&node_count) && node_count.is_multiple_of(ZONE_COUNT),
+            "--nodes is {node_count}; expected a multiple of {ZONE_COUNT} from 3 to {MAX_NODE_COUNT}"
         );
         validate_bounds("duration_s", self.duration_s, 0.001, MAX_DURATION_S)?;
         validate_bounds("ops_per_node", self.ops_per_node, 0.0, MAX_OPS_PER_NODE)?;

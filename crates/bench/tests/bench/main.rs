@@ -1,6 +1,8 @@
 //! Tests of the benchmark, in one binary so that they link once.
 
 mod capacity;
+mod load_processes;
+mod probe_keys;
 mod random_faults;
 mod real_run;
 mod schedule;

@@ -10,7 +10,7 @@ use zonemeta_protocol::MonotonicTime;
 
 use crate::edit_workload;
 
-fn run_bench(directory: &Path, arguments: &[&str]) -> Output {
+pub fn run_bench(directory: &Path, arguments: &[&str]) -> Output {
     Command::new(env!("CARGO_BIN_EXE_zonemeta-bench"))
         .current_dir(directory)
         .args(arguments)
@@ -19,7 +19,7 @@ fn run_bench(directory: &Path, arguments: &[&str]) -> Output {
 }
 
 /// Adds a copy of a successful get that starts before any put.
-fn inject_uncommitted_read(history_directory: &Path) {
+pub fn inject_uncommitted_read(history_directory: &Path) {
     let mut reader = HistoryReader::open(&list_history_files(history_directory).unwrap()[0]).unwrap();
     let mut event = std::iter::from_fn(|| reader.read_block().unwrap())
         .flatten()

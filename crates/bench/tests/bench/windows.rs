@@ -2,7 +2,8 @@ use zonemeta_bench::report::FaultReport;
 use zonemeta_bench::statistics::{ResultClass, Sample, Statistics};
 use zonemeta_bench::target::evaluate_target;
 use zonemeta_bench::workload::OperationKind;
-use zonemeta_bench::writability::ProbeLog;
+use zonemeta_bench::writability::{Outage, ProbeLog};
+use zonemeta_protocol::ShardId;
 
 /// Below 256 µs, percentiles are exact.
 const FAST_US: u64 = 100;
@@ -91,24 +92,40 @@ fn require_failover_within_one_second() {
     }
 }
 
+const SHARD_IDS: [ShardId; 2] = [ShardId(1), ShardId(2)];
+
 #[test]
 fn ignore_probes_sent_before_the_fault() {
-    let mut log = ProbeLog::new(2);
-    log.record_acknowledgement(0, 10.1, 10.2);
-    log.record_acknowledgement(1, 9.9, 10.3);
+    let mut log = ProbeLog::default();
+    log.set_probed_shards(SHARD_IDS.into_iter(), 0.0);
+    log.record_acknowledgement(SHARD_IDS[0], 10.1, 10.2);
+    log.record_acknowledgement(SHARD_IDS[1], 9.9, 10.3);
     assert_eq!(log.find_writable_time_s(10.0), None);
-    log.record_acknowledgement(1, 10.1, 11.5);
-    log.record_acknowledgement(1, 10.6, 10.7);
+    log.record_acknowledgement(SHARD_IDS[1], 10.1, 11.5);
+    log.record_acknowledgement(SHARD_IDS[1], 10.6, 10.7);
     assert_eq!(log.find_writable_time_s(10.0), Some(10.7));
 }
 
 #[test]
 fn find_longest_outage_without_fault_times() {
-    let mut log = ProbeLog::new(2);
+    let mut log = ProbeLog::default();
+    log.set_probed_shards(SHARD_IDS.into_iter(), 0.0);
     for (sent_s, acknowledged_s) in [(0.5, 1.0), (1.0, 1.5), (3.5, 4.0), (1.5, 4.5)] {
-        log.record_acknowledgement(0, sent_s, acknowledged_s);
+        log.record_acknowledgement(SHARD_IDS[0], sent_s, acknowledged_s);
     }
-    log.record_acknowledgement(1, 2.0, 2.5);
-    assert_eq!(log.find_longest_outage_s(4.5), (1.0, 3.0));
-    assert_eq!(log.find_longest_outage_s(9.0), (2.0, 7.0));
+    log.record_acknowledgement(SHARD_IDS[1], 2.0, 2.5);
+    let find_longest = |end_s| Outage::find_longest(log.list_longest_outages(end_s));
+    assert_eq!(find_longest(4.5), Outage { start_s: 1.0, length_s: 3.0 });
+    assert_eq!(find_longest(9.0), Outage { start_s: 2.0, length_s: 7.0 });
+}
+
+#[test]
+fn count_the_outage_of_a_child_from_its_first_probe() {
+    let mut log = ProbeLog::default();
+    log.set_probed_shards([SHARD_IDS[0]].into_iter(), 0.0);
+    log.record_acknowledgement(SHARD_IDS[0], 1.5, 2.0);
+    log.set_probed_shards(SHARD_IDS.into_iter(), 3.0);
+    log.record_acknowledgement(SHARD_IDS[1], 3.5, 4.0);
+    assert_eq!(log.find_writable_time_s(1.0), Some(2.0));
+    assert_eq!(log.list_longest_outages(4.0)[3], Outage { start_s: 3.0, length_s: 1.0 });
 }

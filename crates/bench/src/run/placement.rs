@@ -1,0 +1,89 @@
+//! Follows the shards during the schedule: new probe keys after splits, and samples of the leaders and copies.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep_until;
+use zonemeta_protocol::{ClusterStatus, NodeId};
+
+use super::cluster::Cluster;
+use crate::generator::probes::ProbeTargets;
+use crate::probe_keys::ProbeKeys;
+use crate::share::Share;
+
+/// The map and the status grow with the cluster, so the interval between requests for them does too.
+const INTERVAL_PER_SHARD: Duration = Duration::from_micros(500);
+const MIN_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Where the shards were at one time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PlacementSample {
+    pub time_s: f64,
+    pub shard_count: usize,
+    pub leaderless_shard_count: usize,
+    /// Shards with fewer than three replicas, learners included, on nodes that answered.
+    pub underreplicated_shard_count: usize,
+    pub learner_count: usize,
+    /// By node, for the nodes that answered.
+    pub leader_counts: BTreeMap<NodeId, usize>,
+}
+
+impl PlacementSample {
+    fn new(time_s: f64, status: &ClusterStatus) -> PlacementSample {
+        let live_nodes = status.nodes.iter().filter(|node| node.is_live);
+        let mut sample = PlacementSample {
+            time_s,
+            shard_count: status.shards.len(),
+            leaderless_shard_count: 0,
+            underreplicated_shard_count: 0,
+            learner_count: 0,
+            leader_counts: live_nodes.map(|node| (node.id, 0)).collect(),
+        };
+        for shard in &status.shards {
+            match shard.leader {
+                Some(leader) => *sample.leader_counts.entry(leader).or_default() += 1,
+                None => sample.leaderless_shard_count += 1,
+            }
+            let replicas = shard.voters.iter().chain(&shard.learners);
+            let copy_count = replicas.filter(|node_id| sample.leader_counts.contains_key(node_id)).count();
+            sample.underreplicated_shard_count += usize::from(copy_count < crate::workload::ZONE_COUNT);
+            sample.learner_count += shard.learners.len();
+        }
+        sample
+    }
+}
+
+pub struct PlacementObserver<'a> {
+    pub cluster: &'a Cluster<'a>,
+    pub share: Share,
+    pub probe_keys: &'a mut ProbeKeys,
+    pub probe_targets: &'a ProbeTargets,
+    pub initial_shard_count: usize,
+}
+
+impl PlacementObserver<'_> {
+    /// Returns at `duration_s` after `origin`. Only process 0 takes samples.
+    pub async fn observe_shards(self, origin: Instant, duration_s: f64) -> Vec<PlacementSample> {
+        let interval = MIN_INTERVAL.max(INTERVAL_PER_SHARD * self.initial_shard_count as u32);
+        // The processes take turns, so that the controller sends one map at a time.
+        let offset = interval * self.share.process_index as u32 / self.share.process_count as u32;
+        let (mut due_at, mut samples) = (origin + offset, Vec::new());
+        while due_at < origin + Duration::from_secs_f64(duration_s) {
+            sleep_until(due_at.into()).await;
+            let time_s = origin.elapsed().as_secs_f64();
+            if self.share.process_index == 0
+                && let Ok(status) = self.cluster.fetch_status().await
+            {
+                samples.push(PlacementSample::new(time_s, &status));
+            }
+            if let Ok(map) = self.cluster.fetch_map().await {
+                self.probe_keys.follow_map(&map);
+                *self.probe_targets.lock().expect("no thread panicked") =
+                    self.probe_keys.current.clone().into_iter().collect();
+            }
+            due_at = Instant::now().max(due_at + interval);
+        }
+        samples
+    }
+}
