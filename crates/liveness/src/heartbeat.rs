@@ -1,5 +1,6 @@
 //! The inputs of liveness: heartbeats from peers and reports from local workers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,8 @@ pub struct Heartbeat {
     /// Whether the sender's workers and log make progress, and the receiver's frames reach it.
     pub(crate) is_healthy: bool,
     pub(crate) is_draining: bool,
+    /// Whether a replica of the sender needs the receiver, which then keeps the sender as a peer.
+    pub(crate) is_needed: bool,
     pub(crate) disk: DiskCondition,
     /// What the sender has seen of the receiver's disks.
     pub(crate) witnesses: WitnessList,
@@ -58,4 +61,6 @@ pub struct WorkerReport {
     pub disk: DiskCondition,
     /// The senders of the frames received since the previous report.
     pub senders: Vec<(NodeId, Witness)>,
+    /// The nodes that the worker's replicas need, or `None` if they are as last reported.
+    pub peers: Option<BTreeSet<NodeId>>,
 }

@@ -32,6 +32,11 @@ pub const DRIFT_MARGIN: f64 = 0.05;
 /// A worker that is silent for this long, or a log write that takes this long, is hung. A write can queue
 /// behind one sync before its own, so syncs of up to half of this are merely slow.
 pub const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A peer that no replica on either side needs gets heartbeats for this long. It is dropped once its support
+/// has expired too.
+pub const PEER_RETENTION: Duration = Duration::from_secs(10);
+/// A node with this many peers adds only those that its own replicas need.
+pub const MAX_PEER_COUNT: usize = 256;
 /// Workers send a frame to each peer at least this often.
 pub const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 /// A data connection that delivers no frame for this long is broken.

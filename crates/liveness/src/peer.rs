@@ -4,8 +4,8 @@ use zonemeta_protocol::{MonotonicTime, NodeId};
 
 use crate::heartbeat::Echo;
 use crate::{
-    DATA_TIMEOUT, DRIFT_MARGIN, Heartbeat, Incarnation, PeerView, SUPPORT_DURATION, Support, Witness,
-    WitnessList,
+    DATA_TIMEOUT, DRIFT_MARGIN, Heartbeat, Incarnation, PEER_RETENTION, PeerView, SUPPORT_DURATION, Support,
+    Witness, WitnessList,
 };
 
 /// The heartbeat that the next outgoing one echoes.
@@ -31,19 +31,22 @@ pub(crate) struct Peer {
     /// The latest local send time that `view.incarnation` has echoed. It orders the peer's incarnations.
     echoed_time: MonotonicTime,
     grant: Option<Grant>,
-    next_epoch: u64,
+    /// An echo of an earlier time answers a heartbeat from before the peer was last dropped.
+    added_at: MonotonicTime,
+    /// The latest time at which a replica on either side needed the other node.
+    needed_at: MonotonicTime,
     frame_received_at: MonotonicTime,
 }
 
 impl Peer {
-    /// `first_epoch` is random, so that epochs do not repeat after a restart.
-    pub fn new(node_id: NodeId, witnesses: WitnessList, first_epoch: u64) -> Peer {
+    pub fn new(node_id: NodeId, witnesses: WitnessList, now: MonotonicTime) -> Peer {
         Peer {
             view: PeerView { node_id, witnesses, ..PeerView::default() },
             arrival: None,
             echoed_time: MonotonicTime::default(),
             grant: None,
-            next_epoch: first_epoch,
+            added_at: now,
+            needed_at: now,
             frame_received_at: MonotonicTime::default(),
         }
     }
@@ -64,6 +67,14 @@ impl Peer {
         now - self.frame_received_at < DATA_TIMEOUT
     }
 
+    pub fn record_need(&mut self, now: MonotonicTime) {
+        self.needed_at = now;
+    }
+
+    pub fn is_retained(&self, now: MonotonicTime) -> bool {
+        now - self.needed_at < PEER_RETENTION
+    }
+
     pub fn expire_grant(&mut self, now: MonotonicTime) {
         self.grant.take_if(|grant| grant.support.expires_at <= now);
     }
@@ -73,13 +84,14 @@ impl Peer {
         self.frame_received_at = now;
     }
 
-    /// The caller has checked the witnesses in `heartbeat`. `nonce` is the local incarnation's.
+    /// The caller has checked the witnesses in `heartbeat`. `nonce` is the local incarnation's. `last_epoch` is
+    /// `None` while the node may grant no support.
     pub fn handle_heartbeat(
         &mut self,
         now: MonotonicTime,
         heartbeat: &Heartbeat,
         nonce: u64,
-        may_grant: bool,
+        last_epoch: Option<&mut u64>,
     ) {
         let incarnation = heartbeat.sender.incarnation;
         if self
@@ -89,9 +101,8 @@ impl Peer {
             return;
         }
         self.arrival = Some(Arrival { incarnation, sent_at: heartbeat.sent_at, received_at: now });
-        let Some(echo) = heartbeat.echo.filter(|echo| echo.nonce == nonce && echo.sent_at <= now) else {
-            return;
-        };
+        let is_current = |echo: &Echo| echo.nonce == nonce && (self.added_at..=now).contains(&echo.sent_at);
+        let Some(echo) = heartbeat.echo.filter(is_current) else { return };
         if self.view.incarnation != Some(incarnation) {
             if self.view.incarnation.is_some() && echo.sent_at <= self.echoed_time {
                 return;
@@ -108,22 +119,30 @@ impl Peer {
             let expires_at = echo.sent_at + duration.min(2 * SUPPORT_DURATION).mul_f64(1.0 - DRIFT_MARGIN);
             self.view.received_support = Some(Support { epoch, expires_at });
         }
-        if may_grant && heartbeat.is_healthy && self.is_receiving_frames(now) {
-            self.grant_support(now, incarnation, echo.sent_at + SUPPORT_DURATION);
+        if let Some(last_epoch) = last_epoch
+            && heartbeat.is_healthy
+            && self.is_receiving_frames(now)
+        {
+            self.grant_support(now, incarnation, echo.sent_at + SUPPORT_DURATION, last_epoch);
         }
     }
 
     /// `expires_at` counts from a local send time, so a delayed or replayed heartbeat extends nothing.
-    fn grant_support(&mut self, now: MonotonicTime, incarnation: Incarnation, expires_at: MonotonicTime) {
+    fn grant_support(
+        &mut self,
+        now: MonotonicTime,
+        incarnation: Incarnation,
+        expires_at: MonotonicTime,
+        last_epoch: &mut u64,
+    ) {
         self.expire_grant(now);
         match &mut self.grant {
             Some(grant) if grant.incarnation == incarnation => {
                 grant.support.expires_at = grant.support.expires_at.max(expires_at);
             }
             None if expires_at > now => {
-                self.next_epoch = self.next_epoch.wrapping_add(1);
-                self.grant =
-                    Some(Grant { incarnation, support: Support { epoch: self.next_epoch, expires_at } });
+                *last_epoch = last_epoch.wrapping_add(1);
+                self.grant = Some(Grant { incarnation, support: Support { epoch: *last_epoch, expires_at } });
                 self.view.granted_since = now;
             }
             _ => return,

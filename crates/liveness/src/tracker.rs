@@ -1,14 +1,14 @@
 //! The liveness state of one node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use zonemeta_protocol::{ClusterId, MonotonicTime, NodeId, Now};
 
 use crate::peer::Peer;
 use crate::{
-    DiskCondition, DiskHistory, HEARTBEAT_INTERVAL, Heartbeat, LivenessView, STALL_TIMEOUT, SUPPORT_DURATION,
-    Witness, WitnessList, WorkerReport,
+    DiskCondition, DiskHistory, HEARTBEAT_INTERVAL, Heartbeat, LivenessView, MAX_PEER_COUNT, STALL_TIMEOUT,
+    SUPPORT_DURATION, Witness, WitnessList, WorkerReport,
 };
 
 /// A node starts after this many heartbeat intervals, which exceeds [`SUPPORT_DURATION`] by more than the
@@ -39,6 +39,10 @@ pub struct Liveness {
     history: DiskHistory,
     position: Witness,
     peers: BTreeMap<NodeId, Peer>,
+    /// The nodes that each worker needs, or `None` until it has reported them.
+    needed_peers: Vec<Option<BTreeSet<NodeId>>>,
+    /// Shared by all peers and random at first, so that no epoch repeats after a restart or a peer's return.
+    last_epoch: u64,
     workers: Vec<WorkerHealth>,
     is_draining: bool,
     round_count: u64,
@@ -48,7 +52,7 @@ pub struct Liveness {
 }
 
 impl Liveness {
-    /// `history` ends with the current incarnation. `peers` holds the persisted witnesses of each peer.
+    /// `history` ends with the current incarnation. `peers` holds the persisted witnesses of each earlier peer.
     pub fn new(
         cluster_id: ClusterId,
         node_id: NodeId,
@@ -57,13 +61,15 @@ impl Liveness {
         worker_count: usize,
     ) -> Liveness {
         let position = history.get_latest_start().expect("history must contain the current incarnation");
-        let first_epoch = position.incarnation.nonce;
+        let restore_peer = |(id, list)| (id, Peer::new(id, list, MonotonicTime::default()));
         let mut liveness = Liveness {
             cluster_id,
             node_id,
             history,
             position,
-            peers: peers.into_iter().map(|(id, list)| (id, Peer::new(id, list, first_epoch))).collect(),
+            peers: peers.into_iter().map(restore_peer).collect(),
+            needed_peers: vec![None; worker_count],
+            last_epoch: position.incarnation.nonce,
             workers: vec![WorkerHealth::default(); worker_count],
             is_draining: false,
             round_count: 0,
@@ -88,13 +94,20 @@ impl Liveness {
         if heartbeat.cluster_id != self.cluster_id || heartbeat.to != self.node_id {
             return;
         }
-        let may_grant = self.is_started();
-        let Some(peer) = self.peers.get_mut(&heartbeat.from) else { return };
         match self.history.find_objection(&heartbeat.witnesses) {
             Some(reason) => self.objection = Some(format!("node {} has seen {reason}", heartbeat.from)),
-            None => {
-                peer.handle_heartbeat(now.monotonic, &heartbeat, self.position.incarnation.nonce, may_grant)
-            }
+            None => self.accept_heartbeat(now.monotonic, &heartbeat),
+        }
+    }
+
+    fn accept_heartbeat(&mut self, now: MonotonicTime, heartbeat: &Heartbeat) {
+        let has_capacity = self.peers.len() < MAX_PEER_COUNT || self.peers.contains_key(&heartbeat.from);
+        if heartbeat.is_needed && has_capacity && heartbeat.from != self.node_id {
+            add_peer(&mut self.peers, heartbeat.from, now);
+        }
+        let last_epoch = self.is_started().then_some(&mut self.last_epoch);
+        if let Some(peer) = self.peers.get_mut(&heartbeat.from) {
+            peer.handle_heartbeat(now, heartbeat, self.position.incarnation.nonce, last_epoch);
         }
     }
 
@@ -102,6 +115,9 @@ impl Liveness {
         self.position.log_sequence = self.position.log_sequence.max(report.log_sequence);
         self.workers[report.worker_index] =
             WorkerHealth { progressed_at: report.unsynced_since.or(Some(now.monotonic)), disk: report.disk };
+        if report.peers.is_some() {
+            self.needed_peers[report.worker_index] = report.peers;
+        }
         for (node_id, sender) in report.senders {
             if let Some(peer) = self.peers.get_mut(&node_id) {
                 peer.handle_frame_sender(now.monotonic, sender);
@@ -119,6 +135,7 @@ impl Liveness {
         if now.monotonic >= self.next_round_at {
             self.next_round_at = now.monotonic + HEARTBEAT_INTERVAL;
             self.round_count += 1;
+            self.update_peers(now.monotonic);
             output.heartbeats = self.build_heartbeats(now);
         }
         let mut view = self.build_view();
@@ -133,6 +150,17 @@ impl Liveness {
 
     pub fn get_deadline(&self) -> MonotonicTime {
         self.peers.values().filter_map(Peer::get_grant_expiry).fold(self.next_round_at, MonotonicTime::min)
+    }
+
+    /// No restored peer is dropped, with its witnesses, before every worker has said what it needs.
+    fn update_peers(&mut self, now: MonotonicTime) {
+        if self.round_count == 1 || self.needed_peers.contains(&None) {
+            self.peers.values_mut().for_each(|peer| peer.record_need(now));
+        }
+        for &node_id in self.needed_peers.iter().flatten().flatten() {
+            add_peer(&mut self.peers, node_id, now);
+        }
+        self.peers.retain(|_, peer| peer.is_retained(now) || peer.get_grant_expiry().is_some());
     }
 
     fn is_started(&self) -> bool {
@@ -178,10 +206,15 @@ impl Liveness {
             wall_ms: now.wall_ms,
             is_healthy: is_healthy && peer.is_receiving_frames(now.monotonic),
             is_draining: self.is_draining,
+            is_needed: self.needed_peers.iter().flatten().any(|node_ids| node_ids.contains(&to)),
             disk,
             witnesses: peer.get_witnesses().clone(),
             echo: peer.build_echo(),
         };
-        self.peers.iter().map(build_heartbeat).collect()
+        self.peers.iter().filter(|(_, peer)| peer.is_retained(now.monotonic)).map(build_heartbeat).collect()
     }
+}
+
+fn add_peer(peers: &mut BTreeMap<NodeId, Peer>, node_id: NodeId, now: MonotonicTime) {
+    peers.entry(node_id).or_insert_with(|| Peer::new(node_id, WitnessList::default(), now)).record_need(now);
 }

@@ -54,7 +54,14 @@ impl LivenessView {
         let summarize_node = |view: &LivenessView| (view.is_started, view.is_draining, view.disk.is_slow);
         let summarize_peer = |peer: &PeerView| {
             let received_epoch = peer.received_support.map(|support| support.epoch);
-            (peer.incarnation, peer.granted_epoch, received_epoch, peer.is_draining, peer.disk.is_slow)
+            (
+                peer.node_id,
+                peer.incarnation,
+                peer.granted_epoch,
+                received_epoch,
+                peer.is_draining,
+                peer.disk.is_slow,
+            )
         };
         summarize_node(self) == summarize_node(other)
             && self.peers.iter().map(summarize_peer).eq(other.peers.iter().map(summarize_peer))

@@ -1,6 +1,5 @@
 //! Starts a node from its disk. Everything here blocks.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -9,7 +8,7 @@ use std::sync::atomic::AtomicUsize;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zonemeta_liveness::Liveness;
-use zonemeta_replication::{Environment, LogReplay, create_initial_replicas, has_replicas};
+use zonemeta_replication::{Environment, LogReplay, Tombstones, create_initial_replicas, has_replicas};
 use zonemeta_storage::{Engine, FileSystem, SharedLog, StorageError, StorageResult};
 
 use crate::disk::Genesis;
@@ -97,9 +96,7 @@ fn recover_node(
         _ => {}
     }
 
-    let groups = genesis.map.iter_groups().filter(|group| group.nodes.contains(&node_id));
-    let peer_ids = groups.flat_map(|group| &group.nodes).filter(|&&id| id != node_id);
-    let peers: BTreeMap<_, _> = peer_ids.map(|&id| (id, replay.get_witnesses(id))).collect();
+    let (peers, tombstones) = (replay.take_witnesses(), Arc::new(Tombstones::load(&*engine)?));
     let mut replicas: Vec<Vec<_>> = (0..worker_count).map(|_| Vec::new()).collect();
     for replica in replay.recover_replicas(&*engine)? {
         replicas[find_shard_worker(replica.get_shard_id(), worker_count)].push(replica);
@@ -120,8 +117,9 @@ fn recover_node(
     });
     let create_worker = |(index, replicas)| {
         let (settings, view) = (settings.replication.clone(), liveness.get_view());
-        let environment =
+        let mut environment =
             Environment::new(node_id, disk_id, settings, engine.clone(), view, map.get_map(), rng.random());
+        environment.tombstones = tombstones.clone();
         Worker::new(index, context.clone(), environment, position, replicas)
     };
     let workers = replicas.into_iter().enumerate().map(create_worker).collect();

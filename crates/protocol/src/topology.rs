@@ -84,6 +84,10 @@ impl ShardDescriptor {
         let target = self.pending_move.map(|pending| pending.to);
         self.nodes.iter().copied().chain(target).chain(self.extra_copy)
     }
+
+    pub fn has_replica_on(&self, node_id: NodeId) -> bool {
+        self.iter_replica_nodes().any(|id| id == node_id)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,6 +148,12 @@ impl ClusterMap {
     /// Returns the index in `shards` of the shard that contains `position`.
     pub fn find_shard_index(&self, position: &Position) -> usize {
         self.shards.partition_point(|shard| shard.range.start <= *position).saturating_sub(1)
+    }
+
+    /// Returns this map's descriptor of the shard that `other` describes.
+    pub fn find_current_descriptor(&self, other: &ShardDescriptor) -> Option<&ShardDescriptor> {
+        let shard = self.shards.get(self.find_shard_index(&other.range.start));
+        shard.into_iter().chain([&self.controller]).find(|descriptor| descriptor.id == other.id)
     }
 
     /// Iterates over the controller, then the object shards.

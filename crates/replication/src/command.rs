@@ -17,8 +17,6 @@ pub(crate) enum Command<'a> {
     ChangeMembership(MembershipChange),
     /// Each replica computes a digest of its rows as of this entry.
     Verify,
-    /// Changes nothing. Its commit shows that a majority has synced the commit of the preceding promotion.
-    ConfirmPromotion,
     /// Leaves the range as it is.
     SetDescriptor(ShardDescriptor),
 }
@@ -26,6 +24,6 @@ pub(crate) enum Command<'a> {
 impl Command<'_> {
     /// Whether the command changes the descriptor or the membership.
     pub fn is_reconfiguration(&self) -> bool {
-        !matches!(self, Command::ChangeRows { .. } | Command::Verify | Command::ConfirmPromotion)
+        !matches!(self, Command::ChangeRows { .. } | Command::Verify)
     }
 }

@@ -9,7 +9,7 @@ use zonemeta_liveness::LivenessView;
 use zonemeta_protocol::{ClusterMap, DiskId, MonotonicTime, NodeId, Now, ShardId, codec};
 use zonemeta_storage::{Engine, StorageResult};
 
-use crate::{JobOutput, LogRecord, RepairPacer, ReplicaId, ShardMessage};
+use crate::{JobOutput, LogRecord, RepairPacer, ReplicaId, ShardMessage, Tombstones};
 
 #[derive(Clone, Debug)]
 pub struct ReplicationSettings {
@@ -64,6 +64,10 @@ pub struct Environment {
     /// As from [`Engine::get_write_pressure`], and raised by checkpoints that are overdue.
     pub write_pressure: f64,
 
+    pub tombstones: Arc<Tombstones>,
+    /// Set when [`crate::Replica::iter_peer_nodes`] may have changed.
+    pub are_peers_stale: bool,
+
     pub messages: Vec<(NodeId, ShardMessage)>,
     pub repair: RepairPacer,
     pub jobs: Vec<(ShardId, ReplicaId, ReplicaJob)>,
@@ -103,6 +107,8 @@ impl Environment {
             view,
             map,
             write_pressure: 0.0,
+            tombstones: Arc::default(),
+            are_peers_stale: true,
             messages: Vec::new(),
             jobs: Vec::new(),
             flush_requests: Vec::new(),

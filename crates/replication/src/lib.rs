@@ -22,6 +22,7 @@ mod replica_rows;
 pub mod row_keys;
 pub mod row_sizes;
 mod state_machine;
+mod tombstones;
 
 pub use environment::*;
 pub use log_record::LogRecord;
@@ -32,3 +33,4 @@ pub use repair::RepairPacer;
 pub use replica::{JobOutput, LeaderHint, Replica};
 pub use replica_rows::{create_initial_replicas, has_replicas};
 pub use state_machine::*;
+pub use tombstones::Tombstones;

@@ -12,6 +12,15 @@ impl ReplicaId {
     pub fn get_node_id(self) -> NodeId {
         NodeId(self.0 as u16)
     }
+
+    /// Returns an ID that no replica has, for a message to whichever replica is on `node_id`.
+    pub(crate) fn address_any(node_id: NodeId) -> ReplicaId {
+        ReplicaId(node_id.0.into())
+    }
+
+    fn get_number(self) -> u64 {
+        self.0 >> 16
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,11 +55,23 @@ pub(crate) enum MembershipChange {
         voter: ReplicaId,
     },
     LeaveJoint,
+    /// Its commit shows that a majority has synced the commit of `LeaveJoint`.
+    ConfirmPromotion,
+}
+
+/// A replica that does not know that the joint configuration has ended still needs a quorum of the old half.
+/// Until the promotion is confirmed, the shard therefore keeps the replaced voter and cannot lose another disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Promotion {
+    pub promoted: ReplicaId,
+    pub replaced: ReplicaId,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Membership {
     pub members: Vec<Member>,
+    /// Set from `LeaveJoint` until `ConfirmPromotion`.
+    pub promotion: Option<Promotion>,
     last_replica_number: u64,
 }
 
@@ -75,19 +96,40 @@ impl Membership {
         self.members.iter().filter(|member| member.role != Role::Learner)
     }
 
+    pub fn iter_learners(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.role == Role::Learner)
+    }
+
+    /// Iterates over the voters of the half that lacks `excluded`.
+    pub fn iter_half(&self, excluded: Role) -> impl Iterator<Item = &Member> {
+        self.iter_voters().filter(move |member| member.role != excluded)
+    }
+
+    /// Whether `id` was a member, and no quorum can need it again.
+    pub fn is_removed(&self, id: ReplicaId) -> bool {
+        self.find_member(id).is_none()
+            && id.get_number() <= self.last_replica_number
+            && self.promotion.is_none_or(|promotion| promotion.replaced != id)
+    }
+
+    /// Returns `Incoming` for a voter whose promotion is not confirmed.
+    pub fn get_confirmed_role(&self, member: &Member) -> Role {
+        let is_unconfirmed = self.promotion.is_some_and(|promotion| promotion.promoted == member.id);
+        if is_unconfirmed { Role::Incoming } else { member.role }
+    }
+
     /// Returns the highest value that a majority of each half of the configuration reaches.
     pub fn find_quorum_value<T: Ord + Copy>(&self, get_value: impl Fn(&Member) -> T) -> T {
         let find_in_half = |excluded: Role| {
-            let mut values: Vec<T> =
-                self.iter_voters().filter(|member| member.role != excluded).map(&get_value).collect();
+            let mut values: Vec<T> = self.iter_half(excluded).map(&get_value).collect();
             values.sort_unstable();
             values[(values.len() - 1) / 2]
         };
         find_in_half(Role::Incoming).min(find_in_half(Role::Outgoing))
     }
 
-    /// Applies `change`, and returns its equivalent for raft-rs.
-    pub fn apply_change(&mut self, change: MembershipChange) -> ConfChangeV2 {
+    /// Applies `change`, and returns its equivalent for raft-rs, if there is one.
+    pub fn apply_change(&mut self, change: MembershipChange) -> Option<ConfChangeV2> {
         let mut raft_change = ConfChangeV2::default();
         let steps = match change {
             MembershipChange::AddLearner { node_id, disk_id } => {
@@ -104,15 +146,21 @@ impl Membership {
                 vec![(ConfChangeType::AddNode, learner), (ConfChangeType::RemoveNode, voter)]
             }
             MembershipChange::LeaveJoint => {
+                let halves = self.find_role(Role::Incoming).zip(self.find_role(Role::Outgoing));
+                self.promotion = halves.map(|(new, old)| Promotion { promoted: new.id, replaced: old.id });
                 self.members.retain(|member| member.role != Role::Outgoing);
                 self.set_role(|member| member.role == Role::Incoming, Role::Voter);
                 Vec::new()
+            }
+            MembershipChange::ConfirmPromotion => {
+                self.promotion = None;
+                return None;
             }
         };
         for (change_type, id) in steps {
             raft_change.changes.push(ConfChangeSingle { change_type, node_id: id.0, ..Default::default() });
         }
-        raft_change
+        Some(raft_change)
     }
 
     fn set_role(&mut self, is_selected: impl Fn(&Member) -> bool, role: Role) {

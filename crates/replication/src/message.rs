@@ -23,6 +23,11 @@ pub struct ShardMessage {
 }
 
 impl ShardMessage {
+    /// Whether the message proves that its receiver has left the shard.
+    pub fn is_removal(&self) -> bool {
+        matches!(self.body, Body::Removed)
+    }
+
     /// Returns an upper estimate of the encoded size.
     pub fn estimate_size_bytes(&self) -> usize {
         128 + match &self.body {
@@ -64,6 +69,10 @@ pub(crate) enum Body {
     SnapshotEnd {
         snapshot_id: u64,
     },
+    /// From a replica that the map no longer lists, to whichever replica the node has.
+    CheckMembership,
+    /// The receiver has left the shard, and no quorum can need it again.
+    Removed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

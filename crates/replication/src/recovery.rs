@@ -6,10 +6,10 @@ use zonemeta_liveness::WitnessList;
 use zonemeta_protocol::{NodeId, ShardId, codec};
 use zonemeta_storage::{Engine, StorageError, StorageResult};
 
-use crate::ReplicaId;
 use crate::log_record::{LogChange, LogRecord, ReplicaRecord, VoteState};
 use crate::log_store::LogStore;
 use crate::replica_rows::{self, AppliedState, ReplicaHeader};
+use crate::{ReplicaId, Tombstones};
 
 /// No log gets this long, and index arithmetic below it cannot overflow.
 const MAX_LOG_INDEX: u64 = 1 << 62;
@@ -67,8 +67,8 @@ impl LogReplay {
         Ok(())
     }
 
-    pub fn get_witnesses(&self, node_id: NodeId) -> WitnessList {
-        self.witnesses.get(&node_id).cloned().unwrap_or_default()
+    pub fn take_witnesses(&mut self) -> BTreeMap<NodeId, WitnessList> {
+        std::mem::take(&mut self.witnesses)
     }
 
     fn replay_record(&mut self, record: ReplicaRecord) -> StorageResult<()> {
@@ -108,6 +108,8 @@ impl LogReplay {
 
     /// Joins the replayed log with the replicas in `engine`. Fails if the engine has lost flushed writes.
     pub fn recover_replicas(mut self, engine: &dyn Engine) -> StorageResult<Vec<RecoveredReplica>> {
+        let tombstones = Tombstones::load(engine)?;
+        self.replicas.retain(|&(shard_id, replica_id), _| !tombstones.is_removed(shard_id, replica_id));
         let mut replicas = Vec::new();
         for (header, applied) in replica_rows::load_replicas(engine)? {
             let shard_id = header.descriptor.id;

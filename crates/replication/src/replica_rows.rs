@@ -12,6 +12,7 @@ use crate::row_keys::REPLICA_FAMILY;
 
 const HEADER_SUFFIX: u8 = 0;
 const APPLIED_SUFFIX: u8 = 1;
+const TOMBSTONE_SUFFIX: u8 = 2;
 /// Initial voters start after this entry. A replica at index 0 has never had rows.
 const INITIAL_ENTRY: EntryId = EntryId { index: 1, term: 1 };
 
@@ -52,15 +53,31 @@ impl AppliedState {
     }
 }
 
-/// Returns the state of every replica in `engine`. Blocks.
-pub(crate) fn load_replicas(engine: &dyn Engine) -> StorageResult<Vec<(ReplicaHeader, AppliedState)>> {
-    let mut encoded_headers = Vec::new();
+/// Replaces the replica's own rows by the record that it is removed.
+pub(crate) fn put_tombstone(shard_id: ShardId, replica_id: ReplicaId, builder: &mut WriteBatchBuilder) {
+    builder.delete_row(&encode_row_key(shard_id, HEADER_SUFFIX));
+    builder.delete_row(&encode_row_key(shard_id, APPLIED_SUFFIX));
+    builder.put_row(&encode_row_key(shard_id, TOMBSTONE_SUFFIX), &codec::encode(&(shard_id, replica_id)));
+}
+
+fn read_values(engine: &dyn Engine, suffix: u8) -> StorageResult<Vec<Vec<u8>>> {
+    let mut values = Vec::new();
     engine.scan_fully(&[REPLICA_FAMILY], &[REPLICA_FAMILY + 1], &mut |key, value| {
-        if key.last() == Some(&HEADER_SUFFIX) {
-            encoded_headers.push(value.to_vec());
+        if key.last() == Some(&suffix) {
+            values.push(value.to_vec());
         }
         ScanStep::Continue
     })?;
+    Ok(values)
+}
+
+pub(crate) fn load_tombstones(engine: &dyn Engine) -> StorageResult<Vec<(ShardId, ReplicaId)>> {
+    read_values(engine, TOMBSTONE_SUFFIX)?.iter().map(|value| Ok(codec::decode(value)?)).collect()
+}
+
+/// Returns the state of every replica in `engine`. Blocks.
+pub(crate) fn load_replicas(engine: &dyn Engine) -> StorageResult<Vec<(ReplicaHeader, AppliedState)>> {
+    let encoded_headers = read_values(engine, HEADER_SUFFIX)?;
     let load_replica = |encoded_header: &Vec<u8>| {
         let header: ReplicaHeader = codec::decode(encoded_header)?;
         let shard_id = header.descriptor.id;

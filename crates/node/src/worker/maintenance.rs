@@ -1,6 +1,5 @@
 //! A worker's periodic work.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use zonemeta_liveness::{DiskCondition, HEARTBEAT_INTERVAL, WorkerReport};
@@ -8,9 +7,8 @@ use zonemeta_protocol::{ControlRequest, ControlResponse, Error, MonotonicTime, O
 use zonemeta_replication::LogRecord;
 use zonemeta_storage::{DiskSpace, StorageResult};
 
-use super::{NodeContext, Worker};
+use super::Worker;
 use crate::effect::JobResult;
-use crate::peer_frame::find_shard_worker;
 use crate::{Effect, Job};
 
 const SLOW_TICK_INTERVAL: Duration = Duration::from_secs(1);
@@ -27,20 +25,7 @@ pub(super) struct Maintenance {
     catalog_request_at: MonotonicTime,
     is_measuring_space: bool,
     is_disk_full: bool,
-    /// The shards for which the map expects a voter on this worker.
-    expected_shards: Vec<ShardId>,
     pub has_all_voters: bool,
-}
-
-impl Maintenance {
-    pub fn new(worker_index: usize, node: &NodeContext) -> Maintenance {
-        let map = node.map.get_map();
-        let groups = map.iter_groups().filter(|group| {
-            group.nodes.contains(&node.settings.node_id)
-                && find_shard_worker(group.id, node.settings.worker_count) == worker_index
-        });
-        Maintenance { expected_shards: groups.map(|group| group.id).collect(), ..Maintenance::default() }
-    }
 }
 
 impl Worker {
@@ -87,7 +72,7 @@ impl Worker {
 
     fn tick_shards(&mut self) -> StorageResult<()> {
         for shard_id in std::mem::take(&mut self.active_shards) {
-            let shard = self.shards.get_mut(&shard_id).expect("shards are never removed");
+            let shard = self.shards.get_mut(&shard_id).expect("a removed shard is not active");
             let has_timer = shard.handle_tick(&mut self.environment, &mut self.outbox);
             // Advancing through `dirty_shards` would make the shard active again.
             shard.advance(&self.node, &mut self.environment, &mut self.outbox)?;
@@ -107,6 +92,7 @@ impl Worker {
             self.update_shard(shard_id, |shard, environment, outbox| shard.tick_machine(environment, outbox))
                 .transpose()?;
         }
+        self.check_memberships();
         self.write_witnesses();
         if self.index != 0 {
             return Ok(());
@@ -128,6 +114,7 @@ impl Worker {
     fn send_report(&mut self) {
         let now = self.environment.now.monotonic;
         let (sync_latency, is_slow) = (self.log.estimate_sync_latency(now), self.log.is_disk_slow(now));
+        let peers = self.take_peer_update();
         self.outbox.effects.push(Effect::Report(WorkerReport {
             worker_index: self.index,
             log_sequence: self.log.get_sequence(),
@@ -139,6 +126,7 @@ impl Worker {
                 is_full: self.maintenance.is_disk_full,
             },
             senders: std::mem::take(&mut self.senders),
+            peers,
         }));
     }
 
@@ -176,27 +164,6 @@ impl Worker {
             size_bytes -= replica.get_log_size_bytes();
             replica.truncate_log(is_forced);
             size_bytes += replica.get_log_size_bytes();
-        }
-    }
-
-    /// The last worker to hold all of its voters removes the data of abandoned disks.
-    fn check_voters(&mut self) {
-        let is_voter = |shard_id| self.shards.get(shard_id).is_some_and(|shard| shard.replica.is_voter());
-        // Replicas of a rolled-back disk look complete until a peer objects.
-        let view = &self.environment.view;
-        let is_accepted = view.is_started && view.peers.iter().any(|peer| peer.received_support.is_some());
-        if self.maintenance.has_all_voters
-            || !is_accepted
-            || !self.maintenance.expected_shards.iter().all(is_voter)
-        {
-            return;
-        }
-        self.maintenance.has_all_voters = true;
-        if self.node.incomplete_worker_count.fetch_sub(1, Ordering::AcqRel) == 1 {
-            let node = self.node.clone();
-            let job =
-                Job::new(false, move |_| node.disk.remove_abandoned_directories().map(|()| JobResult::Done));
-            self.outbox.effects.push(Effect::Run(job));
         }
     }
 

@@ -1,6 +1,7 @@
 //! A worker owns a set of shards and never blocks. This file holds its state and its two entry points.
 
 mod maintenance;
+mod membership;
 mod peers;
 mod repair;
 mod requests;
@@ -94,7 +95,7 @@ impl Worker {
             index,
             log: LogProgress::new(position, node.settings.checkpoint_bytes),
             batching: Batching::default(),
-            maintenance: Maintenance::new(index, &node),
+            maintenance: Maintenance::default(),
             requests: RequestQueue::new(node.settings.round_cost),
             node,
             environment,
@@ -235,7 +236,7 @@ impl Worker {
 
     fn advance_shards(&mut self) -> StorageResult<()> {
         for shard_id in self.dirty_shards.drain(..) {
-            let shard = self.shards.get_mut(&shard_id).expect("shards are never removed");
+            let shard = self.shards.get_mut(&shard_id).expect("a removed shard is not dirty");
             shard.advance(&self.node, &mut self.environment, &mut self.outbox)?;
             self.active_shards.insert(shard_id);
             if shard.replica.has_unsynced_writes() {

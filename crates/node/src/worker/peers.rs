@@ -54,15 +54,24 @@ impl Worker {
             return Ok(());
         }
         let shard_id = message.shard_id;
-        let local_id = self.shards.get(&shard_id).map(|shard| shard.replica.get_replica_id());
+        let replica = self.shards.get(&shard_id).map(|shard| &shard.replica);
+        if replica.is_some_and(|replica| replica.reject_removed_sender(&mut self.environment, &message)) {
+            return Ok(());
+        }
+        let local_id = replica.map(Replica::get_replica_id);
         if local_id == Some(message.to) {
+            if message.is_removal() {
+                return self.remove_shard(shard_id);
+            }
             self.update_shard(shard_id, |shard, environment, _| {
                 shard.replica.handle_message(environment, message)
             })
             .transpose()?;
-        } else if local_id < Some(message.to)
-            && let Some(replica) =
-                Replica::handle_message_for_missing_replica(&mut self.environment, message)?
+        } else if local_id > Some(message.to) || self.environment.tombstones.is_removed(shard_id, message.to)
+        {
+            Replica::handle_message_for_removed_replica(&mut self.environment, message);
+        } else if let Some(replica) =
+            Replica::handle_message_for_missing_replica(&mut self.environment, message)?
         {
             if let Some(replaced) = self.shards.insert(shard_id, Shard::new(replica)) {
                 replaced.close(&mut self.outbox);

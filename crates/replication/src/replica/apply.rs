@@ -9,7 +9,7 @@ use super::Replica;
 use crate::Environment;
 use crate::command::Command;
 use crate::log_record::EntryId;
-use crate::membership::{MembershipChange, Role};
+use crate::membership::MembershipChange;
 
 impl Replica {
     /// Returns how many of `entries` are proposals of the current term.
@@ -39,8 +39,9 @@ impl Replica {
                 Command::ChangeMembership(change) => {
                     batches.push(self.apply_membership_change(environment, change))
                 }
-                Command::SetDescriptor(descriptor) => batches.push(self.apply_descriptor(descriptor)),
-                Command::ConfirmPromotion => self.confirm_promotion(),
+                Command::SetDescriptor(descriptor) => {
+                    batches.push(self.apply_descriptor(environment, descriptor))
+                }
                 Command::Verify => {
                     self.write_applied_rows(environment, &mut batches)?;
                     self.start_digest(environment);
@@ -71,15 +72,30 @@ impl Replica {
         change: MembershipChange,
     ) -> WriteBatch {
         tracing::debug!(shard_id = self.get_shard_id().0, ?change, "applying a membership change");
-        if let Some(&promoted) = self.header.membership.find_role(Role::Incoming) {
-            self.record_promotion(environment, promoted.id);
-        }
-        let raft_change = self.header.membership.apply_change(change);
-        if let Err(error) = self.node.apply_conf_change(&raft_change) {
+        let removed_id = match change {
+            MembershipChange::RemoveLearner(id) => Some(id),
+            MembershipChange::ConfirmPromotion => {
+                self.complete_move();
+                self.header.membership.promotion.map(|promotion| promotion.replaced)
+            }
+            _ => None,
+        };
+        if let Some(raft_change) = self.header.membership.apply_change(change)
+            && let Err(error) = self.node.apply_conf_change(&raft_change)
+        {
             panic!("shard {} cannot apply {change:?}: {error}", self.get_shard_id());
+        }
+        if let Some(id) = removed_id.filter(|_| self.leadership.is_some()) {
+            self.announce_removal(environment, id);
         }
         self.update_followers(environment);
         self.persist_commit_index(environment);
+        self.publish_header(environment)
+    }
+
+    /// Call after a change to the descriptor or the membership. Returns the write of the header's row.
+    pub(super) fn publish_header(&self, environment: &mut Environment) -> WriteBatch {
+        environment.are_peers_stale = true;
         let mut builder = WriteBatchBuilder::default();
         self.header.put_row(&mut builder);
         builder.take_batch()

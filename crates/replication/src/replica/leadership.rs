@@ -46,8 +46,6 @@ pub(super) struct Leadership {
     /// A cached lower bound. Promises only get longer, so only a membership change resets it.
     lease_expires_at: MonotonicTime,
     pub transfer: Option<Transfer>,
-    /// A replica that this leader has promoted, and whether the confirmation is proposed.
-    pub unconfirmed_promotion: Option<(ReplicaId, bool)>,
 }
 
 impl Leadership {

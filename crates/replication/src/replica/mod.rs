@@ -9,6 +9,7 @@ mod leadership;
 mod persistence;
 mod preference;
 mod reconfiguration;
+mod removal;
 mod replacement;
 mod snapshot_receiver;
 mod snapshot_sender;
@@ -57,8 +58,6 @@ pub struct Replica {
     applied: AppliedState,
     node: RawNode<LogStore>,
     unsynced: VecDeque<UnsyncedReady>,
-    /// The unsynced log write that records the commit of a promotion, and the promoted replica.
-    unsynced_promotion: Option<(u64, ReplicaId)>,
     election: Election,
     /// Present exactly while raft-rs is in the leader state.
     leadership: Option<Leadership>,
@@ -99,7 +98,6 @@ impl Replica {
             applied,
             node,
             unsynced: VecDeque::new(),
-            unsynced_promotion: None,
             election: Election::default(),
             leadership: None,
             snapshot_receiver: None,
@@ -114,6 +112,7 @@ impl Replica {
             replica.write_checkpoint(environment);
         }
         replica.wait_for_log_write(environment);
+        environment.are_peers_stale = true;
         replica
     }
 
@@ -187,6 +186,8 @@ impl Replica {
                 self.handle_snapshot_acknowledgement(environment, snapshot_id, part_number);
             }
             Body::SnapshotEnd { snapshot_id } => self.end_snapshot(snapshot_id),
+            // The worker handles these, because they concern the replica's existence.
+            Body::CheckMembership | Body::Removed => {}
         }
         Ok(())
     }
@@ -277,7 +278,7 @@ impl Replica {
         }
         self.retransmit_entries(environment)
             | self.tick_snapshots(environment)
-            | self.replace_lost_replica(environment)
+            | self.tick_membership(environment)
             | self.tick_transfer(environment)
     }
 

@@ -97,7 +97,6 @@ impl Replica {
 
     /// The worker's log writes up to `write_number` are durable.
     pub fn handle_log_synced(&mut self, environment: &mut Environment, write_number: u64) {
-        self.unsynced_promotion.take_if(|&mut (number, _)| number <= write_number);
         while let Some(ready) = self.unsynced.pop_front_if(|ready| ready.write_number <= write_number) {
             self.finish_ready(environment, ready.ready_number, ready.messages);
             if self.unsynced.is_empty() {

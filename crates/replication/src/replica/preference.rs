@@ -10,6 +10,7 @@ use crate::membership::{Member, Role};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
     is_draining: bool,
+    is_leaving: bool,
     is_slow: bool,
     /// The node's index in the shard descriptor.
     preference: usize,
@@ -23,8 +24,10 @@ impl Replica {
         } else {
             Self::find_live_member(environment, voter).map(|peer| (peer.is_draining, peer.disk))?
         };
-        let preference = self.header.descriptor.nodes.iter().position(|&id| id == voter.id.get_node_id())?;
-        Some(Rank { is_draining, is_slow: disk.is_slow, preference })
+        let node_id = self.get_replaced_node(voter.id.get_node_id());
+        let preference = self.header.descriptor.nodes.iter().position(|&id| id == node_id)?;
+        let is_leaving = self.is_leaving(environment, voter);
+        Some(Rank { is_draining, is_leaving, is_slow: disk.is_slow, preference })
     }
 
     /// Returns the live voters, this replica included, best first.
@@ -42,13 +45,19 @@ impl Replica {
         ids.find(|id| Some(id.get_node_id()) != failed_node) == Some(self.header.replica_id)
     }
 
+    /// Whether this leader is about to stop or to be removed, so that any other voter is better.
+    pub(super) fn must_transfer(&self, environment: &Environment) -> bool {
+        let member = self.header.membership.find_member(self.header.replica_id);
+        environment.view.is_draining || member.is_some_and(|member| self.is_leaving(environment, member))
+    }
+
     /// Returns the voters that should lead instead of this one, best first.
     pub(super) fn list_transfer_targets(&self, environment: &Environment) -> Vec<Member> {
         let ranked = self.rank_voters(environment);
         let fast_count = ranked.iter().filter(|(rank, _)| !rank.is_slow).count();
         // While every quorum includes a slow disk, a transfer would pause the shard and gain nothing.
         let has_fast_quorum = fast_count > self.header.descriptor.nodes.len() / 2;
-        if !has_fast_quorum && !environment.view.is_draining {
+        if !has_fast_quorum && !self.must_transfer(environment) {
             return Vec::new();
         }
         let better = ranked.into_iter().take_while(|(_, voter)| voter.id != self.header.replica_id);

@@ -3,8 +3,8 @@
 //! At most one change to the descriptor or the membership is unapplied at a time. Whatever the leader checks
 //! when it proposes one therefore still holds when each replica applies it.
 
-use zonemeta_protocol::{NodeId, Reconfiguration, ShardChange, ShardDescriptor};
-use zonemeta_storage::{WriteBatch, WriteBatchBuilder};
+use zonemeta_protocol::{NodeId, Reconfiguration, ReplicaMove, ShardChange, ShardDescriptor};
+use zonemeta_storage::WriteBatch;
 
 use super::Replica;
 use crate::Environment;
@@ -15,7 +15,7 @@ impl Replica {
     /// or why the request is invalid.
     pub fn propose_reconfiguration(
         &mut self,
-        _environment: &Environment,
+        environment: &Environment,
         Reconfiguration { generation, change }: Reconfiguration,
     ) -> Result<u64, String> {
         if self.node.raft.has_pending_conf() {
@@ -27,6 +27,9 @@ impl Replica {
         // `None` for a change that has no effect now.
         let command = match change {
             ShardChange::SetPreference(nodes) => self.plan_preference(nodes)?,
+            ShardChange::StartMove(replica_move) => self.plan_move(environment, replica_move)?,
+            ShardChange::CancelMove => self.plan_cancellation(),
+            ShardChange::SetExtraCopy(node_id) => self.plan_extra_copy(environment, node_id)?,
             change => return Err(format!("{change:?} is not supported")),
         };
         Ok(command.map_or(self.applied.entry.index, |command| self.propose_command(&command)))
@@ -40,6 +43,57 @@ impl Replica {
         Ok(self.plan_descriptor(|descriptor| descriptor.nodes = nodes))
     }
 
+    /// A node that the map lacks may have just been added, so naming one is no error.
+    fn plan_move(
+        &self,
+        environment: &Environment,
+        ReplicaMove { from, to }: ReplicaMove,
+    ) -> Result<Option<Command<'static>>, String> {
+        let descriptor = &self.header.descriptor;
+        if !descriptor.nodes.contains(&from) {
+            return Err(format!("from is {from}; expected one of the shard's nodes {:?}", descriptor.nodes));
+        }
+        if descriptor.pending_move.is_some() {
+            return Ok(None);
+        }
+        if descriptor.has_replica_on(to) {
+            return Err(format!("to is {to}, which has a replica of shard {} already", descriptor.id));
+        }
+        let [Some(from_zone), Some(to_zone)] =
+            [from, to].map(|node_id| environment.map.find_node(node_id).map(|node| &node.zone))
+        else {
+            return Ok(None);
+        };
+        if from_zone != to_zone {
+            return Err(format!("to is {to}, in zone {to_zone:?}; expected a node in zone {from_zone:?}"));
+        }
+        Ok(self.plan_descriptor(|descriptor| descriptor.pending_move = Some(ReplicaMove { from, to })))
+    }
+
+    fn plan_cancellation(&self) -> Option<Command<'static>> {
+        let target = self.header.descriptor.pending_move?.to;
+        if self.header.membership.iter_voters().any(|voter| voter.id.get_node_id() == target) {
+            return None;
+        }
+        self.plan_descriptor(|descriptor| descriptor.pending_move = None)
+    }
+
+    fn plan_extra_copy(
+        &self,
+        environment: &Environment,
+        extra_copy: Option<NodeId>,
+    ) -> Result<Option<Command<'static>>, String> {
+        let descriptor = &self.header.descriptor;
+        match extra_copy.filter(|_| extra_copy != descriptor.extra_copy) {
+            Some(node_id) if descriptor.has_replica_on(node_id) => Err(format!(
+                "extra_copy is {node_id}, which has a replica of shard {} already",
+                descriptor.id
+            )),
+            Some(node_id) if environment.map.find_node(node_id).is_none() => Ok(None),
+            _ => Ok(self.plan_descriptor(|descriptor| descriptor.extra_copy = extra_copy)),
+        }
+    }
+
     /// Returns `None` if `update` changes nothing.
     fn plan_descriptor(&self, update: impl FnOnce(&mut ShardDescriptor)) -> Option<Command<'static>> {
         let mut descriptor = self.header.descriptor.clone();
@@ -49,11 +103,13 @@ impl Replica {
         has_changed.then_some(Command::SetDescriptor(descriptor))
     }
 
-    pub(super) fn apply_descriptor(&mut self, descriptor: ShardDescriptor) -> WriteBatch {
+    pub(super) fn apply_descriptor(
+        &mut self,
+        environment: &mut Environment,
+        descriptor: ShardDescriptor,
+    ) -> WriteBatch {
         tracing::debug!(?descriptor, "applying a descriptor");
         self.header.descriptor = descriptor;
-        let mut builder = WriteBatchBuilder::default();
-        self.header.put_row(&mut builder);
-        builder.take_batch()
+        self.publish_header(environment)
     }
 }

@@ -1,39 +1,24 @@
-//! Replaces a replica whose node has come back on another disk. The leader does this without the controller.
+//! Makes the membership follow the descriptor and the disks of its nodes. The leader does this without the
+//! controller, and the next leader continues from the replicated state.
+//!
+//! A move and a disk replacement take the same steps: add a learner, enter the joint configuration once it has
+//! caught up, leave it, and confirm the promotion.
+
+use zonemeta_protocol::{DiskId, NodeId};
 
 use super::Replica;
+use crate::Environment;
 use crate::command::Command;
 use crate::membership::{Member, MembershipChange, Role};
-use crate::{Environment, ReplicaId};
+use crate::replica_rows::ReplicaHeader;
 
 impl Replica {
-    /// Proposes the next step of a replacement. Returns whether one is unfinished.
-    pub(super) fn replace_lost_replica(&mut self, environment: &mut Environment) -> bool {
-        let is_serving = self.get_serving_term().is_some();
-        if let Some((_, is_proposed)) =
-            self.leadership.as_mut().and_then(|leadership| leadership.unconfirmed_promotion.as_mut())
-        {
-            if is_serving && !std::mem::replace(is_proposed, true) {
-                self.propose_command(&Command::ConfirmPromotion);
-            }
-            return true;
-        }
-        let membership = &self.header.membership;
-        let change = if membership.find_role(Role::Outgoing).is_some() {
-            Some(MembershipChange::LeaveJoint)
-        } else if let Some(learner) = membership.find_role(Role::Learner) {
-            self.plan_promotion(environment, learner)
-        } else {
-            let change = membership.iter_voters().find_map(|voter| {
-                let disk_id = Self::find_replacement_disk(environment, voter)?;
-                Some(MembershipChange::AddLearner { node_id: voter.id.get_node_id(), disk_id })
-            });
-            if change.is_none() {
-                return false;
-            }
-            change
+    /// Proposes the next step. Returns whether one is due, or will be without a change of the liveness view.
+    pub(super) fn tick_membership(&mut self, environment: &mut Environment) -> bool {
+        let Some(change) = self.plan_membership_change(environment) else {
+            return self.iter_promotions(environment).next().is_some();
         };
-        if let Some(change) = change
-            && self.get_serving_term().is_some()
+        if self.get_serving_term().is_some()
             && !self.is_transferring()
             && !self.node.raft.has_pending_conf()
             && self.has_lease(environment)
@@ -43,37 +28,102 @@ impl Replica {
         true
     }
 
-    /// Called as the joint configuration ends. A replica that does not know of that commit still needs a quorum
-    /// of the old half, so the shard cannot lose another disk yet. Until the commit is durable here and, on a
-    /// leader, on a majority, status reports `id` as a learner.
-    pub(super) fn record_promotion(&mut self, environment: &Environment, id: ReplicaId) {
-        if self.applied.entry.index > self.node.store().initial_state.hard_state.commit {
-            self.unsynced_promotion = Some((environment.log_write_number, id));
+    /// raft-rs leaves a removed leader in office, so a step that would remove this replica waits for a transfer.
+    fn plan_membership_change(&self, environment: &Environment) -> Option<MembershipChange> {
+        let (membership, local_id) = (&self.header.membership, self.header.replica_id);
+        if membership.promotion.is_some() {
+            return Some(MembershipChange::ConfirmPromotion);
         }
-        self.leadership
-            .iter_mut()
-            .for_each(|leadership| leadership.unconfirmed_promotion = Some((id, false)));
-    }
-
-    pub(super) fn confirm_promotion(&mut self) {
-        self.leadership.iter_mut().for_each(|leadership| leadership.unconfirmed_promotion = None);
-    }
-
-    pub(super) fn get_durable_role(&self, member: &Member) -> Role {
-        let unconfirmed = self.leadership.as_ref().and_then(|leadership| leadership.unconfirmed_promotion);
-        let is_pending = self.unsynced_promotion.is_some_and(|(_, id)| id == member.id)
-            || unconfirmed.is_some_and(|(id, _)| id == member.id);
-        if is_pending { Role::Incoming } else { member.role }
-    }
-
-    fn plan_promotion(&self, environment: &Environment, learner: &Member) -> Option<MembershipChange> {
-        let node_id = learner.id.get_node_id();
-        let voter = self.header.membership.iter_voters().find(|voter| voter.id.get_node_id() == node_id)?;
-        // The second case is the original disk, attached again and now leading.
-        if Self::find_replacement_disk(environment, learner).is_some() || voter.id == self.header.replica_id {
+        if let Some(outgoing) = membership.find_role(Role::Outgoing) {
+            return (outgoing.id != local_id).then_some(MembershipChange::LeaveJoint);
+        }
+        if let Some(learner) =
+            membership.iter_learners().find(|learner| !self.is_needed(environment, learner))
+        {
             return Some(MembershipChange::RemoveLearner(learner.id));
         }
-        self.is_caught_up(learner.id)
-            .then_some(MembershipChange::EnterJoint { learner: learner.id, voter: voter.id })
+        let promotion = self
+            .iter_promotions(environment)
+            .find(|(learner, voter)| voter.id != local_id && self.is_caught_up(learner.id));
+        match promotion {
+            Some((learner, voter)) => {
+                Some(MembershipChange::EnterJoint { learner: learner.id, voter: voter.id })
+            }
+            None => self.header.descriptor.iter_replica_nodes().find_map(|node_id| {
+                let disk_id = self.find_disk_without_replica(environment, node_id)?;
+                Some(MembershipChange::AddLearner { node_id, disk_id })
+            }),
+        }
+    }
+
+    fn is_needed(&self, environment: &Environment, learner: &Member) -> bool {
+        let node_id = learner.id.get_node_id();
+        // A learner on this node was to replace this disk, which is attached again.
+        node_id != environment.node_id
+            && self.header.descriptor.has_replica_on(node_id)
+            && Self::find_replacement_disk(environment, learner).is_none()
+    }
+
+    fn find_disk_without_replica(&self, environment: &Environment, node_id: NodeId) -> Option<DiskId> {
+        let disk_id = environment.view.find_peer(node_id)?.incarnation?.disk_id;
+        let mut members = self.header.membership.members.iter();
+        (!members.any(|member| (member.id.get_node_id(), member.disk_id) == (node_id, disk_id)))
+            .then_some(disk_id)
+    }
+
+    /// Iterates over the live learners that are to vote, each with the voter that it replaces.
+    fn iter_promotions<'a>(
+        &'a self,
+        environment: &'a Environment,
+    ) -> impl Iterator<Item = (&'a Member, &'a Member)> {
+        let membership = &self.header.membership;
+        membership.iter_learners().filter_map(move |learner| {
+            Self::find_live_member(environment, learner)?;
+            let node_id = self.get_replaced_node(learner.id.get_node_id());
+            Some((learner, membership.iter_voters().find(|voter| voter.id.get_node_id() == node_id)?))
+        })
+    }
+
+    /// Returns the source of the pending move if `node_id` is its target, and `node_id` otherwise.
+    pub(super) fn get_replaced_node(&self, node_id: NodeId) -> NodeId {
+        let pending_move = self.header.descriptor.pending_move;
+        pending_move.filter(|pending| pending.to == node_id).map_or(node_id, |pending| pending.from)
+    }
+
+    /// Whether `voter` should not lead, because it is about to be removed. A leader stays until its replacement
+    /// has caught up, so that the snapshot is sent once.
+    pub(super) fn is_leaving(&self, environment: &Environment, voter: &Member) -> bool {
+        let pending_move = self.header.descriptor.pending_move;
+        let is_source = pending_move.is_some_and(|pending| pending.from == voter.id.get_node_id());
+        let is_leader = voter.id == self.header.replica_id && self.leadership.is_some();
+        let is_replaceable = || {
+            let mut promotions = self.iter_promotions(environment);
+            promotions.any(|(learner, replaced)| replaced.id == voter.id && self.is_caught_up(learner.id))
+        };
+        voter.role == Role::Outgoing || (is_source && (!is_leader || is_replaceable()))
+    }
+
+    /// Whether each node of the descriptor has at most one replica, and no voter is being replaced.
+    pub fn is_membership_settled(&self) -> bool {
+        let ReplicaHeader { descriptor, membership, .. } = &self.header;
+        let is_settled = |member: &Member| {
+            member.role == Role::Voter
+                || (member.role == Role::Learner && descriptor.extra_copy == Some(member.id.get_node_id()))
+        };
+        descriptor.pending_move.is_none()
+            && membership.promotion.is_none()
+            && membership.members.iter().all(is_settled)
+    }
+
+    /// Ends the pending move if its target is the replica whose promotion is being confirmed.
+    pub(super) fn complete_move(&mut self) {
+        let ReplicaHeader { descriptor, membership, .. } = &mut self.header;
+        let promoted_node = membership.promotion.map(|promotion| promotion.promoted.get_node_id());
+        let Some(pending) = descriptor.pending_move.take_if(|pending| Some(pending.to) == promoted_node)
+        else {
+            return;
+        };
+        descriptor.nodes.iter_mut().filter(|id| **id == pending.from).for_each(|id| *id = pending.to);
+        descriptor.generation += 1;
     }
 }

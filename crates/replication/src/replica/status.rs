@@ -64,11 +64,26 @@ impl Replica {
         })
     }
 
+    fn find_local_role(&self) -> Option<Role> {
+        self.header.membership.find_member(self.header.replica_id).map(|member| member.role)
+    }
+
+    /// Returns the nodes of the old and of the new half. They are equal unless the configuration is joint.
+    pub fn list_voter_halves(&self) -> [Vec<NodeId>; 2] {
+        [Role::Incoming, Role::Outgoing].map(|excluded| {
+            self.header.membership.iter_half(excluded).map(|voter| voter.id.get_node_id()).collect()
+        })
+    }
+
     pub fn get_median_clock(&self, environment: &Environment) -> MedianClock {
         let monotonic_ms = environment.now.monotonic.0 / 1_000_000;
         let local_ms = environment.now.wall_ms;
-        let mut peer_clocks = self
-            .iter_live_voters(environment)
+        // One half has one clock per zone.
+        let is_incoming = self.find_local_role() == Some(Role::Incoming);
+        let voters =
+            self.header.membership.iter_half(if is_incoming { Role::Outgoing } else { Role::Incoming });
+        let mut peer_clocks = voters
+            .filter_map(|voter| Self::find_live_member(environment, voter))
             .map(|peer| monotonic_ms.saturating_add_signed(peer.wall_offset_ms));
         match (peer_clocks.next(), peer_clocks.next()) {
             (Some(first_ms), Some(second_ms)) => {
@@ -90,7 +105,7 @@ impl Replica {
     pub fn is_voter(&self) -> bool {
         let member = self.header.membership.find_member(self.header.replica_id);
         !self.header.is_installing
-            && member.is_some_and(|member| self.get_durable_role(member) == Role::Voter)
+            && member.is_some_and(|member| self.header.membership.get_confirmed_role(member) == Role::Voter)
     }
 
     pub fn get_status(&self, environment: &Environment, now: MonotonicTime) -> ReplicaStatus {
@@ -103,7 +118,7 @@ impl Replica {
                 } else {
                     Self::find_replacement_disk(environment, member).is_some()
                 };
-                roles.contains(&self.get_durable_role(member)) && !is_lost
+                roles.contains(&self.header.membership.get_confirmed_role(member)) && !is_lost
             });
             let mut node_ids: Vec<NodeId> = members.map(|member| member.id.get_node_id()).collect();
             node_ids.sort_unstable();

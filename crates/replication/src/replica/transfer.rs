@@ -1,5 +1,5 @@
 //! Moves leadership to the best voter that can take it: back to the preferred node, or away from a node that
-//! is stopping or whose disk is slow.
+//! is stopping, whose disk is slow or whose replica is moving.
 //!
 //! The leader first stops accepting mutations and finishes those in progress, so that none ends with an
 //! unknown outcome. It then gives up its lease and orders the target to campaign.
@@ -90,7 +90,7 @@ impl Replica {
                 && (!peer.disk.is_repairing || environment.view.disk.is_slow)
         });
         is_bound
-            && (is_stable || environment.view.is_draining)
+            && (is_stable || self.must_transfer(environment))
             && self.is_caught_up(target)
             && self.get_serving_term().is_some()
             && !self.node.raft.has_pending_conf()

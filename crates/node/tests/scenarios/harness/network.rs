@@ -25,7 +25,7 @@ macro_rules! define_kinds {
 define_kinds! {
     Append, AppendResponse, Heartbeat, HeartbeatResponse, PreVote, PreVoteResponse, Vote, VoteResponse,
     TimeoutNow, CheckLeader, Release, RequestSnapshot, SnapshotOffer, SnapshotChunk, SnapshotAcknowledgement,
-    SnapshotEnd, Proposal, Request, Response
+    SnapshotEnd, CheckMembership, Removed, Proposal, Request, Response
 }
 
 /// The encoding of a [`PeerFrame`] that carries replication messages.

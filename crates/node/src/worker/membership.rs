@@ -1,0 +1,85 @@
+//! What follows from the set of a worker's replicas: its peers, its readiness and the removal of replicas.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+
+use zonemeta_protocol::{NodeId, ShardId};
+use zonemeta_replication::Replica;
+use zonemeta_storage::StorageResult;
+
+use super::Worker;
+use crate::effect::JobResult;
+use crate::peer_frame::find_shard_worker;
+use crate::{Effect, Job};
+
+impl Worker {
+    pub fn iter_replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.shards.values().map(|shard| &shard.replica)
+    }
+
+    /// Returns the nodes that the replicas need as peers, if they may have changed since the last call.
+    pub(super) fn take_peer_update(&mut self) -> Option<BTreeSet<NodeId>> {
+        std::mem::take(&mut self.environment.are_peers_stale).then(|| {
+            let node_ids =
+                self.iter_replicas().flat_map(|replica| replica.iter_peer_nodes(&self.environment));
+            node_ids.filter(|&node_id| node_id != self.environment.node_id).collect()
+        })
+    }
+
+    /// Lets replicas that the map no longer lists ask whether they are removed.
+    pub(super) fn check_memberships(&mut self) {
+        self.environment.are_peers_stale = true;
+        self.frame_sent_at.retain(|&node_id, _| self.environment.view.find_peer(node_id).is_some());
+        if self.environment.view.is_started {
+            self.shards.values().for_each(|shard| shard.replica.check_membership(&mut self.environment));
+        }
+    }
+
+    pub(super) fn remove_shard(&mut self, shard_id: ShardId) -> StorageResult<()> {
+        let Some(shard) = self.shards.remove(&shard_id) else { return Ok(()) };
+        self.dirty_shards.retain(|&id| id != shard_id);
+        self.active_shards.remove(&shard_id);
+        self.unsynced_shards.remove(&shard_id);
+        shard.replica.erase_rows(&mut self.environment)?;
+        shard.close(&mut self.outbox);
+        Ok(())
+    }
+
+    /// The last worker to hold all of its voters removes the data of abandoned disks.
+    pub(super) fn check_voters(&mut self) {
+        if self.maintenance.has_all_voters || !self.is_accepted() || self.is_voter_missing() {
+            return;
+        }
+        self.maintenance.has_all_voters = true;
+        if self.node.incomplete_worker_count.fetch_sub(1, Ordering::AcqRel) == 1 {
+            let node = self.node.clone();
+            let job =
+                Job::new(false, move |_| node.disk.remove_abandoned_directories().map(|()| JobResult::Done));
+            self.outbox.effects.push(Effect::Run(job));
+        }
+    }
+
+    /// Replicas of a rolled-back disk look complete until a peer objects. A node that was added to the cluster
+    /// joins with the initial shards, which say nothing about its replicas.
+    fn is_accepted(&self) -> bool {
+        let (view, genesis) = (&self.environment.view, &self.node.genesis);
+        let is_map_usable = genesis.disk_ids.contains_key(&self.environment.node_id)
+            || self.environment.map.version > genesis.map.version;
+        let is_supported = view.peers.iter().any(|peer| peer.received_support.is_some());
+        view.is_started && is_map_usable && (is_supported || self.shards.is_empty())
+    }
+
+    /// A replica's own descriptor decides whether it should vote, because the map may be older.
+    fn is_voter_missing(&self) -> bool {
+        let (node_id, worker_count) = (self.environment.node_id, self.node.settings.worker_count);
+        let is_incomplete =
+            |replica: &Replica| replica.get_descriptor().nodes.contains(&node_id) && !replica.is_voter();
+        self.iter_replicas().any(is_incomplete)
+            || self.environment.map.iter_groups().any(|group| {
+                group.nodes.contains(&node_id)
+                    && find_shard_worker(group.id, worker_count) == self.index
+                    && !self.shards.contains_key(&group.id)
+                    && self.environment.tombstones.find_removed_id(group.id).is_none()
+            })
+    }
+}

@@ -1,0 +1,78 @@
+//! Erases a replica that has left its shard.
+//!
+//! Only another replica's applied membership proves a removal. The leader announces it, and every replica repeats
+//! it in answer to any message from the removed one. An idle replica sends nothing, so it asks once the node's
+//! copy of the map no longer lists it.
+
+use zonemeta_protocol::{NodeId, ShardDescriptor};
+use zonemeta_storage::{StorageResult, WriteBatchBuilder};
+
+use super::Replica;
+use crate::message::Body;
+use crate::{Environment, ReplicaId, ShardMessage, replica_rows, row_keys};
+
+impl Replica {
+    /// Answers `message` if its sender has left the shard, whichever local replica it is addressed to. Returns
+    /// whether it has; the message must then be dropped.
+    pub fn reject_removed_sender(&self, environment: &mut Environment, message: &ShardMessage) -> bool {
+        let is_removed = self.header.membership.is_removed(message.from);
+        if is_removed && !message.is_removal() {
+            self.announce_removal(environment, message.from);
+        }
+        is_removed
+    }
+
+    pub(super) fn announce_removal(&self, environment: &mut Environment, id: ReplicaId) {
+        self.send_body(environment, id, Body::Removed);
+    }
+
+    /// Answers a message for a replica that this node had, and that therefore leads no term.
+    pub fn handle_message_for_removed_replica(environment: &mut Environment, message: ShardMessage) {
+        if let ShardMessage { shard_id, from, to, body: Body::CheckLeader { term } } = message {
+            environment.send_message(ShardMessage {
+                shard_id,
+                from: to,
+                to: from,
+                body: Body::Release { term },
+            });
+        }
+    }
+
+    /// Returns the shard's descriptor in the map, if that suggests that this replica is removed.
+    fn find_excluding_descriptor<'a>(&self, environment: &'a Environment) -> Option<&'a ShardDescriptor> {
+        let local = &self.header.descriptor;
+        let mapped = environment.map.find_current_descriptor(local)?;
+        (mapped.generation >= local.generation && !mapped.has_replica_on(environment.node_id))
+            .then_some(mapped)
+    }
+
+    /// Call periodically.
+    pub fn check_membership(&self, environment: &mut Environment) {
+        let Some(mapped) = self.find_excluding_descriptor(environment) else { return };
+        for node_id in mapped.nodes.clone() {
+            self.send_body(environment, ReplicaId::address_any(node_id), Body::CheckMembership);
+        }
+    }
+
+    /// Iterates over the nodes that this replica sends to. It may repeat nodes, and includes the local one.
+    pub fn iter_peer_nodes<'a>(&'a self, environment: &'a Environment) -> impl Iterator<Item = NodeId> {
+        let members = self.header.membership.members.iter().map(|member| member.id.get_node_id());
+        let mapped = self.find_excluding_descriptor(environment).into_iter().flat_map(|mapped| &mapped.nodes);
+        members.chain(self.header.descriptor.iter_replica_nodes()).chain(mapped.copied())
+    }
+
+    /// Replaces the replica's rows by a tombstone. Its log records stay until the next checkpoint, which flushes
+    /// this write first, so a crash restores either the whole replica or the tombstone.
+    pub fn erase_rows(&self, environment: &mut Environment) -> StorageResult<()> {
+        let (shard_id, replica_id) = (self.get_shard_id(), self.header.replica_id);
+        tracing::debug!(shard_id = shard_id.0, ?replica_id, "erasing a removed replica");
+        let mut builder = WriteBatchBuilder::default();
+        for (start, end) in row_keys::list_spans(&self.header.descriptor) {
+            builder.delete_range(&start, &end);
+        }
+        replica_rows::put_tombstone(shard_id, replica_id, &mut builder);
+        environment.engine.write(&[builder.take_batch()])?;
+        environment.tombstones.record_removal(shard_id, replica_id);
+        Ok(())
+    }
+}
