@@ -46,7 +46,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (batch, start) = (generate_batch(&mut random), Instant::now());
         let position = log.append(std::slice::from_ref(&batch.0))?;
         let sync_latency = start.elapsed();
-        options.scheduler.update_scheduler(|scheduler, now| scheduler.record_log_sync(now, sync_latency));
+        options.scheduler.update_scheduler(|scheduler, now| scheduler.record_log_sync(now, sync_latency, 0));
         engine.write(&[batch])?;
         write_latencies.push(start.elapsed() - sync_latency);
         sync_latencies.push(sync_latency);

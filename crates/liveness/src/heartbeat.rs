@@ -43,12 +43,29 @@ pub(crate) struct Echo {
 pub struct DiskCondition {
     /// The recent time from submitting a log write to its sync.
     pub sync_latency: Duration,
+    /// The time that a write and sync take whatever their size. Admitting fewer writes would not shorten it.
+    pub base_latency: Duration,
+    /// The node's write pressure in hundredths, by which leaders pace the writes that it follows.
+    pub write_pressure_percent: u8,
     /// Whether syncs have been slow for long enough that leaders should avoid the node.
     pub is_slow: bool,
     /// Whether the node is receiving snapshots or catching up, which takes its spare bandwidth.
     pub is_repairing: bool,
     /// Whether too little space is left for new objects.
     pub is_full: bool,
+}
+
+impl DiskCondition {
+    pub(crate) fn merge_worst(self, other: DiskCondition) -> DiskCondition {
+        DiskCondition {
+            sync_latency: self.sync_latency.max(other.sync_latency),
+            base_latency: self.base_latency.max(other.base_latency),
+            write_pressure_percent: self.write_pressure_percent.max(other.write_pressure_percent),
+            is_slow: self.is_slow || other.is_slow,
+            is_repairing: self.is_repairing || other.is_repairing,
+            is_full: self.is_full || other.is_full,
+        }
+    }
 }
 
 /// Sent by each worker every [`crate::HEARTBEAT_INTERVAL`]. Its arrival shows that the worker runs.

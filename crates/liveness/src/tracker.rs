@@ -168,17 +168,10 @@ impl Liveness {
     }
 
     fn get_disk_condition(&self) -> DiskCondition {
-        DiskCondition {
-            sync_latency: self
-                .workers
-                .iter()
-                .map(|worker| worker.disk.sync_latency)
-                .max()
-                .unwrap_or_default(),
-            is_slow: self.workers.iter().any(|worker| worker.disk.is_slow),
-            is_repairing: self.workers.iter().any(|worker| worker.disk.is_repairing),
-            is_full: self.workers.iter().any(|worker| worker.disk.is_full),
-        }
+        self.workers
+            .iter()
+            .map(|worker| worker.disk)
+            .fold(DiskCondition::default(), DiskCondition::merge_worst)
     }
 
     fn build_view(&self) -> LivenessView {

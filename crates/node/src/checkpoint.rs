@@ -12,8 +12,12 @@ use zonemeta_storage::LogPosition;
 /// A disk is slow after this many consecutive syncs above the threshold, so that one stall moves no leader.
 const SLOW_SYNC_COUNT: u32 = 3;
 const SLOW_SYNC_THRESHOLD: Duration = Duration::from_millis(100);
+/// A large batch has this threshold instead, because overload makes it slow on a healthy disk too.
+const SLOW_LARGE_SYNC_THRESHOLD: Duration = Duration::from_millis(500);
 /// A disk stays slow for this long afterwards, so that an intermittent fault moves its leaders once.
 const SLOW_DISK_PENALTY: Duration = Duration::from_secs(10);
+/// The latency of a batch up to this size does not depend on the disk's bandwidth.
+const SMALL_BATCH_BYTES: u64 = 64 << 10;
 /// Less than this replays in a moment, however small `checkpoint_bytes` is.
 const MIN_REPLAY_UNIT_BYTES: u64 = 8 << 20;
 
@@ -33,6 +37,7 @@ pub(crate) struct LogProgress {
     synced_number: u64,
     submitted_at: MonotonicTime,
     sync_latency: Duration,
+    base_latency: Duration,
     slow_sync_count: u32,
     slow_until: MonotonicTime,
     checkpoint_bytes: u64,
@@ -51,6 +56,7 @@ impl LogProgress {
             synced_number: 0,
             submitted_at: MonotonicTime::default(),
             sync_latency: Duration::ZERO,
+            base_latency: Duration::ZERO,
             slow_sync_count: 0,
             slow_until: MonotonicTime::default(),
             checkpoint_bytes,
@@ -77,6 +83,12 @@ impl LogProgress {
         self.find_oldest_unsynced_time().map_or(Duration::ZERO, |since| now - since).max(self.sync_latency)
     }
 
+    /// Returns the part of the sync latency that is not due to the size of the batches. A saturated disk has large
+    /// batches, whereas a disk whose syncs become slow shows it on a small one first.
+    pub fn get_base_latency(&self) -> Duration {
+        self.base_latency
+    }
+
     pub fn is_disk_slow(&self, now: MonotonicTime) -> bool {
         now < self.slow_until
     }
@@ -86,15 +98,24 @@ impl LogProgress {
         self.submitted_at = now;
     }
 
-    pub fn record_sync(&mut self, now: MonotonicTime, write_number: u64, position: LogPosition) {
+    pub fn record_sync(
+        &mut self,
+        now: MonotonicTime,
+        write_number: u64,
+        position: LogPosition,
+        latency: Duration,
+    ) {
         if let Some(submitted_at) = self.find_oldest_unsynced_time() {
             // The estimate rises at once and decays by half per sync.
             self.sync_latency = (now - submitted_at).max(self.sync_latency / 2);
-            self.slow_sync_count =
-                if now - submitted_at > SLOW_SYNC_THRESHOLD { self.slow_sync_count + 1 } else { 0 };
-            if self.slow_sync_count >= SLOW_SYNC_COUNT {
-                self.slow_until = now + SLOW_DISK_PENALTY;
-            }
+        }
+        let is_small_batch = position.total_bytes - self.position.total_bytes <= SMALL_BATCH_BYTES;
+        self.base_latency = if is_small_batch { latency } else { self.base_latency.min(latency) };
+        // The time since the submission includes the worker's own backlog, which is no fault of the disk.
+        let is_slow = self.base_latency > SLOW_SYNC_THRESHOLD || latency > SLOW_LARGE_SYNC_THRESHOLD;
+        self.slow_sync_count = if is_slow { self.slow_sync_count + 1 } else { 0 };
+        if self.slow_sync_count >= SLOW_SYNC_COUNT {
+            self.slow_until = now + SLOW_DISK_PENALTY;
         }
         while self.unsynced.pop_front_if(|&mut (number, _)| number <= write_number).is_some() {}
         self.synced_number = write_number;
@@ -115,10 +136,6 @@ impl LogProgress {
             is_flushed: false,
         });
         true
-    }
-
-    pub fn is_flushing(&self) -> bool {
-        self.checkpoint.as_ref().is_some_and(|checkpoint| !checkpoint.is_flushed)
     }
 
     pub fn record_flush(&mut self) {

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use zonemeta_liveness::{LivenessView, WorkerReport};
@@ -30,10 +31,12 @@ pub enum Input {
         frame: PeerFrame,
     },
     Liveness(Arc<LivenessView>),
-    /// This worker's log writes up to `number` are durable.
+    /// This worker's log writes up to `number` are durable. The batch's write and sync took `latency`, which
+    /// excludes the time in any queue.
     LogSynced {
         number: u64,
         position: LogPosition,
+        latency: Duration,
     },
     Completion(Completion),
     OperationResult(Result<Output, Error>),

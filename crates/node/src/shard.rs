@@ -159,8 +159,9 @@ impl Shard {
         self.drop_stale_service(outbox);
         match (&mut self.service, self.replica.get_serving_term()) {
             (Some(service), _) if proposal_count > 0 => {
+                let base_delay = self.replica.estimate_base_commit_delay(environment);
                 for sample in service.proposal_samples.drain(..proposal_count) {
-                    outbox.mutation_bytes.finish_sample(environment.now.monotonic, sample);
+                    outbox.mutation_bytes.finish_sample(environment.now.monotonic, sample, base_delay);
                 }
                 service.call_machine(environment, &self.replica, outbox, |machine, context| {
                     (0..proposal_count).try_for_each(|_| machine.handle_applied(context))

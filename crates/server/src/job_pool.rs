@@ -8,6 +8,7 @@ use zonemeta_storage::Engine;
 
 use crate::host::Host;
 use crate::process::spawn_thread;
+use crate::read_monitor::ReadMonitor;
 
 /// The jobs of a batch share one wakeup in each direction, and run one after another. A larger batch would
 /// leave the disk's queue short when reads miss the page cache.
@@ -32,9 +33,14 @@ impl JobPool {
                 if !is_foreground {
                     zonemeta_engine::lower_thread_priority();
                 }
+                let mut monitor = ReadMonitor::default();
+                let mut run_job = |job: Job| match is_foreground {
+                    true => monitor.time_read(&host.environment.scheduler, || job.run(&*engine)),
+                    false => job.run(&*engine),
+                };
                 for (worker_index, jobs) in receiver {
                     let completions: Vec<_> =
-                        jobs.into_iter().map(|job| Input::Completion(job.run(&*engine))).collect();
+                        jobs.into_iter().map(&mut run_job).map(Input::Completion).collect();
                     host.inboxes[worker_index].push_completions(completions);
                 }
                 Ok(())

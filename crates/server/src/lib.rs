@@ -30,6 +30,7 @@ mod member;
 mod metrics;
 mod peer_connections;
 mod process;
+mod read_monitor;
 mod resources;
 mod startup;
 mod termination;

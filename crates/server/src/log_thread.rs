@@ -57,17 +57,18 @@ impl Group {
     /// Releases come last: one may depend on a record before it, and a later release is always safe.
     fn commit(self, log: &mut LogWriter, host: &Host) -> StorageResult<()> {
         if !self.records.is_empty() {
+            let size_bytes = self.records.iter().map(|record| record.len() as u64).sum();
             let started_at = Instant::now();
             let position = log.append(&self.records)?;
             let latency = started_at.elapsed();
             host.environment
                 .scheduler
-                .update_scheduler(|scheduler, now| scheduler.record_log_sync(now, latency));
+                .update_scheduler(|scheduler, now| scheduler.record_log_sync(now, latency, size_bytes));
             let metrics = host.get_metrics();
             metrics.log_sync_seconds.observe(latency.as_secs_f64());
-            metrics.log_bytes.inc_by(self.records.iter().map(|record| record.len() as u64).sum());
+            metrics.log_bytes.inc_by(size_bytes);
             for (worker_index, number) in self.numbers {
-                host.inboxes[worker_index].push_completions([Input::LogSynced { number, position }]);
+                host.inboxes[worker_index].push_completions([Input::LogSynced { number, position, latency }]);
             }
         }
         self.releases.into_iter().try_for_each(|(worker_index, sequence)| log.release(worker_index, sequence))

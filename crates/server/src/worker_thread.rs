@@ -5,7 +5,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use crossbeam_channel::Sender;
 use zonemeta_client::{Client, Options};
@@ -24,11 +23,6 @@ use crate::termination::Terminator;
 
 /// The clocks are read once for this many inputs.
 const INPUTS_PER_CLOCK_READ: usize = 32;
-
-/// Flushes and compactions have a low priority, which leaves them a tenth of an overloaded core. They need more
-/// to keep up with its writes, so an overloaded worker sleeps for this fraction of each round's duration.
-const ENGINE_TIME_DIVISOR: u32 = 3;
-const MAX_ENGINE_SLEEP: Duration = Duration::from_millis(5);
 
 /// The other threads that a worker hands its effects to.
 #[derive(Clone)]
@@ -68,7 +62,6 @@ impl WorkerDriver {
         let mut timer = PreciseTimer::new()?;
         let (mut inputs, mut effects) = (Vec::new(), Vec::new());
         let mut pacer = ConnectionPacer::default();
-        let mut round_started_at = read_monotonic_clock();
         loop {
             inbox.take_inputs(&mut inputs);
             self.handle_inputs(&mut inputs)?;
@@ -79,14 +72,6 @@ impl WorkerDriver {
             let (now, has_backlog) = (read_monotonic_clock(), self.worker.has_queued_requests());
             let connection_count = host.get_metrics().client_connections.get() as usize / host.inboxes.len();
             pacer.record_round(now, has_backlog, connection_count as u32);
-
-            if has_backlog && self.worker.get_gate().is_some() && self.worker.is_engine_busy() {
-                // A timer would give the time to this thread's connections instead.
-                std::thread::sleep(((now - round_started_at) / ENGINE_TIME_DIVISOR).min(MAX_ENGINE_SLEEP));
-                round_started_at = read_monotonic_clock();
-            } else {
-                round_started_at = now;
-            }
 
             let deadline = self.worker.get_deadline();
             if has_backlog || inbox.has_inputs() || now >= deadline {
@@ -149,6 +134,7 @@ impl WorkerDriver {
         environment.scheduler.update_scheduler(|scheduler, now| {
             scheduler.record_demand(now, usage, self.worker.get_write_pressure());
             self.worker.set_repair_budget(scheduler.get_repair_bytes_per_second(now));
+            self.worker.set_flush_pressure(scheduler.get_flush_pressure());
             environment.metrics.background_budget.set(scheduler.get_bytes_per_second() as i64);
         });
     }

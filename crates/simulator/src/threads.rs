@@ -1,6 +1,7 @@
 //! Runs the threads of a node process: the joiner, or liveness, the workers, the log and the job pools.
 
 use std::mem::take;
+use std::time::Duration;
 
 use zonemeta_client::Options;
 use zonemeta_liveness::Heartbeat;
@@ -284,6 +285,7 @@ impl World {
         if log.in_progress.is_empty() && !log.queued.is_empty() {
             log.in_progress = take(&mut log.queued);
             let time = self.draw_disk_time(node, self.scenario.sync_latency);
+            self.get_member(node).log.latency = Duration::from_nanos(time - self.get_time());
             self.schedule_thread_event(node, time, ThreadEvent::FinishLogWrite);
         }
     }
@@ -293,10 +295,11 @@ impl World {
         let log = &mut self.get_member(node).log;
         let (records, commands) = (log.list_records_in_progress(), take(&mut log.in_progress));
         let position = if records.is_empty() { Default::default() } else { log.writer.append(&records)? };
+        let latency = log.latency;
         for command in commands {
             match command {
                 LogCommand::Append(worker, number, _) => {
-                    self.send_to_worker(node, worker, Input::LogSynced { number, position })
+                    self.send_to_worker(node, worker, Input::LogSynced { number, position, latency })
                 }
                 LogCommand::Release(worker, sequence) => {
                     self.activity.add_count("log_releases", 1);

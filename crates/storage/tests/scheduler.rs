@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zonemeta_protocol::MonotonicTime;
-use zonemeta_storage::{IoScheduler, RepairUsage, WriteClass};
+use zonemeta_storage::{IoScheduler, PACING_PRESSURE, RepairUsage, WriteClass};
 
 const MIB: u64 = 1 << 20;
 const CHUNK_BYTES: u64 = 256 << 10;
@@ -25,6 +25,9 @@ struct Model {
     writers: Vec<(WriteClass, MonotonicTime)>,
     write_bytes: u64,
     is_repairing: bool,
+    /// Each write needs a read of its size, and cache misses queue behind those.
+    read_limit_mib_s: Option<u64>,
+    queued_read_bytes: u64,
 }
 
 /// Rates are in MiB/s.
@@ -57,7 +60,7 @@ impl Model {
             summary.max_sync_latency = summary.max_sync_latency.max(self.advance_log());
             summary.repair_rate += convert_to_rate(self.advance_repair());
             // Like the engine, a writer waits for its previous chunk.
-            let queue_delay = self.compute_queue_delay();
+            let queue_delay = self.compute_queue_delay().max(self.advance_reads());
             for (class, request_at) in self.writers.iter_mut().filter(|(_, time)| *time <= self.now) {
                 if let Err(delay) = self.scheduler.request_write(self.now, *class, self.write_bytes) {
                     *request_at = self.now + delay;
@@ -65,6 +68,7 @@ impl Model {
                 }
                 *request_at = self.now + queue_delay;
                 self.queued_bytes += self.write_bytes;
+                self.queued_read_bytes += self.write_bytes;
                 *match class {
                     WriteClass::Flush => &mut summary.flush_rate,
                     WriteClass::Compaction => &mut summary.compaction_rate,
@@ -82,11 +86,25 @@ impl Model {
     /// Returns the latency of the latest sync.
     fn advance_log(&mut self) -> Duration {
         if self.sync.0 <= self.now {
-            self.scheduler.record_log_sync(self.now, self.sync.1);
+            self.scheduler.record_log_sync(
+                self.now,
+                self.sync.1,
+                LOG_BYTES_PER_SECOND * self.sync.1.as_millis() as u64 / 1000,
+            );
             let latency = STEP + self.sync_delay + self.compute_queue_delay();
             self.sync = (self.now + latency, latency);
         }
         self.sync.1
+    }
+
+    /// Returns the latency of a cache miss.
+    fn advance_reads(&mut self) -> Duration {
+        let Some(limit_mib_s) = self.read_limit_mib_s else { return Duration::ZERO };
+        self.queued_read_bytes = self.queued_read_bytes.saturating_sub(limit_mib_s * MIB / 1000);
+        let latency = Duration::from_secs_f64(self.queued_read_bytes as f64 / (limit_mib_s * MIB) as f64)
+            .saturating_sub(Duration::from_millis(50));
+        self.scheduler.record_read(self.now, latency);
+        latency
     }
 
     fn advance_repair(&mut self) -> u64 {
@@ -184,4 +202,26 @@ fn forget_a_budget_that_is_not_used() {
     model.writers.clear();
     model.run_seconds(90);
     assert_eq!(model.scheduler.get_bytes_per_second(), IoScheduler::default().get_bytes_per_second());
+}
+
+#[test]
+fn raise_write_pressure_only_while_a_flush_is_slower_than_the_log() {
+    for (disk_mib_s, is_starved) in [(32, false), (7, true)] {
+        let mut model = Model::new(disk_mib_s, &[WriteClass::Flush]);
+        model.run_seconds(5);
+        let pressure = model.scheduler.get_flush_pressure();
+        assert_eq!(pressure > PACING_PRESSURE, is_starved, "disk_mib_s={disk_mib_s} pressure={pressure}");
+        model.writers.clear();
+        model.run_seconds(2);
+        assert_eq!(model.scheduler.get_flush_pressure(), 0.0);
+    }
+}
+
+#[test]
+fn lower_the_budget_until_reads_are_fast() {
+    // Reads have their own limit, so compactions delay them and no sync.
+    let mut model = Model { read_limit_mib_s: Some(8), ..Model::new(200, &[WriteClass::Compaction]) };
+    model.run_seconds(10);
+    let summary = model.run_seconds(20);
+    assert!((5.0..9.0).contains(&summary.compaction_rate), "{summary:?}");
 }

@@ -118,14 +118,14 @@ impl Outbox {
 
     pub fn finish_read_job(&mut self, now: MonotonicTime, ReadPermit(charge, sample): ReadPermit) {
         self.read_jobs.budget.release_charge(charge);
-        self.read_jobs.finish_sample(now, sample);
+        self.read_jobs.finish_sample(now, sample, Duration::ZERO);
     }
 
     /// Returns `None` after rejecting the request.
     pub fn admit_request(
         &mut self,
         now: MonotonicTime,
-        write_pressure: f64,
+        get_write_pressure: impl FnOnce() -> f64,
         arrival: &Arrival,
     ) -> Option<Caller> {
         let &Arrival { connection, request_id, flow, .. } = arrival;
@@ -143,7 +143,8 @@ impl Outbox {
         let is_new_mutation = is_mutation && write_hash.is_none_or(|hash| !self.write_hashes.contains(&hash));
         let is_admitted = self.read_jobs.has_capacity(flow)
             && if is_new_mutation {
-                self.mutation_bytes.has_capacity(flow) && self.pace_mutation(now, write_pressure, charge)
+                self.mutation_bytes.has_capacity(flow)
+                    && self.pace_mutation(now, get_write_pressure(), charge)
             } else {
                 self.read_bytes.has_capacity(flow, MAX_READ_BYTES.saturating_sub(self.response_bytes))
             };
@@ -166,8 +167,10 @@ impl Outbox {
         if excess <= 0.0 {
             return true;
         }
-        // A shift, because the last bit of `powf` depends on the platform.
-        let max_bytes = MAX_MUTATION_BYTES >> (excess.min(1.0) * PACING_HALVING_COUNT) as u32;
+        // Linear between two halvings, because the last bit of `powf` depends on the platform.
+        let halving_count = excess.min(1.0) * PACING_HALVING_COUNT;
+        let upper_bytes = MAX_MUTATION_BYTES >> halving_count as u32;
+        let max_bytes = (upper_bytes as f64 * (1.0 - halving_count.fract() / 2.0)) as usize;
         let is_allowed = excess < 1.0 && self.paced_bytes.has_capacity(charge.flow, max_bytes);
         if is_allowed {
             self.paced_bytes.add_charge(charge);
@@ -236,14 +239,14 @@ mod tests {
             let (now, bucket_index) = (convert_ms(index / 100), usize::from(index % 1000 == 999));
             let request = ShardRequest::GetOutcome { position: Position::default(), uuid: Uuid::nil() };
             let arrival = Arrival { request, ..build_get(build_flow(bucket_index as u32, 1), now) };
-            if let Some(caller) = outbox.admit_request(now, write_pressure, &arrival) {
+            if let Some(caller) = outbox.admit_request(now, || write_pressure, &arrival) {
                 counts[bucket_index] += 1;
                 outbox.answer_caller(caller, Ok(Reply::Pong));
             }
         }
         assert!(
             outbox
-                .admit_request(convert_ms(1000), 2.0, &build_get(build_flow(0, 1), convert_ms(0)))
+                .admit_request(convert_ms(1000), || 2.0, &build_get(build_flow(0, 1), convert_ms(0)))
                 .is_some()
         );
         counts
@@ -263,11 +266,11 @@ mod tests {
             };
             Arrival { request: ShardRequest::Write(write), ..build_get(build_flow(1, 1), now) }
         };
-        let original = outbox.admit_request(now, 0.0, &build_write(b"a")).unwrap();
-        let retry = outbox.admit_request(now, 1.0, &build_write(b"a")).unwrap();
-        assert!(retry.is_mutation && outbox.admit_request(now, 1.0, &build_write(b"b")).is_none());
+        let original = outbox.admit_request(now, || 0.0, &build_write(b"a")).unwrap();
+        let retry = outbox.admit_request(now, || 1.0, &build_write(b"a")).unwrap();
+        assert!(retry.is_mutation && outbox.admit_request(now, || 1.0, &build_write(b"b")).is_none());
         [original, retry].into_iter().for_each(|caller| outbox.answer_caller(caller, Ok(Reply::Pong)));
-        assert!(outbox.admit_request(now, 1.0, &build_write(b"a")).is_none());
+        assert!(outbox.admit_request(now, || 1.0, &build_write(b"a")).is_none());
         assert_eq!((outbox.mutation_bytes.budget.get_total(), outbox.read_bytes.get_total()), (0, 0));
     }
 

@@ -1,7 +1,7 @@
 //! A budget whose limit follows the delay of the work that holds it, like a congestion window.
 //!
 //! A saturated disk and a disk with slow syncs both show a long delay, but only the first gains from a lower
-//! limit. A delay that remains at the lowest limit is therefore the disk's own, and raises the threshold.
+//! limit. The caller therefore states the delay that the work would have had without a queue.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -25,8 +25,6 @@ pub(crate) struct Window {
     limit: usize,
     limits: RangeInclusive<usize>,
     target_delay: Duration,
-    /// The delay without a queue. Zero unless it has exceeded `target_delay`.
-    base_delay: Duration,
     /// The shortest delay since the last adjustment, with the budget's total when its work started. One stall
     /// does not raise it; a standing queue does.
     shortest: Option<(Duration, usize)>,
@@ -41,7 +39,6 @@ impl Window {
             limit: *limits.end(),
             limits,
             target_delay,
-            base_delay: Duration::ZERO,
             shortest: None,
             changed_at: MonotonicTime::default(),
         }
@@ -58,8 +55,13 @@ impl Window {
         Sample { started_at: now, total: self.budget.get_total() }
     }
 
-    pub fn finish_sample(&mut self, now: MonotonicTime, Sample { started_at, total }: Sample) {
-        let delay = now - started_at;
+    pub fn finish_sample(
+        &mut self,
+        now: MonotonicTime,
+        Sample { started_at, total }: Sample,
+        base_delay: Duration,
+    ) {
+        let delay = (now - started_at).saturating_sub(base_delay);
         if started_at >= self.changed_at && self.shortest.is_none_or(|(shortest, _)| delay < shortest) {
             self.shortest = Some((delay, total));
         }
@@ -67,34 +69,18 @@ impl Window {
 
     pub fn adjust_limit(&mut self, now: MonotonicTime) {
         let Some((delay, total)) = self.shortest.take() else { return };
-        let (min_limit, max_limit) = (*self.limits.start(), *self.limits.end());
-        self.base_delay = if self.limit == min_limit && delay > self.get_threshold() {
-            delay
-        } else {
-            self.base_delay.min(delay)
-        };
-        let threshold = self.get_threshold();
-        let limit = if delay <= self.base_delay + self.base_delay / 4 {
-            4 * self.limit
-        } else if delay <= threshold / 4 {
+        let limit = if delay <= self.target_delay / 4 {
             2 * self.limit
-        } else if delay <= threshold {
+        } else if delay <= self.target_delay {
             self.limit + self.limit / 8
         } else {
-            // A base delay that another node's load caused is forgotten step by step.
-            self.base_delay /= 2;
             // By Little's law, the delay of a saturated disk is proportional to the total.
-            (self.limit.min(total) as f64 * threshold.div_duration_f64(delay).min(0.8)) as usize
+            (self.limit.min(total) as f64 * self.target_delay.div_duration_f64(delay).min(0.8)) as usize
         };
-        let limit = limit.clamp(min_limit, max_limit);
+        let limit = limit.clamp(*self.limits.start(), *self.limits.end());
         if std::mem::replace(&mut self.limit, limit) != limit {
             self.changed_at = now;
         }
-    }
-
-    /// With group commit, a write waits for the sync in progress and then for its own.
-    fn get_threshold(&self) -> Duration {
-        self.target_delay + 2 * self.base_delay
     }
 }
 
@@ -130,7 +116,7 @@ mod tests {
                     let is_done = |job: &mut Sample| now - job.started_at >= Duration::from_millis(base_ms);
                     let Some(job) = self.jobs.pop_front_if(is_done) else { break };
                     self.window.budget.release_charge(charge);
-                    self.window.finish_sample(now, job);
+                    self.window.finish_sample(now, job, Duration::from_millis(base_ms));
                     if elapsed_ms >= 2000 {
                         completed_count += 1;
                         max_delay_ms = max_delay_ms.max((now - job.started_at).as_millis());

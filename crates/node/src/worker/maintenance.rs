@@ -26,6 +26,8 @@ pub(super) struct Maintenance {
     is_measuring_space: bool,
     is_disk_full: bool,
     pub has_all_voters: bool,
+    /// From the I/O scheduler.
+    pub flush_pressure: f64,
 }
 
 impl Worker {
@@ -46,8 +48,7 @@ impl Worker {
         let now = self.environment.now.monotonic;
         self.maintenance.tick_at = now + HEARTBEAT_INTERVAL;
         self.environment.map = self.node.map.get_map();
-        self.environment.write_pressure =
-            self.environment.engine.get_write_pressure()?.max(self.log.compute_replay_pressure());
+        self.update_write_pressure()?;
         self.batching.handle_tick(self.node.settings.busy_message_count);
         self.outbox.adjust_limits(now);
         self.send_report();
@@ -121,6 +122,8 @@ impl Worker {
             unsynced_since: self.log.find_oldest_unsynced_time(),
             disk: DiskCondition {
                 sync_latency,
+                base_latency: self.log.get_base_latency(),
+                write_pressure_percent: (self.environment.write_pressure * 100.0) as u8,
                 is_slow,
                 is_repairing: self.environment.repair.is_receiving(now),
                 is_full: self.maintenance.is_disk_full,

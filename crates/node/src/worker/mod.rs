@@ -9,6 +9,7 @@ mod requests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zonemeta_controller::CatalogCache;
@@ -123,7 +124,9 @@ impl Worker {
             }
             Input::Peer { from, frame } => self.handle_frame(from, frame)?,
             Input::Liveness(view) => self.handle_view(view),
-            Input::LogSynced { number, position } => self.handle_log_synced(number, position),
+            Input::LogSynced { number, position, latency } => {
+                self.handle_log_synced(number, position, latency)
+            }
             Input::Completion(completion) => self.handle_job_result(completion.0?)?,
             Input::OperationResult(result) => self.handle_operation_result(result),
         }
@@ -197,8 +200,8 @@ impl Worker {
         }
     }
 
-    fn handle_log_synced(&mut self, number: u64, position: LogPosition) {
-        self.log.record_sync(self.environment.now.monotonic, number, position);
+    fn handle_log_synced(&mut self, number: u64, position: LogPosition, latency: Duration) {
+        self.log.record_sync(self.environment.now.monotonic, number, position, latency);
         for shard_id in std::mem::take(&mut self.unsynced_shards) {
             self.update_shard(shard_id, |shard, environment, _| {
                 shard.replica.handle_log_synced(environment, number)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::{MonotonicTime, ShardId};
 use zonemeta_replication::ReplicaId;
-use zonemeta_storage::RepairUsage;
+use zonemeta_storage::{RepairUsage, StorageResult};
 
 use super::Worker;
 use crate::effect::JobResult;
@@ -17,6 +17,17 @@ const MAX_SNAPSHOT_FLUSH_DELAY: Duration = Duration::from_secs(1);
 impl Worker {
     pub fn get_write_pressure(&self) -> f64 {
         self.environment.write_pressure
+    }
+
+    /// Takes the write pressure of a flush that is slower than the log.
+    pub fn set_flush_pressure(&mut self, flush_pressure: f64) {
+        self.maintenance.flush_pressure = flush_pressure;
+    }
+
+    pub(super) fn update_write_pressure(&mut self) -> StorageResult<()> {
+        let log_pressure = self.log.compute_replay_pressure().max(self.maintenance.flush_pressure);
+        self.environment.write_pressure = self.environment.engine.get_write_pressure()?.max(log_pressure);
+        Ok(())
     }
 
     /// Returns the log writes of repair since the previous call.

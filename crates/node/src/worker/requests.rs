@@ -27,11 +27,6 @@ impl Worker {
         !self.requests.is_empty()
     }
 
-    /// Whether a checkpoint waits for a flush, or flushes or compactions are behind.
-    pub fn is_engine_busy(&self) -> bool {
-        self.log.is_flushing() || self.environment.write_pressure > 0.0
-    }
-
     /// Returns the gate that applies until the next [`Worker::collect_effects`], during overload only.
     pub fn get_gate(&self) -> Option<Arc<Gate>> {
         self.requests.get_gate()
@@ -99,7 +94,8 @@ impl Worker {
         let Arrival { connection, request_id, .. } = arrival;
         let result = self.update_shard(arrival.flow.shard_id, |shard, environment, outbox| {
             let now = environment.now.monotonic;
-            let Some(caller) = outbox.admit_request(now, environment.write_pressure, &arrival) else {
+            let get_write_pressure = || shard.replica.compute_write_pressure(environment);
+            let Some(caller) = outbox.admit_request(now, get_write_pressure, &arrival) else {
                 return Ok(());
             };
             let hold_until = arrival.received_at + arrival.timeout.min(MAX_HOLD_TIME);

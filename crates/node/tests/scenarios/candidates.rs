@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::NodeId;
 
+use crate::catch_up::restart_after_missed_writes;
 use crate::harness::*;
 
 /// Returns in the step in which `third` sends its vote to `successor`, whose own vote is not synced.
@@ -66,4 +67,27 @@ fn rule_5_lets_candidate_that_lost_its_vote_in_crash_lead_each_term_once() {
     cluster[leader].power_on();
     cluster.assert_recovery();
     cluster.assert_disk_counts(None);
+}
+
+#[test]
+fn rule_5_requests_no_vote_before_log_of_installed_snapshot_is_synced() {
+    let (mut cluster, [leader, successor, _]) = Cluster::start_with(0, force_snapshots);
+    restart_after_missed_writes(&mut cluster, successor);
+    cluster.wait_for_message(SHARD, Kind::SnapshotChunk);
+    cluster[successor].conditions.sync_latency = Duration::MAX;
+    cluster.wait_for_message(SHARD, Kind::SnapshotEnd);
+    // A replica with an unsynced write campaigns only if it has heard from a leader since.
+    cluster.wait_for_message(SHARD, Kind::Heartbeat);
+    cluster.run_for(10 * MILLISECOND);
+    cluster[leader].power_off();
+    let start = cluster.time;
+    let is_request =
+        move |header: &Header| header.from == successor && header.is_message(SHARD, Kind::PreVote);
+    cluster.run_for(700 * MILLISECOND);
+    assert!(cluster.list_packets(start, is_request).is_empty(), "a request describes an unsynced log");
+    cluster[successor].conditions.sync_latency = STEP;
+    cluster.run_for(10 * MILLISECOND);
+    assert!(!cluster.list_packets(start, is_request).is_empty(), "the successor has not campaigned");
+    cluster[leader].power_on();
+    cluster.assert_recovery();
 }

@@ -9,6 +9,7 @@ mod damaged_disks;
 mod decoding;
 mod drain;
 mod elections;
+mod flow_control;
 mod harness;
 mod leases;
 mod load;

@@ -104,3 +104,34 @@ fn prefer_voter_with_healthy_disk_to_slow_successor() {
     cluster.wait_until("the successor leads", |cluster| cluster.find_leader(SHARD) == Some(successor));
     cluster.assert_acknowledged_values();
 }
+
+#[test]
+fn move_no_leader_from_backlogged_worker_with_fast_disk() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    let terms = cluster.list_served_terms();
+    for value in 0..20 {
+        // The sync ends at once, and the worker learns of it 150 ms later.
+        cluster.submit_put(leader, SHARD, "key", value);
+        cluster.run_step();
+        cluster[leader].conditions.are_workers_paused = true;
+        cluster.run_for(150 * MILLISECOND);
+        cluster[leader].conditions.are_workers_paused = false;
+    }
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.list_served_terms(), terms);
+}
+
+#[test]
+fn reject_no_write_when_every_sync_becomes_slow() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    let mut writes = Vec::new();
+    for sync_latency in [STEP, SLOW_SYNC_LATENCY] {
+        NODE_IDS.into_iter().for_each(|node_id| cluster[node_id].conditions.sync_latency = sync_latency);
+        for _ in 0..2000 {
+            let keys = [0, 1].map(|offset| format!("key-{}", writes.len() + offset));
+            writes.extend(keys.map(|key| cluster.submit_put(leader, SHARD, &key, 1)));
+            cluster.run_step();
+        }
+    }
+    writes.into_iter().for_each(|write| cluster.wait_for_commit(write));
+}

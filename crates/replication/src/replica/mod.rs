@@ -5,6 +5,7 @@
 mod apply;
 mod catch_up;
 mod election;
+mod flow_control;
 mod leadership;
 mod persistence;
 mod preference;
@@ -26,6 +27,7 @@ use zonemeta_protocol::{ReplicaDigest, ShardDescriptor, ShardId, codec};
 use zonemeta_storage::StorageResult;
 
 use self::election::Election;
+use self::flow_control::MAX_FOLLOWER_WRITE_PRESSURE;
 use self::leadership::Leadership;
 use self::persistence::UnsyncedReady;
 use self::snapshot_receiver::SnapshotReceiver;
@@ -41,9 +43,6 @@ use crate::{Environment, Proposal, RecoveredReplica, ReplicaId, ShardMessage};
 /// trip to every write, so this one covers a write that waits for two syncs of 300 ms.
 const MAX_INFLIGHT_APPEND_COUNT: usize = 1024;
 const MAX_APPEND_BYTES: u64 = 64 << 10;
-/// A node admits no writes from a pressure of 1, but other leaders do. From this pressure it drops their
-/// entries, which bounds its memtables and its replay. It catches up later.
-const MAX_FOLLOWER_WRITE_PRESSURE: f64 = 1.25;
 
 /// The result of a [`crate::ReplicaJob`].
 pub struct JobOutput(JobResult);

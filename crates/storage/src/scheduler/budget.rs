@@ -45,7 +45,7 @@ const BASELINE_CHECK_INTERVAL_COUNT: u32 = 100;
 /// What happened in one control interval.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Interval {
-    pub max_sync_latency: Option<Duration>,
+    pub max_latency: Option<Duration>,
     pub background_bytes: u64,
     /// Whether background work waited for the budget.
     pub is_limited: bool,
@@ -116,15 +116,15 @@ impl BudgetController {
         self.throughputs.rotate_right(1);
         self.throughputs[0] = interval.background_bytes as f64 / duration.as_secs_f64();
         if self.pause.is_some() {
-            return self.continue_pause(duration, interval.max_sync_latency);
+            return self.continue_pause(duration, interval.max_latency);
         }
-        if interval.max_sync_latency.is_none() && self.intervals_since_slow_sync == 0 {
+        if interval.max_latency.is_none() && self.intervals_since_slow_sync == 0 {
             // The next sync is taking even longer.
             return;
         }
         self.advance_counters();
         if interval.is_pacing_writes
-            && interval.max_sync_latency.is_none_or(|latency| latency <= PACED_SYNC_LATENCY)
+            && interval.max_latency.is_none_or(|latency| latency <= PACED_SYNC_LATENCY)
         {
             if interval.is_limited && self.find_peak_throughput() >= self.bytes_per_second / 2.0 {
                 self.bytes_per_second *= 1.0 + MAX_GROWTH;
@@ -133,7 +133,7 @@ impl BudgetController {
         }
         let is_idle = self.throughputs[..2] == [0.0; 2];
         let threshold = self.compute_threshold();
-        match interval.max_sync_latency {
+        match interval.max_latency {
             Some(latency) if is_idle || latency < self.baseline => {
                 // One long stall must not raise the threshold for seconds.
                 self.baseline = (self.baseline * 7 + latency.min(threshold * 2)) / 8;

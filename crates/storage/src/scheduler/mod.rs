@@ -4,12 +4,14 @@
 //! compactions, and repair with half of it while the engine writes and all of it otherwise.
 
 mod budget;
+mod flush_debt;
 
 use std::time::Duration;
 
 use zonemeta_protocol::MonotonicTime;
 
 use self::budget::{BudgetController, Interval};
+use self::flush_debt::FlushDebt;
 
 /// Admission control paces mutations beyond this write pressure. Repair has slowed to its minimum below it.
 pub const PACING_PRESSURE: f64 = 0.5;
@@ -42,6 +44,10 @@ pub struct RepairUsage {
 #[derive(Default)]
 pub struct IoScheduler {
     budget: BudgetController,
+    flush_debt: FlushDebt,
+    /// A flush may write at this rate even if the budget is lower.
+    log_bytes_per_second: u64,
+    interval_log_bytes: u64,
     interval: Interval,
     interval_started_at: MonotonicTime,
     /// When the I/O granted so far is paid for.
@@ -61,9 +67,20 @@ impl IoScheduler {
         self.get_bytes_per_second() / if now < self.engine_active_until { 2 } else { 1 }
     }
 
-    pub fn record_log_sync(&mut self, now: MonotonicTime, latency: Duration) {
-        self.interval.max_sync_latency = self.interval.max_sync_latency.max(Some(latency));
-        self.advance_interval(now);
+    /// Returns the write pressure of a flush that is slower than the log.
+    pub fn get_flush_pressure(&self) -> f64 {
+        self.flush_debt.compute_pressure()
+    }
+
+    pub fn record_log_sync(&mut self, now: MonotonicTime, latency: Duration, size_bytes: u64) {
+        self.flush_debt.record_log_write(now, size_bytes);
+        self.interval_log_bytes += size_bytes;
+        self.record_latency(now, latency);
+    }
+
+    /// Records a read that a request waited for and that reached the disk.
+    pub fn record_read(&mut self, now: MonotonicTime, latency: Duration) {
+        self.record_latency(now, latency);
     }
 
     /// Call at least once per 100 ms. `write_pressure` is above 0 if flushes or compactions are behind.
@@ -72,7 +89,7 @@ impl IoScheduler {
         self.interval.is_pacing_writes |= write_pressure > PACING_PRESSURE;
         self.interval.is_repairing |= usage.is_receiving;
         self.interval.is_limited |= usage.is_limited;
-        self.charge_bytes(now, usage.size_bytes);
+        self.charge_bytes(now, usage.size_bytes, self.get_bytes_per_second());
         self.advance_interval(now);
     }
 
@@ -94,16 +111,23 @@ impl IoScheduler {
             WriteClass::Flush => self.flush_reserved_until = start_at + FLUSH_RESERVATION,
             WriteClass::Compaction => start_at = start_at.max(self.flush_reserved_until),
         }
-        if start_at > now {
-            return Err(start_at - now);
+        let cost_bytes = if start_at > now { 0 } else { size_bytes.max(MIN_WRITE_COST_BYTES) };
+        let mut bytes_per_second = self.get_bytes_per_second();
+        if class == WriteClass::Flush {
+            self.flush_debt.record_request(now, cost_bytes);
+            bytes_per_second = bytes_per_second.max(self.log_bytes_per_second);
         }
-        self.charge_bytes(now, size_bytes.max(MIN_WRITE_COST_BYTES));
-        Ok(())
+        self.charge_bytes(now, cost_bytes, bytes_per_second);
+        if start_at > now { Err(start_at - now) } else { Ok(()) }
     }
 
-    fn charge_bytes(&mut self, now: MonotonicTime, size_bytes: u64) {
+    fn record_latency(&mut self, now: MonotonicTime, latency: Duration) {
+        self.interval.max_latency = self.interval.max_latency.max(Some(latency));
+        self.advance_interval(now);
+    }
+
+    fn charge_bytes(&mut self, now: MonotonicTime, size_bytes: u64, bytes_per_second: u64) {
         self.interval.background_bytes += size_bytes;
-        let bytes_per_second = self.get_bytes_per_second();
         if size_bytes > 0 && bytes_per_second > 0 {
             let cost = Duration::from_secs_f64(size_bytes as f64 / bytes_per_second as f64);
             let earliest = MonotonicTime(now.0.saturating_sub(MAX_CREDIT.as_nanos() as u64));
@@ -115,6 +139,8 @@ impl IoScheduler {
         let duration = now - self.interval_started_at;
         if duration >= CONTROL_INTERVAL {
             self.interval_started_at = now;
+            let log_rate = std::mem::take(&mut self.interval_log_bytes) as f64 / duration.as_secs_f64();
+            self.log_bytes_per_second = (self.log_bytes_per_second * 7 + log_rate as u64) / 8;
             self.budget.record_interval(duration, std::mem::take(&mut self.interval));
             // A writer that is still waiting may not ask again within the new interval.
             self.interval.is_limited = now < self.available_at && now < self.engine_active_until;

@@ -281,7 +281,8 @@ impl Member {
 
     /// A batch reaches the file system only when its sync ends.
     fn run_log(&mut self, time: Duration, conditions: &Conditions) -> StorageResult<()> {
-        if time - self.sync_started_at >= conditions.sync_latency {
+        let latency = time - self.sync_started_at;
+        if latency >= conditions.sync_latency {
             let commands = take(&mut self.syncing_commands);
             let records = commands.iter().filter_map(|command| match command {
                 LogCommand::Append { record, .. } => Some(record.clone()),
@@ -293,7 +294,7 @@ impl Member {
             for command in commands {
                 match command {
                     LogCommand::Append { worker_index, number, .. } => {
-                        self.inputs.push((worker_index, Input::LogSynced { number, position }));
+                        self.inputs.push((worker_index, Input::LogSynced { number, position, latency }));
                     }
                     LogCommand::Release { worker_index, sequence } => {
                         self.node.log.release(worker_index, sequence)?;

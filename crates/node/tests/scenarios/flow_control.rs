@@ -1,0 +1,37 @@
+//! A follower whose engine is behind slows its leader, but cannot stop it.
+
+use zonemeta_protocol::{NodeId, Rejection};
+use zonemeta_storage::memory::EngineFaults;
+
+use crate::harness::*;
+
+const WRITE_COUNT: usize = 2000;
+
+/// Returns how many writes of one burst the leader admits while `follower` has `write_pressure`.
+fn count_admitted_writes(
+    cluster: &mut Cluster,
+    [leader, follower]: [NodeId; 2],
+    write_pressure: f64,
+) -> usize {
+    cluster[follower].disk.set_engine_faults(EngineFaults { write_pressure, ..Default::default() });
+    cluster.run_for(300 * MILLISECOND);
+    let writes: Vec<u64> =
+        (0..WRITE_COUNT).map(|index| cluster.submit_put(leader, SHARD, &format!("{index}"), 1)).collect();
+    let is_admitted = |&write: &u64| match cluster.wait_for_response(write) {
+        Ok(_) => true,
+        Err(Rejection::Overloaded { .. }) => false,
+        Err(rejection) => panic!("write {write} got {rejection:?}"),
+    };
+    writes.into_iter().filter(is_admitted).count()
+}
+
+#[test]
+fn slow_leader_until_follower_falls_behind() {
+    let (mut cluster, [leader, _, follower]) = Cluster::start();
+    let counts = [0.4, 0.7, 0.8, 1.1, 1.3, 0.0]
+        .map(|write_pressure| count_admitted_writes(&mut cluster, [leader, follower], write_pressure));
+    let [unpaced, paced, capped, stopped, dropping, recovered] = counts;
+    assert_eq!([unpaced, dropping, recovered], [WRITE_COUNT; 3]);
+    assert!(WRITE_COUNT > paced && paced > capped && capped == stopped && stopped > 0, "{counts:?}");
+    cluster.assert_recovery();
+}

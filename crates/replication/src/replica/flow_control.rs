@@ -1,0 +1,35 @@
+//! What a leader's admission control needs to know about the disks of its followers.
+
+use std::time::Duration;
+
+use super::Replica;
+use crate::Environment;
+
+/// A node admits no writes from a pressure of 1, but other leaders do. From this pressure it drops their
+/// entries, which bounds its memtables and its replay. It catches up later.
+pub(super) const MAX_FOLLOWER_WRITE_PRESSURE: f64 = 1.25;
+/// A follower slows its leader no further than this, so one whose flushes hang cannot stop a shard's writes.
+const MAX_FLOW_CONTROL_PRESSURE: f64 = 0.75;
+/// A saturated disk can delay a small batch until the next period of its throttle, which inflates the base.
+const THROTTLE_PERIOD: Duration = Duration::from_millis(100);
+
+impl Replica {
+    /// Returns the pressure by which this shard's writes are paced. Two thirds of a node's entries come from other
+    /// leaders, so its own admission cannot relieve it. A follower that has fallen behind no longer counts.
+    pub fn compute_write_pressure(&self, environment: &Environment) -> f64 {
+        self.iter_live_voters(environment)
+            .filter(|peer| !peer.disk.is_repairing)
+            .map(|peer| f64::from(peer.disk.write_pressure_percent) / 100.0)
+            .filter(|&pressure| pressure < MAX_FOLLOWER_WRITE_PRESSURE)
+            .map(|pressure| pressure.min(MAX_FLOW_CONTROL_PRESSURE))
+            .fold(environment.write_pressure, f64::max)
+    }
+
+    /// Returns the part of a commit's delay that fewer writes would not remove. An entry waits for the sync in
+    /// progress and then for its own, on this node and on the fastest follower.
+    pub fn estimate_base_commit_delay(&self, environment: &Environment) -> Duration {
+        let follower_latency = self.iter_live_voters(environment).map(|peer| peer.disk.base_latency).min();
+        let latency = environment.view.disk.base_latency.max(follower_latency.unwrap_or_default());
+        latency.saturating_mul(2).saturating_sub(THROTTLE_PERIOD)
+    }
+}

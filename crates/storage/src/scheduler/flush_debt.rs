@@ -1,0 +1,48 @@
+//! Slows the log to the rate of a flush that a saturated disk or core starves.
+//!
+//! A flush that is slower than the log does not end before the next checkpoint is due. The debt is what the log
+//! has written beyond the flush in progress. It reacts within a second, long before the replay limit stops writes.
+
+use std::time::Duration;
+
+use zonemeta_protocol::MonotonicTime;
+
+use super::PACING_PRESSURE;
+
+/// A flush that has requested no write for this long has ended.
+const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The write pressure is [`PACING_PRESSURE`] at the first debt, and 1 at the second.
+const PRESSURE_DEBT_BYTES: (u64, u64) = (3 << 20, 19 << 20);
+
+#[derive(Default)]
+pub(super) struct FlushDebt {
+    size_bytes: u64,
+    /// Log writes since the flush's latest request. They become debt only if the flush continues.
+    pending_bytes: u64,
+    active_until: MonotonicTime,
+}
+
+impl FlushDebt {
+    pub fn record_log_write(&mut self, now: MonotonicTime, size_bytes: u64) {
+        if now < self.active_until {
+            self.pending_bytes += size_bytes;
+        } else {
+            *self = FlushDebt::default();
+        }
+    }
+
+    /// `granted_bytes` is 0 if the request has to wait.
+    pub fn record_request(&mut self, now: MonotonicTime, granted_bytes: u64) {
+        self.active_until = now + IDLE_TIMEOUT;
+        self.size_bytes =
+            (self.size_bytes + std::mem::take(&mut self.pending_bytes)).saturating_sub(granted_bytes);
+    }
+
+    pub fn compute_pressure(&self) -> f64 {
+        let (low_bytes, high_bytes) = PRESSURE_DEBT_BYTES;
+        self.size_bytes.checked_sub(low_bytes).map_or(0.0, |excess_bytes| {
+            let excess = (excess_bytes as f64 / (high_bytes - low_bytes) as f64).min(1.0);
+            PACING_PRESSURE + excess * (1.0 - PACING_PRESSURE)
+        })
+    }
+}
