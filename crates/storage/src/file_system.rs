@@ -1,4 +1,4 @@
-//! The file system operations that a node needs. All of them block.
+//! The file system operations that a node needs. All but [`FileReader::try_read_at`] block.
 
 use std::io;
 use std::path::Path;
@@ -12,6 +12,8 @@ pub trait FileSystem: Send + Sync {
     fn open_file(&self, path: &Path) -> io::Result<Box<dyn File>>;
     /// Fails with [`io::ErrorKind::NotFound`] if `path` is missing.
     fn read_file(&self, path: &Path) -> io::Result<Vec<u8>>;
+    /// Opens `path` for random reads. Fails with [`io::ErrorKind::NotFound`] if `path` is missing.
+    fn open_reader(&self, path: &Path) -> io::Result<Box<dyn FileReader>>;
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn remove_file(&self, path: &Path) -> io::Result<()>;
     /// Creates `path` and its missing ancestors, durably.
@@ -37,8 +39,21 @@ pub trait FileSystem: Send + Sync {
 
 pub trait File: Send {
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Like [`File::write_at`], but leaves `bytes` in the page cache, and sends them to the device at once, so
+    /// that a later sync causes no burst.
+    fn write_through_cache(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_at(offset, bytes)
+    }
     fn set_length(&mut self, length: u64) -> io::Result<()>;
     fn sync(&mut self) -> io::Result<()>;
+}
+
+pub trait FileReader: Send + Sync {
+    fn get_length(&self) -> io::Result<u64>;
+    /// Fills `buffer`. Fails with [`io::ErrorKind::UnexpectedEof`] if the file ends first.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+    /// Fills `buffer` if that needs no wait for the disk, and returns whether it did.
+    fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

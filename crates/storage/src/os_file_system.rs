@@ -1,13 +1,14 @@
 //! The operating system's file system.
 
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::{fs, io};
 
-use rustix::fs::OFlags;
-use rustix::io::Errno;
+use rustix::fs::{Advice, OFlags};
+use rustix::io::{Errno, ReadWriteFlags};
 
-use crate::{BLOCK_BYTES, DiskSpace, File, FileSystem};
+use crate::{BLOCK_BYTES, DiskSpace, File, FileReader, FileSystem};
 
 /// Writes of whole aligned blocks use `O_DIRECT` where the file system supports it. The log then evicts
 /// nothing from the page cache, and leaves no clean page that a failed sync did not store (journal/log.md).
@@ -31,6 +32,14 @@ impl FileSystem for OsFileSystem {
 
     fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
         add_path(fs::read(path), "read", path)
+    }
+
+    fn open_reader(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
+        // Access times would cost journal writes. `O_NOATIME` is refused for a file of another user.
+        let file = add_path(fs::File::open(path), "open", path)?;
+        _ = rustix::fs::fcntl_setfl(&file, OFlags::NOATIME);
+        _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
+        Ok(Box::new(OsReader { file, path: path.into() }))
     }
 
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -118,11 +127,29 @@ impl OsFile {
         self.set_direct(false)?;
         self.file.write_all_at(bytes, offset)
     }
+
+    /// Waits for the writeback of the earlier bytes, so that at most one write is queued at the device.
+    fn write_and_submit(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.set_direct(false)?;
+        self.file.write_all_at(bytes, offset)?;
+        let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE;
+        // SAFETY: The descriptor is open, and the call takes no pointer.
+        match unsafe { libc::sync_file_range(self.file.as_raw_fd(), 0, 0, flags) } {
+            0 => Ok(()),
+            _ => Some(io::Error::last_os_error())
+                .filter(|error| error.kind() != io::ErrorKind::Unsupported)
+                .map_or(Ok(()), Err),
+        }
+    }
 }
 
 impl File for OsFile {
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         add_path(self.write_bytes(offset, bytes), "write", &self.path)
+    }
+
+    fn write_through_cache(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        add_path(self.write_and_submit(offset, bytes), "write", &self.path)
     }
 
     fn set_length(&mut self, length: u64) -> io::Result<()> {
@@ -131,5 +158,27 @@ impl File for OsFile {
 
     fn sync(&mut self) -> io::Result<()> {
         add_path(self.file.sync_data(), "sync", &self.path)
+    }
+}
+
+struct OsReader {
+    file: fs::File,
+    path: Box<Path>,
+}
+
+impl FileReader for OsReader {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(add_path(self.file.metadata(), "get the length of", &self.path)?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        add_path(self.file.read_exact_at(buffer, offset), "read", &self.path)
+    }
+
+    /// An error, like a file system without `RWF_NOWAIT`, is left to the blocking read that follows.
+    fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        let length = buffer.len();
+        let buffers = &mut [io::IoSliceMut::new(buffer)];
+        rustix::io::preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(length)
     }
 }

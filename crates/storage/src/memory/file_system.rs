@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::inode::{FileChange, Inode};
-use crate::{DiskSpace, File, FileSystem};
+use crate::{DiskSpace, File, FileReader, FileSystem};
 
 type InodeId = u64;
 type Names = BTreeMap<PathBuf, InodeId>;
@@ -204,6 +204,11 @@ impl FileSystem for MemoryFileSystem {
         Ok(state.inodes[&state.find_inode_id(path)?].read_contents())
     }
 
+    fn open_reader(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
+        let inode_id = self.begin_operation()?.find_inode_id(path)?;
+        Ok(Box::new(MemoryFile { fs: self.clone(), inode_id }))
+    }
+
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
         assert_eq!(from.parent(), to.parent(), "renames between directories are not modelled");
         let mut state = self.begin_operation()?;
@@ -288,5 +293,21 @@ impl File for MemoryFile {
     fn sync(&mut self) -> io::Result<()> {
         self.fs.begin_operation()?.get_inode(self.inode_id)?.sync_contents();
         Ok(())
+    }
+}
+
+impl FileReader for MemoryFile {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.fs.begin_operation()?.get_inode(self.inode_id)?.get_length() as u64)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.fs.begin_operation()?.get_inode(self.inode_id)?.read_at(offset as usize, buffer)
+    }
+
+    /// Half of the reads miss the page cache.
+    fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        let is_cached: bool = self.fs.lock_state().random.random();
+        is_cached && self.read_at(offset, buffer).is_ok()
     }
 }

@@ -1,5 +1,7 @@
 //! The contents of an in-memory file: what is durable, and what a power loss may lose or tear.
 
+use std::borrow::Cow;
+use std::io;
 use std::sync::Arc;
 
 use rand::rngs::SmallRng;
@@ -65,6 +67,12 @@ impl Inode {
         let mut contents = self.durable.to_vec();
         self.unsynced.iter().for_each(|change| change.apply_to(&mut contents));
         contents
+    }
+
+    pub fn read_at(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
+        let contents: Cow<[u8]> =
+            if self.unsynced.is_empty() { self.durable[..].into() } else { self.read_contents().into() };
+        io::Read::read_exact(&mut contents.get(offset..).unwrap_or_default(), buffer)
     }
 
     pub fn add_change(&mut self, change: FileChange) {
