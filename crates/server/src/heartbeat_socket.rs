@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use crossbeam_channel::{Receiver, Sender};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use zonemeta_liveness::Heartbeat;
 use zonemeta_protocol::{MonotonicTime, NodeId, NodeInfo};
 use zonemeta_transport::read_monotonic_clock;
@@ -19,6 +18,9 @@ use crate::process::spawn_thread;
 const MAX_DATAGRAM_BYTES: usize = 1 << 16;
 /// A flood of datagrams cannot keep the thread from sending its own.
 const MAX_DATAGRAMS_PER_ROUND: usize = 256;
+/// A wakeup per datagram would be most of an idle node's CPU time. The socket is also read before every round of
+/// heartbeats and every expiry, so this delays only the holder's knowledge of an extension.
+const RECEIVE_INTERVAL: Duration = Duration::from_millis(25);
 const RESOLUTION_INTERVAL: Duration = Duration::from_secs(2);
 /// A peer that has had no heartbeat for this long is forgotten.
 const DESTINATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -42,6 +44,7 @@ pub(crate) struct HeartbeatSocket {
     /// In order of send time, because every injected delay is the same.
     delayed: VecDeque<(MonotonicTime, SocketAddr, Vec<u8>)>,
     buffer: Vec<u8>,
+    has_unread_datagrams: bool,
 }
 
 pub(crate) fn bind_heartbeat_socket(address: SocketAddr) -> anyhow::Result<UdpSocket> {
@@ -69,6 +72,7 @@ impl HeartbeatSocket {
             resolutions,
             delayed: VecDeque::new(),
             buffer: vec![0; MAX_DATAGRAM_BYTES],
+            has_unread_datagrams: false,
         })
     }
 
@@ -91,6 +95,7 @@ impl HeartbeatSocket {
 
     /// Passes the authentic heartbeats that have arrived to `handle_heartbeat`.
     pub fn receive_heartbeats(&mut self, mut handle_heartbeat: impl FnMut(Heartbeat)) {
+        self.has_unread_datagrams = false;
         for _ in 0..MAX_DATAGRAMS_PER_ROUND {
             let Ok(size_bytes) = self.socket.recv(&mut self.buffer) else { return };
             match self.codec.decode_datagram(&self.buffer[..size_bytes]) {
@@ -98,6 +103,7 @@ impl HeartbeatSocket {
                 None => _ = self.environment.metrics.refused_heartbeats.inc(),
             }
         }
+        self.has_unread_datagrams = true;
     }
 
     /// Also sends the delayed datagrams that are due. A failed send is a lost heartbeat.
@@ -122,13 +128,11 @@ impl HeartbeatSocket {
         }
     }
 
-    /// Returns when a datagram arrives or is due to be sent, and no later than `deadline`.
-    pub fn wait_for_datagram(&self, deadline: MonotonicTime) -> anyhow::Result<()> {
+    /// Returns when datagrams are due to be read or sent, and no later than `deadline`.
+    pub fn wait_for_round(&self, deadline: MonotonicTime) {
         let deadline = self.delayed.front().map_or(deadline, |&(send_at, ..)| send_at.min(deadline));
-        let timeout = Timespec::try_from(deadline - read_monotonic_clock())?;
-        match poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&timeout)) {
-            Ok(_) | Err(rustix::io::Errno::INTR) => Ok(()),
-            Err(error) => Err(error).context("cannot poll the heartbeat socket"),
+        if !self.has_unread_datagrams {
+            std::thread::sleep(RECEIVE_INTERVAL.min(deadline - read_monotonic_clock()));
         }
     }
 }

@@ -45,6 +45,6 @@ pub(crate) fn run_liveness(
             host.inboxes.iter().for_each(|inbox| inbox.publish_view(view.clone(), output.is_urgent));
         }
         socket.send_heartbeats(&output.heartbeats);
-        socket.wait_for_datagram(liveness.get_deadline())?;
+        socket.wait_for_round(liveness.get_deadline());
     }
 }
