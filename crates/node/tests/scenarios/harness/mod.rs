@@ -8,6 +8,7 @@ mod machine;
 mod network;
 mod reconfiguration;
 mod requests;
+mod topology;
 
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
@@ -15,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zonemeta_node::{NodeSettings, WorkerStatistics};
-use zonemeta_protocol::{ClusterMap, NodeId, NodeInfo, Rejection, ReplicaStatus, Reply, ShardId};
+use zonemeta_protocol::{ClusterMap, MapDelta, NodeId, NodeInfo, Rejection, ReplicaStatus, Reply, ShardId};
 
 pub use self::disk::VirtualDisk;
 use self::machine::Machine;
@@ -35,6 +36,8 @@ pub struct Cluster {
     pub network: Network,
     machines: Vec<Machine>,
     map: Option<Arc<ClusterMap>>,
+    /// Every change to the initial map.
+    map_delta: MapDelta,
     /// The latest term in which each shard was served, and its leader.
     served_terms: BTreeMap<ShardId, (u64, NodeId)>,
     request_count: u64,
@@ -79,6 +82,7 @@ impl Cluster {
             network: Network::default(),
             machines: machines.into(),
             map: None,
+            map_delta: MapDelta::default(),
             served_terms: BTreeMap::new(),
             request_count: 0,
             responses: BTreeMap::new(),
@@ -119,6 +123,7 @@ impl Cluster {
         }
         for machine in &mut self.machines {
             machine.run_step(self.time, &mut self.network);
+            topology::update_map(machine, &self.map_delta);
             for response in machine.responses.drain(..) {
                 let previous = self.responses.insert(response.id, response.result);
                 assert_eq!(previous, None, "request {} is answered twice", response.id);
@@ -132,7 +137,7 @@ impl Cluster {
 
     fn check_leases(&mut self) {
         let mut leases = Vec::new();
-        for node_id in NODE_IDS {
+        for node_id in self.list_node_ids() {
             let replicas = self.list_replicas(node_id).into_iter().filter(|replica| replica.is_serving);
             leases.extend(replicas.map(|replica| (replica.shard_id, (replica.term, node_id))));
         }
@@ -171,7 +176,7 @@ impl Cluster {
     pub fn wait_until(&mut self, description: &str, holds: impl Fn(&Cluster) -> bool) -> Duration {
         let start = self.time;
         while !holds(self) {
-            let list_replicas = || NODE_IDS.map(|node_id| self.list_replicas(node_id));
+            let list_replicas = || Vec::from_iter(self.machines.iter().map(|m| m.list_replicas(self.time)));
             assert!(self.time - start < WAIT_TIMEOUT, "timed out until {description}: {:?}", list_replicas());
             self.run_step();
         }

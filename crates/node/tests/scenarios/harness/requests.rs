@@ -180,21 +180,45 @@ impl Cluster {
         self.wait_for_health();
         self.assert_acknowledged_values();
         for group in self.get_map().iter_groups() {
-            // A replica that installs a later snapshot skips a verification, so the first entry may be lost on it.
-            let log_index = self.start_verification(group.id);
-            self.wait_until("every replica has caught up", |cluster| {
-                let find_index = |node_id| Some(cluster.find_replica(node_id, group.id)?.applied_index);
-                NODE_IDS.map(find_index).iter().all(|&index| index >= Some(log_index))
-            });
-            let log_index = self.start_verification(group.id);
-            let list_digests = |cluster: &Cluster| {
-                let find_digest = |node_id| cluster.find_replica(node_id, group.id)?.verification;
-                NODE_IDS.map(|node_id| find_digest(node_id).filter(|digest| digest.log_index == log_index))
-            };
-            self.wait_until("every replica has a digest", |cluster| !list_digests(cluster).contains(&None));
-            let digests = list_digests(self);
-            assert_eq!(digests, [digests[0]; 3], "the replicas of shard {} differ", group.id);
+            self.assert_equal_digests(group.id, &NODE_IDS);
         }
+    }
+
+    /// Like [`Cluster::assert_recovery`] for one shard, whose replicas must end up on the nodes of its descriptor only.
+    #[track_caller]
+    pub fn assert_shard_recovery(&mut self, shard_id: ShardId) {
+        self.network.remove_all_rules();
+        self.publish_descriptor(shard_id);
+        let mut nodes = self.read_descriptor(shard_id).nodes;
+        nodes.sort();
+        self.wait_until("the shard has three voters and no other replica", |cluster| {
+            cluster.list_node_ids().into_iter().all(|node_id| match cluster.find_replica(node_id, shard_id) {
+                Some(replica) => {
+                    replica.voters == nodes && replica.learners.is_empty() && nodes.contains(&node_id)
+                }
+                None => !nodes.contains(&node_id),
+            })
+        });
+        self.assert_acknowledged_values();
+        self.assert_equal_digests(shard_id, &nodes);
+    }
+
+    #[track_caller]
+    fn assert_equal_digests(&mut self, shard_id: ShardId, nodes: &[NodeId]) {
+        // A replica that installs a later snapshot skips a verification, so the first entry may be lost on it.
+        let log_index = self.start_verification(shard_id);
+        self.wait_until("every replica has caught up", |cluster| {
+            let find_index = |node_id| Some(cluster.find_replica(node_id, shard_id)?.applied_index);
+            nodes.iter().all(|&node_id| find_index(node_id) >= Some(log_index))
+        });
+        let log_index = self.start_verification(shard_id);
+        let list_digests = |cluster: &Cluster| -> Vec<_> {
+            let find_digest = |node_id| cluster.find_replica(node_id, shard_id)?.verification;
+            nodes.iter().map(|&id| find_digest(id).filter(|digest| digest.log_index == log_index)).collect()
+        };
+        self.wait_until("every replica has a digest", |cluster| !list_digests(cluster).contains(&None));
+        let digests = list_digests(self);
+        assert_eq!(digests, [digests[0]; 3], "the replicas of shard {shard_id} differ");
     }
 
     #[track_caller]

@@ -1,0 +1,41 @@
+//! Changes to the nodes' maps. These machines have no client, so the scenario stands in for the controller.
+
+use zonemeta_node::NodeSettings;
+use zonemeta_protocol::{MapDelta, NodeId, NodeInfo, ShardId};
+
+use super::machine::Machine;
+use super::{Cluster, NODE_IDS};
+
+impl Cluster {
+    pub fn list_node_ids(&self) -> Vec<NodeId> {
+        self.machines.iter().map(|machine| machine.settings.node_id).collect()
+    }
+
+    /// Registers and starts an empty node in the zone of `zone_member`, and waits until it is ready.
+    #[track_caller]
+    pub fn add_node(&mut self, zone_member: NodeId) -> NodeId {
+        let id = NodeId(self.machines.len() as u16 + 1);
+        let zone = self.get_map().find_node(zone_member).unwrap().zone.clone();
+        self.map_delta.added_nodes.push(NodeInfo { id, zone, address: format!("node-{id}:1") });
+        self.map_delta.version = self.get_map().version + 1;
+        let settings = NodeSettings { node_id: id, ..self[NODE_IDS[0]].settings.clone() };
+        self.machines.push(Machine::new(settings, u64::from(id.0) << 16));
+        self.wait_until("the added node is ready", |cluster| cluster.is_ready(id));
+        id
+    }
+
+    /// Puts the leader's descriptor into every node's map.
+    #[track_caller]
+    pub fn publish_descriptor(&mut self, shard_id: ShardId) {
+        let descriptor = self.read_descriptor(shard_id);
+        self.map_delta.descriptors.push(descriptor);
+        self.map_delta.version = self.get_map().version + 1;
+        self.run_step();
+    }
+}
+
+pub(super) fn update_map(machine: &Machine, delta: &MapDelta) {
+    if let Some(node) = machine.get_node().filter(|node| node.map.get_map().version < delta.version) {
+        node.map.apply_delta(delta.clone());
+    }
+}
