@@ -49,7 +49,7 @@ fn measure_outage(name: &str, is_refused: bool, build_operation: impl Fn(String,
             match effect {
                 Effect::Send { connection, request } if index == 0 => {
                     let result = Ok(build_reply(request.body, &Reply::Pong));
-                    core.handle_response(now, connection, Response { id: request.id, result });
+                    core.handle_response(now, connection, Response::new(request.id, result));
                 }
                 Effect::Send { request, .. } => {
                     request_count += 1;
@@ -91,7 +91,7 @@ fn measure_operation(name: &str, shard_reply: Reply, build_operation: impl Fn(St
         while requests.len() > OUTSTANDING_COUNT || success_count == 0 {
             let Some((connection, request)) = requests.pop_front() else { break };
             let result = Ok(build_reply(request.body, &shard_reply));
-            core.handle_response(now, connection, Response { id: request.id, result });
+            core.handle_response(now, connection, Response::new(request.id, result));
         }
         core.handle_timers(now);
     }

@@ -34,6 +34,9 @@ pub(crate) struct ConnectionSettings {
 pub(crate) struct ConnectionHandle {
     /// Everything that is queued when the task next runs goes out in one write.
     pub sender: FrameSender,
+    /// From the node's latest response.
+    pub request_interval: Duration,
+    write_interval: Duration,
     task: JoinHandle<()>,
 }
 
@@ -48,7 +51,15 @@ impl ConnectionHandle {
             let disconnect = run_connection(id, settings, writer, &events).await;
             drop(events.send((id, ConnectionEvent::Ended(disconnect))).await);
         });
-        ConnectionHandle { sender, task }
+        ConnectionHandle { sender, request_interval: Duration::ZERO, write_interval: Duration::ZERO, task }
+    }
+
+    /// Spaces the following writes by the interval that the node has asked for, up to `max_interval`.
+    pub fn limit_write_interval(&mut self, max_interval: Duration) {
+        let interval = self.request_interval.min(max_interval);
+        if std::mem::replace(&mut self.write_interval, interval) != interval {
+            self.sender.set_write_interval(interval);
+        }
     }
 }
 

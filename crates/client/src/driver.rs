@@ -1,5 +1,7 @@
 //! The task that hosts a [`ClientCore`] on tokio.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 use zonemeta_protocol::{Error, Hello, NodeInfo, Operation, Output, Request, WIRE_VERSION};
@@ -15,6 +17,8 @@ use crate::{
 const MAX_BATCH_LENGTH: usize = 1024;
 /// Each event holds the responses of one socket read.
 const EVENT_QUEUE_LENGTH: usize = 256;
+/// The interval between writes to a busy node is at most a request's timeout divided by this.
+const TIMEOUT_PER_INTERVAL: u32 = 8;
 
 pub(crate) enum Recipient {
     Future(oneshot::Sender<Result<Output, Error>>),
@@ -99,6 +103,11 @@ impl Driver {
         for (connection, event) in events {
             match event {
                 ConnectionEvent::Received(responses) => {
+                    if let (Some(handle), Some(response)) =
+                        (self.connections.get_mut(&connection), responses.last())
+                    {
+                        handle.request_interval = Duration::from_millis(response.request_interval_ms.into());
+                    }
                     responses
                         .into_iter()
                         .for_each(|response| self.core.handle_response(now, connection, response));
@@ -145,7 +154,11 @@ impl Driver {
     }
 
     fn send_request(&mut self, connection: ConnectionId, request: &Request) {
-        let Some(handle) = self.connections.get(&connection) else { return };
+        let Some(handle) = self.connections.get_mut(&connection) else { return };
+        // A sequential caller has no second request to wait for.
+        let is_concurrent = self.recipients.len() > 1;
+        let max_interval_ms = if is_concurrent { request.timeout_ms / TIMEOUT_PER_INTERVAL } else { 0 };
+        handle.limit_write_interval(Duration::from_millis(max_interval_ms.into()));
         // A closed queue reports its own disconnect. A full one means that the node has stopped reading.
         if handle.sender.send_message(request) == Err(SendError::Full) {
             self.connections.remove(&connection);

@@ -66,7 +66,7 @@ async fn serve_connection(
                 (RequestBody::Shard(..), Behavior::Hang) => std::future::pending().await,
                 (RequestBody::Shard(..), Behavior::Close) => return Ok(()),
                 _ => sender
-                    .send_message(&Response { id: request.id, result: Ok(build_reply(request.body, &map)) })
+                    .send_message(&Response::new(request.id, Ok(build_reply(request.body, &map))))
                     .unwrap(),
             };
         }

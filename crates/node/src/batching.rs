@@ -1,33 +1,26 @@
-//! Decides when a worker sends its frames and submits its log write.
+//! Decides when a worker proposes, sends its frames and submits its log write.
 //!
-//! Messages and syncs cost more than their bytes do. An idle worker sends at once. A busy one sends on a fixed
-//! grid, so that one frame and one sync carry the work of many shards. All workers of a node share the grid,
-//! and therefore the syncs. Responses to clients never wait. journal/batching.md has the measurements.
+//! Entries, messages and syncs cost more than their bytes do. An idle worker handles each at once. A busy one
+//! works in cycles: it submits one log write at a grid point, and when that write is synced it proposes and
+//! sends one frame per peer, which holds the new entries and the acknowledgements. All workers of a node share
+//! the grid, and therefore the syncs. journal/batching.md has the measurements.
 
 use std::time::Duration;
 
 use zonemeta_protocol::MonotonicTime;
 
-const FRAME_INTERVAL: Duration = Duration::from_millis(1);
-/// A sync costs two device operations, so the log takes at most 1,000 operations per second.
-const LOG_WRITE_INTERVAL: Duration = Duration::from_millis(2);
+/// A sync costs two device operations, so a busy log takes at most 1,000 operations per second.
+const MIN_BUSY_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(crate) struct Batching {
     is_busy: bool,
     message_count: usize,
+    /// Set by the host from its processor load.
+    pub requested_interval: Duration,
+    frames_sent_at: MonotonicTime,
     frames_due_at: MonotonicTime,
     log_write_due_at: MonotonicTime,
-}
-
-/// Returns whether `due_at` has passed, and if so moves it to the next grid point.
-fn take_slot(due_at: &mut MonotonicTime, now: MonotonicTime, interval: Duration) -> bool {
-    let interval_ns = interval.as_nanos() as u64;
-    let is_due = *due_at <= now;
-    if is_due {
-        *due_at = MonotonicTime((now.0 / interval_ns + 1) * interval_ns);
-    }
-    is_due
 }
 
 impl Batching {
@@ -40,16 +33,64 @@ impl Batching {
         self.is_busy = std::mem::take(&mut self.message_count) >= busy_message_count;
     }
 
-    pub fn take_frame_slot(&mut self, now: MonotonicTime) -> bool {
-        take_slot(&mut self.frames_due_at, now, FRAME_INTERVAL) || !self.is_busy
+    /// Returns the length of a cycle, or zero if nothing is deferred.
+    fn get_interval(&self) -> Duration {
+        if self.is_busy { self.requested_interval.max(MIN_BUSY_INTERVAL) } else { self.requested_interval }
     }
 
+    pub fn handle_log_synced(&mut self) {
+        self.frames_due_at = MonotonicTime::default();
+    }
+
+    pub fn take_frame_slot(&mut self, now: MonotonicTime) -> bool {
+        let is_due = self.frames_due_at <= now;
+        if is_due {
+            (self.frames_sent_at, self.frames_due_at) = (now, now + self.get_interval());
+        }
+        is_due
+    }
+
+    /// A log write postpones the frames until its sync, by at most one interval.
     pub fn take_log_slot(&mut self, now: MonotonicTime) -> bool {
-        take_slot(&mut self.log_write_due_at, now, LOG_WRITE_INTERVAL) || !self.is_busy
+        let (is_due, interval) = (self.log_write_due_at <= now, self.get_interval());
+        if is_due {
+            let interval_ns = interval.as_nanos() as u64;
+            self.log_write_due_at =
+                MonotonicTime(now.0 - now.0.checked_rem(interval_ns).unwrap_or(0)) + interval;
+            self.frames_due_at = self.frames_sent_at + 2 * interval;
+        }
+        is_due
     }
 
     /// Returns when deferred work is due, if there can be any.
-    pub fn find_deadline(&self, has_work: bool) -> Option<MonotonicTime> {
-        (self.is_busy && has_work).then_some(self.frames_due_at)
+    pub fn find_deadline(&self, has_frame_work: bool, has_log_records: bool) -> Option<MonotonicTime> {
+        let frames_due_at = has_frame_work.then_some(self.frames_due_at);
+        frames_due_at.into_iter().chain(has_log_records.then_some(self.log_write_due_at)).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const fn convert_ms(time_ms: u64) -> MonotonicTime {
+        MonotonicTime(time_ms * 1_000_000)
+    }
+
+    #[test]
+    fn defer_nothing_while_idle() {
+        let (mut batching, now) = (Batching::default(), convert_ms(7));
+        assert!((0..3).all(|_| batching.take_frame_slot(now) && batching.take_log_slot(now)));
+    }
+
+    #[test]
+    fn send_frames_after_a_sync_or_after_two_intervals() {
+        let mut batching = Batching { requested_interval: Duration::from_millis(4), ..Batching::default() };
+        assert!(batching.take_frame_slot(convert_ms(1)) && batching.take_log_slot(convert_ms(2)));
+        assert_eq!(batching.find_deadline(false, true), Some(convert_ms(4)));
+        assert!(batching.take_log_slot(convert_ms(4)) && batching.take_log_slot(convert_ms(8)));
+        assert!(!batching.take_frame_slot(convert_ms(8)) && batching.take_frame_slot(convert_ms(9)));
+        batching.handle_log_synced();
+        assert!(batching.take_frame_slot(convert_ms(10)) && !batching.take_frame_slot(convert_ms(13)));
     }
 }

@@ -149,7 +149,8 @@ impl Shard {
         self.apply_entries(node, environment, outbox)
     }
 
-    fn apply_entries(
+    /// Logs, sends and applies what the replica has ready, without proposing.
+    pub fn apply_entries(
         &mut self,
         node: &NodeContext,
         environment: &mut Environment,

@@ -55,6 +55,15 @@ pub enum RequestBody {
 pub struct Response {
     pub id: u64,
     pub result: Result<Reply, Rejection>,
+    /// A busy node asks the client to leave this long between its writes to the connection, so that each
+    /// packet carries several requests.
+    pub request_interval_ms: u8,
+}
+
+impl Response {
+    pub fn new(id: u64, result: Result<Reply, Rejection>) -> Response {
+        Response { id, result, request_interval_ms: 0 }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

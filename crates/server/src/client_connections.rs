@@ -13,7 +13,7 @@ use zonemeta_transport::{
     read_monotonic_clock,
 };
 
-use crate::connection_pacing::get_pause;
+use crate::connection_pacing::{get_pause, get_response_interval};
 use crate::host::Host;
 use crate::inbox::Inbox;
 use crate::metrics::Metrics;
@@ -61,9 +61,7 @@ fn send_response(sender: &FrameSender, response: &Response, metrics: &Metrics) -
         return sender.force_message(response).unwrap_or(0);
     }
     match sender.send_message(response) {
-        Err(SendError::Full) => {
-            send_response(sender, &Response { id: response.id, result: Err(OVERLOADED) }, metrics)
-        }
+        Err(SendError::Full) => send_response(sender, &Response::new(response.id, Err(OVERLOADED)), metrics),
         result => result.unwrap_or(0),
     }
 }
@@ -98,7 +96,7 @@ pub(crate) async fn serve_client(host: &Host, connection: Connection) -> Result<
         ClientSession::open(host, connection.remote_role, sender).ok_or(TransportError::Closed)?;
     tokio::select! {
         biased;
-        result = writer.write_paced_frames(connection.write_half, get_pause) => result,
+        result = writer.write_frames(connection.write_half) => result,
         result = session.read_requests(connection.reader) => result,
     }
 }
@@ -126,7 +124,9 @@ impl<'a> ClientSession<'a> {
         loop {
             reader.wait_for_frame().await?;
             self.sender.wait_for_capacity().await.map_err(|_| TransportError::Closed)?;
-            request_count += self.decode_requests(&mut reader)?;
+            let batch_request_count = self.decode_requests(&mut reader)?;
+            request_count += batch_request_count;
+            self.sender.set_write_interval(get_response_interval(batch_request_count));
             self.submit_batches();
             if request_count >= MAX_BATCH_REQUEST_COUNT {
                 request_count = 0;
@@ -188,8 +188,7 @@ impl<'a> ClientSession<'a> {
         if !self.refused_ids.is_empty() {
             let metrics = self.host.get_metrics();
             metrics.count_rejections(&Gate::REJECTION, self.refused_ids.len());
-            let responses =
-                self.refused_ids.drain(..).map(|id| Response { id, result: Err(Gate::REJECTION) });
+            let responses = self.refused_ids.drain(..).map(|id| Response::new(id, Err(Gate::REJECTION)));
             metrics.client_sent_bytes.inc_by(self.sender.force_messages(responses).unwrap_or(0) as u64);
         }
         for (worker_index, inbox) in self.host.inboxes.iter().enumerate() {
@@ -204,7 +203,7 @@ impl<'a> ClientSession<'a> {
 
     fn reject_request(&self, id: u64, rejection: Rejection) {
         let metrics = self.host.get_metrics();
-        let sent_bytes = send_response(&self.sender, &Response { id, result: Err(rejection) }, metrics);
+        let sent_bytes = send_response(&self.sender, &Response::new(id, Err(rejection)), metrics);
         metrics.client_sent_bytes.inc_by(sent_bytes as u64);
     }
 }
@@ -229,7 +228,7 @@ mod tests {
         let record = Ok(Reply::Record(Some(vec![7; 100].into())));
         let outcome = Ok(Reply::Outcome(WriteOutcome::Committed { version: 1, revision: 1 }));
         for result in [record.clone(), record.clone(), outcome.clone()] {
-            send_response(&sender, &Response { id: 0, result }, &Metrics::new());
+            send_response(&sender, &Response::new(0, result), &Metrics::new());
         }
         let (sink, source) = duplex(1024);
         tokio::spawn(writer.write_frames(sink));

@@ -22,6 +22,18 @@ const DECAY_TIME: Duration = Duration::from_secs(1);
 thread_local! {
     /// A worker shares its thread with the connections that compete with it.
     static PAUSE: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static RESPONSE_INTERVAL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+pub(crate) fn set_response_interval(interval: Duration) {
+    RESPONSE_INTERVAL.set(interval);
+}
+
+/// Returns the interval between the writes of a connection on the calling thread whose latest read held
+/// `request_count` requests. Without a backlog, a client that sends one request at a time never waits.
+pub(crate) fn get_response_interval(request_count: usize) -> Duration {
+    let load_interval = if request_count > 1 { RESPONSE_INTERVAL.get() } else { Duration::ZERO };
+    load_interval.max(get_pause().unwrap_or_default())
 }
 
 /// Returns the pause of the connections on the calling thread.

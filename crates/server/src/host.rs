@@ -11,6 +11,7 @@ use zonemeta_transport::TlsContext;
 use crate::NodeConfig;
 use crate::client_connections::ClientRegistry;
 use crate::inbox::Inbox;
+use crate::load_control::WorkerLoads;
 use crate::log_limiter::LogLimiter;
 use crate::metrics::Metrics;
 
@@ -46,6 +47,7 @@ pub(crate) struct Host {
     /// By worker index.
     pub inboxes: Vec<Inbox>,
     pub clients: ClientRegistry,
+    pub loads: WorkerLoads,
 }
 
 impl Host {
@@ -54,6 +56,7 @@ impl Host {
             hello: Hello { wire_version: WIRE_VERSION, cluster_id, node_id: Some(environment.config.id) },
             inboxes: (0..worker_count).map(|_| Inbox::default()).collect(),
             clients: ClientRegistry::default(),
+            loads: WorkerLoads::new(worker_count),
             environment,
         }
     }

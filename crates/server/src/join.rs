@@ -61,7 +61,7 @@ fn handle_inputs(joiner: &mut Joiner, host: &Host) -> anyhow::Result<Vec<(NodeId
                     RequestBody::Shard(..) => Rejection::NotLeader { leader: None },
                     _ => OVERLOADED,
                 };
-                responses.push((connection, Response { id: request.id, result: Err(rejection) }));
+                responses.push((connection, Response::new(request.id, Err(rejection))));
             }
             _ => {}
         }

@@ -24,6 +24,7 @@ mod job_pool;
 mod join;
 mod listener;
 mod liveness_thread;
+mod load_control;
 mod log_limiter;
 mod log_thread;
 mod member;

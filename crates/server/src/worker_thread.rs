@@ -14,9 +14,10 @@ use zonemeta_protocol::{Now, Operation, Response};
 use zonemeta_storage::StorageResult;
 use zonemeta_transport::{PreciseTimer, read_clocks, read_monotonic_clock};
 
-use crate::connection_pacing::ConnectionPacer;
+use crate::connection_pacing::{ConnectionPacer, set_response_interval};
 use crate::host::Host;
 use crate::job_pool::JobPool;
+use crate::load_control::LoadMeter;
 use crate::log_thread::LogCommand;
 use crate::peer_connections::PeerConnections;
 use crate::termination::Terminator;
@@ -43,12 +44,23 @@ pub(crate) struct WorkerDriver {
     peers: PeerConnections,
     responses: Vec<(ConnectionId, Response)>,
     read_jobs: Vec<Job>,
+    load_meter: LoadMeter,
+    request_interval_ms: u8,
 }
 
 impl WorkerDriver {
     pub fn new(worker: Worker, worker_index: usize, services: WorkerServices) -> WorkerDriver {
         let peers = PeerConnections::new(services.host.clone());
-        WorkerDriver { worker, worker_index, services, peers, responses: Vec::new(), read_jobs: Vec::new() }
+        WorkerDriver {
+            worker,
+            worker_index,
+            services,
+            peers,
+            responses: Vec::new(),
+            read_jobs: Vec::new(),
+            load_meter: LoadMeter::default(),
+            request_interval_ms: 0,
+        }
     }
 
     pub async fn run_worker(mut self) {
@@ -62,6 +74,7 @@ impl WorkerDriver {
         let mut timer = PreciseTimer::new()?;
         let (mut inputs, mut effects) = (Vec::new(), Vec::new());
         let mut pacer = ConnectionPacer::default();
+        self.load_meter = LoadMeter::open(read_monotonic_clock());
         loop {
             inbox.take_inputs(&mut inputs);
             self.handle_inputs(&mut inputs)?;
@@ -110,7 +123,10 @@ impl WorkerDriver {
         let (services, worker_index) = (&self.services, self.worker_index);
         let send_to_log = |command| services.log.send(command).expect("the log thread never exits");
         match effect {
-            Effect::Respond { connection, response } => self.responses.push((connection, response)),
+            Effect::Respond { connection, response } => {
+                let response = Response { request_interval_ms: self.request_interval_ms, ..response };
+                self.responses.push((connection, response));
+            }
             Effect::Send { to, frame } => self.peers.send_frame(to, &frame),
             Effect::AppendLog { number, record } => {
                 send_to_log(LogCommand::Append { worker_index, number, record })
@@ -124,6 +140,7 @@ impl WorkerDriver {
                 _ = services.reports.try_send(report);
                 services.host.get_metrics().record_worker(worker_index, self.worker.get_statistics());
                 self.update_repair_budget();
+                self.update_batch_intervals();
             }
         }
     }
@@ -137,6 +154,14 @@ impl WorkerDriver {
             self.worker.set_flush_pressure(scheduler.get_flush_pressure());
             environment.metrics.background_budget.set(scheduler.get_bytes_per_second() as i64);
         });
+    }
+
+    fn update_batch_intervals(&mut self) {
+        let load = self.load_meter.measure_load(read_monotonic_clock());
+        let intervals = self.services.host.loads.publish_load(self.worker_index, load);
+        self.worker.set_cycle_interval(intervals.cycle);
+        self.request_interval_ms = intervals.request_ms;
+        set_response_interval(intervals.response);
     }
 
     fn run_operation(&self, operation: Operation) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use zonemeta_protocol::codec;
 
 use crate::{FRAME_HEADER_BYTES, PreciseTimer, TransportError, read_monotonic_clock};
@@ -17,6 +18,8 @@ const RETAINED_BUFFER_BYTES: usize = 128 << 10;
 
 /// A larger write amortizes its system call without a pause.
 const MAX_PACED_WRITE_BYTES: usize = 32 << 10;
+/// The runtime's timers expire about this late.
+const TIMER_ROUNDING: Duration = Duration::from_millis(1);
 
 /// The message was not queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,6 +36,7 @@ struct QueueState {
     /// Bytes that the writer has taken from `buffer` and not yet written.
     taken_bytes: usize,
     is_closed: bool,
+    write_interval: Duration,
 }
 
 struct Queue {
@@ -86,6 +90,12 @@ impl FrameSender {
         self.append_frames(messages, usize::MAX)
     }
 
+    /// Makes the writer leave about `interval` after each small write, so that the next carries more frames.
+    /// A frame that follows a longer gap is written at once.
+    pub fn set_write_interval(&self, interval: Duration) {
+        self.0.state.lock().unwrap().write_interval = interval;
+    }
+
     /// Waits until the queue is below its capacity.
     pub async fn wait_for_capacity(&self) -> Result<(), SendError> {
         loop {
@@ -133,23 +143,11 @@ pub struct FrameWriter(Arc<Queue>);
 
 impl FrameWriter {
     /// Writes until `sink` fails. Each write carries everything that was queued since the previous one.
-    pub async fn write_frames(self, sink: impl AsyncWrite + Unpin) -> Result<Infallible, TransportError> {
-        self.write_paced_frames(sink, || None).await
-    }
-
-    /// Like [`FrameWriter::write_frames`], but waits for the result of `get_pause` after each small write.
-    pub async fn write_paced_frames(
-        self,
-        mut sink: impl AsyncWrite + Unpin,
-        get_pause: impl Fn() -> Option<Duration>,
-    ) -> Result<Infallible, TransportError> {
-        let mut buffer = Vec::new();
+    pub async fn write_frames(self, mut sink: impl AsyncWrite + Unpin) -> Result<Infallible, TransportError> {
+        let (mut buffer, mut paused_until) = (Vec::new(), None);
         loop {
-            self.take_frames(&mut buffer).await;
+            self.take_frames(&mut buffer, &mut paused_until).await;
             self.write_buffer(&mut sink, &buffer).await?;
-            if let Some(pause) = get_pause().filter(|_| buffer.len() < MAX_PACED_WRITE_BYTES) {
-                tokio::time::sleep(pause).await;
-            }
             buffer.clear();
             buffer.shrink_to(RETAINED_BUFFER_BYTES);
         }
@@ -165,20 +163,20 @@ impl FrameWriter {
             return self.write_frames(sink).await;
         }
         let mut timer = PreciseTimer::new()?;
-        let mut delayed = VecDeque::new();
+        let (mut delayed, mut paused_until) = (VecDeque::new(), None);
         loop {
             let next_deadline = delayed.front().map(|&(deadline, _)| deadline);
             let mut buffer = Vec::new();
             tokio::select! {
                 biased;
-                () = self.take_frames(&mut buffer) => {
+                () = self.take_frames(&mut buffer, &mut paused_until) => {
                     delayed.push_back((read_monotonic_clock() + delay, buffer));
                 }
                 result = timer.sleep_until(next_deadline.unwrap_or_default()), if next_deadline.is_some() => {
                     result?;
                     let now = read_monotonic_clock();
                     while let Some((_, mut frames)) = delayed.pop_front_if(|(deadline, _)| *deadline <= now) {
-                        buffer.append(&mut frames);
+                        if buffer.is_empty() { buffer = frames } else { buffer.append(&mut frames) }
                     }
                     self.write_buffer(&mut sink, &buffer).await?;
                 }
@@ -186,13 +184,21 @@ impl FrameWriter {
         }
     }
 
-    /// Waits for frames and swaps them into `buffer`, which is empty. Cancel-safe.
-    async fn take_frames(&self, buffer: &mut Vec<u8>) {
+    /// Waits for `paused_until` and for frames, and swaps them into `buffer`, which is empty. Cancel-safe.
+    async fn take_frames(&self, buffer: &mut Vec<u8>, paused_until: &mut Option<Instant>) {
+        if let Some(deadline) = *paused_until {
+            tokio::time::sleep_until(deadline).await;
+            *paused_until = None;
+        }
         while buffer.is_empty() {
             self.0.frames_queued.notified().await;
             let mut state = self.0.state.lock().unwrap();
             std::mem::swap(&mut state.buffer, buffer);
             state.taken_bytes += buffer.len();
+            let is_paced =
+                !state.write_interval.is_zero() && (1..MAX_PACED_WRITE_BYTES).contains(&buffer.len());
+            *paused_until = is_paced
+                .then(|| Instant::now() + state.write_interval - TIMER_ROUNDING.min(state.write_interval));
         }
     }
 

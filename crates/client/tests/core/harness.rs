@@ -89,7 +89,7 @@ impl Harness {
     }
 
     pub fn answer(&mut self, sent: &Sent, result: Result<Reply, Rejection>) {
-        self.core.handle_response(self.get_now(), sent.connection, Response { id: sent.request.id, result });
+        self.core.handle_response(self.get_now(), sent.connection, Response::new(sent.request.id, result));
         self.drain_effects();
     }
 
@@ -190,7 +190,7 @@ impl Harness {
                     if request.body != RequestBody::Ping {
                         self.requests.push_back(Sent { node, connection, request, sent_at_ms: self.now_ms });
                     } else if !self.silent_nodes.contains(&node) {
-                        let response = Response { id: request.id, result: Ok(Reply::Pong) };
+                        let response = Response::new(request.id, Ok(Reply::Pong));
                         self.core.handle_response(self.get_now(), connection, response);
                     }
                 }

@@ -201,7 +201,7 @@ impl Outbox {
     }
 
     pub fn send_response(&mut self, connection: ConnectionId, id: u64, result: Result<Reply, Rejection>) {
-        self.effects.push(Effect::Respond { connection, response: Response { id, result } });
+        self.effects.push(Effect::Respond { connection, response: Response::new(id, result) });
     }
 }
 

@@ -34,11 +34,10 @@ impl Worker {
     pub fn get_deadline(&self) -> MonotonicTime {
         let release_at = self.environment.repair.get_deadline();
         let has_work = !self.dirty_shards.is_empty()
-            || !self.environment.log_buffer.is_empty()
             || release_at.is_some_and(|time| time <= self.environment.now.monotonic);
         let release_at = release_at.filter(|&time| time > self.environment.now.monotonic);
         self.batching
-            .find_deadline(has_work)
+            .find_deadline(has_work, !self.environment.log_buffer.is_empty())
             .into_iter()
             .chain(release_at)
             .fold(self.maintenance.tick_at, MonotonicTime::min)

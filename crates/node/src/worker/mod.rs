@@ -62,6 +62,8 @@ pub struct Worker {
     shards: FxHashMap<ShardId, Shard>,
     /// Shards that have had an input since they last advanced.
     dirty_shards: Vec<ShardId>,
+    /// Shards that have had a peer message in this round.
+    messaged_shards: Vec<ShardId>,
     /// Shards that get the next tick. An idle shard is not among them.
     active_shards: BTreeSet<ShardId>,
     /// Shards that wait for a log sync.
@@ -103,6 +105,7 @@ impl Worker {
             outbox: Outbox::new(),
             shards,
             dirty_shards: Vec::new(),
+            messaged_shards: Vec::new(),
             active_shards: BTreeSet::new(),
             unsynced_shards: BTreeSet::new(),
             senders: Vec::new(),
@@ -149,10 +152,18 @@ impl Worker {
             self.flush_snapshots();
             self.environment.release_repair_messages();
             self.send_frames();
-            self.submit_log_write();
+        } else {
+            self.apply_messaged_shards()?;
         }
+        self.messaged_shards.clear();
+        self.submit_log_write();
         self.outbox.take_effects(effects);
         Ok(())
+    }
+
+    /// Sets the lowest interval between log writes, and between frames to one peer.
+    pub fn set_cycle_interval(&mut self, interval: Duration) {
+        self.batching.requested_interval = interval;
     }
 
     pub fn get_statistics(&self) -> WorkerStatistics {
@@ -202,6 +213,7 @@ impl Worker {
 
     fn handle_log_synced(&mut self, number: u64, position: LogPosition, latency: Duration) {
         self.log.record_sync(self.environment.now.monotonic, number, position, latency);
+        self.batching.handle_log_synced();
         for shard_id in std::mem::take(&mut self.unsynced_shards) {
             self.update_shard(shard_id, |shard, environment, _| {
                 shard.replica.handle_log_synced(environment, number)
@@ -255,6 +267,17 @@ impl Worker {
         Ok(())
     }
 
+    /// Between frames, a follower still logs the entries that it receives, and a leader answers those that
+    /// have committed. The shards stay dirty.
+    fn apply_messaged_shards(&mut self) -> StorageResult<()> {
+        for shard_id in &self.messaged_shards {
+            if let Some(shard) = self.shards.get_mut(shard_id) {
+                shard.apply_entries(&self.node, &mut self.environment, &mut self.outbox)?;
+            }
+        }
+        Ok(())
+    }
+
     fn drive_checkpoint(&mut self) {
         if let Some(sequence) = self.log.finish_checkpoint() {
             self.outbox.effects.push(Effect::ReleaseLog { sequence });
@@ -273,6 +296,9 @@ impl Worker {
         {
             return;
         }
+        let has_writes =
+            |id: &&ShardId| self.shards.get(id).is_some_and(|shard| shard.replica.has_unsynced_writes());
+        self.unsynced_shards.extend(self.dirty_shards.iter().filter(has_writes));
         let number = self.environment.log_write_number;
         self.environment.log_write_number += 1;
         self.log.record_submission(self.environment.now.monotonic, number);

@@ -63,6 +63,7 @@ impl Worker {
             if message.is_removal() {
                 return self.remove_shard(shard_id);
             }
+            self.messaged_shards.push(shard_id);
             self.update_shard(shard_id, |shard, environment, _| {
                 shard.replica.handle_message(environment, message)
             })

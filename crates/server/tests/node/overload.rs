@@ -32,7 +32,7 @@ async fn answer_each_request_of_a_flood_exactly_once() {
     let receive_responses = async {
         let mut answers = vec![None; REQUEST_COUNT];
         for _ in 0..REQUEST_COUNT {
-            let Response { id, result } = reader.read_message().await.unwrap();
+            let Response { id, result, .. } = reader.read_message().await.unwrap();
             let is_served = match result {
                 Ok(Reply::Record(None)) => true,
                 Err(Rejection::Overloaded { retry_after_ms: 1.. } | Rejection::NotLeader { .. }) => false,
