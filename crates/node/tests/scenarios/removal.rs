@@ -76,11 +76,11 @@ fn remove_replica_whose_earlier_peers_have_all_left() {
 }
 
 #[test]
-fn remove_idle_replica_that_missed_announcement() {
+fn remove_idle_replica_that_missed_whole_move() {
     let (mut cluster, [.., third]) = Cluster::start();
-    let announcements = cluster.network.hold_messages(SHARD, Kind::Removed);
+    let lag = cluster.network.isolate_replica(SHARD, third);
     move_to_new_node(&mut cluster, SHARD, third);
-    cluster.network.remove_rule(announcements);
+    cluster.network.remove_rule(lag);
     cluster.assert_throughout(2 * SECOND, "the replica stays", |c| c.find_replica(third, SHARD).is_some());
     cluster.publish_descriptor(SHARD);
     wait_for_removal(&mut cluster, third);

@@ -1,8 +1,8 @@
 //! Erases a replica that has left its shard.
 //!
 //! Only another replica's applied membership proves a removal. The leader announces it, and every replica repeats
-//! it in answer to any message from the removed one. An idle replica sends nothing, so it asks once the node's
-//! copy of the map no longer lists it.
+//! it in answer to any message from the removed one. An idle replica sends nothing, so it asks once its own
+//! membership or the node's copy of the map no longer lists it.
 
 use zonemeta_protocol::{NodeId, ShardDescriptor};
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
@@ -48,8 +48,11 @@ impl Replica {
 
     /// Call periodically.
     pub fn check_membership(&self, environment: &mut Environment) {
-        let Some(mapped) = self.find_excluding_descriptor(environment) else { return };
-        for node_id in mapped.nodes.clone() {
+        let is_member = self.header.membership.find_member(self.header.replica_id).is_some();
+        let local = (!is_member).then_some(&self.header.descriptor);
+        let Some(descriptor) = self.find_excluding_descriptor(environment).or(local) else { return };
+        let local_id = environment.node_id;
+        for node_id in descriptor.nodes.clone().into_iter().filter(|&node_id| node_id != local_id) {
             self.send_body(environment, ReplicaId::address_any(node_id), Body::CheckMembership);
         }
     }
