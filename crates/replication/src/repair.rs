@@ -81,7 +81,8 @@ pub struct RepairPacer {
     pub(crate) data: RepairQueue,
     pub(crate) acknowledgements: RepairQueue,
     max_bytes_per_second: u64,
-    receiving_until: MonotonicTime,
+    /// Present until the end of the repair is logged.
+    receiving_until: Option<MonotonicTime>,
     /// This worker's share of the I/O scheduler's budget.
     pub disk_bytes_per_second: u64,
     /// For the I/O scheduler.
@@ -94,14 +95,24 @@ impl RepairPacer {
             data: RepairQueue::default(),
             acknowledgements: RepairQueue::default(),
             max_bytes_per_second,
-            receiving_until: MonotonicTime::default(),
+            receiving_until: None,
             disk_bytes_per_second: max_bytes_per_second,
             usage: RepairUsage::default(),
         }
     }
 
     pub fn is_receiving(&self, now: MonotonicTime) -> bool {
-        now < self.receiving_until
+        Some(now) < self.receiving_until
+    }
+
+    fn update_receiving_state(&mut self, now: MonotonicTime) {
+        if self.acknowledgements.messages.iter().any(|queued| queued.size_bytes > 0) {
+            if self.receiving_until.replace(now + RECEIVE_IDLE_TIMEOUT).is_none() {
+                tracing::info!("repair started: receiving snapshots or missed entries");
+            }
+        } else if self.receiving_until.take_if(|until| *until <= now).is_some() {
+            tracing::info!("repair ended: received none for {RECEIVE_IDLE_TIMEOUT:?}");
+        }
     }
 
     /// Returns when the next message is due.
@@ -115,9 +126,7 @@ impl RepairPacer {
         write_pressure: f64,
         mut send_message: impl FnMut(ShardMessage),
     ) {
-        if self.acknowledgements.messages.iter().any(|queued| queued.size_bytes > 0) {
-            self.receiving_until = now + RECEIVE_IDLE_TIMEOUT;
-        }
+        self.update_receiving_state(now);
         let [max_rate, disk_rate] =
             [self.max_bytes_per_second, self.disk_bytes_per_second].map(|rate| rate as f64);
         let receive_rate = max_rate * (1.0 - write_pressure / MAX_WRITE_PRESSURE).max(MIN_RECEIVE_SHARE);
