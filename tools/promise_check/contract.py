@@ -51,7 +51,7 @@ async def probe_buckets(prober: Prober) -> None:
     for count in (0, 1025, -1, 2**32 + 1):
         request = {"bucket": "stripes", "stripe_count": count}
         await prober.expect_invalid("create_bucket", request, "stripe_count", str(count))
-    await prober.expect_invalid("create_bucket", {"bucket": "abcd", "versioning": True}, "versioning")
+    await prober.expect_invalid("create_bucket", {"bucket": "abcd", "versioning": "yes"}, "versioning")
     buckets = (await prober.expect_response("list_buckets", {})).get("buckets", [])
     expected_names = {"abc", "a" * 63, "a.b-c", BUCKET}
     prober.expect_equal("list_buckets", {bucket["name"] for bucket in buckets}, expected_names)

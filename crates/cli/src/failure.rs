@@ -13,7 +13,7 @@ Exit codes:
   0  success
   1  other failure, including a failed verification
   2  invalid argument
-  3  no such key or bucket
+  3  no such key, bucket or upload
   4  failed condition or other conflict
   5  cluster unavailable, overloaded or full; the operation was not executed
   6  outcome unknown; the write may still commit
@@ -47,9 +47,10 @@ pub fn report_failure(error: &anyhow::Error, is_json: bool) -> ExitCode {
 fn get_exit_code(code: ErrorCode) -> u8 {
     match code {
         ErrorCode::InvalidArgument => 2,
-        ErrorCode::NoSuchKey | ErrorCode::NoSuchBucket => 3,
+        ErrorCode::NoSuchKey | ErrorCode::NoSuchBucket | ErrorCode::NoSuchUpload => 3,
         ErrorCode::BucketExists
         | ErrorCode::BucketNotEmpty
+        | ErrorCode::InvalidPart
         | ErrorCode::RequestAborted
         | ErrorCode::RequestExpired
         | ErrorCode::PreconditionFailed => 4,

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot};
 use zonemeta_protocol::{
-    BucketSummary, ClusterStatus, DeleteObject, Error, ErrorCode, ListObjects, Operation, Outcome, Output,
-    Page, PutObject, Record, RequestId, ShardId, ShardVerification, Written, build_uuid,
+    BucketOptions, BucketSummary, ClusterStatus, DeleteObject, Error, ErrorCode, ListObjects, Operation,
+    Outcome, Output, Page, PutObject, Record, RequestId, ShardId, ShardVerification, Written, build_uuid,
 };
 use zonemeta_transport::{PreciseTimer, read_clocks};
 
@@ -52,7 +52,7 @@ pub struct Completion {
 pub struct Client {
     /// The driver drains this queue continuously, and applies `max_outstanding_bytes`.
     submissions: mpsc::UnboundedSender<Submission>,
-    options: Options,
+    pub(crate) options: Options,
 }
 
 /// Executes an operation with the default options, and unwraps the variant of its output.
@@ -64,6 +64,7 @@ macro_rules! execute_typed {
         }
     };
 }
+pub(crate) use execute_typed;
 
 impl Client {
     /// Spawns the driver task. The client connects when the first operation needs it.
@@ -103,8 +104,7 @@ impl Client {
     }
 
     pub async fn create_bucket(&self, bucket: &str, stripe_count: Option<u16>) -> Result<(), Error> {
-        let operation = Operation::CreateBucket { bucket: bucket.to_owned(), stripe_count };
-        self.execute(operation, self.options).await.map(drop)
+        self.create_bucket_with_options(bucket, stripe_count, BucketOptions::default()).await
     }
 
     pub async fn delete_bucket(&self, bucket: &str) -> Result<(), Error> {

@@ -3,6 +3,7 @@
 //! Applications use the asynchronous [`Client`]. It is a thin host around [`ClientCore`], which holds all
 //! protocol logic and performs no I/O, so the deterministic simulator runs the same code.
 
+mod batch;
 mod buckets;
 mod client;
 mod client_core;
@@ -10,6 +11,7 @@ mod connection;
 mod driver;
 mod effects;
 mod listing;
+mod object_model;
 mod options;
 mod routing;
 mod tasks;

@@ -1,10 +1,11 @@
 //! Checks of an operation before anything is sent.
 
 use zonemeta_protocol::limits::{self, validate_bucket_name, validate_key, validate_range};
-use zonemeta_protocol::{Condition, Error, Location, Operation, RequestId};
+use zonemeta_protocol::{Condition, Error, ListObjects, Operation, RequestId};
 
 use crate::Options;
 use crate::listing::validate_listing;
+use crate::tasks::validate_garbage_listing;
 
 /// The state of an operation, its call and its copy.
 const OPERATION_OVERHEAD_BYTES: usize = 1024;
@@ -13,13 +14,16 @@ const LIST_ENTRY_BYTES: usize = 128;
 pub(crate) fn validate_operation(operation: &Operation, options: &Options) -> Result<(), Error> {
     validate_range("max_attempts", options.max_attempts, 1, u32::MAX)?;
     match operation {
-        Operation::CreateBucket { bucket, stripe_count } => {
+        Operation::CreateBucket { bucket, stripe_count, options } => {
             validate_bucket_name(bucket)?;
+            validate_range("version_floor", options.version_floor, 0, limits::MAX_VERSION_FLOOR)?;
             validate_range("stripe_count", stripe_count.unwrap_or(1), 1, limits::MAX_STRIPE_COUNT)
         }
-        Operation::DeleteBucket { bucket } | Operation::ResumeBucketDeletion { bucket, .. } => {
-            validate_bucket_name(bucket)
-        }
+        Operation::DeleteBucket { bucket }
+        | Operation::GetBucket { bucket }
+        | Operation::AcknowledgeGarbage { bucket, .. }
+        | Operation::PurgeBucket { bucket, .. }
+        | Operation::ResumeBucketDeletion { bucket, .. } => validate_bucket_name(bucket),
         Operation::PutObject(put) => {
             validate_write(&put.bucket, &put.key, put.condition, put.request_id.as_ref())?;
             put.content.validate()
@@ -31,10 +35,22 @@ pub(crate) fn validate_operation(operation: &Operation, options: &Options) -> Re
             validate_path(bucket, key)
         }
         Operation::GetOutcome { request_id } => validate_request_id(request_id),
-        Operation::ListObjects(request) => {
-            validate_bucket_name(&request.bucket)?;
-            validate_listing(request)
+        Operation::Write { target, mutation } => {
+            validate_write(&target.bucket, &target.key, target.condition, target.request_id.as_ref())?;
+            mutation.validate()
         }
+        Operation::GetVersion { bucket, key, version } => {
+            validate_path(bucket, key)?;
+            validate_range("version", *version, 0, limits::MAX_INTEGER)
+        }
+        Operation::ListParts(request) => {
+            validate_path(&request.bucket, &request.key)?;
+            validate_range("max_parts", request.max_parts.unwrap_or(1), 1, limits::MAX_PAGE_ENTRIES)
+        }
+        Operation::ListObjects(request) => validate_bucket_listing(request),
+        Operation::ListVersions(request) => validate_bucket_listing(&request.listing),
+        Operation::ListUploads(request) => validate_bucket_listing(&request.listing),
+        Operation::ListGarbage(request) => validate_garbage_listing(request),
         Operation::ListBuckets
         | Operation::GetStatus
         | Operation::VerifyShard { .. }
@@ -45,11 +61,15 @@ pub(crate) fn validate_operation(operation: &Operation, options: &Options) -> Re
 /// Estimates the memory that `operation` occupies while it runs.
 pub(crate) fn estimate_size_bytes(operation: &Operation) -> usize {
     let variable_bytes = match operation {
-        Operation::PutObject(put) => {
-            let metadata_bytes: usize =
-                put.content.metadata.iter().map(|(name, value)| name.len() + value.len()).sum();
-            put.key.len() + put.content.locations.len() * size_of::<Location>() + metadata_bytes
+        Operation::PutObject(put) => put.key.len() + put.content.estimate_size_bytes(),
+        Operation::Write { target, mutation } => target.key.len() + mutation.estimate_size_bytes(),
+        Operation::AcknowledgeGarbage { garbage_ids, .. } => {
+            garbage_ids.iter().map(|garbage_id| garbage_id.len() + OPERATION_OVERHEAD_BYTES).sum()
         }
+        Operation::ListVersions(_)
+        | Operation::ListUploads(_)
+        | Operation::ListParts(_)
+        | Operation::ListGarbage(_) => limits::MAX_PAGE_ENTRIES as usize * 4 * LIST_ENTRY_BYTES,
         Operation::DeleteObject(delete) => delete.key.len(),
         Operation::GetObject { key, .. } | Operation::LocateKey { key, .. } => key.len(),
         Operation::GetOutcome { request_id } => request_id.key.len(),
@@ -59,6 +79,11 @@ pub(crate) fn estimate_size_bytes(operation: &Operation) -> usize {
         _ => 0,
     };
     OPERATION_OVERHEAD_BYTES + variable_bytes
+}
+
+fn validate_bucket_listing(request: &ListObjects) -> Result<(), Error> {
+    validate_bucket_name(&request.bucket)?;
+    validate_listing(request)
 }
 
 fn validate_path(bucket: &str, key: &str) -> Result<(), Error> {

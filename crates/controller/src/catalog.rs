@@ -4,11 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::limits::{MAX_INTEGER, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, validate_range};
-use zonemeta_protocol::{BucketId, BucketInfo, BucketLayout, CatalogEntry, DeletionPhase, Error, Timestamp};
+use zonemeta_protocol::limits::{
+    MAX_INTEGER, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, MAX_VERSION_FLOOR, validate_range,
+};
+use zonemeta_protocol::{
+    BucketId, BucketInfo, BucketLayout, BucketOptions, CatalogEntry, DeletionPhase, Error, Operation,
+    Timestamp,
+};
 
-/// A name with this many deleted buckets cannot be created again. An encoded bucket takes at most 54 bytes,
-/// so an entry stays below 530 KiB.
+use crate::purge_schedule::PurgeSchedule;
+
+/// A name with this many deleted buckets cannot be created again. An encoded bucket takes at most 55 bytes,
+/// so an entry stays below 540 KiB.
 pub const MAX_DELETED_BUCKETS_PER_NAME: usize = 10_000;
 
 /// A page ends once it holds this many deleted buckets, which keeps it below 1 MiB.
@@ -30,10 +37,17 @@ pub(crate) struct Catalog {
     names_by_version: BTreeMap<u64, String>,
     /// The names that have a current bucket, so that a listing skips no deleted names.
     existing_names: BTreeSet<String>,
+    purge_schedule: PurgeSchedule,
 }
 
 impl Catalog {
     pub fn insert_entry(&mut self, entry: CatalogEntry) {
+        let last_known = self.entries.get(&entry.name).and_then(|previous| previous.deleted.last());
+        let last_known_id = last_known.map(|bucket| bucket.layout.bucket_id);
+        let bucket_ids = entry.deleted.iter().rev().map(|bucket| bucket.layout.bucket_id);
+        for bucket_id in bucket_ids.take_while(|&bucket_id| Some(bucket_id) > last_known_id) {
+            self.purge_schedule.insert_bucket(&entry.name, bucket_id);
+        }
         if entry.current.is_some() {
             self.existing_names.insert(entry.name.clone());
         } else {
@@ -79,9 +93,11 @@ impl Catalog {
         name: &str,
         stripe_count: u16,
         creation_token: u64,
+        options: BucketOptions,
         created_at: Timestamp,
     ) -> Result<Option<CatalogEntry>, Error> {
         validate_range("stripe_count", stripe_count, 1, MAX_STRIPE_COUNT)?;
+        validate_range("version_floor", options.version_floor, 0, MAX_VERSION_FLOOR)?;
         let mut entry = self.get_entry(name);
         let is_duplicate = entry.deleted.iter().any(|bucket| bucket.creation_token == creation_token);
         if entry.current.is_some() || is_duplicate {
@@ -90,13 +106,20 @@ impl Catalog {
         let parameter = format!("the count of deleted buckets named {name:?}");
         validate_range(&parameter, entry.deleted.len(), 0, MAX_DELETED_BUCKETS_PER_NAME - 1)?;
         validate_range("the count of buckets ever created", self.counters.last_bucket_id, 0, u32::MAX - 1)?;
-        let version_base =
-            entry.deleted.last().map_or(0, |bucket| bucket.version_base + bucket.max_version_counter);
+        let version_base = entry
+            .deleted
+            .last()
+            .map_or(0, get_max_version)
+            .max(entry.purged.max_version)
+            .max(options.version_floor);
         validate_range(&format!("the version_base of bucket {name:?}"), version_base, 0, MAX_INTEGER - 1)?;
         self.counters.last_bucket_id += 1;
         let layout = BucketLayout { bucket_id: BucketId(self.counters.last_bucket_id), stripe_count };
-        entry.current =
-            Some(BucketInfo { version_base, ..BucketInfo::new(layout, created_at, creation_token) });
+        entry.current = Some(BucketInfo {
+            version_base,
+            is_versioned: options.versioning,
+            ..BucketInfo::new(layout, created_at, creation_token)
+        });
         Ok(Some(self.assign_version(entry)))
     }
 
@@ -147,10 +170,37 @@ impl Catalog {
         Some(self.assign_version(entry))
     }
 
+    /// Keeps a bucket that is younger than the outcome retention, because its creation token deduplicates
+    /// delayed copies of the request that created it.
+    pub fn purge_bucket(&mut self, name: &str, bucket_id: BucketId, horizon_ms: u64) -> Option<CatalogEntry> {
+        let mut entry = self.get_entry(name);
+        let index = entry
+            .deleted
+            .iter()
+            .position(|bucket| bucket.layout.bucket_id == bucket_id && bucket.created_at.0 < horizon_ms)?;
+        entry.purged.max_version =
+            entry.purged.max_version.max(get_max_version(&entry.deleted.remove(index)));
+        entry.purged.horizon_ms = entry.purged.horizon_ms.max(horizon_ms);
+        Some(self.assign_version(entry))
+    }
+
+    /// Call once per tick.
+    pub fn poll_purges(&mut self) -> Vec<Operation> {
+        self.purge_schedule.handle_tick(|name, bucket_id| {
+            let deleted =
+                self.entries.get(name)?.deleted.iter().find(|bucket| bucket.layout.bucket_id == bucket_id)?;
+            Some(Operation::PurgeBucket { bucket: name.to_owned(), deleted: Box::new(deleted.clone()) })
+        })
+    }
+
     fn assign_version(&mut self, entry: CatalogEntry) -> CatalogEntry {
         self.counters.catalog_version += 1;
         CatalogEntry { version: self.counters.catalog_version, ..entry }
     }
+}
+
+fn get_max_version(deleted: &BucketInfo) -> u64 {
+    deleted.version_base + deleted.max_version_counter
 }
 
 fn find_current(entry: &mut CatalogEntry, bucket_id: BucketId) -> Option<&mut BucketInfo> {

@@ -3,6 +3,7 @@
 mod cache;
 mod catalog;
 mod machine;
+mod purge_schedule;
 mod rows;
 
 pub use cache::CatalogCache;

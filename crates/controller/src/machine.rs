@@ -92,10 +92,10 @@ impl ControlMachine {
                 return Ok(ControlResponse::Entries(catalog.list_changes(*after_version)));
             }
             ControlRequest::GetBucket { name } => (name, None),
-            ControlRequest::CreateBucket { name, stripe_count, creation_token } => {
+            ControlRequest::CreateBucket { name, stripe_count, creation_token, options } => {
                 validate_bucket_name(name)?;
                 let created_at = Timestamp(context.now.wall_ms);
-                (name, catalog.create_bucket(name, *stripe_count, *creation_token, created_at)?)
+                (name, catalog.create_bucket(name, *stripe_count, *creation_token, *options, created_at)?)
             }
             ControlRequest::BeginDeletion { name, bucket_id, last_attempt } => {
                 (name, catalog.begin_deletion(name, *bucket_id, *last_attempt))
@@ -103,6 +103,10 @@ impl ControlMachine {
             ControlRequest::DecideDeletion { name, bucket_id, attempt, is_empty, max_version_counter } => {
                 validate_range("max_version_counter", *max_version_counter, 0, MAX_INTEGER)?;
                 (name, catalog.decide_deletion(name, *bucket_id, *attempt, *is_empty, *max_version_counter))
+            }
+            ControlRequest::PurgeBucket { name, bucket_id, horizon_ms } => {
+                validate_range("horizon_ms", *horizon_ms, 0, context.median_clock.latest_ms)?;
+                (name, catalog.purge_bucket(name, *bucket_id, *horizon_ms))
             }
             ControlRequest::FinishDeletion { name, bucket_id, attempt } => {
                 (name, catalog.finish_deletion(name, *bucket_id, *attempt))
@@ -198,6 +202,7 @@ impl StateMachine for ControlMachine {
     fn handle_tick(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
         self.start_loading(context);
         let now = context.now.monotonic;
+        context.effects.operations.extend(self.catalog.poll_purges());
         let mut overdue: Vec<_> = self.resumptions.iter_mut().filter(|(_, (time, _))| *time <= now).collect();
         // Oldest first, so that attempts that cannot finish do not starve the others.
         overdue.sort_by_key(|(_, (time, _))| *time);

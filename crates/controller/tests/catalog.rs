@@ -27,13 +27,13 @@ fn build_machine(node_count: u16, machine_state: &[u8]) -> ControlMachine {
 }
 
 fn build_create(name: &str, creation_token: u64) -> ControlRequest {
-    CreateBucket { name: name.to_owned(), stripe_count: 16, creation_token }
+    CreateBucket { name: name.to_owned(), stripe_count: 16, creation_token, options: Default::default() }
 }
 
 struct Controller {
     machine: ControlMachine,
     machine_state: Bytes,
-    engine: MemoryEngine,
+    engine: Arc<dyn Engine>,
     effects: MachineEffects,
     now: Now,
 }
@@ -43,7 +43,7 @@ impl Controller {
         Controller {
             machine: build_machine(node_count, &[]),
             machine_state: Bytes::new(),
-            engine: MemoryEngine::default(),
+            engine: Arc::new(MemoryEngine::default()),
             effects: MachineEffects::default(),
             now: Now::default(),
         }
@@ -67,7 +67,7 @@ impl Controller {
 
     fn finish_reads(&mut self) {
         while let Some(job) = self.effects.reads.pop() {
-            let output = job(&self.engine).unwrap();
+            let output = job(&*self.engine).unwrap();
             self.call_machine(|machine, context| machine.handle_read_output(context, output)).unwrap();
         }
     }
@@ -266,7 +266,9 @@ fn rule_11_resumes_a_deletion_after_a_crash() {
     let resumption = Operation::ResumeBucketDeletion { bucket: "photos".to_owned(), bucket_id };
     assert_eq!(controller.run_ticks(4), [resumption.clone(), resumption]);
     controller.run_deletion("photos", bucket_id, true);
-    assert_eq!(controller.run_ticks(10), []);
+    assert!(
+        controller.run_ticks(10).iter().all(|operation| matches!(operation, Operation::PurgeBucket { .. }))
+    );
 }
 
 #[test]
@@ -325,13 +327,20 @@ fn entries_and_pages_stay_below_the_frame_limit() {
         deletion_phase: None,
         version_base: limits::MAX_INTEGER,
         max_version_counter: limits::MAX_INTEGER,
+        is_versioned: false,
     };
     let mut controller = Controller::new(3);
     for version in 1..=20 {
         // The largest page is an entry just below the page limit, followed by a full one.
         let deleted_count = if version == 1 { 4_999 } else { MAX_DELETED_BUCKETS_PER_NAME };
         let deleted = vec![largest_bucket.clone(); deleted_count];
-        let entry = CatalogEntry { name: format!("bucket{version}"), version, current: None, deleted };
+        let entry = CatalogEntry {
+            name: format!("bucket{version}"),
+            version,
+            current: None,
+            deleted,
+            purged: Default::default(),
+        };
         let key = row_keys::encode_shard_key(ShardId::CONTROLLER, &[b"\x03", entry.name.as_bytes()].concat());
         let mut batch = zonemeta_storage::WriteBatchBuilder::default();
         batch.put_row(&key, &codec::encode(&entry));
@@ -352,8 +361,18 @@ fn invalid_requests_are_rejected() {
     let mut controller = Controller::new(3);
     let requests = [
         build_create("UPPERCASE", 1),
-        CreateBucket { name: "photos".to_owned(), stripe_count: 0, creation_token: 1 },
-        CreateBucket { name: "photos".to_owned(), stripe_count: 1025, creation_token: 1 },
+        CreateBucket {
+            name: "photos".to_owned(),
+            stripe_count: 0,
+            creation_token: 1,
+            options: Default::default(),
+        },
+        CreateBucket {
+            name: "photos".to_owned(),
+            stripe_count: 1025,
+            creation_token: 1,
+            options: Default::default(),
+        },
         GetBucket { name: "x".repeat(64) },
         DecideDeletion {
             name: "photos".to_owned(),

@@ -49,9 +49,10 @@ fn get_status_code(code: ErrorCode) -> StatusCode {
         ErrorCode::InvalidArgument => StatusCode::BAD_REQUEST,
         ErrorCode::Unauthenticated => StatusCode::UNAUTHORIZED,
         ErrorCode::PermissionDenied => StatusCode::FORBIDDEN,
-        ErrorCode::NoSuchKey | ErrorCode::NoSuchBucket => StatusCode::NOT_FOUND,
+        ErrorCode::NoSuchKey | ErrorCode::NoSuchBucket | ErrorCode::NoSuchUpload => StatusCode::NOT_FOUND,
         ErrorCode::BucketExists
         | ErrorCode::BucketNotEmpty
+        | ErrorCode::InvalidPart
         | ErrorCode::RequestAborted
         | ErrorCode::RequestExpired => StatusCode::CONFLICT,
         ErrorCode::PreconditionFailed => StatusCode::PRECONDITION_FAILED,

@@ -4,6 +4,7 @@
 //! request by inserting a [`Role`] extension.
 
 mod body;
+mod call;
 mod failure;
 mod origin;
 mod request;
@@ -17,15 +18,16 @@ use axum::http::{Method, StatusCode};
 use axum::response::Response;
 use axum::routing::any;
 use axum::{Router, middleware};
-use zonemeta_client::{Client, Options};
-use zonemeta_protocol::{Error, ErrorCode, Operation};
+use zonemeta_client::Client;
+use zonemeta_protocol::{Error, ErrorCode};
 use zonemeta_transport::Role;
 
 use crate::body::BodyReader;
+pub use crate::call::{Call, execute_call};
 use crate::failure::{Failure, truncate_text};
 pub use crate::origin::reject_foreign_origin;
-pub use crate::request::{DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS};
-pub use crate::response::{ErrorBody, ErrorDetail, RecordBody, SuccessBody};
+pub use crate::request::{DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS, parse_request};
+pub use crate::response::{BatchResult, ErrorBody, ErrorDetail, RecordBody, SuccessBody, VersionBody};
 
 const PATH_PREFIX: &str = "/v1/";
 
@@ -56,15 +58,9 @@ async fn handle_operation(
     let role = get_role(&parts)?;
     validate_method(&parts.method)?;
     let name = parts.uri.path().strip_prefix(PATH_PREFIX).unwrap_or_default();
-    let (operation, timeout) = request::parse_request(name, &body)?;
+    let (call, timeout) = request::parse_request(name, &body)?;
     drop(body);
-    role.authorize_operation(&operation)?;
-    let key = match &operation {
-        Operation::GetObject { key, .. } => key.clone(),
-        _ => String::new(),
-    };
-    let output = service.client.execute(operation, Options::with_timeout(timeout)).await?;
-    Ok(response::build_response(StatusCode::OK, &SuccessBody::from_output(output, key)))
+    Ok(response::build_response(StatusCode::OK, &execute_call(&service.client, role, call, timeout).await?))
 }
 
 fn validate_method(method: &Method) -> Result<(), Failure> {

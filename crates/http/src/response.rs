@@ -1,11 +1,14 @@
 //! The JSON response bodies. The command line prints the same ones with `--json`.
 
+use std::collections::BTreeMap;
+
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use zonemeta_protocol::{
-    BucketSummary, ClusterStatus, Error, ErrorCode, ObjectContent, Outcome, Output, Page, Reply, RequestId,
-    ShardId, ShardVerification, Timestamp, Written,
+    BucketSummary, ClusterStatus, Error, ErrorCode, GarbagePage, HexBytes, Imported, Location, ObjectContent,
+    ObjectVersion, Outcome, Output, Page, PartPage, Relocated, Reply, RequestId, ShardId, ShardVerification,
+    Timestamp, UploadPage, UploadWritten, Written,
 };
 
 /// Suggested with a `retry_later` error that carries no delay of its own.
@@ -22,15 +25,79 @@ pub fn build_response(status: StatusCode, body: &impl Serialize) -> Response {
 #[serde(untagged)]
 pub enum SuccessBody {
     Empty {},
-    Buckets { buckets: Vec<BucketSummary> },
+    Buckets {
+        buckets: Vec<BucketSummary>,
+    },
     Written(Written),
     Record(RecordBody),
     Page(Page),
     Outcome(Outcome),
-    Shard { shard_id: ShardId },
+    Shard {
+        shard_id: ShardId,
+    },
     Status(ClusterStatus),
     Verification(ShardVerification),
     Reply(Box<Reply>),
+    Bucket(BucketSummary),
+    Relocated(Relocated),
+    Imported(Imported),
+    UploadWritten(UploadWritten),
+    Versions {
+        versions: Vec<VersionBody>,
+        common_prefixes: Vec<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        next_continuation_token: Option<String>,
+    },
+    Uploads(UploadPage),
+    Parts(PartPage),
+    Garbage(GarbagePage),
+    /// In request order.
+    Batch {
+        results: Vec<BatchResult>,
+    },
+}
+
+/// The body that the operation would have returned outside a batch.
+#[derive(Debug, Serialize)]
+#[serde(untagged)]
+pub enum BatchResult {
+    Success(SuccessBody),
+    Failure(ErrorBody),
+}
+
+#[derive(Debug, Serialize)]
+pub struct VersionBody {
+    pub key: String,
+    pub version: u64,
+    pub revision: u64,
+    pub is_latest: bool,
+    pub is_delete_marker: bool,
+    pub size: u64,
+    pub checksum: HexBytes,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub locations: Option<Vec<Location>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub metadata: Option<BTreeMap<String, String>>,
+    pub modified_at: Timestamp,
+}
+
+impl From<ObjectVersion> for VersionBody {
+    fn from(
+        ObjectVersion { key, is_latest, is_delete_marker, has_content, record }: ObjectVersion,
+    ) -> VersionBody {
+        VersionBody {
+            key,
+            version: record.version,
+            revision: record.revision,
+            is_latest,
+            is_delete_marker,
+            size: record.content.size,
+            checksum: record.content.checksum,
+            locations: has_content.then_some(record.content.locations),
+            metadata: has_content.then_some(record.content.metadata),
+            modified_at: record.modified_at,
+        }
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -58,6 +125,18 @@ impl SuccessBody {
                 modified_at: record.modified_at,
             }),
             Output::Page(page) => SuccessBody::Page(page),
+            Output::Bucket(bucket) => SuccessBody::Bucket(bucket),
+            Output::Relocated(relocated) => SuccessBody::Relocated(relocated),
+            Output::Imported(imported) => SuccessBody::Imported(imported),
+            Output::UploadWritten(written) => SuccessBody::UploadWritten(written),
+            Output::Versions(page) => SuccessBody::Versions {
+                versions: page.versions.into_iter().map(VersionBody::from).collect(),
+                common_prefixes: page.common_prefixes,
+                next_continuation_token: page.next_continuation_token,
+            },
+            Output::Uploads(page) => SuccessBody::Uploads(page),
+            Output::Parts(page) => SuccessBody::Parts(page),
+            Output::Garbage(page) => SuccessBody::Garbage(page),
             Output::Outcome(outcome) => SuccessBody::Outcome(outcome),
             Output::Shard(shard_id) => SuccessBody::Shard { shard_id },
             Output::Status(status) => SuccessBody::Status(status),

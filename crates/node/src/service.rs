@@ -38,7 +38,10 @@ impl Service {
         let machine: Box<dyn StateMachine> = if descriptor.id == ShardId::CONTROLLER {
             Box::new(ControlMachine::new(Arc::new(node.genesis.map.clone()), state)?)
         } else {
-            let settings = ObjectSettings { outcome_retention: node.settings.outcome_retention };
+            let settings = ObjectSettings {
+                outcome_retention: node.settings.outcome_retention,
+                garbage_grace_period: node.settings.garbage_grace_period,
+            };
             Box::new(ObjectMachine::new(descriptor, state, settings)?)
         };
         Ok(Service {
@@ -111,7 +114,7 @@ impl Service {
             now: environment.now,
             median_clock: replica.get_median_clock(environment),
             is_disk_full: replica.is_disk_full(environment),
-            engine: &*environment.engine,
+            engine: &environment.engine,
             effects: &mut self.machine_effects,
         };
         let result = call(&mut *self.machine, &mut context);

@@ -17,6 +17,7 @@ pub struct NodeSettings {
     /// Used only at bootstrap.
     pub shards_per_node: usize,
     pub outcome_retention: Duration,
+    pub garbage_grace_period: Duration,
     /// Log bytes between two checkpoints. It bounds the replay at a restart, whatever one shard does.
     pub checkpoint_bytes: u64,
     /// Memory for entries that a follower still lacks. Beyond it, the follower needs a snapshot.
@@ -42,6 +43,7 @@ impl NodeSettings {
             worker_count: 1,
             shards_per_node: 16,
             outcome_retention: Duration::from_secs(3600),
+            garbage_grace_period: Duration::from_secs(3600),
             checkpoint_bytes: 48 << 20,
             retained_log_bytes: 256 << 20,
             min_free_bytes: None,

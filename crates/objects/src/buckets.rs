@@ -11,7 +11,7 @@ use zonemeta_storage::{RowReader, ScanStep, StorageResult};
 
 use crate::machine::{ObjectMachine, ReadResult, start_read};
 use crate::pipeline::{Sequenced, Waiter};
-use crate::rows::{BUCKET_FAMILY, RECORD_FAMILY, encode_position_key};
+use crate::rows::{BUCKET_FAMILY, RECORD_FAMILY, UPLOAD_FAMILY, VERSION_FAMILY, encode_position_key};
 
 /// Ordered by precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -127,15 +127,18 @@ impl ObjectMachine {
     }
 }
 
+/// Old versions, delete markers and open uploads count. Garbage does not: it outlives the bucket.
 fn is_bucket_empty(
     reader: &dyn RowReader,
     layout: BucketLayout,
     shard_range: &PositionRange,
 ) -> StorageResult<bool> {
     for range in layout.iter_stripe_ranges().filter_map(|stripe| stripe.intersect(shard_range)) {
-        let [start, end] = [range.start, range.end].map(|bound| encode_position_key(RECORD_FAMILY, &bound));
-        if !reader.scan_fully(&start, &end, &mut |_, _| ScanStep::Stop)? {
-            return Ok(false);
+        for family in [RECORD_FAMILY, VERSION_FAMILY, UPLOAD_FAMILY] {
+            let [start, end] = [&range.start, &range.end].map(|bound| encode_position_key(family, bound));
+            if !reader.scan_fully(&start, &end, &mut |_, _| ScanStep::Stop)? {
+                return Ok(false);
+            }
         }
     }
     Ok(true)

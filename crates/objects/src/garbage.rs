@@ -1,39 +1,172 @@
-//! Decides which locations of a superseded record are garbage (safety rule 13).
+//! Lists and acknowledges garbage (safety rule 13).
+//!
+//! A write that drops a reference stores the locations in a garbage row, without reading the key's other rows.
+//! A listing subtracts what the key still references or has referenced again, and what a row within the grace
+//! period holds. Each of those is listed later from a row of its own, so the subtraction leaks nothing.
 
-use smallvec::SmallVec;
-use zonemeta_protocol::Location;
+use zonemeta_protocol::{
+    ListEntry, Location, Operation, Position, Reply, ScanRequest, ScanResponse, ShardRequest, Uuid,
+    encode_key,
+};
+use zonemeta_replication::{MachineContext, Ticket};
+use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageResult};
 
-/// The bytes that a location covers. Without a length, it extends to the end of its blob.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Extent<'a> {
-    blob: (u64, &'a [u8]),
-    start: u64,
-    end: u64,
+use crate::extents::ExtentSet;
+use crate::lookup::{KeyRequest, KeyRows};
+use crate::machine::{ObjectMachine, ReadResult, start_snapshot_read};
+use crate::pipeline::{Sequence, Sequenced};
+use crate::rows::{
+    self, GARBAGE_FAMILY, OUTCOME_FAMILY, PART_FAMILY, RECORD_FAMILY, RecordRow, VERSION_FAMILY,
+};
+use crate::scan::scan_family;
+use crate::validation::get_bucket_id;
+
+pub(crate) struct GarbageScan {
+    ticket: Ticket,
+    response: ScanResponse,
+    /// The rows of which nothing remains after the subtraction.
+    empty_rows: Vec<(Position, Uuid)>,
 }
 
-impl<'a> From<&'a Location> for Extent<'a> {
-    fn from(location: &'a Location) -> Extent<'a> {
-        let start = location.offset.unwrap_or(0);
-        // An empty location counts as one byte, so that it overlaps its own copy.
-        let end = location.length.map_or(u64::MAX, |length| start.saturating_add(length.max(1)));
-        Extent { blob: (location.volume_id, &location.blob_id.0), start, end }
+/// Tells whether a garbage row is old enough to be listed.
+#[derive(Clone, Copy)]
+struct AgeFilter {
+    now_ms: u64,
+    min_age_ms: u64,
+}
+
+impl AgeFilter {
+    fn is_listed(self, garbage: &rows::Garbage) -> bool {
+        self.now_ms.saturating_sub(garbage.superseded_at_ms) >= self.min_age_ms
     }
 }
 
-/// Removes from `superseded` each location that shares a byte with one in `retained`. A partial overlap
-/// leaks the remainder, where collecting it whole would destroy referenced bytes.
-pub(crate) fn exclude_retained(superseded: &mut Vec<Location>, retained: &[Location]) {
-    let mut extents: SmallVec<[Extent<'_>; 8]> = retained.iter().map(Extent::from).collect();
-    extents.sort_unstable();
-    // With each end raised to the highest so far in its blob, one predecessor decides an overlap.
-    for index in 1..extents.len() {
-        if extents[index].blob == extents[index - 1].blob {
-            extents[index].end = extents[index].end.max(extents[index - 1].end);
+impl ObjectMachine {
+    pub(crate) fn start_garbage_scan(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        ticket: Ticket,
+        scan: ScanRequest,
+        min_age_ms: Option<u64>,
+    ) {
+        self.clock.advance_time(context.now.monotonic, context.median_clock);
+        let min_age_ms = min_age_ms.unwrap_or(self.garbage_grace_period_ms);
+        let filter = AgeFilter { now_ms: self.clock.time.now_ms, min_age_ms };
+        let shard_end = self.range.end.clone();
+        start_snapshot_read(context, move |reader| {
+            let (response, empty_rows) = scan_garbage(reader, &scan, &shard_end, filter)?;
+            Ok(ReadResult::Garbage(GarbageScan { ticket, response, empty_rows }))
+        });
+    }
+
+    /// No collector sees an empty row, so the node acknowledges it.
+    pub(crate) fn handle_garbage_scan(&mut self, context: &mut MachineContext<'_>, scan: GarbageScan) {
+        context.effects.responses.push((scan.ticket, Ok(Reply::Scan(scan.response))));
+        context.effects.operations.extend(scan.empty_rows.into_iter().map(|(position, uuid)| {
+            let request = Box::new(ShardRequest::AcknowledgeGarbage { position, uuid });
+            Operation::CallShard { shard_id: self.shard_id, request }
+        }));
+    }
+
+    /// `rows.outcome` is that of the applied garbage row. An unexpired one moves to a row of its own.
+    pub(crate) fn acknowledge_garbage(&mut self, request: &KeyRequest, rows: &KeyRows) -> Sequenced<Reply> {
+        let Some(Sequenced { value: outcome, .. }) = rows.outcome else {
+            return Sequenced { value: Reply::Done, sequence: Sequence::APPLIED };
+        };
+        let KeyRequest { position, uuid, .. } = request;
+        let (sequence, batch) = self.pipeline.open_proposal();
+        batch.delete_row(&rows::encode_outcome_key(GARBAGE_FAMILY, position, *uuid));
+        if rows::is_request_uuid(*uuid) && !self.clock.time.is_expired(*uuid) {
+            self.write_outcome_row(position, *uuid, outcome, Vec::new());
+        }
+        Sequenced { value: Reply::Done, sequence }
+    }
+
+    /// A bucket whose tombstone is applied gets no new outcome or garbage, so an empty range stays empty.
+    pub(crate) fn start_remnant_scan(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        ticket: Ticket,
+        scan: ScanRequest,
+    ) {
+        self.clock.advance_time(context.now.monotonic, context.median_clock);
+        let is_deleted = self.is_deletion_applied(get_bucket_id(&scan.range.start));
+        let (horizon_ms, end) = (self.clock.time.horizon_ms, scan.range.end.min(self.range.end.clone()));
+        start_snapshot_read(context, move |reader| {
+            let (mut has_rows, mut reached) = (!is_deleted, end);
+            for family in [GARBAGE_FAMILY, OUTCOME_FAMILY] {
+                let [start, end] =
+                    [&scan.range.start, &reached].map(|bound| rows::encode_position_key(family, bound));
+                match reader.scan(&start, &end, &mut |_, _| ScanStep::Stop)? {
+                    ScanEnd::Exhausted => {}
+                    ScanEnd::Stopped => has_rows = true,
+                    ScanEnd::Incomplete(key) => reached = reached.min(Position(key[1..].to_vec().into())),
+                }
+            }
+            Ok(ReadResult::Reply(ticket, Reply::Remnants { has_rows, reached, horizon_ms }))
+        });
+    }
+}
+
+fn scan_garbage(
+    reader: &dyn RowReader,
+    request: &ScanRequest,
+    shard_end: &Position,
+    filter: AgeFilter,
+) -> StorageResult<(ScanResponse, Vec<(Position, Uuid)>)> {
+    let mut response = scan_family(reader, GARBAGE_FAMILY, request, shard_end, |key, row_key, value| {
+        let (garbage, uuid) = (rows::decode_garbage(value)?, rows::decode_outcome_key_uuid(row_key)?);
+        Ok(filter.is_listed(&garbage).then(|| ListEntry::Garbage { key, uuid, locations: garbage.locations }))
+    })?;
+    let (slot, bucket_id, _) = request.range.start.split().expect("validation rejects truncated positions");
+    let mut empty_rows = Vec::new();
+    for entries in response.entries.chunk_by_mut(|left, right| left.get_key() == right.get_key()) {
+        let position = Position::new(slot, bucket_id, &encode_key(entries[0].get_key()));
+        let candidates = entries.iter().flat_map(get_locations).collect();
+        let excluded = find_excluded_bytes(reader, &position, &candidates, filter)?;
+        for entry in entries {
+            if let ListEntry::Garbage { uuid, locations, .. } = entry {
+                excluded.subtract_from(locations);
+                empty_rows.extend(locations.is_empty().then(|| (position.clone(), *uuid)));
+            }
         }
     }
-    superseded.retain(|location| {
-        let Extent { blob, start, end } = Extent::from(location);
-        let index = extents.partition_point(|extent| (extent.blob, extent.start) < (blob, end));
-        !extents[..index].last().is_some_and(|extent| extent.blob == blob && extent.end > start)
-    });
+    response.entries.retain(|entry| !get_locations(entry).is_empty());
+    Ok((response, empty_rows))
+}
+
+fn get_locations(entry: &ListEntry) -> &[Location] {
+    match entry {
+        ListEntry::Garbage { locations, .. } => locations,
+        _ => &[],
+    }
+}
+
+/// Reads every row of the key, and keeps only the locations that overlap `candidates`.
+fn find_excluded_bytes(
+    reader: &dyn RowReader,
+    position: &Position,
+    candidates: &ExtentSet,
+    filter: AgeFilter,
+) -> StorageResult<ExtentSet> {
+    let mut excluded = ExtentSet::default();
+    let mut exclude_locations = |locations: Vec<Location>| {
+        let overlapping = locations.iter().filter(|location| candidates.overlaps_location(location));
+        overlapping.for_each(|location| excluded.insert_location(location));
+        Ok(true)
+    };
+    if let Some(value) = reader.get(&rows::encode_position_key(RECORD_FAMILY, position))? {
+        exclude_locations(RecordRow::decode(&value)?.decode_locations()?)?;
+    }
+    rows::visit_key_rows(reader, VERSION_FAMILY, position, |_, value| {
+        exclude_locations(RecordRow::decode(value)?.decode_locations()?)
+    })?;
+    rows::visit_key_rows(reader, PART_FAMILY, position, |_, value| {
+        exclude_locations(rows::decode_part(value)?.locations)
+    })?;
+    rows::visit_key_rows(reader, GARBAGE_FAMILY, position, |_, value| {
+        let garbage = rows::decode_garbage(value)?;
+        if filter.is_listed(&garbage) { Ok(true) } else { exclude_locations(garbage.locations) }
+    })?;
+    Ok(excluded)
 }

@@ -5,25 +5,35 @@
 //! | `machine` | Dispatch, gets, and the machine state |
 //! | `validation` | Checks of untrusted requests |
 //! | `lookup` | Reads the rows that a write needs, one request per key at a time |
-//! | `write` | Deduplication, conditions and the resulting row changes |
+//! | `related_rows` | The history, upload and part rows that some writes also need |
+//! | `write` | Deduplication and conditions |
+//! | `records`, `versions`, `uploads` | The row changes of each kind of write |
+//! | `garbage`, `extents` | Listing and acknowledgement of released locations |
 //! | `buckets` | Bucket fences, tombstones and the emptiness check |
-//! | `scan` | One bounded scan of a stripe |
+//! | `scan`, `version_reads`, `upload_reads` | Bounded scans of a stripe, and reads of versions and parts |
 //! | `pipeline`, `in_flight` | Unapplied proposals, their rows, and the responses that wait for them |
 //! | `shard_time`, `sweep` | Request ID expiry, and the purge of expired outcomes |
-//! | `rows`, `garbage`, `outcome_filter` | Row formats, superseded locations, avoidable lookups |
+//! | `rows`, `outcome_filter` | Row formats, avoidable lookups |
 
 mod buckets;
+mod extents;
 mod garbage;
 mod in_flight;
 mod lookup;
 mod machine;
 mod outcome_filter;
 mod pipeline;
+mod records;
+mod related_rows;
 pub mod rows;
 mod scan;
 mod shard_time;
 mod sweep;
+mod upload_reads;
+mod uploads;
 mod validation;
+mod version_reads;
+mod versions;
 mod write;
 
 pub use machine::{ObjectMachine, ObjectSettings};

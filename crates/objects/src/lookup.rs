@@ -4,6 +4,9 @@
 //! that are already in flight are copied before the job starts. The job therefore reads only rows whose
 //! latest value is applied and stays so, whenever it runs. The exception is a purge of an expired outcome,
 //! and evaluation checks expiry first.
+//!
+//! History, upload and part rows are not tracked while in flight. A write that reads them waits for the
+//! earlier proposals to be applied instead, so each key commits at most one such write per round trip.
 
 use std::collections::VecDeque;
 
@@ -13,7 +16,8 @@ use zonemeta_replication::{MachineContext, Ticket};
 use zonemeta_storage::{CachedRead, StorageResult};
 
 use crate::machine::{ObjectMachine, ReadResult, start_read};
-use crate::pipeline::Sequenced;
+use crate::pipeline::{Sequenced, Waiter};
+use crate::related_rows::RelatedRows;
 use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY, RECORD_FAMILY, StoredOutcome};
 
 /// A request that may change a key's rows.
@@ -21,20 +25,41 @@ pub(crate) struct KeyRequest {
     pub ticket: Ticket,
     pub position: Position,
     pub uuid: Uuid,
-    /// `None` for an outcome lookup.
-    pub write: Option<KeyWrite>,
+    pub action: KeyAction,
+}
+
+pub(crate) enum KeyAction {
+    Write(KeyWrite),
+    GetOutcome,
+    AcknowledgeGarbage,
+}
+
+impl KeyRequest {
+    pub fn get_write(&self) -> Option<&KeyWrite> {
+        match &self.action {
+            KeyAction::Write(write) => Some(write),
+            KeyAction::GetOutcome | KeyAction::AcknowledgeGarbage => None,
+        }
+    }
+
+    /// Returns the write if it needs [`RelatedRows`].
+    fn find_related_write(&self) -> Option<&KeyWrite> {
+        self.get_write().filter(|write| RelatedRows::is_needed(&write.mutation))
+    }
 }
 
 pub(crate) struct KeyWrite {
     pub condition: Condition,
     pub mutation: Mutation,
     pub version_base: u64,
+    pub is_versioned: bool,
 }
 
 /// The latest values of a request's rows.
 pub(crate) struct KeyRows {
     pub record: Sequenced<Option<Bytes>>,
     pub outcome: Option<Sequenced<StoredOutcome>>,
+    pub related: Option<Box<RelatedRows>>,
 }
 
 pub(crate) struct Lookup {
@@ -67,6 +92,18 @@ impl Lookup {
             self.unread_families = other_families;
         }
         Ok(true)
+    }
+
+    pub fn start_job(mut self, context: &mut MachineContext<'_>) {
+        start_read(context, move |reader| {
+            self.read_rows(|key| reader.get(key).map(CachedRead::Ready))?;
+            if let Some(write) = self.request.find_related_write() {
+                let has_record = self.rows.record.value.is_some();
+                let related = RelatedRows::read_rows(reader, &self.request.position, write, has_record)?;
+                self.rows.related = Some(Box::new(related));
+            }
+            Ok(ReadResult::Lookup(self))
+        });
     }
 }
 
@@ -107,19 +144,25 @@ impl ObjectMachine {
         request: KeyRequest,
     ) -> StorageResult<Option<Position>> {
         let mut lookup = self.copy_in_flight_rows(request);
-        if lookup.read_rows(|key| context.engine.get_cached(key))? {
+        let needs_related_rows = lookup.request.find_related_write().is_some();
+        if !needs_related_rows && lookup.read_rows(|key| context.engine.get_cached(key))? {
             self.serve_key_request(context, &lookup.request, &lookup.rows)?;
             return Ok(None);
         }
         let position = lookup.request.position.clone();
-        start_read(context, move |reader| {
-            lookup.read_rows(|key| reader.get(key).map(CachedRead::Ready))?;
-            Ok(ReadResult::Lookup(lookup))
-        });
+        match self.pipeline.find_waiters(self.pipeline.get_last_sequence()) {
+            Some(waiters) if needs_related_rows => waiters.push(Waiter::Lookup(Box::new(lookup))),
+            _ => lookup.start_job(context),
+        }
         Ok(Some(position))
     }
 
     fn copy_in_flight_rows(&self, request: KeyRequest) -> Lookup {
+        // Only an applied garbage row can have been listed, and deleting it twice is harmless.
+        if let KeyAction::AcknowledgeGarbage = request.action {
+            let rows = KeyRows { record: Sequenced::from_applied(None), outcome: None, related: None };
+            return Lookup { request, rows, is_record_unread: false, unread_families: &[GARBAGE_FAMILY] };
+        }
         let record = self.in_flight_records.get_row(&request.position);
         let (outcome, unread_families) = if self.outcome_filter.may_contain(request.uuid) {
             let outcome = self.in_flight_outcomes.get_row(&(request.position.clone(), request.uuid));
@@ -128,7 +171,8 @@ impl ObjectMachine {
             (None, &[][..])
         };
         let is_record_unread = record.is_none();
-        let rows = KeyRows { record: record.unwrap_or(Sequenced::from_applied(None)), outcome };
+        let rows =
+            KeyRows { record: record.unwrap_or(Sequenced::from_applied(None)), outcome, related: None };
         Lookup { request, rows, is_record_unread, unread_families }
     }
 }

@@ -1,28 +1,31 @@
 //! Dispatches the requests and events of one shard's leader.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
-    Position, PositionRange, Rejection, Reply, ScanRequest, ShardDescriptor, ShardRequest, Uuid,
-    WriteRequest, codec,
+    KeyQuery, Position, PositionRange, Rejection, Reply, ScanKind, ScanRequest, ShardDescriptor, ShardId,
+    ShardRequest, Uuid, WriteRequest, codec,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, StateMachine, Ticket};
 use zonemeta_storage::{CachedRead, RowReader, StorageResult};
 
 use crate::buckets::{BucketStatus, BucketTable, EmptinessCheck};
+use crate::garbage::GarbageScan;
 use crate::in_flight::InFlightRows;
-use crate::lookup::{KeyRequest, KeyWrite, Lookup};
+use crate::lookup::{KeyAction, KeyRequest, KeyWrite, Lookup};
 use crate::outcome_filter::OutcomeFilter;
 use crate::pipeline::{Pipeline, Waiter};
 use crate::rows::{self, RECORD_FAMILY, StoredOutcome};
-use crate::scan::scan_stripe;
 use crate::shard_time::{ShardClock, ShardTime};
 use crate::sweep::{Sweep, SweepStep};
+use crate::upload_reads::read_parts;
 use crate::validation::{get_bucket_id, validate_request};
+use crate::version_reads::read_version;
 
 /// An idle shard replicates its time at this interval. A leader change loses the unreplicated part.
 const IDLE_PROPOSAL_INTERVAL_MS: u64 = 60_000;
@@ -31,6 +34,8 @@ const IDLE_PROPOSAL_INTERVAL_MS: u64 = 60_000;
 pub struct ObjectSettings {
     /// The age in shard time at which a request ID expires.
     pub outcome_retention: Duration,
+    /// The age in shard time at which garbage is listed by default.
+    pub garbage_grace_period: Duration,
 }
 
 /// What each proposal passes to the next leader.
@@ -49,6 +54,7 @@ pub(crate) enum ReadResult {
     Lookup(Lookup),
     Emptiness(EmptinessCheck),
     Sweep(SweepStep),
+    Garbage(GarbageScan),
 }
 
 pub(crate) fn start_read(
@@ -56,6 +62,15 @@ pub(crate) fn start_read(
     job: impl FnOnce(&dyn RowReader) -> StorageResult<ReadResult> + Send + 'static,
 ) {
     context.effects.reads.push(Box::new(|reader| Ok(Box::new(job(reader)?))));
+}
+
+/// Like [`start_read`], for a job that needs all its reads to be of one instant.
+pub(crate) fn start_snapshot_read(
+    context: &mut MachineContext<'_>,
+    job: impl FnOnce(&dyn RowReader) -> StorageResult<ReadResult> + Send + 'static,
+) {
+    let snapshot = Arc::clone(context.engine).create_snapshot();
+    start_read(context, move |_| job(&*snapshot));
 }
 
 /// The progress of loading the bucket table, which every request needs.
@@ -68,6 +83,7 @@ enum LoadState {
 /// Serves one shard for one term. Its queues hold only unanswered requests, which the node's admission
 /// control bounds.
 pub struct ObjectMachine {
+    pub(crate) shard_id: ShardId,
     pub(crate) range: PositionRange,
     load_state: LoadState,
     pub(crate) buckets: BucketTable,
@@ -75,6 +91,7 @@ pub struct ObjectMachine {
     /// is the write's `version_base` plus this; the base never changes the counter, which buckets share.
     pub(crate) version_counter: u64,
     pub(crate) clock: ShardClock,
+    pub(crate) garbage_grace_period_ms: u64,
     pub(crate) pipeline: Pipeline,
     /// `None` for a deleted record.
     pub(crate) in_flight_records: InFlightRows<Position, Option<Bytes>>,
@@ -97,11 +114,13 @@ impl ObjectMachine {
         let state =
             if machine_state.is_empty() { MachineState::default() } else { codec::decode(machine_state)? };
         Ok(ObjectMachine {
+            shard_id: descriptor.id,
             range: descriptor.range.clone(),
             load_state: LoadState::NotStarted,
             buckets: BucketTable::default(),
             version_counter: state.version_counter,
             clock: ShardClock::new(state.time, settings.outcome_retention),
+            garbage_grace_period_ms: settings.garbage_grace_period.as_millis() as u64,
             pipeline: Pipeline::new(state.time),
             in_flight_records: InFlightRows::new(),
             in_flight_outcomes: InFlightRows::new(),
@@ -159,24 +178,35 @@ impl ObjectMachine {
     ) -> StorageResult<()> {
         match request {
             ShardRequest::Get { position }
-            | ShardRequest::Scan(ScanRequest { range: PositionRange { start: position, .. }, .. })
-                if self.is_deletion_applied(get_bucket_id(&position)) =>
-            {
+            | ShardRequest::Query { position, .. }
+            | ShardRequest::Scan(ScanRequest {
+                range: PositionRange { start: position, .. },
+                kind: ScanKind::Objects | ScanKind::Versions { .. } | ScanKind::Uploads,
+                ..
+            }) if self.is_deletion_applied(get_bucket_id(&position)) => {
                 context.effects.responses.push((ticket, Err(Rejection::BucketDeleted)));
             }
             ShardRequest::Get { position } => serve_get(context, ticket, &position)?,
-            ShardRequest::Scan(scan) => {
-                let shard_end = self.range.end.clone();
-                start_read(context, move |reader| {
-                    Ok(ReadResult::Reply(ticket, Reply::Scan(scan_stripe(reader, &scan, &shard_end)?)))
-                });
-            }
-            ShardRequest::Write(WriteRequest { position, uuid, condition, mutation, version_base }) => {
-                let write = Some(KeyWrite { condition, mutation, version_base });
-                self.handle_key_request(context, KeyRequest { ticket, position, uuid, write })?;
+            ShardRequest::Query { position, query } => start_query(context, ticket, position, query),
+            ShardRequest::Scan(scan) => self.start_scan(context, ticket, scan),
+            ShardRequest::Write(WriteRequest {
+                position,
+                uuid,
+                condition,
+                mutation,
+                version_base,
+                is_versioned,
+            }) => {
+                let action = KeyAction::Write(KeyWrite { condition, mutation, version_base, is_versioned });
+                self.handle_key_request(context, KeyRequest { ticket, position, uuid, action })?;
             }
             ShardRequest::GetOutcome { position, uuid } => {
-                self.handle_key_request(context, KeyRequest { ticket, position, uuid, write: None })?;
+                let action = KeyAction::GetOutcome;
+                self.handle_key_request(context, KeyRequest { ticket, position, uuid, action })?;
+            }
+            ShardRequest::AcknowledgeGarbage { position, uuid } => {
+                let action = KeyAction::AcknowledgeGarbage;
+                self.handle_key_request(context, KeyRequest { ticket, position, uuid, action })?;
             }
             ShardRequest::SetBucketState { layout, attempt, state, .. } => {
                 self.set_bucket_status(layout, BucketStatus { attempt, state });
@@ -201,6 +231,19 @@ fn serve_get(context: &mut MachineContext<'_>, ticket: Ticket, position: &Positi
         }
     }
     Ok(())
+}
+
+fn start_query(context: &mut MachineContext<'_>, ticket: Ticket, position: Position, query: KeyQuery) {
+    start_snapshot_read(context, move |reader| {
+        let reply =
+            match query {
+                KeyQuery::Version(version) => Reply::Record(read_version(reader, &position, version)?),
+                KeyQuery::Parts { upload_id, start_after_part_number, max_parts } => Reply::Parts(
+                    read_parts(reader, &position, upload_id, start_after_part_number, max_parts as usize)?,
+                ),
+            };
+        Ok(ReadResult::Reply(ticket, reply))
+    });
 }
 
 impl StateMachine for ObjectMachine {
@@ -233,6 +276,7 @@ impl StateMachine for ObjectMachine {
             ReadResult::Lookup(lookup) => self.handle_lookup(context, lookup)?,
             ReadResult::Emptiness(check) => self.handle_emptiness(context, check),
             ReadResult::Sweep(step) => self.handle_sweep_step(context, step),
+            ReadResult::Garbage(scan) => self.handle_garbage_scan(context, scan),
         }
         Ok(())
     }
@@ -249,6 +293,7 @@ impl StateMachine for ObjectMachine {
             match waiter {
                 Waiter::Response(ticket, result) => context.effects.responses.push((ticket, result)),
                 Waiter::BucketReport(ticket, layout) => self.report_bucket(context, ticket, layout),
+                Waiter::Lookup(lookup) => lookup.start_job(context),
             }
         }
         let applied = self.pipeline.get_applied_sequence();

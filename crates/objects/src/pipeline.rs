@@ -6,6 +6,7 @@ use zonemeta_protocol::{BucketLayout, Rejection, Reply, codec};
 use zonemeta_replication::{MachineEffects, Proposal, Ticket};
 use zonemeta_storage::WriteBatchBuilder;
 
+use crate::lookup::Lookup;
 use crate::machine::MachineState;
 use crate::shard_time::ShardTime;
 
@@ -32,11 +33,17 @@ impl<T> Sequenced<T> {
     pub fn from_applied(value: T) -> Sequenced<T> {
         Sequenced { value, sequence: Sequence::APPLIED }
     }
+
+    pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> Sequenced<U> {
+        Sequenced { value: convert(self.value), sequence: self.sequence }
+    }
 }
 
 pub(crate) enum Waiter {
     Response(Ticket, Result<Reply, Rejection>),
     BucketReport(Ticket, BucketLayout),
+    /// Its read job starts once the earlier writes of its key are applied.
+    Lookup(Box<Lookup>),
 }
 
 #[derive(Default)]

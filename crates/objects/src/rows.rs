@@ -5,27 +5,42 @@
 //! | [`RECORD_FAMILY`] | position | request UUID, request digest, `Record` |
 //! | [`OUTCOME_FAMILY`] | position, `0x00`, UUID | [`StoredOutcome`] |
 //! | [`GARBAGE_FAMILY`] | position, `0x00`, UUID | [`StoredOutcome`], [`Garbage`] |
+//! | [`VERSION_FAMILY`] | position, `0x00`, inverted version | as a record; a delete marker has no content |
+//! | [`UPLOAD_FAMILY`] | position, `0x00`, upload ID | `UploadRow` |
+//! | [`PART_FAMILY`] | position, `0x00`, upload ID, part number | `Part` |
 //!
-//! A request ID is in at most one of the three. Rows with garbage outlive their outcome, so they have a
+//! The outcome of an unexpired request ID is in one of the first three. Rows with garbage outlive their outcome, so they have a
 //! family of their own that the sweep never reads.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use zonemeta_protocol::{EncodedRecord, HexBytes, Location, Position, Timestamp, Uuid, WriteOutcome, codec};
-use zonemeta_storage::{StorageError, StorageResult};
+use zonemeta_protocol::{
+    EncodedRecord, HexBytes, KeySuffix, Location, ObjectContent, Part, Position, Timestamp, Uuid,
+    WriteOutcome, codec,
+};
+use zonemeta_storage::{RowReader, ScanStep, StorageError, StorageResult};
 
 pub const RECORD_FAMILY: u8 = 2;
 pub const OUTCOME_FAMILY: u8 = 3;
 pub const GARBAGE_FAMILY: u8 = 4;
+pub const VERSION_FAMILY: u8 = 5;
+pub const UPLOAD_FAMILY: u8 = 6;
 /// The status of a bucket, keyed by the first position of each of its stripes in the shard.
 pub const BUCKET_FAMILY: u8 = 7;
+pub const PART_FAMILY: u8 = 8;
 
 const UUID_BYTES: usize = 16;
 const RECORD_HEADER_BYTES: usize = UUID_BYTES + size_of::<RequestDigest>();
 
-/// A hash of a write's condition and mutation.
+/// A hash of a write's condition and mutation. Its lowest bit is set only for an import.
 pub type RequestDigest = [u8; 8];
+
+pub(crate) fn build_digest(hash: u64, is_import: bool) -> RequestDigest {
+    (hash << 1 | u64::from(is_import)).to_le_bytes()
+}
 
 /// Typical keys need no allocation.
 pub(crate) type RowKey = SmallVec<[u8; 128]>;
@@ -37,12 +52,34 @@ pub struct StoredOutcome {
     pub digest: Option<RequestDigest>,
 }
 
-/// The locations that a superseded record referenced and its replacement does not.
+/// The locations that a write released.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Garbage {
     /// In shard time.
     pub superseded_at_ms: u64,
     pub locations: Vec<Location>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct UploadRow {
+    pub upload_id: u64,
+    pub created_at: Timestamp,
+    pub metadata: BTreeMap<String, String>,
+    /// The totals of the parts, which must fit in a record.
+    pub location_count: u64,
+    pub size: u64,
+}
+
+/// The version field of a UUID is 7 in every request ID.
+const UUID_VERSION_MASK: u128 = 0xF << 76;
+
+/// Returns a UUID for a second garbage row of a request, which no request ID can equal.
+pub(crate) fn derive_garbage_uuid(uuid: Uuid) -> Uuid {
+    Uuid::from_u128(uuid.as_u128() ^ UUID_VERSION_MASK)
+}
+
+pub(crate) fn is_request_uuid(uuid: Uuid) -> bool {
+    uuid.get_version_num() == 7
 }
 
 pub(crate) fn encode_position_key(family: u8, position: &Position) -> RowKey {
@@ -59,6 +96,78 @@ pub(crate) fn encode_outcome_key(family: u8, position: &Position, uuid: Uuid) ->
     key
 }
 
+fn encode_suffixed_key(family: u8, position: &Position, suffix: KeySuffix) -> RowKey {
+    let mut key = encode_position_key(family, position);
+    suffix.append_to(&mut key);
+    key
+}
+
+pub(crate) fn encode_version_key(position: &Position, version: u64) -> RowKey {
+    encode_suffixed_key(VERSION_FAMILY, position, KeySuffix::from_version(version))
+}
+
+pub(crate) fn encode_upload_key(position: &Position, upload_id: u64) -> RowKey {
+    encode_suffixed_key(UPLOAD_FAMILY, position, KeySuffix::Integer(upload_id))
+}
+
+pub(crate) fn encode_part_key(position: &Position, upload_id: u64, part_number: u32) -> RowKey {
+    let mut key = encode_suffixed_key(PART_FAMILY, position, KeySuffix::Integer(upload_id));
+    key.extend(part_number.to_be_bytes());
+    key
+}
+
+/// Visits the keys and values in `start..end` while `visit_row` returns true.
+pub(crate) fn visit_rows(
+    reader: &dyn RowReader,
+    start: &[u8],
+    end: &[u8],
+    mut visit_row: impl FnMut(&[u8], &[u8]) -> StorageResult<bool>,
+) -> StorageResult<()> {
+    let mut result = Ok(true);
+    if start < end {
+        reader.scan_fully(start, end, &mut |key, value| {
+            result = visit_row(key, value);
+            if matches!(result, Ok(true)) { ScanStep::Continue } else { ScanStep::Stop }
+        })?;
+    }
+    result.map(drop)
+}
+
+/// Visits the rows with a suffix that one key has in `family`.
+pub(crate) fn visit_key_rows(
+    reader: &dyn RowReader,
+    family: u8,
+    position: &Position,
+    visit_row: impl FnMut(&[u8], &[u8]) -> StorageResult<bool>,
+) -> StorageResult<()> {
+    let [start, end] = [0, 1].map(|byte| [&[family], &position.0[..], &[byte]].concat());
+    visit_rows(reader, &start, &end, visit_row)
+}
+
+/// Returns up to `row_count` history rows, newest first.
+pub(crate) fn read_newest_versions(
+    reader: &dyn RowReader,
+    position: &Position,
+    row_count: usize,
+) -> StorageResult<Vec<Bytes>> {
+    let mut values = Vec::new();
+    if row_count > 0 {
+        visit_key_rows(reader, VERSION_FAMILY, position, |_, value| {
+            values.push(Bytes::copy_from_slice(value));
+            Ok(values.len() < row_count)
+        })?;
+    }
+    Ok(values)
+}
+
+pub(crate) fn decode_part(value: &[u8]) -> StorageResult<Part> {
+    Ok(codec::decode(value)?)
+}
+
+pub(crate) fn decode_garbage(value: &[u8]) -> StorageResult<Garbage> {
+    Ok(codec::decode::<(StoredOutcome, Garbage)>(value)?.1)
+}
+
 pub(crate) fn decode_outcome_key_uuid(key: &[u8]) -> StorageResult<Uuid> {
     let uuid = key.last_chunk().ok_or_else(|| describe_truncation("outcome row key", key))?;
     Ok(Uuid::from_bytes(*uuid))
@@ -70,11 +179,18 @@ pub(crate) fn decode_outcome(value: &[u8]) -> StorageResult<StoredOutcome> {
 }
 
 /// The leading fields of an encoded `Record`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct RecordStamp {
     pub version: u64,
     pub revision: u64,
     pub modified_at: Timestamp,
+}
+
+impl RecordStamp {
+    /// Returns the outcome of the write that created the version, which no relocation changes.
+    pub fn get_outcome(&self) -> WriteOutcome {
+        WriteOutcome::Committed { version: self.version, revision: self.version }
+    }
 }
 
 pub(crate) fn encode_record(
@@ -101,10 +217,12 @@ pub(crate) fn slice_record(mut value: Bytes) -> StorageResult<EncodedRecord> {
     Ok(value)
 }
 
-/// A record row, decoded up to its content.
+/// A record row or a history row, decoded up to its content.
 pub(crate) struct RecordRow<'a> {
     pub uuid: Uuid,
-    digest: RequestDigest,
+    pub digest: RequestDigest,
+    /// The whole row.
+    pub value: &'a [u8],
     pub stamp: RecordStamp,
     encoded_content: &'a [u8],
 }
@@ -115,13 +233,24 @@ impl<'a> RecordRow<'a> {
         let (uuid, remainder) = value.split_first_chunk().ok_or_else(describe_error)?;
         let (digest, remainder) = remainder.split_first_chunk().ok_or_else(describe_error)?;
         let (stamp, encoded_content) = codec::decode_prefix(remainder)?;
-        Ok(RecordRow { uuid: Uuid::from_bytes(*uuid), digest: *digest, stamp, encoded_content })
+        Ok(RecordRow { uuid: Uuid::from_bytes(*uuid), digest: *digest, value, stamp, encoded_content })
     }
 
     /// Returns the outcome of the put that wrote the record.
     pub fn get_outcome(&self) -> StoredOutcome {
-        let RecordStamp { version, revision, .. } = self.stamp;
-        StoredOutcome { outcome: WriteOutcome::Committed { version, revision }, digest: Some(self.digest) }
+        StoredOutcome { outcome: self.stamp.get_outcome(), digest: Some(self.digest) }
+    }
+
+    pub fn is_delete_marker(&self) -> bool {
+        self.encoded_content.is_empty()
+    }
+
+    pub fn is_imported(&self) -> bool {
+        self.digest[0] & 1 == 1
+    }
+
+    pub fn decode_content(&self) -> StorageResult<ObjectContent> {
+        Ok(codec::decode(self.encoded_content)?)
     }
 
     pub fn decode_size_and_checksum(&self) -> StorageResult<(u64, HexBytes)> {
@@ -129,6 +258,9 @@ impl<'a> RecordRow<'a> {
     }
 
     pub fn decode_locations(&self) -> StorageResult<Vec<Location>> {
+        if self.is_delete_marker() {
+            return Ok(Vec::new());
+        }
         let ((_size, _checksum, locations), _): ((u64, HexBytes, _), _) =
             codec::decode_prefix(self.encoded_content)?;
         Ok(locations)

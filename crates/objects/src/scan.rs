@@ -2,10 +2,16 @@
 
 use bytes::Bytes;
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
-use zonemeta_protocol::{ListEntry, ObjectSummary, Position, ScanRequest, ScanResponse, decode_key};
+use zonemeta_protocol::{
+    ListEntry, ObjectSummary, Position, Reply, ScanKind, ScanRequest, ScanResponse, decode_key,
+};
+use zonemeta_replication::{MachineContext, Ticket};
 use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageError, StorageResult};
 
+use crate::machine::{ObjectMachine, ReadResult, start_read, start_snapshot_read};
 use crate::rows::{RECORD_FAMILY, RecordRow, encode_position_key};
+use crate::upload_reads::scan_uploads;
+use crate::version_reads::scan_versions;
 
 /// Counts whole rows, because a listing reads the locations that it does not return.
 const MAX_SCANNED_BYTES: usize = 1 << 20;
@@ -14,18 +20,54 @@ const MAX_SEEK_COUNT: usize = 256;
 /// The family, slot and bucket ID.
 const ROW_KEY_PREFIX_BYTES: usize = 7;
 
-pub(crate) fn scan_stripe(
+impl ObjectMachine {
+    pub(crate) fn start_scan(&mut self, context: &mut MachineContext<'_>, ticket: Ticket, scan: ScanRequest) {
+        let shard_end = self.range.end.clone();
+        let build_result = move |response| ReadResult::Reply(ticket, Reply::Scan(response));
+        match scan.kind {
+            ScanKind::Objects => {
+                start_read(context, move |reader| scan_objects(reader, &scan, &shard_end).map(build_result));
+            }
+            ScanKind::Uploads => {
+                start_read(context, move |reader| scan_uploads(reader, &scan, &shard_end).map(build_result));
+            }
+            ScanKind::Versions { include_content } => start_snapshot_read(context, move |reader| {
+                scan_versions(reader, &scan, &shard_end, include_content).map(build_result)
+            }),
+            ScanKind::Garbage { min_age_ms } => self.start_garbage_scan(context, ticket, scan, min_age_ms),
+            ScanKind::Remnants => self.start_remnant_scan(context, ticket, scan),
+        }
+    }
+}
+
+fn scan_objects(
     reader: &dyn RowReader,
     request: &ScanRequest,
     shard_end: &Position,
 ) -> StorageResult<ScanResponse> {
-    let start = encode_position_key(RECORD_FAMILY, &request.range.start);
-    let end = encode_position_key(RECORD_FAMILY, shard_end.min(&request.range.end));
+    scan_family(reader, RECORD_FAMILY, request, shard_end, |key, _, value| {
+        let record = RecordRow::decode(value)?;
+        let (size, checksum) = record.decode_size_and_checksum()?;
+        let (version, modified_at) = (record.stamp.version, record.stamp.modified_at);
+        Ok(Some(ListEntry::Object(ObjectSummary { key, version, size, checksum, modified_at })))
+    })
+}
+
+/// `build_entry` receives the object key, the row key and the value of each row outside a common prefix.
+pub(crate) fn scan_family(
+    reader: &dyn RowReader,
+    family: u8,
+    request: &ScanRequest,
+    shard_end: &Position,
+    mut build_entry: impl FnMut(String, &[u8], &[u8]) -> StorageResult<Option<ListEntry>>,
+) -> StorageResult<ScanResponse> {
+    let start = encode_position_key(family, &request.range.start);
+    let end = encode_position_key(family, shard_end.min(&request.range.end));
     let mut scanner =
         Scanner { request, entries: Vec::new(), reached: Vec::new(), size_bytes: 0, seek_count: 0 };
     let mut error = None;
     let scan_end = reader.scan(&start, &end, &mut |key, value| {
-        scanner.visit_row(key, value).unwrap_or_else(|row_error| {
+        scanner.visit_row(key, value, &mut build_entry).unwrap_or_else(|row_error| {
             error = Some(row_error);
             ScanStep::Stop
         })
@@ -53,27 +95,27 @@ struct Scanner<'a> {
 }
 
 impl Scanner<'_> {
-    fn visit_row(&mut self, row_key: &[u8], value: &[u8]) -> StorageResult<ScanStep> {
+    fn visit_row(
+        &mut self,
+        row_key: &[u8],
+        value: &[u8],
+        build_entry: impl FnOnce(String, &[u8], &[u8]) -> StorageResult<Option<ListEntry>>,
+    ) -> StorageResult<ScanStep> {
         // Stopping at the first excess row reports the highest bound, and finds the end without another scan.
         if self.is_full() {
             self.reached = row_key.to_vec();
             return Ok(ScanStep::Stop);
         }
         self.size_bytes += row_key.len() + value.len();
-        let mut key = row_key.get(ROW_KEY_PREFIX_BYTES..).and_then(decode_key).ok_or_else(|| {
-            StorageError::Corruption(format!("record row key {row_key:?} does not hold a UTF-8 key"))
-        })?;
-        if let Some(prefix_length) = self.find_common_prefix_length(&key) {
+        let mut key = decode_object_key(row_key)?;
+        if let Some(prefix_length) = find_common_prefix_length(self.request, &key) {
             key.truncate(prefix_length);
             self.entries.push(ListEntry::CommonPrefix(key));
             self.seek_count += 1;
             self.reached = [&row_key[..ROW_KEY_PREFIX_BYTES + prefix_length], &[0xFF]].concat();
             return Ok(ScanStep::Seek(self.reached.clone()));
         }
-        let record = RecordRow::decode(value)?;
-        let (size, checksum) = record.decode_size_and_checksum()?;
-        let (version, modified_at) = (record.stamp.version, record.stamp.modified_at);
-        self.entries.push(ListEntry::Object(ObjectSummary { key, version, size, checksum, modified_at }));
+        self.entries.extend(build_entry(key, row_key, value)?);
         Ok(ScanStep::Continue)
     }
 
@@ -82,13 +124,23 @@ impl Scanner<'_> {
             || self.size_bytes >= MAX_SCANNED_BYTES
             || self.seek_count >= MAX_SEEK_COUNT
     }
+}
 
-    fn find_common_prefix_length(&self, key: &str) -> Option<usize> {
-        let delimiter = self.request.delimiter.as_str();
-        if delimiter.is_empty() || delimiter.len() > key.len() {
-            return None;
-        }
-        let prefix_length = usize::from(self.request.prefix_length);
-        Some(prefix_length + key.get(prefix_length..)?.find(delimiter)? + delimiter.len())
+fn decode_object_key(row_key: &[u8]) -> StorageResult<String> {
+    let mut encoded_key = row_key.get(ROW_KEY_PREFIX_BYTES..);
+    if row_key.first() != Some(&RECORD_FAMILY) {
+        encoded_key = encoded_key.and_then(|bytes| bytes.split(|&byte| byte == 0).next());
     }
+    encoded_key
+        .and_then(decode_key)
+        .ok_or_else(|| StorageError::Corruption(format!("row key {row_key:?} does not hold a UTF-8 key")))
+}
+
+pub(crate) fn find_common_prefix_length(request: &ScanRequest, key: &str) -> Option<usize> {
+    let delimiter = request.delimiter.as_str();
+    if delimiter.is_empty() || delimiter.len() > key.len() {
+        return None;
+    }
+    let prefix_length = usize::from(request.prefix_length);
+    Some(prefix_length + key.get(prefix_length..)?.find(delimiter)? + delimiter.len())
 }

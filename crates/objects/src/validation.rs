@@ -1,13 +1,15 @@
 //! Checks of untrusted requests that need no stored state.
 
-use zonemeta_protocol::limits::{MAX_KEY_BYTES, MAX_STRIPE_COUNT, validate_range};
+use zonemeta_protocol::limits::{
+    MAX_IMPORTED_COUNTER, MAX_KEY_BYTES, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, validate_range,
+};
 use zonemeta_protocol::{
-    BucketId, Error, Mutation, Position, PositionRange, Rejection, ScanRequest, ShardRequest, Uuid,
-    decode_key,
+    BucketId, Error, ImportedVersion, KeyQuery, Mutation, Position, PositionRange, Rejection, ScanKind,
+    ScanRequest, ShardRequest, Uuid, WriteRequest, decode_key,
 };
 
-/// A scan bound is a key or prefix, plus a few bytes that select a position just after it.
-const MAX_BOUND_BYTES: usize = MAX_KEY_BYTES + 8;
+/// A scan bound is a key or prefix, plus a suffix that selects a position among or after its rows.
+const MAX_BOUND_BYTES: usize = MAX_KEY_BYTES + 24;
 
 pub(crate) fn validate_request(request: &ShardRequest, range: &PositionRange) -> Result<(), Rejection> {
     match validate_fields(request) {
@@ -25,15 +27,22 @@ pub(crate) fn get_bucket_id(position: &Position) -> BucketId {
 /// Returns the position that selects the shard, if the request has one.
 fn validate_fields(request: &ShardRequest) -> Result<Option<&Position>, Error> {
     let position = match request {
-        ShardRequest::Get { position } => position,
+        ShardRequest::Get { position } | ShardRequest::AcknowledgeGarbage { position, .. } => position,
+        ShardRequest::Query { position, query } => {
+            if let KeyQuery::Parts { max_parts, .. } = query {
+                validate_range("max_parts", *max_parts, 1, MAX_PAGE_ENTRIES)?;
+            }
+            position
+        }
         ShardRequest::GetOutcome { position, uuid } => {
             validate_uuid(*uuid)?;
             position
         }
         ShardRequest::Write(write) => {
             validate_uuid(write.uuid)?;
-            if let Mutation::Put(content) = &write.mutation {
-                content.validate()?;
+            write.mutation.validate()?;
+            if let Mutation::Import(import) = &write.mutation {
+                validate_import(import, write)?;
             }
             &write.position
         }
@@ -46,6 +55,20 @@ fn validate_fields(request: &ShardRequest) -> Result<Option<&Position>, Error> {
         }
     };
     validate_key_position(position).map(|()| Some(position))
+}
+
+fn validate_import(import: &ImportedVersion, write: &WriteRequest) -> Result<(), Error> {
+    if import.is_delete_marker && !write.is_versioned {
+        return Err(Error::invalid_argument("is_delete_marker is true; expected a bucket with versioning"));
+    }
+    let (revision, max_revision) =
+        (import.record.revision, write.version_base.saturating_add(MAX_IMPORTED_COUNTER));
+    if revision > max_revision {
+        return Err(Error::invalid_argument(format!(
+            "revision is {revision}; expected at most {max_revision}, or a bucket with a higher version_floor"
+        )));
+    }
+    Ok(())
 }
 
 fn validate_uuid(uuid: Uuid) -> Result<(), Error> {
@@ -76,6 +99,9 @@ fn validate_key_position(position: &Position) -> Result<(), Error> {
 
 fn validate_scan(scan: &ScanRequest) -> Result<(), Error> {
     validate_range("max_entries", scan.max_entries, 1, u32::MAX)?;
+    if matches!(scan.kind, ScanKind::Garbage { .. }) {
+        validate_range("delimiter length in bytes", scan.delimiter.len(), 0, 0)?;
+    }
     let (start_slot, start_bucket_id, start_key) = split_position("range.start", &scan.range.start)?;
     let (end_slot, end_bucket_id, end_key) = split_position("range.end", &scan.range.end)?;
     validate_range("range.start key length in bytes", start_key.len(), 0, MAX_BOUND_BYTES)?;

@@ -1,25 +1,33 @@
-//! Evaluates a write or an outcome lookup into an answer and row changes (safety rules 7, 8, 10 and 13).
+//! Evaluates a write or an outcome lookup into an answer and row changes (safety rules 7, 8 and 10).
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zonemeta_protocol::limits::{MAX_INTEGER, MAX_REQUEST_ID_SKEW_MS};
 use zonemeta_protocol::{
-    BucketState, Condition, Location, Mutation, Position, Rejection, Reply, Timestamp, Uuid, WriteOutcome,
-    codec, get_uuid_time_ms,
+    BucketState, Condition, Mutation, Position, Rejection, Reply, Uuid, WriteFailure, WriteOutcome, codec,
+    get_uuid_time_ms,
 };
 use zonemeta_replication::MachineContext;
 use zonemeta_storage::StorageResult;
 
-use crate::garbage::exclude_retained;
-use crate::lookup::{KeyRequest, KeyRows, KeyWrite};
+use crate::lookup::{KeyAction, KeyRequest, KeyRows, KeyWrite};
 use crate::machine::ObjectMachine;
 use crate::pipeline::{Sequence, Sequenced};
-use crate::rows::{
-    self, GARBAGE_FAMILY, Garbage, OUTCOME_FAMILY, RECORD_FAMILY, RecordRow, RecordStamp, RequestDigest,
-    StoredOutcome,
-};
+use crate::rows::{self, RecordRow, RequestDigest, StoredOutcome};
 use crate::validation::get_bucket_id;
 
 type Answer = Sequenced<Result<WriteOutcome, Rejection>>;
+
+/// A write that is neither a duplicate nor rejected, so it records an outcome.
+pub(crate) struct Evaluation<'a> {
+    pub position: &'a Position,
+    pub uuid: Uuid,
+    pub digest: RequestDigest,
+    pub write: &'a KeyWrite,
+    /// The key's current record.
+    pub record: Option<RecordRow<'a>>,
+    /// The leader's wall clock, limited to the voters' median so that one wrong clock dates no object.
+    pub now_ms: u64,
+}
 
 impl ObjectMachine {
     pub(crate) fn serve_key_request(
@@ -29,8 +37,11 @@ impl ObjectMachine {
         rows: &KeyRows,
     ) -> StorageResult<()> {
         self.clock.advance_time(context.now.monotonic, context.median_clock);
-        let Sequenced { value, sequence } = self.evaluate_request(context, request, rows)?;
-        let answer = Sequenced { value: value.map(Reply::Outcome), sequence };
+        let answer = if let KeyAction::AcknowledgeGarbage = request.action {
+            self.acknowledge_garbage(request, rows).map(Ok)
+        } else {
+            self.evaluate_request(context, request, rows)?.map(|answer| answer.map(Reply::Outcome))
+        };
         self.pipeline.respond_when_applied(context.effects, request.ticket, answer);
         self.seal_full_proposal();
         Ok(())
@@ -43,35 +54,60 @@ impl ObjectMachine {
         request: &KeyRequest,
         rows: &KeyRows,
     ) -> StorageResult<Answer> {
-        if self.clock.time.is_expired(request.uuid) {
-            return Ok(self.answer_expired(request.uuid));
+        let &KeyRequest { ref position, uuid, .. } = request;
+        if self.clock.time.is_expired(uuid) {
+            return Ok(self.answer_expired(uuid));
         }
         let record = rows.record.value.as_deref().map(RecordRow::decode).transpose()?;
-        let digest = request.write.as_ref().map(|write| self.encode_write(write.condition, &write.mutation));
-        let recorded = match record.as_ref().filter(|record| record.uuid == request.uuid) {
+        let digest = request.get_write().map(|write| self.encode_write(write.condition, &write.mutation));
+        let recorded = match record.as_ref().filter(|record| record.uuid == uuid) {
             Some(record) => Some(Sequenced { value: record.get_outcome(), sequence: rows.record.sequence }),
             None => rows.outcome,
         };
         if let Some(recorded) = recorded {
-            return Ok(answer_duplicate(request.uuid, digest, recorded));
+            return Ok(answer_duplicate(uuid, digest, recorded));
         }
         if let Some(rejection) = self.find_rejection(context, request) {
             return Ok(rejection);
         }
-        let outcome = match request.write.as_ref().zip(digest) {
+        let outcome = match request.get_write().zip(digest) {
             None => self.record_fence(request),
-            Some((write, digest)) if !is_condition_met(write.condition, record.as_ref()) => {
-                self.record_outcome(request, WriteOutcome::PreconditionFailed, Some(digest))
-            }
-            Some((KeyWrite { mutation: Mutation::Put(content), version_base, .. }, digest)) => {
-                self.supersede_record(&request.position, record, &content.locations)?;
-                self.put_record(request, *version_base, digest, get_modification_time(context))
-            }
-            Some((KeyWrite { mutation: Mutation::Delete, version_base, .. }, digest)) => {
-                self.delete_record(request, *version_base, digest, record)?
+            Some((write, digest)) => {
+                let median = context.median_clock;
+                let now_ms = context.now.wall_ms.max(median.earliest_ms).min(median.latest_ms);
+                self.execute_write(&Evaluation { position, uuid, digest, write, record, now_ms }, rows)?
             }
         };
         Ok(Sequenced { value: Ok(outcome), sequence: self.pipeline.get_last_sequence() })
+    }
+
+    fn execute_write(&mut self, evaluation: &Evaluation<'_>, rows: &KeyRows) -> StorageResult<WriteOutcome> {
+        let KeyWrite { condition, mutation, .. } = evaluation.write;
+        let record = evaluation.record.as_ref();
+        // The digest covers the upload ID, so an equal one proves that the record is this completion's.
+        if let (Mutation::CompleteUpload(_), Some(record)) = (mutation, record)
+            && record.digest == evaluation.digest
+        {
+            return Ok(self.record_outcome(evaluation, record.stamp.get_outcome(), Vec::new()));
+        }
+        if !is_condition_met(*condition, record) {
+            return Ok(self.record_outcome(evaluation, WriteOutcome::PreconditionFailed, Vec::new()));
+        }
+        let get_related =
+            || rows.related.as_deref().expect("the lookup reads the related rows of a new write");
+        match mutation {
+            Mutation::Put(content) => self.put_record(evaluation, &content.locations),
+            Mutation::Delete => self.delete_record(evaluation),
+            Mutation::DeleteVersion { version } => self.delete_version(evaluation, get_related(), *version),
+            Mutation::Relocate(relocation) => self.relocate_version(evaluation, get_related(), relocation),
+            Mutation::Import(import) => self.import_version(evaluation, get_related(), import),
+            Mutation::CreateUpload { metadata } => Ok(self.create_upload(evaluation, metadata)),
+            Mutation::PutPart { part, .. } => Ok(self.put_part(evaluation, get_related(), part)),
+            Mutation::CompleteUpload(completion) => {
+                self.complete_upload(evaluation, get_related(), completion)
+            }
+            Mutation::AbortUpload { .. } => Ok(self.abort_upload(evaluation, get_related())),
+        }
     }
 
     /// Waits until a horizon above `uuid` is committed. Otherwise the next leader could accept the ID.
@@ -83,20 +119,25 @@ impl ObjectMachine {
 
     /// Returns the write's digest, and leaves the encoded content of a put in `self.encoded_content`.
     fn encode_write(&mut self, condition: Condition, mutation: &Mutation) -> RequestDigest {
+        let is_put = matches!(mutation, Mutation::Put(_));
         self.encoded_content.clear();
-        codec::encode_into(&condition, &mut self.encoded_content);
+        codec::encode_into(&(condition, is_put), &mut self.encoded_content);
         let seed = xxh3_64(&self.encoded_content);
         self.encoded_content.clear();
-        if let Mutation::Put(content) = mutation {
-            codec::encode_into(content, &mut self.encoded_content);
+        match mutation {
+            Mutation::Put(content) => codec::encode_into(content, &mut self.encoded_content),
+            _ => codec::encode_into(mutation, &mut self.encoded_content),
         }
-        xxh3_64_with_seed(&self.encoded_content, seed).to_le_bytes()
+        rows::build_digest(
+            xxh3_64_with_seed(&self.encoded_content, seed),
+            matches!(mutation, Mutation::Import(_)),
+        )
     }
 
     fn find_rejection(&self, context: &MachineContext<'_>, request: &KeyRequest) -> Option<Answer> {
         let bucket = self.buckets.get_status(get_bucket_id(&request.position));
         let lead_ms = get_uuid_time_ms(request.uuid).saturating_sub(context.median_clock.latest_ms);
-        let rejection = match (bucket.value.state, &request.write) {
+        let rejection = match (bucket.value.state, request.get_write()) {
             (BucketState::Deleted, _) => Rejection::BucketDeleted,
             (BucketState::Fenced, Some(_)) => Rejection::BucketFenced,
             _ if lead_ms > MAX_REQUEST_ID_SKEW_MS => Rejection::InvalidArgument(format!(
@@ -112,7 +153,7 @@ impl ObjectMachine {
                     self.version_counter + 1
                 ))
             }
-            (_, Some(KeyWrite { mutation: Mutation::Put(_), .. })) if context.is_disk_full => {
+            (_, Some(write)) if context.is_disk_full && write.mutation.is_growing() => {
                 Rejection::InsufficientStorage
             }
             _ => return None,
@@ -120,96 +161,19 @@ impl ObjectMachine {
         Some(Sequenced { value: Err(rejection), sequence: bucket.sequence })
     }
 
-    fn assign_version(&mut self, version_base: u64) -> u64 {
-        self.version_counter += 1;
-        version_base + self.version_counter
-    }
-
-    fn put_record(
-        &mut self,
-        request: &KeyRequest,
-        version_base: u64,
-        digest: RequestDigest,
-        modified_at: Timestamp,
-    ) -> WriteOutcome {
-        let version = self.assign_version(version_base);
-        let stamp = RecordStamp { version, revision: version, modified_at };
-        let value = rows::encode_record(request.uuid, digest, &stamp, &self.encoded_content);
-        let (sequence, batch) = self.pipeline.open_proposal();
-        batch.put_row(&rows::encode_position_key(RECORD_FAMILY, &request.position), &value);
-        self.in_flight_records.insert_row(request.position.clone(), Some(value), sequence);
-        WriteOutcome::Committed { version, revision: version }
-    }
-
-    fn delete_record(
-        &mut self,
-        request: &KeyRequest,
-        version_base: u64,
-        digest: RequestDigest,
-        record: Option<RecordRow<'_>>,
-    ) -> StorageResult<WriteOutcome> {
-        if record.is_some() {
-            let (sequence, batch) = self.pipeline.open_proposal();
-            batch.delete_row(&rows::encode_position_key(RECORD_FAMILY, &request.position));
-            self.in_flight_records.insert_row(request.position.clone(), None, sequence);
-        }
-        self.supersede_record(&request.position, record, &[])?;
-        let version = self.assign_version(version_base);
-        Ok(self.record_outcome(request, WriteOutcome::Committed { version, revision: version }, Some(digest)))
-    }
-
-    /// Moves the outcome that `record` holds to a row of its own, with the locations that become garbage.
-    fn supersede_record(
-        &mut self,
-        position: &Position,
-        record: Option<RecordRow<'_>>,
-        retained_locations: &[Location],
-    ) -> StorageResult<()> {
-        let Some(record) = record else { return Ok(()) };
-        let mut locations = record.decode_locations()?;
-        exclude_retained(&mut locations, retained_locations);
-        if !locations.is_empty() {
-            let garbage = Garbage { superseded_at_ms: self.clock.time.now_ms, locations };
-            self.write_outcome_row(position, record.uuid, record.get_outcome(), Some(garbage));
-        } else if !self.clock.time.is_expired(record.uuid) {
-            self.write_outcome_row(position, record.uuid, record.get_outcome(), None);
-        }
-        Ok(())
-    }
-
     /// Makes `not_committed` final: a delayed copy of the write finds this outcome.
     fn record_fence(&mut self, request: &KeyRequest) -> WriteOutcome {
-        self.record_outcome(request, WriteOutcome::Aborted, None)
+        let fence = StoredOutcome { outcome: WriteOutcome::Aborted, digest: None };
+        self.write_outcome_row(&request.position, request.uuid, fence, Vec::new());
+        fence.outcome
     }
 
-    fn record_outcome(
+    pub(crate) fn record_failure(
         &mut self,
-        request: &KeyRequest,
-        outcome: WriteOutcome,
-        digest: Option<RequestDigest>,
+        evaluation: &Evaluation<'_>,
+        failure: WriteFailure,
     ) -> WriteOutcome {
-        self.write_outcome_row(&request.position, request.uuid, StoredOutcome { outcome, digest }, None);
-        outcome
-    }
-
-    fn write_outcome_row(
-        &mut self,
-        position: &Position,
-        uuid: Uuid,
-        outcome: StoredOutcome,
-        garbage: Option<Garbage>,
-    ) {
-        let (family, value) = match garbage {
-            Some(garbage) => (GARBAGE_FAMILY, codec::encode(&(outcome, garbage))),
-            None => {
-                self.sweep.record_row(uuid);
-                (OUTCOME_FAMILY, codec::encode(&outcome))
-            }
-        };
-        let (sequence, batch) = self.pipeline.open_proposal();
-        batch.put_row(&rows::encode_outcome_key(family, position, uuid), &value);
-        self.in_flight_outcomes.insert_row((position.clone(), uuid), outcome, sequence);
-        self.outcome_filter.insert_uuid(uuid);
+        self.record_outcome(evaluation, WriteOutcome::Failed(failure), Vec::new())
     }
 }
 
@@ -231,9 +195,4 @@ fn is_condition_met(condition: Condition, record: Option<&RecordRow<'_>>) -> boo
         Condition::IfAbsent => record.is_none(),
         Condition::IfVersion(version) => record.is_some_and(|record| record.stamp.version == version),
     }
-}
-
-/// The leader's wall clock, limited to the voters' median so that one wrong clock dates no object.
-fn get_modification_time(context: &MachineContext<'_>) -> Timestamp {
-    Timestamp(context.now.wall_ms.max(context.median_clock.earliest_ms).min(context.median_clock.latest_ms))
 }

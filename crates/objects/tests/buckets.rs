@@ -66,8 +66,13 @@ fn rule_11_keeps_a_tombstone_across_leaders() {
     assert_eq!(shard.execute_request(build_state_change(2, Open)), build_report(1, Deleted, true, 1));
     assert_eq!(shard.execute_request(build_lookup("key", recorded_uuid)), recorded_answer);
     let range = LAYOUT.iter_stripe_ranges().next().unwrap();
-    let scan =
-        ShardRequest::Scan(ScanRequest { range, prefix_length: 0, delimiter: String::new(), max_entries: 1 });
+    let scan = ShardRequest::Scan(ScanRequest {
+        range,
+        prefix_length: 0,
+        delimiter: String::new(),
+        max_entries: 1,
+        kind: Default::default(),
+    });
     for request in
         [build_get("key"), scan, build_put("key", unknown_uuid, &[]), build_lookup("key", unknown_uuid)]
     {

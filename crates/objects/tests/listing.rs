@@ -102,6 +102,7 @@ impl Cluster {
             condition: Condition::None,
             mutation,
             version_base: 0,
+            is_versioned: false,
         };
         get_version(shard.execute_request(ShardRequest::Write(write)))
     }
@@ -257,8 +258,13 @@ fn rule_12_bounds_the_rows_bytes_and_seeks_of_a_scan() {
             cluster.execute_write(layout.locate_key(&format!("{index}/key")), build_mutation(locations));
         }
         let range = layout.iter_stripe_ranges().next().unwrap();
-        let scan =
-            ScanRequest { range, prefix_length: 0, delimiter: delimiter.to_owned(), max_entries: u32::MAX };
+        let scan = ScanRequest {
+            range,
+            prefix_length: 0,
+            delimiter: delimiter.to_owned(),
+            max_entries: u32::MAX,
+            kind: Default::default(),
+        };
         let entry_count = execute_scan(&mut cluster.shards[0], scan).entries.len();
         assert!((1..=max_entry_count).contains(&entry_count), "entry_count is {entry_count}");
         let request = ListObjects { delimiter: delimiter.to_owned(), ..ListObjects::default() };
@@ -273,8 +279,13 @@ fn scan_omits_uncommitted_objects() {
     shard.submit_request(build_put("key", uuid, &[]));
     shard.take_proposals();
     let range = LAYOUT.iter_stripe_ranges().find(|range| range.contains(&LAYOUT.locate_key("key"))).unwrap();
-    let scan =
-        ScanRequest { range: range.clone(), prefix_length: 0, delimiter: String::new(), max_entries: 1 };
+    let scan = ScanRequest {
+        range: range.clone(),
+        prefix_length: 0,
+        delimiter: String::new(),
+        max_entries: 1,
+        kind: Default::default(),
+    };
     let ticket = shard.submit_request(ShardRequest::Scan(scan.clone()));
     shard.finish_reads();
     assert_eq!(

@@ -144,13 +144,13 @@ fn rule_13_excludes_retained_locations_from_garbage() {
 }
 
 #[test]
-fn rule_13_excludes_locations_that_overlap_retained_bytes() {
+fn rule_13_releases_only_the_bytes_that_are_not_retained() {
     let build_extent =
         |(offset, length)| Location { offset: Some(offset), length: Some(length), ..build_location(1) };
     let mut shard = Shard::new();
     shard.put_object("key", &[(0, 10), (10, 10), (60, 5), (115, 5), (120, 10), (200, 0)].map(build_extent));
     shard.put_object("key", &[(20, 5), (19, 101), (200, 0)].map(build_extent));
-    assert_eq!(shard.list_garbage(), [(0, 10), (120, 10)].map(build_extent));
+    assert_eq!(shard.list_garbage(), [(0, 10), (10, 9), (120, 10)].map(build_extent));
 }
 
 #[test]
@@ -224,7 +224,13 @@ fn invalid_requests_are_rejected_without_a_proposal() {
     let build_position = |slot, encoded_key: &[u8]| Position::new(slot, BucketId(1), encoded_key);
     let build_scan = |start, end, max_entries| {
         let range = PositionRange { start, end };
-        ShardRequest::Scan(ScanRequest { range, prefix_length: 0, delimiter: String::new(), max_entries })
+        ShardRequest::Scan(ScanRequest {
+            range,
+            prefix_length: 0,
+            delimiter: String::new(),
+            max_entries,
+            kind: Default::default(),
+        })
     };
     let layout = BucketLayout { stripe_count: 0, ..LAYOUT };
     let cases = [

@@ -31,6 +31,15 @@ pub enum DeletionPhase {
     Aborting,
 }
 
+/// The properties of a bucket that are fixed at its creation, besides its stripe count.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketOptions {
+    /// Whether puts and deletes keep the previous versions of a key.
+    pub versioning: bool,
+    /// Every version that the bucket assigns is above this. For restoring a backup.
+    pub version_floor: u64,
+}
+
 /// One bucket, from its creation to its deletion.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BucketInfo {
@@ -47,6 +56,7 @@ pub struct BucketInfo {
     pub version_base: u64,
     /// At least the counter of every write to the bucket once its deletion is committing; 0 before.
     pub max_version_counter: u64,
+    pub is_versioned: bool,
 }
 
 impl BucketInfo {
@@ -60,6 +70,7 @@ impl BucketInfo {
             deletion_phase: None,
             version_base: 0,
             max_version_counter: 0,
+            is_versioned: false,
         }
     }
 }
@@ -71,10 +82,21 @@ pub struct CatalogEntry {
     /// The catalog version of the entry's last change; 0 for a name without an entry.
     pub version: u64,
     pub current: Option<BucketInfo>,
-    /// Deleted buckets of this name whose shards may still hold outcomes, oldest first. A write with a
+    /// Deleted buckets of this name whose shards may still hold outcomes or garbage, oldest first. A write with a
     /// caller's request ID and an outcome lookup go to each in turn, then to `current`, until the answer is
     /// not [`crate::Rejection::BucketDeleted`].
     pub deleted: Vec<BucketInfo>,
+    pub purged: PurgedBuckets,
+}
+
+/// What remains of a name's deleted buckets once they have no outcomes and no garbage.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgedBuckets {
+    /// None of them has a higher version.
+    pub max_version: u64,
+    /// A request ID below this time is expired for the name, even in a shard whose time is behind. Otherwise
+    /// the retry of a write to a purged bucket could commit again in a later one.
+    pub horizon_ms: u64,
 }
 
 /// Served by the controller's leader, linearizably.
@@ -83,7 +105,7 @@ pub enum ControlRequest {
     /// Returns `Entry`.
     GetBucket { name: String },
     /// Returns `Entry`, which holds a bucket with `creation_token` if and only if this request created one.
-    CreateBucket { name: String, stripe_count: u16, creation_token: u64 },
+    CreateBucket { name: String, stripe_count: u16, creation_token: u64, options: BucketOptions },
     /// Returns `Entries`: up to 1,000 existing buckets after `start_after`, by name. Empty at the end.
     ListBuckets { start_after: String },
     /// Returns `Entries`: up to 1,000 entries with a version above `after_version`, by version.
@@ -102,6 +124,8 @@ pub enum ControlRequest {
     },
     /// Returns `Entry`. Has no effect unless `attempt` of `bucket_id` is decided.
     FinishDeletion { name: String, bucket_id: BucketId, attempt: u64 },
+    /// Returns `Entry`. Removes a deleted bucket whose shards have reported no rows, and `horizon_ms` at most.
+    PurgeBucket { name: String, bucket_id: BucketId, horizon_ms: u64 },
     /// Returns `Map`.
     GetMap,
 }

@@ -25,6 +25,10 @@ pub enum ErrorCode {
     OutcomeUnknown,
     /// A replica's disk is nearly full. The put was not executed.
     InsufficientStorage,
+    /// The upload was completed or aborted, or never existed.
+    NoSuchUpload,
+    /// The parts that an upload holds do not permit the write.
+    InvalidPart,
 }
 
 impl ErrorCode {
@@ -43,6 +47,8 @@ impl ErrorCode {
             Self::RetryLater => "retry_later",
             Self::OutcomeUnknown => "outcome_unknown",
             Self::InsufficientStorage => "insufficient_storage",
+            Self::NoSuchUpload => "no_such_upload",
+            Self::InvalidPart => "invalid_part",
         }
     }
 }

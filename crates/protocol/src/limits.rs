@@ -8,6 +8,14 @@ pub const MAX_BLOB_ID_BYTES: usize = 64;
 /// Keys plus values of one record.
 pub const MAX_METADATA_BYTES: usize = 8 << 10;
 pub const MAX_LOCATION_COUNT: usize = 10_000;
+pub const MAX_PART_COUNT: u32 = 10_000;
+/// The operations of a batch, and the garbage IDs of an acknowledgement.
+pub const MAX_BATCH_ITEMS: usize = 1000;
+/// How far an imported revision may exceed its bucket's `version_base`. An import raises a counter that the
+/// buckets of a shard share, so this keeps it from exhausting their versions.
+pub const MAX_IMPORTED_COUNTER: u64 = 1 << 44;
+/// Leaves half of the versions for the writes that follow.
+pub const MAX_VERSION_FLOOR: u64 = 1 << 52;
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 pub const DEFAULT_STRIPE_COUNT: u16 = 16;
 pub const MAX_STRIPE_COUNT: u16 = 1024;

@@ -3,8 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BucketId, ClusterStatus, Condition, ControlRequest, ObjectContent, ObjectSummary, Record, Reply,
-    RequestId, ShardId, ShardRequest, ShardVerification, Timestamp,
+    BucketId, BucketInfo, BucketOptions, ClusterStatus, Condition, ControlRequest, GarbagePage, Imported,
+    ListGarbage, ListParts, ListUploads, ListVersions, Mutation, ObjectContent, ObjectSummary, PartPage,
+    Record, Relocated, Reply, RequestId, ShardId, ShardRequest, ShardVerification, Timestamp, UploadPage,
+    UploadWritten, VersionPage, WriteTarget,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,7 +44,9 @@ pub struct ListObjects {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Operation {
     /// Returns `Done`.
-    CreateBucket { bucket: String, stripe_count: Option<u16> },
+    CreateBucket { bucket: String, stripe_count: Option<u16>, options: BucketOptions },
+    /// Returns `Bucket`.
+    GetBucket { bucket: String },
     /// Returns `Done`.
     DeleteBucket { bucket: String },
     /// Returns `Buckets`.
@@ -55,6 +59,24 @@ pub enum Operation {
     DeleteObject(DeleteObject),
     /// Returns `Page`.
     ListObjects(ListObjects),
+    /// Returns `Record`. A delete marker is `no_such_key`.
+    GetVersion { bucket: String, key: String, version: u64 },
+    /// Returns `Relocated` for a relocation, `Imported` for an import, `UploadWritten` for a write that leaves
+    /// an upload open or aborts it, and `Written` otherwise.
+    Write { target: WriteTarget, mutation: Box<Mutation> },
+    /// Returns `Versions`.
+    ListVersions(Box<ListVersions>),
+    /// Returns `Uploads`.
+    ListUploads(Box<ListUploads>),
+    /// Returns `Parts`.
+    ListParts(ListParts),
+    /// Returns `Garbage`.
+    ListGarbage(ListGarbage),
+    /// Returns `Done`.
+    AcknowledgeGarbage { bucket: String, garbage_ids: Vec<String> },
+    /// Used by nodes: removes a deleted bucket from the catalog if it has no outcomes and no garbage. Returns
+    /// `Done` either way.
+    PurgeBucket { bucket: String, deleted: Box<BucketInfo> },
     /// Returns `Outcome`.
     GetOutcome { request_id: RequestId },
     /// Returns `Shard`.
@@ -70,6 +92,12 @@ pub enum Operation {
     CallShard { shard_id: ShardId, request: Box<ShardRequest> },
 }
 
+impl Operation {
+    pub fn from_mutation(target: WriteTarget, mutation: Mutation) -> Operation {
+        Operation::Write { target, mutation: Box::new(mutation) }
+    }
+}
+
 impl From<ControlRequest> for Operation {
     fn from(request: ControlRequest) -> Operation {
         Operation::CallShard {
@@ -83,6 +111,7 @@ impl From<ControlRequest> for Operation {
 pub struct BucketSummary {
     pub name: String,
     pub stripe_count: u16,
+    pub versioning: bool,
     pub created_at: Timestamp,
 }
 
@@ -120,6 +149,14 @@ pub enum Output {
     Written(Written),
     Record(Record),
     Page(Page),
+    Bucket(BucketSummary),
+    Relocated(Relocated),
+    Imported(Imported),
+    UploadWritten(UploadWritten),
+    Versions(VersionPage),
+    Uploads(UploadPage),
+    Parts(PartPage),
+    Garbage(GarbagePage),
     Outcome(Outcome),
     Shard(ShardId),
     Status(ClusterStatus),

@@ -124,22 +124,38 @@ pub struct ObjectContent {
 impl ObjectContent {
     pub fn validate(&self) -> Result<(), Error> {
         validate_range("size", self.size, 0, MAX_INTEGER)?;
-        validate_range("checksum length in bytes", self.checksum.0.len(), 0, limits::MAX_CHECKSUM_BYTES)?;
-        validate_range("locations count", self.locations.len(), 0, limits::MAX_LOCATION_COUNT)?;
-        for location in &self.locations {
-            validate_range("volume_id", location.volume_id, 0, MAX_INTEGER)?;
-            validate_range(
-                "blob_id length in bytes",
-                location.blob_id.0.len(),
-                0,
-                limits::MAX_BLOB_ID_BYTES,
-            )?;
-            validate_range("offset", location.offset.unwrap_or(0), 0, MAX_INTEGER)?;
-            validate_range("length", location.length.unwrap_or(0), 0, MAX_INTEGER)?;
-        }
-        let metadata_bytes = self.metadata.iter().map(|(name, value)| name.len() + value.len()).sum();
-        validate_range("metadata size in bytes", metadata_bytes, 0, limits::MAX_METADATA_BYTES)
+        validate_checksum(&self.checksum)?;
+        validate_locations(&self.locations)?;
+        validate_metadata(&self.metadata)
     }
+
+    /// Estimates the memory of the locations and metadata.
+    pub fn estimate_size_bytes(&self) -> usize {
+        size_of_val(&self.locations[..]) + count_metadata_bytes(&self.metadata)
+    }
+}
+
+pub(crate) fn validate_checksum(checksum: &HexBytes) -> Result<(), Error> {
+    validate_range("checksum length in bytes", checksum.0.len(), 0, limits::MAX_CHECKSUM_BYTES)
+}
+
+pub(crate) fn validate_locations(locations: &[Location]) -> Result<(), Error> {
+    validate_range("locations count", locations.len(), 0, limits::MAX_LOCATION_COUNT)?;
+    for location in locations {
+        validate_range("volume_id", location.volume_id, 0, MAX_INTEGER)?;
+        validate_range("blob_id length in bytes", location.blob_id.0.len(), 0, limits::MAX_BLOB_ID_BYTES)?;
+        validate_range("offset", location.offset.unwrap_or(0), 0, MAX_INTEGER)?;
+        validate_range("length", location.length.unwrap_or(0), 0, MAX_INTEGER)?;
+    }
+    Ok(())
+}
+
+pub(crate) fn count_metadata_bytes(metadata: &BTreeMap<String, String>) -> usize {
+    metadata.iter().map(|(name, value)| name.len() + value.len()).sum()
+}
+
+pub(crate) fn validate_metadata(metadata: &BTreeMap<String, String>) -> Result<(), Error> {
+    validate_range("metadata size in bytes", count_metadata_bytes(metadata), 0, limits::MAX_METADATA_BYTES)
 }
 
 /// A record without its key.

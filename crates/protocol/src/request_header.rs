@@ -15,6 +15,8 @@ impl Flow {
         let position = match request {
             ShardRequest::Get { position }
             | ShardRequest::Write(WriteRequest { position, .. })
+            | ShardRequest::Query { position, .. }
+            | ShardRequest::AcknowledgeGarbage { position, .. }
             | ShardRequest::GetOutcome { position, .. } => position.split(),
             ShardRequest::Scan(scan) => scan.range.start.split(),
             _ => None,
@@ -33,7 +35,7 @@ pub struct RequestHeader {
 /// The index of `RequestBody::Shard`.
 const SHARD_BODY_INDEX: u64 = 0;
 /// The encoding of each variant of [`ShardRequest`] below this index starts with a position.
-const POSITIONED_VARIANT_COUNT: u64 = 4;
+const POSITIONED_VARIANT_COUNT: u64 = 6;
 
 impl RequestHeader {
     /// Returns `None` for a request without a position. A result does not imply that `payload` decodes.
@@ -83,6 +85,7 @@ mod tests {
                 prefix_length: 0,
                 delimiter: "/".into(),
                 max_entries: 1,
+                kind: Default::default(),
             }),
             ShardRequest::Write(WriteRequest {
                 position,
@@ -90,6 +93,7 @@ mod tests {
                 condition: Condition::None,
                 mutation: Mutation::Delete,
                 version_base: 0,
+                is_versioned: false,
             }),
         ];
         for (request, id) in requests.into_iter().zip([0, 127, 128, u64::MAX]) {

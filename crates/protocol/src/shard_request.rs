@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BucketLayout, BucketState, ControlRequest, ObjectContent, ObjectSummary, Position, PositionRange,
-    Reconfiguration, Uuid,
+    BucketLayout, BucketState, ControlRequest, ListEntry, Mutation, Position, PositionRange, Reconfiguration,
+    ScanKind, Uuid, WriteFailure,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,12 +18,6 @@ pub enum Condition {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Mutation {
-    Put(ObjectContent),
-    Delete,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteRequest {
     pub position: Position,
     pub uuid: Uuid,
@@ -31,11 +25,14 @@ pub struct WriteRequest {
     pub mutation: Mutation,
     /// [`crate::BucketInfo::version_base`] of the bucket in `position`. Deduplication ignores it.
     pub version_base: u64,
+    /// [`crate::BucketInfo::is_versioned`] of that bucket.
+    pub is_versioned: bool,
 }
 
 /// What happened to the write with a given request ID. Every value is final until it becomes `Expired`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteOutcome {
+    /// A write to an upload changes no record: `version` is the upload ID and `revision` is 0.
     Committed {
         version: u64,
         revision: u64,
@@ -44,6 +41,7 @@ pub enum WriteOutcome {
     /// An outcome lookup fenced the request ID.
     Aborted,
     Expired,
+    Failed(WriteFailure),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,22 +54,16 @@ pub struct ScanRequest {
     pub delimiter: String,
     /// At least 1.
     pub max_entries: u32,
+    pub kind: ScanKind,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ListEntry {
-    Object(ObjectSummary),
-    /// Includes the delimiter.
-    CommonPrefix(String),
-}
-
-impl ListEntry {
-    pub fn get_key(&self) -> &str {
-        match self {
-            ListEntry::Object(object) => &object.key,
-            ListEntry::CommonPrefix(prefix) => prefix,
-        }
-    }
+/// A read of one key, other than of its current record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyQuery {
+    /// Returns `Record`, which is absent for a delete marker.
+    Version(u64),
+    /// Returns `Parts`.
+    Parts { upload_id: u64, start_after_part_number: u32, max_parts: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,15 +78,33 @@ pub struct ScanResponse {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ShardRequest {
     /// Returns `Record`.
-    Get { position: Position },
+    Get {
+        position: Position,
+    },
     /// Returns `Outcome`.
     Write(WriteRequest),
     /// Returns `Outcome`, after fencing `uuid` if it has none.
-    GetOutcome { position: Position, uuid: Uuid },
+    GetOutcome {
+        position: Position,
+        uuid: Uuid,
+    },
     /// Returns `Scan`.
     Scan(ScanRequest),
+    Query {
+        position: Position,
+        query: KeyQuery,
+    },
+    /// Returns `Done`, whether or not the entry exists.
+    AcknowledgeGarbage {
+        position: Position,
+        uuid: Uuid,
+    },
     /// Returns `BucketState`. The shard keeps the highest `(attempt, state)`; `Deleted` is never replaced.
-    SetBucketState { layout: BucketLayout, attempt: u64, state: BucketState },
+    SetBucketState {
+        layout: BucketLayout,
+        attempt: u64,
+        state: BucketState,
+    },
     /// Returns `Control`. Only for [`crate::ShardId::CONTROLLER`].
     Control(ControlRequest),
     /// Returns `VerificationStarted`. Each replica computes a digest of its rows at that log index.
@@ -110,6 +120,7 @@ impl ShardRequest {
             self,
             ShardRequest::Get { .. }
                 | ShardRequest::Scan(_)
+                | ShardRequest::Query { .. }
                 | ShardRequest::Control(
                     ControlRequest::GetBucket { .. }
                         | ControlRequest::ListBuckets { .. }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BucketState, CatalogEntry, ClusterId, ClusterMap, ControlResponse, EncodedRecord, NodeId, ReplicaStatus,
-    ScanResponse, ShardDescriptor, ShardId, ShardRequest, WriteOutcome,
+    BucketState, CatalogEntry, ClusterId, ClusterMap, ControlResponse, EncodedRecord, NodeId, PartPage,
+    Position, ReplicaStatus, ScanResponse, ShardDescriptor, ShardId, ShardRequest, WriteOutcome,
 };
 
 /// Covers client messages, peer messages and heartbeats.
@@ -85,6 +85,16 @@ pub enum Reply {
         log_index: u64,
     },
     Descriptor(Box<ShardDescriptor>),
+    /// `None` if the upload does not exist.
+    Parts(Option<PartPage>),
+    /// Whether a deleted bucket has outcomes or garbage from the start of a scan's range up to `reached`.
+    Remnants {
+        has_rows: bool,
+        reached: Position,
+        /// Every request ID below this time is expired, those of all purged outcomes included.
+        horizon_ms: u64,
+    },
+    Done,
     Pong,
     Map(Arc<ClusterMap>),
     CachedBucket(Option<Box<CatalogEntry>>),

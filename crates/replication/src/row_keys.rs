@@ -11,7 +11,7 @@ pub const REPLICA_FAMILY: u8 = 0;
 pub const SHARD_FAMILY: u8 = 1;
 /// Replicated rows that belong to an object key, keyed by its position and optionally `0x00` and a suffix.
 /// They contain no shard ID, so a split moves no row.
-pub const POSITION_FAMILIES: RangeInclusive<u8> = 2..=7;
+pub const POSITION_FAMILIES: RangeInclusive<u8> = 2..=8;
 
 /// Returns the key of a row in [`SHARD_FAMILY`].
 pub fn encode_shard_key(shard_id: ShardId, suffix: &[u8]) -> Vec<u8> {

@@ -5,6 +5,7 @@
 //! dropped when the term ends, so it never sees another leader's entries.
 
 use std::any::Any;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use zonemeta_protocol::{Now, Operation, Position, Rejection, Reply, ShardRequest};
@@ -52,8 +53,8 @@ pub struct MachineContext<'a> {
     pub median_clock: MedianClock,
     /// Whether a voter's disk is too full for new objects.
     pub is_disk_full: bool,
-    /// Holds every applied entry. Only [`Engine::get_cached`] may be called.
-    pub engine: &'a dyn Engine,
+    /// Holds every applied entry. Only [`Engine::get_cached`] and [`Engine::create_snapshot`] may be called.
+    pub engine: &'a Arc<dyn Engine>,
     pub effects: &'a mut MachineEffects,
 }
 

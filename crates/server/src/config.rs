@@ -30,6 +30,7 @@ pub struct NodeConfig {
     /// Puts are refused when less disk space is free.
     pub min_free_mib: Option<u64>,
     pub outcome_retention_s: Option<u64>,
+    pub garbage_grace_period_s: Option<u64>,
     pub tls: Option<TlsConfig>,
     pub testing: Option<TestingConfig>,
     /// The initial nodes, this one included. Every node has the same list.
@@ -78,6 +79,7 @@ impl NodeConfig {
             cache_mib: None,
             min_free_mib: None,
             outcome_retention_s: None,
+            garbage_grace_period_s: None,
             tls: None,
             testing: None,
             nodes,
@@ -110,6 +112,7 @@ impl NodeConfig {
         validate_option("cache_mib", self.cache_mib, 8, 1 << 24)?;
         validate_option("min_free_mib", self.min_free_mib, 0, 1 << 30)?;
         validate_option("outcome_retention_s", self.outcome_retention_s, 1, 366 * 86_400)?;
+        validate_option("garbage_grace_period_s", self.garbage_grace_period_s, 0, 366 * 86_400)?;
         let zone_rtt_ms = self.get_zone_rtt_ms();
         ensure!((0.0..=1000.0).contains(&zone_rtt_ms), "zone_rtt_ms is {zone_rtt_ms}; expected 0 to 1000");
         Ok(())

@@ -132,6 +132,7 @@ impl World {
         Operation::CreateBucket {
             bucket: bucket.into(),
             stripe_count: Some(self.random.choose_item(&[1, 2, 5, 16])),
+            options: Default::default(),
         }
     }
 

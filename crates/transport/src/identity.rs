@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use zonemeta_protocol::{Error, ErrorCode, NodeId, Operation, RequestBody, ShardRequest};
+use zonemeta_protocol::{Error, ErrorCode, Mutation, NodeId, Operation, RequestBody, ShardRequest};
 
 /// A DNS name in every node certificate and in no other. Dialers verify it in place of the host name.
 pub const NODE_SERVER_NAME: &str = "node.zonemeta.invalid";
@@ -39,15 +39,24 @@ impl Role {
             Operation::ListBuckets
             | Operation::GetObject { .. }
             | Operation::ListObjects(_)
+            | Operation::GetBucket { .. }
+            | Operation::GetVersion { .. }
+            | Operation::ListVersions(_)
+            | Operation::ListUploads(_)
+            | Operation::ListParts(_)
+            | Operation::ListGarbage(_)
             | Operation::LocateKey { .. }
             | Operation::GetStatus => Role::ReadOnly,
             Operation::CallShard { request, .. } => get_required_role(request),
+            Operation::Write { mutation, .. } => get_mutation_role(mutation),
+            Operation::AcknowledgeGarbage { .. } => Role::ReadWrite,
             // An outcome lookup fences the request ID, so it can abort another client's write.
             Operation::PutObject(_) | Operation::DeleteObject(_) | Operation::GetOutcome { .. } => {
                 Role::ReadWrite
             }
             Operation::CreateBucket { .. }
             | Operation::DeleteBucket { .. }
+            | Operation::PurgeBucket { .. }
             | Operation::VerifyShard { .. }
             | Operation::ResumeBucketDeletion { .. } => Role::Administrator,
         })
@@ -76,9 +85,15 @@ impl Role {
 fn get_required_role(request: &ShardRequest) -> Role {
     match request {
         _ if !request.is_mutation() => Role::ReadOnly,
-        ShardRequest::Write(_) | ShardRequest::GetOutcome { .. } => Role::ReadWrite,
+        ShardRequest::Write(write) => get_mutation_role(&write.mutation),
+        ShardRequest::GetOutcome { .. } | ShardRequest::AcknowledgeGarbage { .. } => Role::ReadWrite,
         _ => Role::Administrator,
     }
+}
+
+/// An import chooses its version, and raises a counter that other buckets share.
+fn get_mutation_role(mutation: &Mutation) -> Role {
+    if matches!(mutation, Mutation::Import(_)) { Role::Administrator } else { Role::ReadWrite }
 }
 
 impl fmt::Display for Role {

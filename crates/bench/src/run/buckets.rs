@@ -70,8 +70,11 @@ impl Run<'_> {
         names: impl IntoIterator<Item = &'a String>,
         stripe_count: Option<u16>,
     ) -> Result<u64> {
-        let creations =
-            names.into_iter().map(|name| Operation::CreateBucket { bucket: name.clone(), stripe_count });
+        let creations = names.into_iter().map(|name| Operation::CreateBucket {
+            bucket: name.clone(),
+            stripe_count,
+            options: Default::default(),
+        });
         let max_pending_count = self.get_max_pending_count();
         self.probe_worker
             .run_phase(async |worker| execute_operations(worker, 0, max_pending_count, creations).await)

@@ -45,7 +45,7 @@ pub fn get_outcome(key: &str, id: u64) -> Operation {
 }
 
 pub fn create_bucket() -> Operation {
-    Operation::CreateBucket { bucket: BUCKET.into(), stripe_count: None }
+    Operation::CreateBucket { bucket: BUCKET.into(), stripe_count: None, options: Default::default() }
 }
 
 pub fn delete_bucket() -> Operation {

@@ -1,20 +1,24 @@
 //! The merge of a bucket's stripes into one page of a listing.
 //!
 //! Scans run in rounds. Each scan reports the bound that it reached, and the page holds only entries below
-//! the lowest bound, so no key can be skipped. Bounds are encoded keys (see [`Position`]).
+//! the lowest bound, so no key can be skipped. Bounds are encoded keys (see [`Position`]), with a suffix if
+//! a key can have several entries.
 
-mod token;
+mod output;
+pub(crate) mod token;
 
 use zonemeta_protocol::limits::{MAX_KEY_BYTES, MAX_PAGE_ENTRIES, validate_range};
 use zonemeta_protocol::{
-    BucketLayout, Error, ListEntry, ListObjects, Page, Position, PositionRange, ScanRequest, ScanResponse,
-    encode_key,
+    BucketLayout, Error, KeySuffix, ListEntry, ListObjects, Position, PositionRange, ScanKind, ScanRequest,
+    ScanResponse, encode_key,
 };
 
 /// Bounds the work of a page over many tombstones. The page is then short, and its token advances.
 const MAX_ROUND_COUNT: u32 = 8;
 /// Common prefixes repeat in every stripe, so a stripe may have to supply a whole page.
 const REFETCH_GROWTH_FACTOR: usize = 4;
+/// A page ends with the entry at which its locations and metadata reach this size.
+const MAX_PAGE_CONTENT_BYTES: usize = 4 << 20;
 
 pub(crate) fn validate_listing(request: &ListObjects) -> Result<(), Error> {
     validate_range("prefix length in bytes", request.prefix.len(), 0, MAX_KEY_BYTES)?;
@@ -30,6 +34,7 @@ pub(crate) fn validate_listing(request: &ListObjects) -> Result<(), Error> {
 /// returns the page. If a scan fails, the listing fails.
 pub struct ListingMerge {
     layout: BucketLayout,
+    kind: ScanKind,
     prefix_length: u16,
     delimiter: String,
     max_keys: usize,
@@ -48,15 +53,26 @@ pub struct ListingMerge {
 
 impl ListingMerge {
     pub fn new(layout: BucketLayout, request: &ListObjects) -> Result<ListingMerge, Error> {
+        ListingMerge::with_kind(layout, request, ScanKind::Objects, None)
+    }
+
+    /// With `start_after_suffix`, the listing starts after that entry of the key `start_after`.
+    pub fn with_kind(
+        layout: BucketLayout,
+        request: &ListObjects,
+        kind: ScanKind,
+        start_after_suffix: Option<KeySuffix>,
+    ) -> Result<ListingMerge, Error> {
         validate_listing(request)?;
         let max_keys = request.max_keys.unwrap_or(MAX_PAGE_ENTRIES) as usize;
         let end = build_prefix_end(&request.prefix);
-        let start = if max_keys == 0 { end.clone() } else { build_start(request)? };
+        let start = if max_keys == 0 { end.clone() } else { build_start(request, start_after_suffix)? };
         // Keys are hashed to stripes, so a stripe's share of a page is binomial. Three standard deviations
         // above the mean make a second round rare.
         let mean_share = (max_keys + 1).div_ceil(usize::from(layout.stripe_count));
         let mut merge = ListingMerge {
             layout,
+            kind,
             prefix_length: request.prefix.len() as u16,
             delimiter: request.delimiter.clone(),
             max_keys,
@@ -86,6 +102,7 @@ impl ListingMerge {
             prefix_length: self.prefix_length,
             delimiter: self.delimiter.clone(),
             max_entries: (max_entries as u32).min(MAX_PAGE_ENTRIES),
+            kind: self.kind,
         };
         Some((stripe_index, request))
     }
@@ -105,13 +122,13 @@ impl ListingMerge {
             self.compact_entries();
             self.entries_per_scan *= REFETCH_GROWTH_FACTOR;
             self.plan_round();
-        } else if self.entries.len() > 4 * MAX_PAGE_ENTRIES as usize {
+        } else if self.entries.len() > 4 * MAX_PAGE_ENTRIES as usize || self.kind != ScanKind::Objects {
             self.compact_entries();
         }
     }
 
-    /// Returns the page once no scan is outstanding or needed.
-    pub fn take_page(&mut self) -> Option<Page> {
+    /// Returns the page's entries and the start of the next page, once no scan is outstanding or needed.
+    pub(crate) fn take_entries(&mut self) -> Option<(Vec<ListEntry>, Option<Vec<u8>>)> {
         if self.unanswered_count > 0 {
             return None;
         }
@@ -121,17 +138,7 @@ impl ListingMerge {
         let after_entries = self.entries.last().map(build_entry_end).unwrap_or_default();
         let next_start =
             if settled_count > self.max_keys { after_entries } else { after_entries.max(lowest_bound) };
-        let mut page = Page {
-            next_continuation_token: (next_start < self.end).then(|| token::encode_token(&next_start)),
-            ..Page::default()
-        };
-        for entry in self.entries.drain(..) {
-            match entry {
-                ListEntry::Object(object) => page.objects.push(object),
-                ListEntry::CommonPrefix(prefix) => page.common_prefixes.push(prefix),
-            }
-        }
-        Some(page)
+        Some((std::mem::take(&mut self.entries), (next_start < self.end).then_some(next_start)))
     }
 
     /// Selects the stripes that may hold a missing entry of the page, or the proof that more follow.
@@ -141,7 +148,7 @@ impl ListingMerge {
         }
         self.round_count += 1;
         let required_bound = match self.entries.get(self.max_keys) {
-            Some(_) => build_key_successor(self.entries[self.max_keys.saturating_sub(1)].get_key()),
+            Some(_) => [self.entries[self.max_keys.saturating_sub(1)].build_start(), vec![0]].concat(),
             None => self.end.clone(),
         };
         let stripe_indexes = (0..self.layout.stripe_count).rev();
@@ -152,14 +159,20 @@ impl ListingMerge {
 
     fn compact_entries(&mut self) {
         // The stable sort merges the sorted run of each scan.
-        self.entries.sort_by(|left, right| left.get_key().cmp(right.get_key()));
-        self.entries.dedup_by(|left, right| left.get_key() == right.get_key());
+        self.entries.sort_by(|left, right| left.get_order().cmp(&right.get_order()));
+        self.entries.dedup_by(|left, right| left.get_order() == right.get_order());
+        let mut content_bytes = 0;
+        let last_index = self.entries.iter().position(|entry| {
+            content_bytes += entry.estimate_content_bytes();
+            content_bytes >= MAX_PAGE_CONTENT_BYTES
+        });
+        self.max_keys = last_index.map_or(self.max_keys, |index| self.max_keys.min(index + 1));
         self.entries.truncate(self.max_keys + 1);
     }
 
     /// Exact while `entries` is sorted, which it is at the start and the end of a round.
     fn count_entries_below(&self, bound: &[u8]) -> usize {
-        self.entries.partition_point(|entry| encode_key(entry.get_key()).as_slice() < bound)
+        self.entries.partition_point(|entry| entry.build_start().as_slice() < bound)
     }
 
     fn build_position(&self, stripe_index: u16, bound: &[u8]) -> Position {
@@ -168,7 +181,7 @@ impl ListingMerge {
 }
 
 /// Returns the inclusive lower bound of the page.
-fn build_start(request: &ListObjects) -> Result<Vec<u8>, Error> {
+fn build_start(request: &ListObjects, suffix: Option<KeySuffix>) -> Result<Vec<u8>, Error> {
     let ListObjects { prefix, delimiter, start_after, .. } = request;
     let start = match &request.continuation_token {
         Some(token) => token::decode_token(token)?,
@@ -178,7 +191,7 @@ fn build_start(request: &ListObjects) -> Result<Vec<u8>, Error> {
             Some(offset) if !delimiter.is_empty() => {
                 build_prefix_end(&start_after[..prefix.len() + offset + delimiter.len()])
             }
-            _ => build_key_successor(start_after),
+            _ => build_successor(start_after, suffix),
         },
     };
     Ok(start.max(encode_key(prefix)))
@@ -186,14 +199,14 @@ fn build_start(request: &ListObjects) -> Result<Vec<u8>, Error> {
 
 fn build_entry_end(entry: &ListEntry) -> Vec<u8> {
     match entry {
-        ListEntry::Object(object) => build_key_successor(&object.key),
         ListEntry::CommonPrefix(prefix) => build_prefix_end(prefix),
+        _ => build_successor(entry.get_key(), entry.get_suffix()),
     }
 }
 
-/// Returns the encoding of the lowest key above `key`.
-fn build_key_successor(key: &str) -> Vec<u8> {
-    [encode_key(key), encode_key("\0")].concat()
+/// Returns the lowest bound above one entry of `key`, or without a suffix the lowest key above `key`.
+fn build_successor(key: &str, suffix: Option<KeySuffix>) -> Vec<u8> {
+    suffix.map_or_else(|| [encode_key(key), encode_key("\0")].concat(), |suffix| suffix.build_successor(key))
 }
 
 /// Returns a bound above every key that starts with `prefix`, and below every higher key.

@@ -45,6 +45,8 @@ impl CallRequest {
                 let position = match request {
                     ShardRequest::Get { position }
                     | ShardRequest::GetOutcome { position, .. }
+                    | ShardRequest::Query { position, .. }
+                    | ShardRequest::AcknowledgeGarbage { position, .. }
                     | ShardRequest::Write(WriteRequest { position, .. }) => position,
                     ShardRequest::Scan(scan) => &scan.range.start,
                     _ => unreachable!("{request:?} has no position"),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use zonemeta_protocol::limits::DEFAULT_STRIPE_COUNT;
 use zonemeta_protocol::{
-    BucketSummary, CatalogEntry, ControlRequest, ControlResponse, Error, ErrorCode, Output,
+    BucketOptions, BucketSummary, CatalogEntry, ControlRequest, ControlResponse, Error, ErrorCode, Output,
 };
 
 use super::{
@@ -18,6 +18,10 @@ pub(crate) enum CatalogTask {
         bucket: String,
         stripe_count: Option<u16>,
         creation_token: u64,
+        options: BucketOptions,
+    },
+    GetBucket {
+        bucket: String,
     },
     /// Holds the buckets of the pages so far.
     ListBuckets(Vec<BucketSummary>),
@@ -41,17 +45,20 @@ impl CatalogTask {
 
     fn build_request(&self) -> ControlRequest {
         match self {
-            CatalogTask::CreateBucket { bucket, stripe_count, creation_token } => {
+            CatalogTask::CreateBucket { bucket, stripe_count, creation_token, options } => {
                 ControlRequest::CreateBucket {
                     name: bucket.clone(),
                     stripe_count: stripe_count.unwrap_or(DEFAULT_STRIPE_COUNT),
                     creation_token: *creation_token,
+                    options: *options,
                 }
             }
             CatalogTask::ListBuckets(buckets) => ControlRequest::ListBuckets {
                 start_after: buckets.last().map(|bucket| bucket.name.clone()).unwrap_or_default(),
             },
-            CatalogTask::LocateKey { bucket, .. } => ControlRequest::GetBucket { name: bucket.clone() },
+            CatalogTask::GetBucket { bucket } | CatalogTask::LocateKey { bucket, .. } => {
+                ControlRequest::GetBucket { name: bucket.clone() }
+            }
         }
     }
 
@@ -72,6 +79,9 @@ impl CatalogTask {
                 }
                 Output::Buckets(std::mem::take(buckets))
             }
+            CatalogTask::GetBucket { bucket } => Output::Bucket(
+                summarize_bucket(expect_entry(result.reply)?).ok_or_else(|| build_no_such_bucket(bucket))?,
+            ),
             CatalogTask::LocateKey { bucket, key } => {
                 let info = expect_entry(result.reply)?.current.ok_or_else(|| build_no_such_bucket(bucket))?;
                 let map = context.get_map();
@@ -107,6 +117,7 @@ fn summarize_bucket(entry: CatalogEntry) -> Option<BucketSummary> {
     Some(BucketSummary {
         name: entry.name,
         stripe_count: info.layout.stripe_count,
+        versioning: info.is_versioned,
         created_at: info.created_at,
     })
 }

@@ -1,15 +1,17 @@
 //! One page of a listing.
 
-use zonemeta_protocol::{ListObjects, Output, Reply, ShardRequest};
+use zonemeta_protocol::{Error, KeySuffix, ListObjects, Output, Reply, ScanKind, ScanResponse, ShardRequest};
 
 use super::resolver::{BucketResolver, History};
 use super::{Context, Event, Step, build_protocol_error};
 use crate::ListingMerge;
 use crate::buckets::Source;
-use crate::routing::{CallRequest, Failure};
+use crate::routing::{CallRequest, CallResult, Failure};
 
 pub(crate) struct ListTask {
     request: ListObjects,
+    kind: ScanKind,
+    start_after_suffix: Option<KeySuffix>,
     resolver: BucketResolver,
     merge: Option<ListingMerge>,
     /// Whether a shard or the controller has confirmed that the bucket exists.
@@ -17,9 +19,9 @@ pub(crate) struct ListTask {
 }
 
 impl ListTask {
-    pub fn new(request: ListObjects) -> ListTask {
+    pub fn new(request: ListObjects, kind: ScanKind, start_after_suffix: Option<KeySuffix>) -> ListTask {
         let resolver = BucketResolver::new(request.bucket.clone(), History::None);
-        ListTask { request, resolver, merge: None, is_bucket_confirmed: false }
+        ListTask { request, kind, start_after_suffix, resolver, merge: None, is_bucket_confirmed: false }
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
@@ -27,10 +29,7 @@ impl ListTask {
             (Event::CallFinished { tag, result }, Some(merge))
                 if !matches!(result.reply, Err(Failure::BucketDeleted)) =>
             {
-                let Reply::Scan(response) = result.reply.map_err(Failure::into_error)? else {
-                    return Err(build_protocol_error("Scan"));
-                };
-                merge.handle_scan(tag as u16, response);
+                merge.handle_scan(tag as u16, expect_scan(result)?);
                 self.is_bucket_confirmed = true;
             }
             (event, _) => {
@@ -39,8 +38,16 @@ impl ListTask {
                 }
                 self.is_bucket_confirmed = matches!(event, Event::Catalog { source: Source::Controller, .. });
                 let bucket = self.resolver.handle_event(context, event)?;
-                self.merge =
-                    bucket.map(|bucket| ListingMerge::new(bucket.layout, &self.request)).transpose()?;
+                self.merge = bucket
+                    .map(|bucket| {
+                        ListingMerge::with_kind(
+                            bucket.layout,
+                            &self.request,
+                            self.kind,
+                            self.start_after_suffix,
+                        )
+                    })
+                    .transpose()?;
             }
         }
         Ok(self.advance_merge(context))
@@ -48,17 +55,28 @@ impl ListTask {
 
     fn advance_merge(&mut self, context: &mut Context) -> Option<Output> {
         let merge = self.merge.as_mut()?;
-        while let Some((stripe_index, scan)) = merge.poll_scan() {
-            let request = CallRequest::Positioned(ShardRequest::Scan(scan));
-            context.start_call(stripe_index.into(), request);
-        }
-        let page = merge.take_page()?;
+        start_scans(context, merge);
+        let output = merge.take_output()?;
         if !self.is_bucket_confirmed {
             // The page needed no scan, and the cached bucket may have been deleted.
             self.resolver = BucketResolver::new(self.request.bucket.clone(), History::None);
             context.read_catalog(&self.request.bucket, Source::Controller);
             return None;
         }
-        Some(Output::Page(page))
+        Some(output)
+    }
+}
+
+/// The tag of each call is its stripe index.
+pub(super) fn start_scans(context: &mut Context, merge: &mut ListingMerge) {
+    while let Some((stripe_index, scan)) = merge.poll_scan() {
+        context.start_call(stripe_index.into(), CallRequest::Positioned(ShardRequest::Scan(scan)));
+    }
+}
+
+pub(super) fn expect_scan(result: CallResult) -> Result<ScanResponse, Error> {
+    match result.reply.map_err(Failure::into_error)? {
+        Reply::Scan(response) => Ok(response),
+        _ => Err(build_protocol_error("Scan")),
     }
 }

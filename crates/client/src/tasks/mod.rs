@@ -5,25 +5,33 @@ mod call;
 mod catalog;
 mod context;
 mod deletion;
+mod garbage;
 mod list;
 mod object;
+mod purge;
 mod resolver;
 mod status;
+mod write_result;
 
 use std::sync::Arc;
 
 use rand::RngExt;
+use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{
-    CatalogEntry, ControlResponse, DeleteObject, Error, ErrorCode, Mutation, Operation, Output, PutObject,
-    Reply, RequestId,
+    CatalogEntry, ControlResponse, DeleteObject, Error, ErrorCode, KeyQuery, KeySuffix, ListParts,
+    ListUploads, ListVersions, Mutation, Operation, Output, PutObject, Reply, RequestId, ScanKind,
+    WriteTarget,
 };
 
 use self::call::CallTask;
 use self::catalog::CatalogTask;
 pub(crate) use self::context::{Context, Progress, Wait};
 use self::deletion::DeletionTask;
+pub(crate) use self::garbage::validate_garbage_listing;
+use self::garbage::{AcknowledgeTask, ListGarbageTask};
 use self::list::ListTask;
 use self::object::ObjectTask;
+use self::purge::PurgeTask;
 use self::status::{StatusTask, VerificationTask};
 use crate::buckets::Source;
 use crate::effects::Environment;
@@ -49,6 +57,9 @@ pub(crate) type Step = Result<Option<Output>, Error>;
 pub(crate) enum Task {
     Object(ObjectTask),
     List(Box<ListTask>),
+    ListGarbage(Box<ListGarbageTask>),
+    Acknowledge(AcknowledgeTask),
+    Purge(Box<PurgeTask>),
     Call(CallTask),
     Catalog(CatalogTask),
     Deletion(DeletionTask),
@@ -69,10 +80,54 @@ impl Task {
                 Task::Object(ObjectTask::new_write(bucket, key, request_id, condition, mutation, environment))
             }
             Operation::GetOutcome { request_id } => Task::Object(ObjectTask::new_outcome_lookup(request_id)),
-            Operation::ListObjects(request) => Task::List(Box::new(ListTask::new(request))),
-            Operation::CreateBucket { bucket, stripe_count } => {
+            Operation::ListObjects(request) => {
+                Task::List(Box::new(ListTask::new(request, ScanKind::Objects, None)))
+            }
+            Operation::Write { target: WriteTarget { bucket, key, condition, request_id }, mutation } => {
+                Task::Object(ObjectTask::new_write(
+                    bucket,
+                    key,
+                    request_id,
+                    condition,
+                    *mutation,
+                    environment,
+                ))
+            }
+            Operation::GetVersion { bucket, key, version } => {
+                Task::Object(ObjectTask::new_query(bucket, key, KeyQuery::Version(version)))
+            }
+            Operation::ListParts(ListParts {
+                bucket,
+                key,
+                upload_id,
+                start_after_part_number,
+                max_parts,
+            }) => {
+                let max_parts = max_parts.unwrap_or(MAX_PAGE_ENTRIES);
+                let query = KeyQuery::Parts { upload_id, start_after_part_number, max_parts };
+                Task::Object(ObjectTask::new_query(bucket, key, query))
+            }
+            Operation::ListVersions(request) => {
+                let ListVersions { listing, start_after_version, include_content } = *request;
+                let suffix = start_after_version.map(KeySuffix::from_version);
+                Task::List(Box::new(ListTask::new(listing, ScanKind::Versions { include_content }, suffix)))
+            }
+            Operation::ListUploads(request) => {
+                let ListUploads { listing, start_after_upload_id } = *request;
+                let suffix = start_after_upload_id.map(KeySuffix::Integer);
+                Task::List(Box::new(ListTask::new(listing, ScanKind::Uploads, suffix)))
+            }
+            Operation::ListGarbage(request) => Task::ListGarbage(Box::new(ListGarbageTask::new(request))),
+            Operation::AcknowledgeGarbage { bucket, garbage_ids } => {
+                Task::Acknowledge(AcknowledgeTask::new(bucket, garbage_ids))
+            }
+            Operation::PurgeBucket { bucket, deleted } => {
+                Task::Purge(Box::new(PurgeTask::new(bucket, *deleted)))
+            }
+            Operation::GetBucket { bucket } => Task::Catalog(CatalogTask::GetBucket { bucket }),
+            Operation::CreateBucket { bucket, stripe_count, options } => {
                 let creation_token = environment.random.random();
-                Task::Catalog(CatalogTask::CreateBucket { bucket, stripe_count, creation_token })
+                Task::Catalog(CatalogTask::CreateBucket { bucket, stripe_count, creation_token, options })
             }
             Operation::ListBuckets => Task::Catalog(CatalogTask::ListBuckets(Vec::new())),
             Operation::CallShard { shard_id, request } => Task::Call(CallTask::new(shard_id, request)),
@@ -90,6 +145,9 @@ impl Task {
         match self {
             Task::Object(task) => task.handle_event(context, event),
             Task::List(task) => task.handle_event(context, event),
+            Task::ListGarbage(task) => task.handle_event(context, event),
+            Task::Acknowledge(task) => task.handle_event(context, event),
+            Task::Purge(task) => task.handle_event(context, event),
             Task::Call(task) => task.handle_event(context, event),
             Task::Catalog(task) => task.handle_event(context, event),
             Task::Deletion(task) => task.handle_event(context, event),

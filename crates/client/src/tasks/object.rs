@@ -1,18 +1,20 @@
-//! Operations on one key: get, put, delete and outcome lookup.
+//! Operations on one key: reads, writes and outcome lookups.
 
 use rand::RngExt;
 use zonemeta_protocol::{
-    BucketInfo, Condition, Error, ErrorCode, Mutation, Outcome, Output, Reply, RequestId, ShardRequest, Uuid,
-    WriteOutcome, WriteRequest, Written, build_uuid, codec,
+    BucketInfo, Condition, Error, ErrorCode, KeyQuery, Mutation, Outcome, Output, Reply, RequestId,
+    ShardRequest, Uuid, WriteOutcome, WriteRequest, build_uuid, codec, get_uuid_time_ms,
 };
 
 use super::resolver::{BucketResolver, History};
+use super::write_result::{build_no_such_upload, convert_outcome};
 use super::{Context, Event, Step, build_outcome_unknown, build_protocol_error};
 use crate::effects::Environment;
-use crate::routing::{CallRequest, CallResult, Failure};
+use crate::routing::{CallRequest, Failure};
 
 enum Action {
     Get,
+    Query(KeyQuery),
     GetOutcome,
     Write(Condition, Mutation),
 }
@@ -20,7 +22,7 @@ enum Action {
 pub(crate) struct ObjectTask {
     resolver: BucketResolver,
     key: String,
-    /// Nil for a get.
+    /// Nil for a read.
     uuid: Uuid,
     action: Action,
 }
@@ -29,6 +31,10 @@ impl ObjectTask {
     pub fn new_get(bucket: String, key: String) -> ObjectTask {
         let resolver = BucketResolver::new(bucket, History::None);
         ObjectTask { resolver, key, uuid: Uuid::nil(), action: Action::Get }
+    }
+
+    pub fn new_query(bucket: String, key: String, query: KeyQuery) -> ObjectTask {
+        ObjectTask { action: Action::Query(query), ..ObjectTask::new_get(bucket, key) }
     }
 
     pub fn new_outcome_lookup(RequestId { uuid, bucket, key }: RequestId) -> ObjectTask {
@@ -64,10 +70,15 @@ impl ObjectTask {
             // `BucketDeleted` is permanent and implies that the shard has no outcome, so it proves that no
             // copy sent to that bucket ever commits, ambiguous or not.
             Event::CallFinished { result, .. } if !matches!(result.reply, Err(Failure::BucketDeleted)) => {
-                self.convert_result(result).map(Some)
+                self.convert_reply(result.reply.map_err(Failure::into_error), result.is_ambiguous).map(Some)
             }
             event => {
-                if let Some(bucket) = self.resolver.handle_event(context, event)? {
+                let bucket = self.resolver.handle_event(context, event);
+                if !self.uuid.is_nil() && get_uuid_time_ms(self.uuid) < self.resolver.get_horizon_ms() {
+                    let reply = Ok(Reply::Outcome(WriteOutcome::Expired));
+                    return self.convert_reply(reply, false).map(Some);
+                }
+                if let Some(bucket) = bucket? {
                     context.start_call(0, CallRequest::Positioned(self.build_request(&bucket)));
                 }
                 Ok(None)
@@ -79,6 +90,7 @@ impl ObjectTask {
         let (position, uuid) = (bucket.layout.locate_key(&self.key), self.uuid);
         match &self.action {
             Action::Get => ShardRequest::Get { position },
+            Action::Query(query) => ShardRequest::Query { position, query: *query },
             Action::GetOutcome => ShardRequest::GetOutcome { position, uuid },
             Action::Write(condition, mutation) => ShardRequest::Write(WriteRequest {
                 position,
@@ -86,72 +98,61 @@ impl ObjectTask {
                 condition: *condition,
                 mutation: mutation.clone(),
                 version_base: bucket.version_base,
+                is_versioned: bucket.is_versioned,
             }),
         }
     }
 
-    fn convert_result(&mut self, result: CallResult) -> Result<Output, Error> {
-        match (&self.action, result.reply.map_err(Failure::into_error)) {
-            (&Action::Write(condition, _), reply) => {
-                self.convert_write_reply(condition, reply, result.is_ambiguous)
+    fn convert_reply(&mut self, reply: Result<Reply, Error>, is_ambiguous: bool) -> Result<Output, Error> {
+        match (&self.action, reply) {
+            (Action::Write(condition, mutation), reply) => {
+                let (bucket, key) = (std::mem::take(&mut self.resolver.name), std::mem::take(&mut self.key));
+                let request_id = RequestId { uuid: self.uuid, bucket, key };
+                convert_write_reply(reply, is_ambiguous, *condition, mutation, request_id)
             }
-            (Action::Get, Ok(Reply::Record(Some(record)))) => {
+            (Action::Get | Action::Query(_), Ok(Reply::Record(Some(record)))) => {
                 codec::decode(&record).map(Output::Record).map_err(|_| build_protocol_error("a record"))
             }
             (Action::Get, Ok(Reply::Record(None))) => Err(Error::new(
                 ErrorCode::NoSuchKey,
                 format!("key {:?} does not exist in bucket {:?}", self.key, self.resolver.name),
             )),
+            (Action::Query(KeyQuery::Version(version)), Ok(Reply::Record(None))) => Err(Error::new(
+                ErrorCode::NoSuchKey,
+                format!("version {version} of key {:?} does not exist or is a delete marker", self.key),
+            )),
+            (Action::Query(KeyQuery::Parts { upload_id, .. }), Ok(Reply::Parts(page))) => {
+                page.map(Output::Parts).ok_or_else(|| build_no_such_upload(&self.key, *upload_id))
+            }
             (Action::GetOutcome, Ok(Reply::Outcome(outcome))) => Ok(Output::Outcome(match outcome {
                 WriteOutcome::Committed { version, revision } => Outcome::Committed { version, revision },
-                WriteOutcome::PreconditionFailed | WriteOutcome::Aborted => Outcome::NotCommitted,
+                WriteOutcome::PreconditionFailed | WriteOutcome::Aborted | WriteOutcome::Failed(_) => {
+                    Outcome::NotCommitted
+                }
                 WriteOutcome::Expired => Outcome::Expired,
             })),
-            (_, Ok(_)) => Err(build_protocol_error("Record or Outcome")),
+            (_, Ok(_)) => Err(build_protocol_error("Record, Parts or Outcome")),
             (_, Err(error)) => Err(error),
         }
     }
+}
 
-    /// A recorded outcome covers every copy of the write. Any other answer covers only the answered copy.
-    fn convert_write_reply(
-        &mut self,
-        condition: Condition,
-        reply: Result<Reply, Error>,
-        is_ambiguous: bool,
-    ) -> Result<Output, Error> {
-        let uuid = self.uuid;
-        let (error, is_unknown) = match reply {
-            Ok(Reply::Outcome(WriteOutcome::Committed { version, .. })) => {
-                return Ok(Output::Written(Written { version, request_id: self.take_request_id() }));
-            }
-            Ok(Reply::Outcome(WriteOutcome::PreconditionFailed)) => {
-                let message = match condition {
-                    Condition::IfVersion(version) => {
-                        format!(
-                            "if_version is {version}, but key {:?} is absent or has another version",
-                            self.key
-                        )
-                    }
-                    _ => format!("if_absent is set, but key {:?} exists", self.key),
-                };
-                (Error::new(ErrorCode::PreconditionFailed, message), false)
-            }
-            Ok(Reply::Outcome(WriteOutcome::Aborted)) => {
-                let message = format!("an outcome lookup fenced request {uuid} before the write arrived");
-                (Error::new(ErrorCode::RequestAborted, message), false)
-            }
-            Ok(Reply::Outcome(WriteOutcome::Expired)) => {
-                let message = format!("request {uuid} is older than the outcome retention period");
-                (Error::new(ErrorCode::RequestExpired, message), is_ambiguous)
-            }
-            Ok(_) => (build_protocol_error("Outcome"), true),
-            Err(error) => (error, is_ambiguous),
-        };
-        Err(if is_unknown { build_outcome_unknown(&error, Some(self.take_request_id())) } else { error })
-    }
-
-    fn take_request_id(&mut self) -> RequestId {
-        let (bucket, key) = (std::mem::take(&mut self.resolver.name), std::mem::take(&mut self.key));
-        RequestId { uuid: self.uuid, bucket, key }
+/// A recorded outcome covers every copy of the write. Any other answer covers only the answered copy.
+fn convert_write_reply(
+    reply: Result<Reply, Error>,
+    is_ambiguous: bool,
+    condition: Condition,
+    mutation: &Mutation,
+    request_id: RequestId,
+) -> Result<Output, Error> {
+    match reply {
+        Ok(Reply::Outcome(WriteOutcome::Expired)) if is_ambiguous => {
+            convert_outcome(WriteOutcome::Expired, condition, mutation, request_id.clone())
+                .map_err(|error| build_outcome_unknown(&error, Some(request_id)))
+        }
+        Ok(Reply::Outcome(outcome)) => convert_outcome(outcome, condition, mutation, request_id),
+        Ok(_) => Err(build_outcome_unknown(&build_protocol_error("Outcome"), Some(request_id))),
+        Err(error) if is_ambiguous => Err(build_outcome_unknown(&error, Some(request_id))),
+        Err(error) => Err(error),
     }
 }

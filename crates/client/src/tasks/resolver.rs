@@ -65,6 +65,11 @@ impl BucketResolver {
         Ok(None)
     }
 
+    /// Returns the time below which request IDs are expired for the name, as far as the entry is known.
+    pub fn get_horizon_ms(&self) -> u64 {
+        self.entry.as_ref().map_or(0, |entry| entry.purged.horizon_ms)
+    }
+
     fn select_bucket(&mut self) -> Option<BucketInfo> {
         let entry = self.entry.as_ref()?;
         let deleted = match self.history {

@@ -111,7 +111,11 @@ fn take_tombstone_as_proof_that_ambiguous_write_never_commits() {
 #[test]
 fn keep_creation_token_across_retries() {
     let mut harness = Harness::new();
-    harness.submit(Operation::CreateBucket { bucket: BUCKET.into(), stripe_count: None });
+    harness.submit(Operation::CreateBucket {
+        bucket: BUCKET.into(),
+        stripe_count: None,
+        options: Default::default(),
+    });
     let first = harness.answer_next(1, Err(Rejection::Indeterminate));
     let ShardRequest::Control(request @ ControlRequest::CreateBucket { creation_token, .. }) =
         first.get_shard_request()
@@ -130,7 +134,11 @@ fn report_bucket_exists_unless_delayed_copy_could_create_bucket() {
     for (is_ambiguous, expected_code) in [(false, ErrorCode::BucketExists), (true, ErrorCode::OutcomeUnknown)]
     {
         let mut harness = Harness::new();
-        harness.submit(Operation::CreateBucket { bucket: BUCKET.into(), stripe_count: None });
+        harness.submit(Operation::CreateBucket {
+            bucket: BUCKET.into(),
+            stripe_count: None,
+            options: Default::default(),
+        });
         harness.answer_next(1, if is_ambiguous { Err(Rejection::Indeterminate) } else { build_redirect(1) });
         harness.answer_next(1, Ok(build_entry_reply(build_entry(&[], Some(1)))));
         assert_eq!(harness.take_error().code, expected_code);
@@ -146,7 +154,8 @@ fn list_buckets_over_several_pages() {
         let expected = ControlRequest::ListBuckets { start_after: start_after.into() };
         assert_eq!(sent.get_shard_request(), &ShardRequest::Control(expected));
     }
-    let expected = BucketSummary { name: BUCKET.into(), stripe_count: 2, created_at: Timestamp(0) };
+    let expected =
+        BucketSummary { name: BUCKET.into(), stripe_count: 2, created_at: Timestamp(0), versioning: false };
     assert_eq!(harness.take_output(), Output::Buckets(vec![expected]));
 }
 

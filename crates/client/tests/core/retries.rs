@@ -97,7 +97,14 @@ fn reject_invalid_input_before_sending() {
     let cases = [
         (Operation::GetObject { bucket: "A".into(), key: KEY.into() }, "bucket"),
         (Operation::GetObject { bucket: BUCKET.into(), key: "k".repeat(1025) }, "1025"),
-        (Operation::CreateBucket { bucket: BUCKET.into(), stripe_count: Some(0) }, "stripe_count is 0"),
+        (
+            Operation::CreateBucket {
+                bucket: BUCKET.into(),
+                stripe_count: Some(0),
+                options: Default::default(),
+            },
+            "stripe_count is 0",
+        ),
         (build_put(Some(other_key_id)), "dog.jpg"),
         (
             Operation::GetOutcome { request_id: RequestId { uuid: Uuid::nil(), ..build_request_id() } },

@@ -263,6 +263,7 @@ mod tests {
                 condition: Condition::None,
                 version_base: 0,
                 mutation: Mutation::Delete,
+                is_versioned: false,
             };
             Arrival { request: ShardRequest::Write(write), ..build_get(build_flow(1, 1), now) }
         };

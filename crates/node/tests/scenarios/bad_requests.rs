@@ -97,6 +97,7 @@ impl Generator {
                 prefix_length: self.choose_value(&[0, 1, 2, u16::MAX]),
                 delimiter: self.draw_text(),
                 max_entries: self.choose_value(&[0, 1, u32::MAX]),
+                kind: Default::default(),
             }),
             kind => ShardRequest::Write(WriteRequest {
                 position,
@@ -108,6 +109,7 @@ impl Generator {
                 ]),
                 mutation: if kind < 120 { Mutation::Delete } else { Mutation::Put(self.draw_content()) },
                 version_base: self.draw_integer(),
+                is_versioned: false,
             }),
         }
     }
@@ -120,6 +122,7 @@ impl Generator {
                 name,
                 stripe_count: self.draw_stripe_count(),
                 creation_token: attempt,
+                options: Default::default(),
             },
             2 => ControlRequest::ListBuckets { start_after: name },
             3 => ControlRequest::ListChanges { after_version: attempt },

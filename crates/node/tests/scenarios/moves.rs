@@ -106,7 +106,12 @@ fn move_voter_from_dead_node_and_survive_next_failure() {
 fn move_all_voters_of_controller() {
     let (mut cluster, _) = Cluster::start();
     let name = String::from("photos");
-    let creation = ControlRequest::CreateBucket { name: name.clone(), stripe_count: 4, creation_token: 7 };
+    let creation = ControlRequest::CreateBucket {
+        name: name.clone(),
+        stripe_count: 4,
+        creation_token: 7,
+        options: Default::default(),
+    };
     let created = cluster.call_leader(ShardId::CONTROLLER, ShardRequest::Control(creation)).unwrap();
     for from in NODE_IDS {
         move_to_new_node(&mut cluster, ShardId::CONTROLLER, from);

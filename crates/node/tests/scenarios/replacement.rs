@@ -115,7 +115,12 @@ fn rule_15_replaces_each_wiped_controller_voter() {
     let (mut cluster, _) = Cluster::start();
     cluster.put_values(SHARD, 10, 1);
     let name = String::from("photos");
-    let creation = ControlRequest::CreateBucket { name: name.clone(), stripe_count: 4, creation_token: 7 };
+    let creation = ControlRequest::CreateBucket {
+        name: name.clone(),
+        stripe_count: 4,
+        creation_token: 7,
+        options: Default::default(),
+    };
     let created = cluster.call_leader(ShardId::CONTROLLER, ShardRequest::Control(creation)).unwrap();
     let Reply::Control(response) = &created else { panic!("got {created:?}") };
     assert!(matches!(&**response, ControlResponse::Entry(entry) if entry.current.is_some()));

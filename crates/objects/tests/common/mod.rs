@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,12 +16,13 @@ use zonemeta_storage::{Engine, RowReader, ScanStep, WriteBatch};
 
 pub const START_MS: u64 = 1_800_000_000_000;
 pub const RETENTION_MS: u64 = 3_600_000;
+pub const GRACE_PERIOD_MS: u64 = 600_000;
 pub const LAYOUT: BucketLayout = BucketLayout { bucket_id: BucketId(7), stripe_count: 4 };
 
 pub type Answer = Result<Reply, Rejection>;
 
 pub struct Shard {
-    pub engine: MemoryEngine,
+    pub engine: Arc<MemoryEngine>,
     pub descriptor: ShardDescriptor,
     /// Takes effect at the next leader change.
     pub settings: ObjectSettings,
@@ -50,10 +52,13 @@ impl Shard {
 
     pub fn with_range(range: PositionRange, seed: u64) -> Shard {
         let descriptor = ShardDescriptor { id: ShardId(1), range, ..ShardDescriptor::default() };
-        let settings = ObjectSettings { outcome_retention: Duration::from_millis(RETENTION_MS) };
+        let settings = ObjectSettings {
+            outcome_retention: Duration::from_millis(RETENTION_MS),
+            garbage_grace_period: Duration::from_millis(GRACE_PERIOD_MS),
+        };
         Shard {
             machine: ObjectMachine::new(&descriptor, &[], settings).unwrap(),
-            engine: MemoryEngine::new(seed),
+            engine: Arc::new(MemoryEngine::new(seed)),
             descriptor,
             settings,
             now: Now { monotonic: MonotonicTime(0), wall_ms: START_MS },
@@ -72,11 +77,12 @@ impl Shard {
 
     fn call_machine<T>(&mut self, call: impl FnOnce(&mut ObjectMachine, &mut MachineContext<'_>) -> T) -> T {
         let mut effects = MachineEffects::default();
+        let engine: Arc<dyn Engine> = self.engine.clone();
         let mut context = MachineContext {
             now: self.now,
             median_clock: self.median_clock,
             is_disk_full: self.is_disk_full,
-            engine: &self.engine,
+            engine: &engine,
             effects: &mut effects,
         };
         let result = call(&mut self.machine, &mut context);
@@ -122,7 +128,7 @@ impl Shard {
     }
 
     pub fn run_read_job(&mut self, index: usize) {
-        self.read_outputs.push(self.read_jobs.remove(index)(&self.engine).unwrap());
+        self.read_outputs.push(self.read_jobs.remove(index)(&*self.engine).unwrap());
     }
 
     pub fn deliver_read_output(&mut self, index: usize) {
@@ -244,6 +250,7 @@ pub fn build_write(key: &str, uuid: Uuid, condition: Condition, mutation: Mutati
         condition,
         mutation,
         version_base: 0,
+        is_versioned: false,
     })
 }
 

@@ -34,8 +34,15 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
         condition: Condition::None,
         mutation: Mutation::Put(content),
         version_base: 0,
+        is_versioned: false,
     };
-    let scan = ScanRequest { range, prefix_length: 0, delimiter: "/".into(), max_entries: 10 };
+    let scan = ScanRequest {
+        range,
+        prefix_length: 0,
+        delimiter: "/".into(),
+        max_entries: 10,
+        kind: Default::default(),
+    };
     vec![
         (Role::ReadOnly, RequestBody::Ping),
         (Role::ReadOnly, RequestBody::GetMap),
@@ -56,7 +63,12 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
         (Role::Administrator, to_shard(ShardRequest::StartVerification)),
         (
             Role::Administrator,
-            to_controller(ControlRequest::CreateBucket { name: name(), stripe_count: 1, creation_token: 1 }),
+            to_controller(ControlRequest::CreateBucket {
+                name: name(),
+                stripe_count: 1,
+                creation_token: 1,
+                options: Default::default(),
+            }),
         ),
         (
             Role::Administrator,

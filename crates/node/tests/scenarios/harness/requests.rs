@@ -37,6 +37,7 @@ impl Cluster {
             condition: Condition::None,
             version_base: 0,
             mutation: Mutation::Put(ObjectContent { size: value, ..ObjectContent::default() }),
+            is_versioned: false,
         }
     }
 

@@ -1,41 +1,55 @@
 //! Parses JSON request bodies into operations. The client validates names, keys and content.
 
-use std::collections::BTreeMap;
+mod objects;
+mod uploads;
+
 use std::time::Duration;
 
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use zonemeta_protocol::limits::{MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, validate_range};
-use zonemeta_protocol::{
-    Condition, DeleteObject, Error, HexBytes, ListObjects, Location, ObjectContent, Operation, PutObject,
-    RequestId,
-};
+use zonemeta_protocol::limits::{MAX_STRIPE_COUNT, validate_range};
+use zonemeta_protocol::{BucketOptions, Error, Operation, RequestId};
 
+use crate::Call;
 use crate::failure::truncate_text;
 
 pub const DEFAULT_TIMEOUT_MS: u64 = 5000;
 /// Bounds how long a request holds its memory.
 pub const MAX_TIMEOUT_MS: u64 = 600_000;
 
-type Parser = fn(&[u8]) -> Result<(Operation, Duration), Error>;
+type Parser = fn(&[u8]) -> Result<(Call, Duration), Error>;
 
-const PARSERS: [(&str, Parser); 10] = [
+const PARSERS: &[(&str, Parser)] = &[
     ("create_bucket", parse_body::<CreateBucketRequest>),
+    ("get_bucket", parse_body::<GetBucketRequest>),
     ("delete_bucket", parse_body::<DeleteBucketRequest>),
     ("list_buckets", parse_body::<ListBucketsRequest>),
-    ("put_object", parse_body::<PutObjectRequest>),
-    ("get_object", parse_body::<GetObjectRequest>),
-    ("delete_object", parse_body::<DeleteObjectRequest>),
-    ("list_objects", parse_body::<ListObjectsRequest>),
+    ("put_object", parse_body::<objects::PutObjectRequest>),
+    ("get_object", parse_body::<objects::GetObjectRequest>),
+    ("delete_object", parse_body::<objects::DeleteObjectRequest>),
+    ("list_objects", parse_body::<objects::ListObjectsRequest>),
+    ("list_versions", parse_body::<objects::ListVersionsRequest>),
+    ("relocate_object", parse_body::<objects::RelocateObjectRequest>),
+    ("import_object", parse_body::<objects::ImportObjectRequest>),
+    ("list_garbage", parse_body::<objects::ListGarbageRequest>),
+    ("acknowledge_garbage", parse_body::<objects::AcknowledgeGarbageRequest>),
+    ("batch_get_objects", parse_body::<objects::BatchGetRequest>),
+    ("batch_put_objects", parse_body::<objects::BatchPutRequest>),
+    ("batch_delete_objects", parse_body::<objects::BatchDeleteRequest>),
+    ("create_upload", parse_body::<uploads::CreateUploadRequest>),
+    ("put_part", parse_body::<uploads::PutPartRequest>),
+    ("complete_upload", parse_body::<uploads::CompleteUploadRequest>),
+    ("abort_upload", parse_body::<uploads::AbortUploadRequest>),
+    ("list_uploads", parse_body::<uploads::ListUploadsRequest>),
+    ("list_parts", parse_body::<uploads::ListPartsRequest>),
     ("get_outcome", parse_body::<GetOutcomeRequest>),
     ("locate_key", parse_body::<LocateKeyRequest>),
     ("get_status", parse_body::<GetStatusRequest>),
 ];
 
-/// Returns the operation called `name`, and its timeout.
-pub fn parse_request(name: &str, body: &[u8]) -> Result<(Operation, Duration), Error> {
+/// Parses the JSON body of the operation called `name`. Returns the call and its timeout.
+pub fn parse_request(name: &str, body: &[u8]) -> Result<(Call, Duration), Error> {
     let Some((_, parser)) = PARSERS.iter().find(|(candidate, _)| *candidate == name) else {
-        let names = PARSERS.map(|(name, _)| name).join(", ");
+        let names = PARSERS.iter().map(|(name, _)| *name).collect::<Vec<_>>().join(", ");
         return Err(Error::invalid_argument(format!(
             "operation is {:?}; expected one of {names}",
             truncate_text(name)
@@ -46,14 +60,14 @@ pub fn parse_request(name: &str, body: &[u8]) -> Result<(Operation, Duration), E
 
 trait RequestBody: DeserializeOwned {
     fn get_timeout_ms(&self) -> Option<u64>;
-    fn into_operation(self) -> Result<Operation, Error>;
+    fn into_call(self) -> Result<Call, Error>;
 }
 
-fn parse_body<T: RequestBody>(body: &[u8]) -> Result<(Operation, Duration), Error> {
+fn parse_body<T: RequestBody>(body: &[u8]) -> Result<(Call, Duration), Error> {
     let request: T = decode_object(body)?;
     let timeout_ms = request.get_timeout_ms().unwrap_or(DEFAULT_TIMEOUT_MS);
     validate_range("timeout_ms", timeout_ms, 1, MAX_TIMEOUT_MS)?;
-    Ok((request.into_operation()?, Duration::from_millis(timeout_ms)))
+    Ok((request.into_call()?, Duration::from_millis(timeout_ms)))
 }
 
 fn decode_object<T: DeserializeOwned>(body: &[u8]) -> Result<T, Error> {
@@ -89,96 +103,46 @@ fn describe_json_error(parameter: &str, error: &serde_json::Error) -> Error {
 /// field, because it is incompatible with `deny_unknown_fields`.
 macro_rules! define_request {
     ($name:ident { $($field:ident: $type:ty),* $(,)? } => $operation:expr) => {
-        #[derive(Deserialize)]
+        #[derive(serde::Deserialize)]
         #[serde(deny_unknown_fields)]
-        struct $name {
+        pub(super) struct $name {
             $($field: $type,)*
             timeout_ms: Option<u64>,
         }
 
-        impl RequestBody for $name {
+        impl $crate::request::RequestBody for $name {
             fn get_timeout_ms(&self) -> Option<u64> {
                 self.timeout_ms
             }
 
-            fn into_operation(self) -> Result<Operation, Error> {
+            fn into_call(self) -> Result<$crate::Call, zonemeta_protocol::Error> {
                 let $name { $($field,)* .. } = self;
-                Ok($operation)
+                Ok($operation.into())
             }
         }
     };
 }
+use define_request;
 
 define_request! {
-    CreateBucketRequest { bucket: String, stripe_count: Option<u64>, versioning: Option<bool> } => {
-        if versioning == Some(true) {
-            return Err(Error::invalid_argument("versioning is true; versioned buckets are not supported"));
-        }
+    CreateBucketRequest {
+        bucket: String,
+        stripe_count: Option<u64>,
+        versioning: Option<bool>,
+        version_floor: Option<u64>,
+    } => {
         let stripe_count = narrow_integer("stripe_count", stripe_count, 1, MAX_STRIPE_COUNT)?;
-        Operation::CreateBucket { bucket, stripe_count }
+        let options =
+            BucketOptions { versioning: versioning.unwrap_or(false), version_floor: version_floor.unwrap_or(0) };
+        Operation::CreateBucket { bucket, stripe_count, options }
     }
 }
+
+define_request! { GetBucketRequest { bucket: String } => Operation::GetBucket { bucket } }
 
 define_request! { DeleteBucketRequest { bucket: String } => Operation::DeleteBucket { bucket } }
 
 define_request! { ListBucketsRequest {} => Operation::ListBuckets }
-
-define_request! {
-    PutObjectRequest {
-        bucket: String,
-        key: String,
-        size: u64,
-        checksum: HexBytes,
-        locations: Vec<Location>,
-        metadata: Option<BTreeMap<String, String>>,
-        request_id: Option<RequestId>,
-        if_version: Option<u64>,
-        if_absent: Option<bool>,
-    } => {
-        let content = ObjectContent { size, checksum, locations, metadata: metadata.unwrap_or_default() };
-        let condition = build_condition(if_version, if_absent.unwrap_or(false))?;
-        Operation::PutObject(PutObject { bucket, key, content, condition, request_id })
-    }
-}
-
-define_request! {
-    GetObjectRequest { bucket: String, key: String, version: Option<u64> } => {
-        reject_version(version)?;
-        Operation::GetObject { bucket, key }
-    }
-}
-
-define_request! {
-    DeleteObjectRequest {
-        bucket: String,
-        key: String,
-        request_id: Option<RequestId>,
-        if_version: Option<u64>,
-        version: Option<u64>,
-    } => {
-        reject_version(version)?;
-        let condition = build_condition(if_version, false)?;
-        Operation::DeleteObject(DeleteObject { bucket, key, condition, request_id })
-    }
-}
-
-define_request! {
-    ListObjectsRequest {
-        bucket: String,
-        prefix: Option<String>,
-        delimiter: Option<String>,
-        start_after: Option<String>,
-        max_keys: Option<u64>,
-        continuation_token: Option<String>,
-    } => Operation::ListObjects(ListObjects {
-        bucket,
-        prefix: prefix.unwrap_or_default(),
-        delimiter: delimiter.unwrap_or_default(),
-        start_after: start_after.unwrap_or_default(),
-        max_keys: narrow_integer("max_keys", max_keys, 0, MAX_PAGE_ENTRIES)?,
-        continuation_token,
-    })
-}
 
 define_request! { GetOutcomeRequest { request_id: RequestId } => Operation::GetOutcome { request_id } }
 
@@ -198,22 +162,6 @@ fn narrow_integer<T: Into<u64> + TryFrom<u64>>(
     Ok(T::try_from(value).ok())
 }
 
-fn build_condition(if_version: Option<u64>, if_absent: bool) -> Result<Condition, Error> {
-    match (if_version, if_absent) {
-        (None, false) => Ok(Condition::None),
-        (None, true) => Ok(Condition::IfAbsent),
-        (Some(version), false) => Ok(Condition::IfVersion(version)),
-        (Some(version), true) => Err(Error::invalid_argument(format!(
-            "if_version is {version} and if_absent is true; expected at most one condition"
-        ))),
-    }
-}
-
-fn reject_version(version: Option<u64>) -> Result<(), Error> {
-    let Some(version) = version else { return Ok(()) };
-    Err(Error::invalid_argument(format!("version is {version}; addressing a version is not supported")))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -225,7 +173,7 @@ mod tests {
     #[test]
     fn parse_empty_body_with_default_timeout() {
         for body in ["", " \r\n", "{}", "\u{feff}{}", r#"{"timeout_ms": null}"#] {
-            let expected = (Operation::GetStatus, Duration::from_secs(5));
+            let expected = (Operation::GetStatus.into(), Duration::from_secs(5));
             assert_eq!(parse_request("get_status", body.as_bytes()), Ok(expected));
         }
     }

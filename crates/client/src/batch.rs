@@ -1,0 +1,71 @@
+//! Batches: independent operations with one deadline and a result each.
+
+use std::time::Instant;
+
+use tokio::sync::mpsc;
+use zonemeta_protocol::limits::{MAX_BATCH_ITEMS, validate_range};
+use zonemeta_protocol::{Error, ErrorCode, Operation, Output};
+
+use crate::routing::build_retry_later;
+use crate::{Client, Completion, Options};
+
+/// The size of a record is unknown until it arrives, so few gets run at once.
+const MAX_OUTSTANDING_GET_COUNT: usize = 128;
+/// Once the records of a batch have this size, its remaining gets fail with `retry_later`.
+const MAX_RECORD_BYTES: usize = 16 << 20;
+
+impl Client {
+    /// Runs up to 1,000 operations concurrently, in no defined order, and returns their results in request
+    /// order. A batch is not atomic.
+    pub async fn execute_batch(
+        &self,
+        operations: Vec<Operation>,
+        options: Options,
+    ) -> Result<Vec<Result<Output, Error>>, Error> {
+        validate_range("batch item count", operations.len(), 0, MAX_BATCH_ITEMS)?;
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let mut batch =
+            Batch { receiver, results: vec![None; operations.len()], outstanding_count: 0, record_bytes: 0 };
+        let start_time = Instant::now();
+        for (index, operation) in operations.into_iter().enumerate() {
+            let is_get = matches!(operation, Operation::GetObject { .. } | Operation::GetVersion { .. });
+            if is_get && batch.outstanding_count >= MAX_OUTSTANDING_GET_COUNT {
+                batch.receive_result().await;
+            }
+            if is_get && batch.record_bytes >= MAX_RECORD_BYTES {
+                let message =
+                    format!("the records of the batch reached the limit of {MAX_RECORD_BYTES} bytes");
+                batch.results[index] = Some(Err(build_retry_later(message, None)));
+                continue;
+            }
+            let timeout = options.timeout.saturating_sub(start_time.elapsed());
+            self.submit(operation, Options { timeout, ..options }, index as u64, &sender);
+            batch.outstanding_count += 1;
+        }
+        drop(sender);
+        while batch.outstanding_count > 0 && batch.receive_result().await {}
+        let build_error =
+            || Err(Error::new(ErrorCode::OutcomeUnknown, "the client's runtime stopped during the batch"));
+        Ok(batch.results.into_iter().map(|result| result.unwrap_or_else(build_error)).collect())
+    }
+}
+
+struct Batch {
+    receiver: mpsc::UnboundedReceiver<Completion>,
+    results: Vec<Option<Result<Output, Error>>>,
+    outstanding_count: usize,
+    record_bytes: usize,
+}
+
+impl Batch {
+    /// Returns false if no result can arrive any more.
+    async fn receive_result(&mut self) -> bool {
+        let Some(Completion { tag, result, .. }) = self.receiver.recv().await else { return false };
+        if let Ok(Output::Record(record)) = &result {
+            self.record_bytes += record.content.estimate_size_bytes();
+        }
+        self.results[tag as usize] = Some(result);
+        self.outstanding_count -= 1;
+        true
+    }
+}

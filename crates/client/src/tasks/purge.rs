@@ -1,0 +1,68 @@
+//! Removes a deleted bucket from the catalog once none of its stripes holds an outcome or garbage.
+
+use zonemeta_protocol::{
+    BucketInfo, ControlRequest, Output, PositionRange, Reply, ScanKind, ScanRequest, ShardRequest,
+};
+
+use super::{Context, Event, Step, build_protocol_error, expect_control_response};
+use crate::routing::{CallRequest, Failure};
+
+const CONTROLLER_TAG: u32 = u32::MAX;
+
+pub(crate) struct PurgeTask {
+    name: String,
+    bucket: BucketInfo,
+    /// The part of each stripe that is not checked yet. A call's tag is its stripe index.
+    ranges: Vec<PositionRange>,
+    unfinished_count: usize,
+    horizon_ms: u64,
+}
+
+impl PurgeTask {
+    pub fn new(name: String, bucket: BucketInfo) -> PurgeTask {
+        let ranges: Vec<_> = bucket.layout.iter_stripe_ranges().collect();
+        PurgeTask { name, bucket, unfinished_count: ranges.len(), ranges, horizon_ms: 0 }
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
+        let Event::CallFinished { tag, result } = event else {
+            (0..self.ranges.len()).for_each(|stripe_index| self.start_scan(context, stripe_index));
+            return Ok(None);
+        };
+        if tag == CONTROLLER_TAG {
+            return expect_control_response(result.reply).map(|_| Some(Output::Done));
+        }
+        let Reply::Remnants { has_rows, reached, horizon_ms } = result.reply.map_err(Failure::into_error)?
+        else {
+            return Err(build_protocol_error("Remnants"));
+        };
+        if has_rows {
+            return Ok(Some(Output::Done));
+        }
+        self.horizon_ms = self.horizon_ms.max(horizon_ms);
+        let range = &mut self.ranges[tag as usize];
+        if reached < range.end {
+            range.start = reached;
+            self.start_scan(context, tag as usize);
+            return Ok(None);
+        }
+        self.unfinished_count -= 1;
+        if self.unfinished_count == 0 {
+            let (name, bucket_id) = (self.name.clone(), self.bucket.layout.bucket_id);
+            let request = ControlRequest::PurgeBucket { name, bucket_id, horizon_ms: self.horizon_ms };
+            context.start_call(CONTROLLER_TAG, CallRequest::from_control(request));
+        }
+        Ok(None)
+    }
+
+    fn start_scan(&self, context: &mut Context, stripe_index: usize) {
+        let scan = ScanRequest {
+            range: self.ranges[stripe_index].clone(),
+            prefix_length: 0,
+            delimiter: String::new(),
+            max_entries: 1,
+            kind: ScanKind::Remnants,
+        };
+        context.start_call(stripe_index as u32, CallRequest::Positioned(ShardRequest::Scan(scan)));
+    }
+}

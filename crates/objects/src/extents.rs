@@ -1,0 +1,132 @@
+//! Subtracts referenced bytes from released locations (safety rule 13).
+
+use std::collections::BTreeMap;
+
+use zonemeta_protocol::{HexBytes, Location};
+
+/// Up to this many pairs of locations, comparing all is cheaper than building a set.
+const MAX_COMPARED_PAIR_COUNT: usize = 256;
+/// The end of a location without a length, which extends to the end of its blob.
+const BLOB_END: u64 = u64::MAX;
+
+/// Returns the start and the exclusive end. An empty location counts as one byte, so that it overlaps its copy.
+fn get_bounds(location: &Location) -> (u64, u64) {
+    let start = location.offset.unwrap_or(0);
+    (start, location.length.map_or(BLOB_END, |length| start.saturating_add(length.max(1))))
+}
+
+fn is_same_blob(left: &Location, right: &Location) -> bool {
+    left.volume_id == right.volume_id && left.blob_id == right.blob_id
+}
+
+/// A set of bytes. For each blob, it maps the start of each extent to its end. Extents are disjoint.
+#[derive(Default)]
+pub(crate) struct ExtentSet(BTreeMap<(u64, HexBytes), BTreeMap<u64, u64>>);
+
+impl<'a> FromIterator<&'a Location> for ExtentSet {
+    fn from_iter<I: IntoIterator<Item = &'a Location>>(locations: I) -> ExtentSet {
+        let mut set = ExtentSet::default();
+        locations.into_iter().for_each(|location| set.insert_location(location));
+        set
+    }
+}
+
+impl ExtentSet {
+    pub fn insert_location(&mut self, location: &Location) {
+        let (mut start, mut end) = get_bounds(location);
+        let extents = self.0.entry((location.volume_id, location.blob_id.clone())).or_default();
+        while let Some((&other_start, &other_end)) = extents.range(..end).next_back()
+            && other_end > start
+        {
+            extents.remove(&other_start);
+            (start, end) = (start.min(other_start), end.max(other_end));
+        }
+        extents.insert(start, end);
+    }
+
+    pub fn overlaps_location(&self, location: &Location) -> bool {
+        let (start, end) = get_bounds(location);
+        let extents = self.0.get(&(location.volume_id, location.blob_id.clone()));
+        extents.and_then(|extents| extents.range(..end).next_back()).is_some_and(|(_, &end)| end > start)
+    }
+
+    /// Removes the bytes of this set from `locations`. A location that shares none is unchanged. The others
+    /// are merged first, so the result has at most one more location for each extent of this set.
+    pub fn subtract_from(&self, locations: &mut Vec<Location>) {
+        let mut overlapping = ExtentSet::default();
+        for location in locations.extract_if(.., |location| self.overlaps_location(location)) {
+            overlapping.insert_location(&location);
+        }
+        for (blob, extents) in overlapping.0 {
+            for (start, end) in extents.into_iter().flat_map(|extent| list_gaps(&self.0[&blob], extent)) {
+                let (volume_id, blob_id) = blob.clone();
+                let length = (end != BLOB_END).then(|| end - start);
+                locations.push(Location { volume_id, blob_id, offset: Some(start), length });
+            }
+        }
+    }
+}
+
+/// Returns the parts of `start..end` that no extent covers.
+fn list_gaps(extents: &BTreeMap<u64, u64>, (start, end): (u64, u64)) -> Vec<(u64, u64)> {
+    let mut gaps = Vec::new();
+    let mut cursor = extents.range(..start).next_back().map_or(start, |(_, &end)| end.max(start));
+    for (&extent_start, &extent_end) in extents.range(start..end) {
+        gaps.extend((cursor < extent_start).then_some((cursor, extent_start)));
+        cursor = extent_end;
+    }
+    gaps.extend((cursor < end).then_some((cursor, end)));
+    gaps
+}
+
+/// Removes the bytes of `retained` from `released`.
+pub(crate) fn exclude_retained(released: &mut Vec<Location>, retained: &[Location]) {
+    let is_disjoint = released.len() * retained.len() <= MAX_COMPARED_PAIR_COUNT
+        && !released.iter().any(|left| retained.iter().any(|right| is_same_blob(left, right)));
+    if !is_disjoint {
+        ExtentSet::from_iter(retained).subtract_from(released);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::rngs::SmallRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    /// Above every offset of the test.
+    const BLOB_BYTES: u64 = 40;
+
+    fn draw_locations(random: &mut SmallRng) -> Vec<Location> {
+        let draw_location = |random: &mut SmallRng| Location {
+            volume_id: random.random_range(0..2),
+            blob_id: HexBytes::default(),
+            offset: random.random_bool(0.9).then(|| random.random_range(0..20)),
+            length: random.random_bool(0.9).then(|| random.random_range(1..10)),
+        };
+        (0..random.random_range(0..6)).map(|_| draw_location(random)).collect()
+    }
+
+    fn list_bytes(locations: &[Location]) -> BTreeSet<(u64, u64)> {
+        let bounds = locations.iter().map(|location| (location.volume_id, get_bounds(location)));
+        bounds
+            .flat_map(|(id, (start, end))| (start..end.min(BLOB_BYTES)).map(move |byte| (id, byte)))
+            .collect()
+    }
+
+    #[test]
+    fn release_exactly_the_bytes_that_are_not_retained() {
+        let mut random = SmallRng::seed_from_u64(0);
+        for _ in 0..20_000 {
+            let (released, retained) = (draw_locations(&mut random), draw_locations(&mut random));
+            let mut garbage = released.clone();
+            exclude_retained(&mut garbage, &retained);
+            let expected = &list_bytes(&released) - &list_bytes(&retained);
+            assert_eq!(list_bytes(&garbage), expected, "released={released:?} retained={retained:?}");
+            assert!(garbage.len() <= released.len() + retained.len());
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! The rows beyond the record and the outcome that a write needs. Puts and deletes need none.
+
+use bytes::Bytes;
+use zonemeta_protocol::limits::MAX_PART_COUNT;
+use zonemeta_protocol::{
+    ImportedVersion, Mutation, Part, Position, Relocation, WriteOutcome, codec, get_uuid_time_ms,
+};
+use zonemeta_storage::{RowReader, StorageResult};
+
+use crate::lookup::KeyWrite;
+use crate::rows::{self, OUTCOME_FAMILY, UploadRow};
+use crate::upload_reads::read_parts;
+
+#[derive(Default)]
+pub(crate) struct RelatedRows {
+    /// The history row of the version that the write names.
+    pub version: Option<Bytes>,
+    /// Up to two history rows, newest first.
+    pub newest_versions: Vec<Bytes>,
+    pub upload: Option<UploadRow>,
+    /// By part number: the part that the write replaces, or all parts if it ends the upload.
+    pub parts: Vec<Part>,
+    /// Whether a recorded outcome shows that a delete of the key is newer than an import.
+    pub has_newer_delete: bool,
+}
+
+impl RelatedRows {
+    pub fn is_needed(mutation: &Mutation) -> bool {
+        !matches!(mutation, Mutation::Put(_) | Mutation::Delete | Mutation::CreateUpload { .. })
+    }
+
+    /// Requires that the key has no unapplied write.
+    pub fn read_rows(
+        reader: &dyn RowReader,
+        position: &Position,
+        write: &KeyWrite,
+        has_record: bool,
+    ) -> StorageResult<RelatedRows> {
+        let mut related = RelatedRows::default();
+        match &write.mutation {
+            Mutation::DeleteVersion { version } if write.is_versioned => {
+                related.version = reader.get(&rows::encode_version_key(position, *version))?;
+                related.newest_versions = rows::read_newest_versions(reader, position, 2)?;
+            }
+            Mutation::Relocate(Relocation { version: Some(version), .. }) if write.is_versioned => {
+                related.version = reader.get(&rows::encode_version_key(position, *version))?;
+            }
+            Mutation::Import(import) if write.is_versioned => {
+                related.version = reader.get(&rows::encode_version_key(position, import.record.version))?;
+                related.newest_versions =
+                    rows::read_newest_versions(reader, position, usize::from(!has_record))?;
+            }
+            Mutation::Import(import) if !has_record => {
+                related.has_newer_delete = has_newer_delete(reader, position, import)?;
+            }
+            Mutation::PutPart { upload_id, part } => {
+                related.upload = read_upload(reader, position, *upload_id)?;
+                let replaced = reader.get(&rows::encode_part_key(position, *upload_id, part.part_number))?;
+                related.parts.extend(replaced.as_deref().map(rows::decode_part).transpose()?);
+            }
+            Mutation::CompleteUpload(completion) => {
+                related.read_whole_upload(reader, position, completion.upload_id)?
+            }
+            Mutation::AbortUpload { upload_id } => related.read_whole_upload(reader, position, *upload_id)?,
+            _ => {}
+        }
+        Ok(related)
+    }
+
+    fn read_whole_upload(
+        &mut self,
+        reader: &dyn RowReader,
+        position: &Position,
+        upload_id: u64,
+    ) -> StorageResult<()> {
+        self.upload = read_upload(reader, position, upload_id)?;
+        self.parts =
+            read_parts(reader, position, upload_id, 0, MAX_PART_COUNT as usize)?.unwrap_or_default().parts;
+        Ok(())
+    }
+}
+
+fn read_upload(
+    reader: &dyn RowReader,
+    position: &Position,
+    upload_id: u64,
+) -> StorageResult<Option<UploadRow>> {
+    let value = reader.get(&rows::encode_upload_key(position, upload_id))?;
+    Ok(value.as_deref().map(codec::decode).transpose()?)
+}
+
+/// The key is absent, so a delete is the last of the writes that changed its record. An unversioned bucket
+/// keeps no other trace of it.
+fn has_newer_delete(
+    reader: &dyn RowReader,
+    position: &Position,
+    import: &ImportedVersion,
+) -> StorageResult<bool> {
+    let mut is_found = false;
+    rows::visit_key_rows(reader, OUTCOME_FAMILY, position, |key, value| {
+        let time_ms = get_uuid_time_ms(rows::decode_outcome_key_uuid(key)?);
+        is_found = matches!(rows::decode_outcome(value)?.outcome, WriteOutcome::Committed { version, revision: 1.. }
+            if version >= import.record.version || time_ms >= import.record.modified_at.0);
+        Ok(!is_found)
+    })?;
+    Ok(is_found)
+}

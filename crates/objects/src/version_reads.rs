@@ -1,0 +1,106 @@
+//! Reads of versions. A write moves a version between two families, so each read needs a snapshot.
+
+use zonemeta_protocol::{
+    EncodedRecord, ListEntry, ObjectContent, ObjectVersion, Position, Record, ScanRequest, ScanResponse,
+    decode_key, encode_key,
+};
+use zonemeta_storage::{RowReader, StorageResult};
+
+use crate::rows::{self, RECORD_FAMILY, RecordRow, VERSION_FAMILY};
+use crate::scan::{find_common_prefix_length, scan_family};
+
+/// Returns `None` for a delete marker.
+pub(crate) fn read_version(
+    reader: &dyn RowReader,
+    position: &Position,
+    version: u64,
+) -> StorageResult<Option<EncodedRecord>> {
+    for key in
+        [rows::encode_position_key(RECORD_FAMILY, position), rows::encode_version_key(position, version)]
+    {
+        let Some(value) = reader.get(&key)? else { continue };
+        let row = RecordRow::decode(&value)?;
+        if row.stamp.version == version && !row.is_delete_marker() {
+            return rows::slice_record(value).map(Some);
+        }
+    }
+    Ok(None)
+}
+
+/// Merges the current records and the history, up to the lower of the bounds that their scans reach.
+pub(crate) fn scan_versions(
+    reader: &dyn RowReader,
+    request: &ScanRequest,
+    shard_end: &Position,
+    include_content: bool,
+) -> StorageResult<ScanResponse> {
+    let build_entry =
+        |key, _: &[u8], value: &[u8]| build_version_entry(key, value, include_content).map(Some);
+    let current = scan_family(reader, RECORD_FAMILY, request, shard_end, build_entry)?;
+    let history = scan_family(reader, VERSION_FAMILY, request, shard_end, build_entry)?;
+    let mut entries = read_leading_entries(reader, request, include_content)?;
+    entries.extend(current.entries.into_iter().chain(history.entries));
+    entries.sort_by(|left, right| left.get_order().cmp(&right.get_order()));
+    entries.dedup_by(|left, right| left.get_order() == right.get_order());
+    for key_entries in entries.chunk_by_mut(|left, right| left.get_key() == right.get_key()) {
+        if let ListEntry::Version(version) = &mut key_entries[0] {
+            version.is_latest = true;
+        }
+    }
+    let mut reached = current.reached.min(history.reached);
+    let (slot, bucket_id, start) =
+        request.range.start.split().expect("validation rejects truncated positions");
+    let build_position = |bound: &[u8]| Position::new(slot, bucket_id, bound);
+    entries.retain(|entry| {
+        let bound = entry.build_start();
+        (entry.get_suffix().is_none() || start <= &bound[..]) && build_position(&bound) < reached
+    });
+    if let Some(ListEntry::CommonPrefix(prefix)) = entries.last() {
+        let prefix_end = build_position(&[&encode_key(prefix)[..], &[0xFF]].concat());
+        reached = reached.max(prefix_end).min(request.range.end.clone());
+    }
+    Ok(ScanResponse { entries, reached })
+}
+
+/// For a scan that starts within the versions of a key, returns the key's newest version. The row of a current
+/// record precedes the start even if its version does not, and only the newest version is the latest.
+fn read_leading_entries(
+    reader: &dyn RowReader,
+    request: &ScanRequest,
+    include_content: bool,
+) -> StorageResult<Vec<ListEntry>> {
+    let (slot, bucket_id, start) =
+        request.range.start.split().expect("validation rejects truncated positions");
+    let key = start.iter().position(|&byte| byte == 0).and_then(|length| decode_key(&start[..length]));
+    let Some(key) = key else { return Ok(Vec::new()) };
+    let position = Position::new(slot, bucket_id, &encode_key(&key));
+    let value = match reader.get(&rows::encode_position_key(RECORD_FAMILY, &position))? {
+        None => rows::read_newest_versions(reader, &position, 1)?.pop(),
+        record => record,
+    };
+    let entries = value.map(|value| match find_common_prefix_length(request, &key) {
+        Some(length) => Ok(ListEntry::CommonPrefix(key[..length].to_owned())),
+        None => build_version_entry(key, &value, include_content),
+    });
+    entries.into_iter().collect()
+}
+
+fn build_version_entry(key: String, value: &[u8], include_content: bool) -> StorageResult<ListEntry> {
+    let row = RecordRow::decode(value)?;
+    let content = if row.is_delete_marker() {
+        ObjectContent::default()
+    } else if include_content {
+        row.decode_content()?
+    } else {
+        let (size, checksum) = row.decode_size_and_checksum()?;
+        ObjectContent { size, checksum, ..ObjectContent::default() }
+    };
+    let rows::RecordStamp { version, revision, modified_at } = row.stamp;
+    Ok(ListEntry::Version(Box::new(ObjectVersion {
+        key,
+        is_latest: false,
+        is_delete_marker: row.is_delete_marker(),
+        has_content: include_content,
+        record: Record { version, revision, modified_at, content },
+    })))
+}
