@@ -55,7 +55,8 @@ pub struct PlannerSettings {
     /// The most concurrent copies that a node sends, and the most that it receives. 0 pauses all copying.
     pub max_copies_per_node: u32,
     pub max_shard_size_bytes: u64,
-    /// Load causes no change while the busiest node's is below this, in lookups per second and core.
+    /// In lookups per second and core. A node below it causes no split, and a cluster whose mean is below
+    /// it is balanced mostly by shard count.
     pub min_balanced_load: u32,
     /// Bounds the size of a plan, and therefore of the map's deltas.
     pub max_changes_per_round: usize,
@@ -66,9 +67,9 @@ impl Default for PlannerSettings {
         Self {
             node_repair_delay: Duration::from_secs(5 * 60),
             zone_repair_delay: Duration::from_secs(15 * 60),
-            max_copies_per_node: 2,
+            max_copies_per_node: 4,
             max_shard_size_bytes: 4 << 30,
-            min_balanced_load: 2_000,
+            min_balanced_load: 1_000,
             max_changes_per_round: 2_000,
         }
     }

@@ -1,22 +1,25 @@
-//! Shard placement from the cluster topology.
+//! Shard placement as pure functions. docs/placement.md states the rules.
 //!
-//! A plan is a pure function of the node list. It is built in three steps: `copysets` chooses each shard's
-//! voters, `leaders` orders them, and `slots` chooses each shard's range.
+//! [`plan_initial_map`] has three steps: `copysets` chooses each shard's voters, `leaders` orders them, and
+//! `slots` chooses each shard's range. [`plan_changes`] then adapts the map to load, failures and operators.
 
 mod assignment;
 mod copysets;
 mod input;
 mod leaders;
+mod planner;
 mod slots;
+mod work;
 mod zones;
 
 use zonemeta_protocol::limits::validate_range;
 use zonemeta_protocol::{
-    Blocker, ClusterId, ClusterMap, Error, NodeId, NodeInfo, PlannedChange, PositionRange, SLOT_COUNT,
-    ShardDescriptor, ShardId,
+    ClusterId, ClusterMap, Error, NodeInfo, PositionRange, SLOT_COUNT, ShardDescriptor, ShardId,
 };
 
 pub use input::*;
+pub use planner::{find_blockers, plan_changes};
+pub use work::{compute_leader_work, compute_replica_work};
 pub use zones::validate_nodes;
 
 const ZONE_COUNT: usize = 3;
@@ -55,14 +58,4 @@ pub fn plan_initial_map(
         .collect();
     let controller = describe_shard(ShardId::CONTROLLER, PositionRange::default(), copysets[0]);
     Ok(ClusterMap { cluster_id, version: 1, nodes, controller, shards })
-}
-
-/// Returns the next changes, most urgent first. Not implemented yet: the plan is empty.
-pub fn plan_changes(_input: &PlannerInput) -> Vec<PlannedChange> {
-    Vec::new()
-}
-
-/// Returns what keeps `node_ids` from reaching their modes in `input`. Not implemented yet.
-pub fn find_blockers(_input: &PlannerInput, _node_ids: &[NodeId]) -> Vec<Blocker> {
-    Vec::new()
 }

@@ -1,0 +1,76 @@
+//! Explains why a drain or a decommission cannot finish.
+
+use std::collections::BTreeMap;
+
+use zonemeta_protocol::{Blocker, BlockerCause, NodeId, NodeMode};
+
+use super::cluster::{Cluster, Shard};
+use super::repair::iter_zone_targets;
+use super::replicas::Replicas;
+use crate::PlannerInput;
+
+/// Returns what keeps `node_ids` from reaching their modes in `input`, by node and cause. For a dry run,
+/// set the modes first. Active and unknown nodes have no blockers.
+pub fn find_blockers(input: &PlannerInput, node_ids: &[NodeId]) -> Vec<Blocker> {
+    let Some(cluster) = Cluster::new(input) else { return Vec::new() };
+    let mut replicas = Replicas::new(&cluster);
+    let mut is_selected = vec![false; cluster.nodes.len()];
+    node_ids
+        .iter()
+        .filter_map(|&node_id| cluster.find_node(node_id))
+        .for_each(|node| is_selected[node] = true);
+    let mut blockers = BTreeMap::new();
+    for shard in &cluster.shards {
+        for node in shard.voters.into_iter().filter(|&node| is_selected[node]) {
+            let cause = match cluster.nodes[node].state.mode {
+                NodeMode::Active => None,
+                NodeMode::Drained => find_drain_blocker(&cluster, shard, node),
+                NodeMode::Decommissioning => find_move_blocker(&cluster, &mut replicas, shard, node),
+            };
+            if let Some(cause) = cause {
+                let (node_id, shard_id) = (cluster.nodes[node].id, shard.descriptor.id);
+                let first = Blocker { node_id, cause, shard_count: 0, shard_id };
+                blockers.entry((node_id, cause)).or_insert(first).shard_count += 1;
+            }
+        }
+    }
+    blockers.into_values().collect()
+}
+
+/// A drained node is about to stop, so the other voters must form a quorum without it.
+fn find_drain_blocker(cluster: &Cluster, shard: &Shard, node: usize) -> Option<BlockerCause> {
+    let mut others =
+        shard.voters.into_iter().filter(|&voter| voter != node).map(|voter| &cluster.nodes[voter]);
+    if !cluster.has_quorum(shard) {
+        Some(BlockerCause::NoQuorum)
+    } else if others.clone().all(|other| other.is_drained() || !other.is_live()) {
+        Some(BlockerCause::NoOtherLeader)
+    } else {
+        others.any(|other| other.is_drained() || !other.is_live()).then_some(BlockerCause::NeededForQuorum)
+    }
+}
+
+/// Reserves the replica's space on a target, so that the replicas of a node must fit together.
+fn find_move_blocker(
+    cluster: &Cluster,
+    replicas: &mut Replicas,
+    shard: &Shard,
+    node: usize,
+) -> Option<BlockerCause> {
+    let zone = cluster.zones[cluster.nodes[node].zone].iter().map(|&member| &cluster.nodes[member]);
+    let mut active_nodes = zone.filter(|member| member.state.mode == NodeMode::Active).peekable();
+    if !cluster.has_quorum(shard) {
+        return Some(BlockerCause::NoQuorum);
+    } else if !shard.future_voters.contains(&node) {
+        return None;
+    } else if active_nodes.peek().is_none() {
+        return Some(BlockerCause::LastNodeOfZone);
+    } else if !active_nodes.any(|member| member.is_live()) {
+        return Some(BlockerCause::NoLiveTarget);
+    }
+    let Some(target) = iter_zone_targets(cluster, replicas, shard, node).next() else {
+        return Some(BlockerCause::NoDiskSpace);
+    };
+    replicas.reserve_space(shard, target);
+    (cluster.settings.max_copies_per_node == 0).then_some(BlockerCause::RepairPaused)
+}

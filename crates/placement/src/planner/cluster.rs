@@ -1,0 +1,235 @@
+//! The planner's input, indexed. Throughout the planner, `node` is an index into `Cluster::nodes`.
+
+use std::time::Duration;
+
+use zonemeta_protocol::{ClusterMap, NodeId, NodeMode, ShardDescriptor, ShardId, ShardLoad};
+
+use super::divide_or_zero;
+use crate::work::{compute_leader_work, compute_replica_work};
+use crate::{NodeHealth, NodeState, PlannerInput, PlannerSettings, Voters, ZONE_COUNT, zones};
+
+/// After a zone returns, rates include the clients' backlog and disks are busy with catch-up.
+const ZONE_SETTLING_DELAY: Duration = Duration::from_secs(30);
+/// Rebalancing needs all measurements, but for one in this many shards.
+const SHARDS_PER_MISSING_LOAD: usize = 500;
+
+pub struct Node {
+    pub id: NodeId,
+    pub zone: usize,
+    pub state: NodeState,
+    pub cores: f64,
+    /// Whether its replicas must move.
+    pub is_leaving: bool,
+    /// The shards that have a voter here once pending moves are complete.
+    pub shards: Vec<usize>,
+}
+
+impl Node {
+    pub fn is_live(&self) -> bool {
+        matches!(self.state.health, NodeHealth::Live | NodeHealth::Recovered(_))
+    }
+
+    pub fn is_live_for(&self, delay: Duration) -> bool {
+        match self.state.health {
+            NodeHealth::Recovered(duration) => duration >= delay,
+            health => health == NodeHealth::Live,
+        }
+    }
+
+    pub fn is_down_for(&self, delay: Duration) -> bool {
+        matches!(self.state.health, NodeHealth::Down(duration) if duration >= delay)
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.state.mode == NodeMode::Drained
+    }
+
+    /// Whether it has a share of the cluster's load. A short outage does not change that.
+    pub fn is_active(&self) -> bool {
+        !self.is_drained() && !self.is_leaving
+    }
+
+    pub fn is_available(&self) -> bool {
+        self.is_active() && self.is_live()
+    }
+}
+
+pub struct Shard<'a> {
+    pub descriptor: &'a ShardDescriptor,
+    pub load: Option<ShardLoad>,
+    /// In order of preference.
+    pub voters: Voters,
+    /// `voters` once the pending move is complete.
+    pub future_voters: Voters,
+    /// The work that the leader does on top of `replica_work`.
+    pub leader_work: f64,
+    pub replica_work: f64,
+}
+
+impl Shard<'_> {
+    pub fn is_controller(&self) -> bool {
+        self.descriptor.id == ShardId::CONTROLLER
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        self.load.map_or(0, |load| load.size_bytes)
+    }
+
+    /// Returns the work of all replicas, without padding.
+    pub fn compute_measured_work(&self) -> f64 {
+        self.load.map_or(0.0, |load| compute_leader_work(&load)) + ZONE_COUNT as f64 * self.replica_work
+    }
+
+    pub fn compute_total_work(&self) -> f64 {
+        self.leader_work + ZONE_COUNT as f64 * self.replica_work
+    }
+}
+
+pub struct Cluster<'a> {
+    map: &'a ClusterMap,
+    pub settings: PlannerSettings,
+    pub nodes: Vec<Node>,
+    pub zones: Vec<Vec<usize>>,
+    /// The controller group, then the object shards.
+    pub shards: Vec<Shard<'a>>,
+    /// The mean work of an active node, padding included.
+    pub mean_node_work: f64,
+    /// From 0 to 1: how much of the work is padding. Below `min_balanced_load` each shard's work is padded
+    /// equally, so that a lightly loaded cluster is balanced by shard count.
+    pub padding_share: f64,
+}
+
+impl<'a> Cluster<'a> {
+    /// Returns `None` for a registry that does not span three zones.
+    pub fn new(input: &'a PlannerInput) -> Option<Self> {
+        let zones = zones::group_by_zone(&input.map.nodes);
+        if zones.len() != ZONE_COUNT {
+            return None;
+        }
+        let mut cluster = Cluster {
+            map: &input.map,
+            settings: input.settings,
+            nodes: build_nodes(input, &zones),
+            zones,
+            shards: Vec::with_capacity(input.map.shards.len() + 1),
+            mean_node_work: 0.0,
+            padding_share: 0.0,
+        };
+        for descriptor in input.map.iter_groups() {
+            let load = input.loads.get(&descriptor.id).copied().filter(|_| descriptor.generation > 0);
+            cluster.add_shard(descriptor, load);
+        }
+        cluster.pad_work();
+        Some(cluster)
+    }
+
+    pub fn find_node(&self, node_id: NodeId) -> Option<usize> {
+        // IDs are usually consecutive from 1.
+        let guess = usize::from(node_id.0).wrapping_sub(1);
+        if self.map.nodes.get(guess).is_some_and(|node| node.id == node_id) {
+            return Some(guess);
+        }
+        self.map.nodes.binary_search_by_key(&node_id, |node| node.id).ok()
+    }
+
+    /// Returns `None` unless `node_ids` are one registered node of each zone.
+    fn find_voters(&self, node_ids: &[NodeId]) -> Option<Voters> {
+        let &[first, second, third] = node_ids else { return None };
+        let voters = [self.find_node(first)?, self.find_node(second)?, self.find_node(third)?];
+        let [a, b, c] = voters.map(|node| self.nodes[node].zone);
+        (a != b && b != c && a != c).then_some(voters)
+    }
+
+    fn add_shard(&mut self, descriptor: &'a ShardDescriptor, load: Option<ShardLoad>) {
+        let Some(voters) = self.find_voters(&descriptor.nodes) else { return };
+        let mut future_voters = voters;
+        if let Some(pending) = descriptor.pending_move
+            && let Some(index) = descriptor.nodes.iter().position(|&id| id == pending.from)
+            && let Some(target) = self.find_node(pending.to)
+            && self.nodes[target].zone == self.nodes[voters[index]].zone
+        {
+            future_voters[index] = target;
+        }
+        future_voters.iter().for_each(|&node| self.nodes[node].shards.push(self.shards.len()));
+        let rates = load.unwrap_or_default();
+        let (leader_work, replica_work) = (compute_leader_work(&rates), compute_replica_work(&rates));
+        self.shards.push(Shard { descriptor, load, voters, future_voters, leader_work, replica_work });
+    }
+
+    fn pad_work(&mut self) {
+        let active_nodes = || self.nodes.iter().filter(|node| node.is_active());
+        let min_work = active_nodes().map(|node| node.cores).sum::<f64>()
+            * f64::from(self.settings.min_balanced_load.max(1));
+        let measured_work: f64 = self.shards.iter().map(Shard::compute_measured_work).sum();
+        let total_work = measured_work.max(min_work);
+        self.mean_node_work = divide_or_zero(total_work, active_nodes().count() as f64);
+        self.padding_share = divide_or_zero(total_work - measured_work, total_work);
+        let padding = divide_or_zero(total_work - measured_work, self.map.shards.len() as f64);
+        for shard in self.shards.iter_mut().filter(|shard| !shard.is_controller()) {
+            shard.leader_work += padding;
+        }
+    }
+
+    pub fn count_live_voters(&self, shard: &Shard) -> usize {
+        shard.voters.iter().filter(|&&node| self.nodes[node].is_live()).count()
+    }
+
+    pub fn has_quorum(&self, shard: &Shard) -> bool {
+        self.count_live_voters(shard) > ZONE_COUNT / 2
+    }
+
+    /// Returns the presumed leader, which sends the shard's snapshots.
+    pub fn find_sender(&self, shard: &Shard) -> Option<usize> {
+        shard.voters.into_iter().find(|&node| self.nodes[node].is_live()).filter(|_| self.has_quorum(shard))
+    }
+
+    /// Whether a change that is not a repair may touch `shard`.
+    pub fn is_stable(&self, shard: &Shard) -> bool {
+        shard.load.is_some()
+            && !shard.is_controller()
+            && shard.descriptor.pending_move.is_none()
+            && shard.voters.iter().all(|&node| self.nodes[node].is_live() && !self.nodes[node].is_leaving)
+    }
+
+    /// Whether the measurements describe a lasting state.
+    pub fn can_rebalance(&self) -> bool {
+        let is_zone_down =
+            |zone: &Vec<usize>| self.is_majority(zone, |node| !node.is_live_for(ZONE_SETTLING_DELAY));
+        let all_nodes = self.zones.concat();
+        let is_missing =
+            |shard: &&Shard| shard.load.is_none() && !shard.is_controller() && self.has_quorum(shard);
+        !self.zones.iter().any(is_zone_down)
+            && !self.is_majority(&all_nodes, |node| node.state.is_overloaded)
+            && self.shards.iter().filter(is_missing).count() <= self.shards.len() / SHARDS_PER_MISSING_LOAD
+    }
+
+    /// Whether `predicate` holds for most of those `nodes` that have a replica or are live.
+    fn is_majority(&self, nodes: &[usize], predicate: impl Fn(&Node) -> bool) -> bool {
+        let nodes = nodes.iter().map(|&node| &self.nodes[node]);
+        let nodes = nodes.filter(|node| !node.shards.is_empty() || node.is_live());
+        2 * nodes.clone().filter(|node| predicate(node)).count() > nodes.count()
+    }
+}
+
+fn build_nodes(input: &PlannerInput, zones: &[Vec<usize>]) -> Vec<Node> {
+    let get_state = |id: &NodeId| input.nodes.get(id).copied().unwrap_or_default();
+    let core_counts = input.map.nodes.iter().map(|node| get_state(&node.id).core_count);
+    let core_counts = core_counts.filter(|&count| count > 0).map(f64::from);
+    let mean_cores = divide_or_zero(core_counts.clone().sum(), core_counts.count() as f64).max(1.0);
+    let build_node = |id: NodeId| {
+        let state = get_state(&id);
+        let cores = if state.core_count > 0 { f64::from(state.core_count) } else { mean_cores };
+        let mut node = Node { id, zone: 0, state, cores, is_leaving: false, shards: Vec::new() };
+        node.is_leaving = match state.mode {
+            NodeMode::Active => node.is_down_for(input.settings.node_repair_delay),
+            NodeMode::Drained => false,
+            NodeMode::Decommissioning => true,
+        };
+        node
+    };
+    let mut nodes: Vec<Node> = input.map.nodes.iter().map(|node| build_node(node.id)).collect();
+    for (zone, members) in zones.iter().enumerate() {
+        members.iter().for_each(|&node| nodes[node].zone = zone);
+    }
+    nodes
+}

@@ -1,0 +1,104 @@
+//! Places a shard's third copy in a surviving zone while its own zone has no node for it.
+
+use rustc_hash::FxHashSet;
+use zonemeta_protocol::{ChangeReason, NodeMode, ShardChange};
+
+use super::cluster::{Cluster, Shard};
+use super::divide_or_zero;
+use super::plan::Plan;
+use super::repair::is_target_lost;
+use super::replicas::Replicas;
+use crate::ZONE_COUNT;
+
+/// A target takes this much more than its share of the extra copies before another one gains a peer.
+const NEW_PEER_PRICE: f64 = 0.3;
+
+pub fn drop_extra_copies(cluster: &Cluster, plan: &mut Plan) {
+    for (shard_index, shard) in cluster.shards.iter().enumerate() {
+        let (Some(node_id), Some(load)) = (shard.descriptor.extra_copy, shard.load) else { continue };
+        let is_lost = cluster.find_node(node_id).map(|node| &cluster.nodes[node]).is_none_or(|node| {
+            if load.is_extra_copy_complete { node.is_leaving } else { is_target_lost(node) }
+        });
+        let change = ShardChange::SetExtraCopy(None);
+        if load.are_voters_caught_up && cluster.count_live_voters(shard) == ZONE_COUNT {
+            plan.add_change(shard_index, change, ChangeReason::ZoneReturned);
+        } else if is_lost {
+            let is_decommissioning = cluster
+                .find_node(node_id)
+                .is_some_and(|node| cluster.nodes[node].state.mode == NodeMode::Decommissioning);
+            let reason =
+                if is_decommissioning { ChangeReason::Decommission } else { ChangeReason::TargetUnavailable };
+            plan.add_change(shard_index, change, reason);
+        }
+    }
+}
+
+pub struct ExtraCopies<'a> {
+    cluster: &'a Cluster<'a>,
+    /// By node.
+    counts: Vec<u32>,
+    /// Each holder of an extra copy, paired with each voter of that shard.
+    pairs: FxHashSet<(usize, usize)>,
+    /// The extra copies per core once every shard has one.
+    share_per_core: f64,
+}
+
+impl<'a> ExtraCopies<'a> {
+    pub fn new(cluster: &'a Cluster<'a>) -> Self {
+        let cores = cluster.nodes.iter().filter(|node| node.is_available()).map(|node| node.cores).sum();
+        let mut copies = ExtraCopies {
+            cluster,
+            counts: vec![0; cluster.nodes.len()],
+            pairs: FxHashSet::default(),
+            share_per_core: divide_or_zero(cluster.shards.len() as f64, cores),
+        };
+        for shard in &cluster.shards {
+            if let Some(node) = shard.descriptor.extra_copy.and_then(|node_id| cluster.find_node(node_id)) {
+                copies.record_copy(shard, node);
+            }
+        }
+        copies
+    }
+
+    fn record_copy(&mut self, shard: &Shard, node: usize) {
+        self.counts[node] += 1;
+        self.pairs.extend(shard.voters.map(|voter| (node, voter)));
+    }
+
+    pub fn add_extra_copy(&mut self, shard_index: usize, replicas: &mut Replicas, plan: &mut Plan) {
+        let shard = &self.cluster.shards[shard_index];
+        if shard.descriptor.extra_copy.is_none()
+            && plan.can_send(shard_index)
+            && let Some(target) = self.choose_target(shard, replicas)
+            && plan.can_receive(target)
+        {
+            self.record_copy(shard, target);
+            replicas.reserve_space(shard, target);
+            let change = ShardChange::SetExtraCopy(Some(self.cluster.nodes[target].id));
+            plan.add_copy(shard_index, target, change, ChangeReason::ZoneDown);
+        }
+    }
+
+    /// Prefers a peer of one surviving voter, which is in the zone of the other.
+    fn choose_target(&self, shard: &Shard, replicas: &Replicas) -> Option<usize> {
+        let nodes = &self.cluster.nodes;
+        let survivors = shard.voters.into_iter().filter(|&voter| nodes[voter].is_live());
+        let is_eligible = |&node: &usize| {
+            replicas.can_hold(shard, node)
+                && !shard.voters.contains(&node)
+                && survivors.clone().any(|voter| nodes[voter].zone == nodes[node].zone)
+        };
+        let compute_cost = |node: usize| {
+            let new_peer_count =
+                survivors.clone().filter(|&voter| !self.pairs.contains(&(node, voter))).count();
+            f64::from(self.counts[node]) / (self.share_per_core * nodes[node].cores)
+                + NEW_PEER_PRICE * new_peer_count as f64
+        };
+        let compare_costs = |a: &usize, b: &usize| compute_cost(*a).total_cmp(&compute_cost(*b));
+        let peers = survivors
+            .clone()
+            .flat_map(|voter| (0..ZONE_COUNT).flat_map(move |zone| replicas.peers.iter_peers(voter, zone)));
+        let best_peer = peers.filter(is_eligible).min_by(compare_costs);
+        best_peer.or_else(|| (0..nodes.len()).filter(is_eligible).min_by(compare_costs))
+    }
+}

@@ -1,0 +1,60 @@
+//! Plans the next changes to a running cluster. docs/placement.md states the rules.
+//!
+//! The planner keeps no state. It treats every pending move as complete, and derives node loads from shard
+//! loads and preference orders, never from who leads now, so a failover does not look like an imbalance.
+
+mod blockers;
+mod cluster;
+mod extra_copies;
+mod leader_loads;
+mod moves;
+mod peers;
+mod plan;
+mod preferences;
+mod repair;
+mod replicas;
+mod splits;
+
+use zonemeta_protocol::PlannedChange;
+
+pub use blockers::find_blockers;
+
+use crate::PlannerInput;
+use cluster::Cluster;
+use leader_loads::LeaderLoads;
+use plan::Plan;
+use replicas::Replicas;
+
+/// Returns the next changes, most urgent first.
+pub fn plan_changes(input: &PlannerInput) -> Vec<PlannedChange> {
+    let Some(cluster) = Cluster::new(input) else { return Vec::new() };
+    let mut plan = Plan::new(&cluster);
+    let mut replicas = Replicas::new(&cluster);
+    let mut loads = LeaderLoads::new(&cluster);
+
+    repair::cancel_moves(&cluster, &mut plan);
+    extra_copies::drop_extra_copies(&cluster, &mut plan);
+    let is_repairing = repair::plan_repairs(&cluster, &mut replicas, &mut plan);
+    preferences::demote_drained_nodes(&cluster, &mut loads, &mut plan);
+    splits::split_by_size(&cluster, &mut plan);
+    if cluster.can_rebalance() {
+        // From the cheapest remedy to the most expensive.
+        splits::split_dominant_shards(&cluster, &loads, &mut plan);
+        preferences::balance_leaders(&cluster, &mut loads, &mut plan);
+        let unresolved_nodes = splits::split_by_load(&cluster, &loads, &replicas, &mut plan);
+        if !is_repairing {
+            moves::balance_replicas(&cluster, &unresolved_nodes, &mut replicas, &mut plan);
+        }
+    }
+    plan.into_changes()
+}
+
+/// The convex cost of `value` outside `low..=high`. Values inside cost nothing, so noise there moves nothing.
+fn compute_penalty(value: f64, low: f64, high: f64) -> f64 {
+    (value - high).max(low - value).max(0.0).powi(2)
+}
+
+/// Returns 0 for a `denominator` of 0.
+fn divide_or_zero(numerator: f64, denominator: f64) -> f64 {
+    if denominator > 0.0 { numerator / denominator } else { 0.0 }
+}

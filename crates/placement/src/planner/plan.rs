@@ -1,0 +1,87 @@
+//! The plan under construction, and its limits: one change per shard, changes per round, copies per node.
+
+use zonemeta_protocol::{ChangeReason, PlannedAction, PlannedChange, ShardChange};
+
+use super::cluster::{Cluster, Shard};
+
+pub struct Plan<'a> {
+    cluster: &'a Cluster<'a>,
+    changes: Vec<PlannedChange>,
+    is_changed: Vec<bool>,
+    /// Copies in progress or planned, by node.
+    send_counts: Vec<u32>,
+    receive_counts: Vec<u32>,
+}
+
+impl<'a> Plan<'a> {
+    pub fn new(cluster: &'a Cluster<'a>) -> Self {
+        let mut plan = Plan {
+            cluster,
+            changes: Vec::new(),
+            is_changed: vec![false; cluster.shards.len()],
+            send_counts: vec![0; cluster.nodes.len()],
+            receive_counts: vec![0; cluster.nodes.len()],
+        };
+        for shard in &cluster.shards {
+            let is_complete = shard.load.is_some_and(|load| load.is_extra_copy_complete);
+            let extra_copy = shard.descriptor.extra_copy.filter(|_| !is_complete);
+            let targets =
+                shard.descriptor.pending_move.map(|pending| pending.to).into_iter().chain(extra_copy);
+            for target in targets.filter_map(|node_id| cluster.find_node(node_id)) {
+                plan.count_copy(shard, target);
+            }
+        }
+        plan
+    }
+
+    /// A copy of a shard without a quorum makes no progress, and must not keep others from starting.
+    fn count_copy(&mut self, shard: &Shard, target: usize) {
+        if let Some(sender) = self.cluster.find_sender(shard) {
+            self.send_counts[sender] += 1;
+            self.receive_counts[target] += 1;
+        }
+    }
+
+    pub fn get_remaining_count(&self) -> usize {
+        self.cluster.settings.max_changes_per_round - self.changes.len()
+    }
+
+    pub fn can_change(&self, shard_index: usize) -> bool {
+        let generation = self.cluster.shards[shard_index].descriptor.generation;
+        !self.is_changed[shard_index] && generation > 0 && self.get_remaining_count() > 0
+    }
+
+    pub fn can_send(&self, shard_index: usize) -> bool {
+        let sender = self.cluster.find_sender(&self.cluster.shards[shard_index]);
+        self.can_change(shard_index)
+            && sender.is_some_and(|node| self.send_counts[node] < self.cluster.settings.max_copies_per_node)
+    }
+
+    pub fn can_receive(&self, node: usize) -> bool {
+        self.receive_counts[node] < self.cluster.settings.max_copies_per_node
+    }
+
+    /// Does nothing unless `can_change`.
+    pub fn add_action(&mut self, shard_index: usize, action: PlannedAction, reason: ChangeReason) {
+        if self.can_change(shard_index) {
+            self.is_changed[shard_index] = true;
+            let descriptor = self.cluster.shards[shard_index].descriptor;
+            let (shard_id, generation) = (descriptor.id, descriptor.generation);
+            self.changes.push(PlannedChange { shard_id, generation, action, reason });
+        }
+    }
+
+    pub fn add_change(&mut self, shard_index: usize, change: ShardChange, reason: ChangeReason) {
+        self.add_action(shard_index, PlannedAction::Change(change), reason);
+    }
+
+    /// Adds a change that copies the shard to `target`. Requires `can_send` and `can_receive`.
+    pub fn add_copy(&mut self, shard_index: usize, target: usize, change: ShardChange, reason: ChangeReason) {
+        self.count_copy(&self.cluster.shards[shard_index], target);
+        self.add_change(shard_index, change, reason);
+    }
+
+    pub fn into_changes(self) -> Vec<PlannedChange> {
+        self.changes
+    }
+}

@@ -1,0 +1,98 @@
+//! Moves replicas off nodes that are lost or being decommissioned, and cancels moves that cannot finish.
+
+use std::time::Duration;
+
+use zonemeta_protocol::{ChangeReason, NodeMode, ShardChange};
+
+use super::cluster::{Cluster, Node, Shard};
+use super::extra_copies::ExtraCopies;
+use super::plan::Plan;
+use super::replicas::{Move, Replicas};
+
+/// A copy survives a restart of its target.
+const TARGET_DOWN_DELAY: Duration = Duration::from_secs(10);
+
+/// Whether a copy to `target` that is still in progress should be abandoned.
+pub fn is_target_lost(target: &Node) -> bool {
+    !target.is_active() || target.is_down_for(TARGET_DOWN_DELAY)
+}
+
+pub fn cancel_moves(cluster: &Cluster, plan: &mut Plan) {
+    for (shard_index, shard) in cluster.shards.iter().enumerate() {
+        if let Some(pending) = shard.descriptor.pending_move
+            && cluster.find_node(pending.to).is_none_or(|target| is_target_lost(&cluster.nodes[target]))
+        {
+            plan.add_change(shard_index, ShardChange::CancelMove, ChangeReason::TargetUnavailable);
+        }
+    }
+}
+
+/// Starts copies, for the shards with the fewest live ones first. Returns whether a copy that is possible
+/// still waits for its turn.
+pub fn plan_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan) -> bool {
+    let mut repairs: Vec<(usize, usize, usize)> = Vec::new();
+    for (shard_index, shard) in cluster.shards.iter().enumerate() {
+        let leaving_voters = shard.voters.into_iter().filter(|&node| cluster.nodes[node].is_leaving);
+        if let Some(source) = leaving_voters.min_by_key(|&node| cluster.nodes[node].is_live())
+            && shard.descriptor.pending_move.is_none()
+            && cluster.has_quorum(shard)
+        {
+            let copy_count =
+                cluster.count_live_voters(shard) + usize::from(shard.descriptor.extra_copy.is_some());
+            repairs.push((copy_count, shard_index, source));
+        }
+    }
+    if repairs.is_empty() {
+        return false;
+    }
+    repairs.sort_unstable();
+    let mut extra_copies = ExtraCopies::new(cluster);
+    let mut is_waiting = false;
+    for (_, shard_index, source) in repairs {
+        let (shard, node) = (&cluster.shards[shard_index], &cluster.nodes[source]);
+        if !iter_zone_targets(cluster, replicas, shard, source).any(|_| true) {
+            if node.is_down_for(cluster.settings.zone_repair_delay) {
+                extra_copies.add_extra_copy(shard_index, replicas, plan);
+            }
+        } else if plan.can_send(shard_index)
+            && let Some(target) = choose_target(cluster, replicas, shard, source)
+            && plan.can_receive(target)
+        {
+            let is_lost = node.state.mode == NodeMode::Active;
+            let reason = if is_lost { ChangeReason::NodeDown } else { ChangeReason::Decommission };
+            replicas.start_move(Move { shard_index, source, target }, reason, plan);
+        } else {
+            is_waiting = true;
+        }
+    }
+    is_waiting
+}
+
+/// The first node of a zone to return must not receive the replicas of those that are still starting.
+fn is_established(cluster: &Cluster, source: usize, target: usize) -> bool {
+    cluster.nodes[source].state.mode == NodeMode::Decommissioning
+        || cluster.nodes[target].is_live_for(cluster.settings.node_repair_delay)
+}
+
+/// Iterates over all nodes that can take the replica of `shard` on `source`.
+pub fn iter_zone_targets(
+    cluster: &Cluster,
+    replicas: &Replicas,
+    shard: &Shard,
+    source: usize,
+) -> impl Iterator<Item = usize> {
+    let zone = cluster.zones[cluster.nodes[source].zone].iter().copied();
+    zone.filter(move |&target| replicas.can_hold(shard, target) && is_established(cluster, source, target))
+}
+
+/// The best target may be busy. Waiting for it costs a round, whereas another would add peers for good.
+fn choose_target(cluster: &Cluster, replicas: &Replicas, shard: &Shard, source: usize) -> Option<usize> {
+    let mut targets = replicas.list_targets(shard, source);
+    targets.retain(|&target| is_established(cluster, source, target));
+    if targets.is_empty() {
+        targets.extend(iter_zone_targets(cluster, replicas, shard, source));
+    }
+    let gains =
+        targets.into_iter().map(|target| (replicas.compute_target_gain(shard, source, target), target));
+    gains.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, target)| target)
+}
