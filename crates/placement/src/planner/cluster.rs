@@ -10,8 +10,8 @@ use crate::{NodeHealth, NodeState, PlannerInput, PlannerSettings, Voters, ZONE_C
 
 /// After a zone returns, rates include the clients' backlog and disks are busy with catch-up.
 const ZONE_SETTLING_DELAY: Duration = Duration::from_secs(30);
-/// Rebalancing needs all measurements, but for one in this many shards.
-const SHARDS_PER_MISSING_LOAD: usize = 500;
+/// With more nodes than this unmeasured, the mean load is unknown too.
+const MAX_UNMEASURED_NODE_SHARE: f64 = 0.25;
 
 pub struct Node {
     pub id: NodeId,
@@ -20,6 +20,8 @@ pub struct Node {
     pub cores: f64,
     /// Whether its replicas must move.
     pub is_leaving: bool,
+    /// False if it holds a shard that has a quorum but no measurement, such as half of a hot shard.
+    pub is_measured: bool,
     /// The shards that have a voter here once pending moves are complete.
     pub shards: Vec<usize>,
 }
@@ -153,7 +155,11 @@ impl<'a> Cluster<'a> {
         future_voters.iter().for_each(|&node| self.nodes[node].shards.push(self.shards.len()));
         let rates = load.unwrap_or_default();
         let (leader_work, replica_work) = (compute_leader_work(&rates), compute_replica_work(&rates));
-        self.shards.push(Shard { descriptor, load, voters, future_voters, leader_work, replica_work });
+        let shard = Shard { descriptor, load, voters, future_voters, leader_work, replica_work };
+        if load.is_none() && !shard.is_controller() && self.has_quorum(&shard) {
+            future_voters.iter().for_each(|&node| self.nodes[node].is_measured = false);
+        }
+        self.shards.push(shard);
     }
 
     fn pad_work(&mut self) {
@@ -191,16 +197,20 @@ impl<'a> Cluster<'a> {
             && shard.voters.iter().all(|&node| self.nodes[node].is_live() && !self.nodes[node].is_leaving)
     }
 
+    /// Whether, in addition, the loads of its nodes are known.
+    pub fn can_rebalance_shard(&self, shard: &Shard) -> bool {
+        self.is_stable(shard) && shard.voters.iter().all(|&node| self.nodes[node].is_measured)
+    }
+
     /// Whether the measurements describe a lasting state.
     pub fn can_rebalance(&self) -> bool {
         let is_zone_down =
             |zone: &Vec<usize>| self.is_majority(zone, |node| !node.is_live_for(ZONE_SETTLING_DELAY));
         let all_nodes = self.zones.concat();
-        let is_missing =
-            |shard: &&Shard| shard.load.is_none() && !shard.is_controller() && self.has_quorum(shard);
+        let unmeasured_count = self.nodes.iter().filter(|node| !node.is_measured).count();
         !self.zones.iter().any(is_zone_down)
             && !self.is_majority(&all_nodes, |node| node.state.is_overloaded)
-            && self.shards.iter().filter(is_missing).count() <= self.shards.len() / SHARDS_PER_MISSING_LOAD
+            && unmeasured_count as f64 <= MAX_UNMEASURED_NODE_SHARE * self.nodes.len() as f64
     }
 
     /// Whether `predicate` holds for most of those `nodes` that have a replica or are live.
@@ -219,7 +229,8 @@ fn build_nodes(input: &PlannerInput, zones: &[Vec<usize>]) -> Vec<Node> {
     let build_node = |id: NodeId| {
         let state = get_state(&id);
         let cores = if state.core_count > 0 { f64::from(state.core_count) } else { mean_cores };
-        let mut node = Node { id, zone: 0, state, cores, is_leaving: false, shards: Vec::new() };
+        let mut node =
+            Node { id, zone: 0, state, cores, is_leaving: false, is_measured: true, shards: Vec::new() };
         node.is_leaving = match state.mode {
             NodeMode::Active => node.is_down_for(input.settings.node_repair_delay),
             NodeMode::Drained => false,

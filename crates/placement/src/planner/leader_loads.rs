@@ -1,12 +1,14 @@
 //! Each node's load under the preference orders: now, and after the loss of each zone.
 
 use super::cluster::{Cluster, Shard};
+use super::replicas::Move;
 use super::{compute_penalty, divide_or_zero};
 use crate::{Voters, ZONE_COUNT};
 
-/// A node's metrics, by index: its work after the loss of each zone, its work now, and the number of shards
-/// that it takes over after the loss of each zone.
-type Metrics = [f64; 2 * ZONE_COUNT + 1];
+/// A node's metrics, by index: the work that it leads after the loss of each zone, the work that it leads now,
+/// and the number of shards that it takes over after the loss of each zone.
+type Metrics = [f64; METRIC_COUNT];
+const METRIC_COUNT: usize = 2 * ZONE_COUNT + 1;
 const CURRENT_WORK: usize = ZONE_COUNT;
 const FIRST_TAKEOVER_COUNT: usize = ZONE_COUNT + 1;
 
@@ -16,6 +18,8 @@ const TOLERATED_RANGE: (f64, f64) = (-0.25, 0.10);
 const TARGET_RANGE: (f64, f64) = (-0.10, 0.02);
 /// Widens the tolerated range of an idle cluster, so that a pause in traffic does not undo its placement.
 const IDLE_TOLERANCE: f64 = 0.3;
+/// Leader work is kept even by itself too, so that the balance does not depend on the exact cost of a write.
+const LEADER_WORK_WEIGHT: f64 = 0.8;
 /// A takeover count 40% above the mean is as bad as work 10% above it.
 const TAKEOVER_WEIGHT: f64 = 0.25;
 /// With fewer takeovers per node, a single shard would exceed the tolerance.
@@ -27,22 +31,35 @@ const MIN_DIFFERENCE_PER_SHARD_WORK: f64 = 0.25;
 pub struct LeaderLoads<'a> {
     cluster: &'a Cluster<'a>,
     metrics: Vec<Metrics>,
-    /// By node: what the metrics would be if they were even, and the factors that normalize a difference.
-    shares: Vec<Metrics>,
-    scales: Vec<Metrics>,
+    replica_work: Vec<f64>,
+    /// By node and metric. Work has two criteria: with and without the node's work as a replica.
+    criteria: Vec<[[Criterion; 2]; METRIC_COUNT]>,
+}
+
+/// Converts a metric to a relative deviation from the value that it has in an even cluster.
+#[derive(Clone, Copy, Default)]
+struct Criterion {
+    even_value: f64,
+    scale: f64,
+}
+
+impl Criterion {
+    fn compute_deviation(self, value: f64) -> f64 {
+        (value - self.even_value) * self.scale
+    }
 }
 
 impl<'a> LeaderLoads<'a> {
     pub fn new(cluster: &'a Cluster<'a>) -> Self {
-        let zeros = vec![Metrics::default(); cluster.nodes.len()];
-        let mut loads = LeaderLoads { cluster, metrics: zeros.clone(), shares: zeros.clone(), scales: zeros };
-        for shard in &cluster.shards {
-            for node in shard.future_voters {
-                loads.metrics[node][..=CURRENT_WORK].iter_mut().for_each(|work| *work += shard.replica_work);
-            }
-            loads.add_leadership(shard, shard.future_voters, 1.0);
-        }
-        loads.update_shares();
+        let node_count = cluster.nodes.len();
+        let mut loads = LeaderLoads {
+            cluster,
+            metrics: vec![Metrics::default(); node_count],
+            replica_work: vec![0.0; node_count],
+            criteria: vec![Default::default(); node_count],
+        };
+        cluster.shards.iter().for_each(|shard| loads.add_shard(shard, shard.future_voters, 1.0));
+        loads.update_criteria();
         loads
     }
 
@@ -59,39 +76,74 @@ impl<'a> LeaderLoads<'a> {
         ]
     }
 
-    fn add_leadership(&mut self, shard: &Shard, order: Voters, sign: f64) {
+    fn add_shard(&mut self, shard: &Shard, order: Voters, sign: f64) {
+        order.into_iter().for_each(|node| self.replica_work[node] += sign * shard.replica_work);
         for (node, metric, amount) in self.list_contributions(shard, order) {
             self.metrics[node][metric] += sign * amount;
         }
     }
 
-    pub fn reorder_voters(&mut self, shard: &Shard, old_order: Voters, new_order: Voters) {
-        self.add_leadership(shard, old_order, -1.0);
-        self.add_leadership(shard, new_order, 1.0);
+    pub fn replace_voters(&mut self, shard: &Shard, old_order: Voters, new_order: Voters) {
+        self.add_shard(shard, old_order, -1.0);
+        self.add_shard(shard, new_order, 1.0);
+    }
+
+    pub fn move_replicas(&mut self, moves: &[Move]) {
+        for &Move { shard_index, source, target } in moves {
+            let shard = &self.cluster.shards[shard_index];
+            let voters = shard.voters.map(|voter| if voter == source { target } else { voter });
+            self.replace_voters(shard, shard.voters, voters);
+        }
+        self.update_criteria();
     }
 
     /// Divides the total of each metric among the active survivors, by core count.
-    pub fn update_shares(&mut self) {
+    pub fn update_criteria(&mut self) {
         let nodes = &self.cluster.nodes;
-        for metric in 0..Metrics::default().len() {
+        let sum_zones = |get_value: &dyn Fn(usize) -> f64| -> [f64; ZONE_COUNT] {
+            let zones = &self.cluster.zones;
+            std::array::from_fn(|zone| {
+                zones[zone].iter().filter(|&&node| nodes[node].is_active()).map(|&node| get_value(node)).sum()
+            })
+        };
+        let (cores, replica_work) =
+            (sum_zones(&|node| nodes[node].cores), sum_zones(&|node| self.replica_work[node]));
+        for metric in 0..METRIC_COUNT {
             let lost_zone = metric % FIRST_TAKEOVER_COUNT;
-            let survivors =
-                (0..nodes.len()).filter(|&node| nodes[node].is_active() && nodes[node].zone != lost_zone);
-            let total: f64 = survivors.clone().map(|node| self.metrics[node][metric]).sum();
-            let cores: f64 = survivors.clone().map(|node| nodes[node].cores).sum();
-            for node in survivors {
-                let share = total * nodes[node].cores / cores;
-                self.shares[node][metric] = share;
-                self.scales[node][metric] = match metric {
-                    ..=CURRENT_WORK => divide_or_zero(1.0, share),
-                    _ => TAKEOVER_WEIGHT / share.max(MIN_MEAN_TAKEOVER_COUNT),
+            let sum_survivors = |values: [f64; ZONE_COUNT]| {
+                (0..ZONE_COUNT).filter(|&zone| zone != lost_zone).map(|zone| values[zone]).sum::<f64>()
+            };
+            let total = sum_survivors(sum_zones(&|node| self.metrics[node][metric]));
+            for (index, node) in
+                nodes.iter().enumerate().filter(|(_, node)| node.is_active() && node.zone != lost_zone)
+            {
+                let fraction = node.cores / sum_survivors(cores);
+                let (share, work_share) =
+                    (fraction * total, fraction * (total + sum_survivors(replica_work)));
+                let even_replica_work = replica_work[node.zone] * node.cores / cores[node.zone];
+                self.criteria[index][metric] = if metric <= CURRENT_WORK {
+                    let leader_scale = divide_or_zero(LEADER_WORK_WEIGHT, share);
+                    [
+                        Criterion {
+                            even_value: work_share - self.replica_work[index],
+                            scale: divide_or_zero(1.0, work_share),
+                        },
+                        Criterion {
+                            even_value: (work_share - even_replica_work).max(0.0),
+                            scale: leader_scale,
+                        },
+                    ]
+                } else {
+                    let scale = TAKEOVER_WEIGHT / share.max(MIN_MEAN_TAKEOVER_COUNT);
+                    [Criterion { even_value: share, scale }, Criterion::default()]
                 };
             }
         }
     }
 
-    fn get_deviation(&self, node: usize, metric: usize) -> f64 {
-        (self.metrics[node][metric] - self.shares[node][metric]) * self.scales[node][metric]
+    fn iter_deviations(&self, node: usize, metric_count: usize) -> impl Iterator<Item = f64> {
+        let metrics = self.metrics[node].iter().zip(&self.criteria[node]).take(metric_count);
+        metrics.flat_map(|(&value, criteria)| criteria.map(|criterion| criterion.compute_deviation(value)))
     }
 
     fn get_tolerated_range(&self) -> (f64, f64) {
@@ -102,7 +154,7 @@ impl<'a> LeaderLoads<'a> {
     /// Returns how far the node's worst metric is outside the tolerated range, or a value up to 0.
     pub fn compute_violation(&self, node: usize) -> f64 {
         let (low, high) = self.get_tolerated_range();
-        let deviations = (0..Metrics::default().len()).map(|metric| self.get_deviation(node, metric));
+        let deviations = self.iter_deviations(node, METRIC_COUNT);
         deviations.map(|deviation| (deviation - high).max(low - deviation)).fold(f64::MIN, f64::max)
     }
 
@@ -110,9 +162,9 @@ impl<'a> LeaderLoads<'a> {
     pub fn is_too_busy(&self, node: usize) -> bool {
         let (cluster, (_, high)) = (self.cluster, self.get_tolerated_range());
         let min_work = f64::from(cluster.settings.min_balanced_load) * cluster.nodes[node].cores;
-        let padding = cluster.padding_share * self.shares[node][CURRENT_WORK];
-        self.metrics[node][CURRENT_WORK] - padding >= min_work
-            && (0..=CURRENT_WORK).any(|metric| self.get_deviation(node, metric) > high)
+        let padding = cluster.padding_share * cluster.mean_node_work;
+        self.metrics[node][CURRENT_WORK] + self.replica_work[node] - padding >= min_work
+            && self.iter_deviations(node, CURRENT_WORK + 1).any(|deviation| deviation > high)
     }
 
     /// Returns the decrease in the total penalty, less the margin that a reordering must exceed.
@@ -125,11 +177,13 @@ impl<'a> LeaderLoads<'a> {
                 if others.iter().any(|other| (other.0, other.1) == (node, metric)) {
                     continue;
                 }
-                let (deviation, step) =
-                    (self.get_deviation(node, metric), amount * self.scales[node][metric]);
-                gain += compute_penalty(deviation, TARGET_RANGE.0, TARGET_RANGE.1)
-                    - compute_penalty(deviation + sign * step, TARGET_RANGE.0, TARGET_RANGE.1);
-                max_step = max_step.max(step);
+                for criterion in self.criteria[node][metric] {
+                    let deviation = criterion.compute_deviation(self.metrics[node][metric]);
+                    let step = amount * criterion.scale;
+                    gain += compute_penalty(deviation, TARGET_RANGE.0, TARGET_RANGE.1)
+                        - compute_penalty(deviation + sign * step, TARGET_RANGE.0, TARGET_RANGE.1);
+                    max_step = max_step.max(step);
+                }
             }
         }
         gain - 2.0 * max_step * (MIN_DIFFERENCE + MIN_DIFFERENCE_PER_SHARD_WORK * max_step)

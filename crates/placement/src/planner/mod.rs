@@ -38,8 +38,11 @@ pub fn plan_changes(input: &PlannerInput) -> Vec<PlannedChange> {
     preferences::demote_drained_nodes(&cluster, &mut loads, &mut plan);
     splits::split_by_size(&cluster, &mut plan);
     if cluster.can_rebalance() {
-        // From the cheapest remedy to the most expensive.
         splits::split_dominant_shards(&cluster, &loads, &mut plan);
+        if !is_repairing {
+            loads.move_replicas(&moves::relieve_hotspots(&cluster, &mut replicas, &mut plan));
+        }
+        // From the cheapest remedy to the most expensive.
         preferences::balance_leaders(&cluster, &mut loads, &mut plan);
         let unresolved_nodes = splits::split_by_load(&cluster, &loads, &replicas, &mut plan);
         if !is_repairing {

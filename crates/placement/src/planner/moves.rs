@@ -17,6 +17,16 @@ struct Candidate {
     reason: ChangeReason,
 }
 
+/// Moves replicas off the nodes that hold far more than their share of the work. It runs before shards are
+/// split finely, because fewer and larger ones need fewer moves.
+pub fn relieve_hotspots(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan) -> Vec<Move> {
+    let find_reason = |node| replicas.is_hotspot(node).then_some(ChangeReason::ReplicaBalance);
+    let source_reasons = (0..cluster.nodes.len()).map(find_reason).collect();
+    let target_reasons = vec![None; cluster.nodes.len()];
+    let candidates = Search { cluster, replicas, plan, source_reasons, target_reasons }.list_candidates();
+    start_moves(cluster, candidates, replicas, plan)
+}
+
 /// `unresolved_nodes` marks the nodes that are too busy and that no cheaper change relieves.
 pub fn balance_replicas(
     cluster: &Cluster,
@@ -24,7 +34,17 @@ pub fn balance_replicas(
     replicas: &mut Replicas,
     plan: &mut Plan,
 ) {
-    let mut candidates = Search::new(cluster, unresolved_nodes, replicas, plan).list_candidates();
+    let candidates = Search::new(cluster, unresolved_nodes, replicas, plan).list_candidates();
+    start_moves(cluster, candidates, replicas, plan);
+}
+
+fn start_moves(
+    cluster: &Cluster,
+    mut candidates: Vec<Candidate>,
+    replicas: &mut Replicas,
+    plan: &mut Plan,
+) -> Vec<Move> {
+    let mut moves = Vec::new();
     sort_by_gain(&mut candidates);
     for Candidate { gain, replica_move, reason } in candidates {
         let Move { shard_index, source, target } = replica_move;
@@ -38,8 +58,10 @@ pub fn balance_replicas(
                 > MIN_REMAINING_GAIN * gain
         {
             replicas.start_move(replica_move, reason, plan);
+            moves.push(replica_move);
         }
     }
+    moves
 }
 
 fn sort_by_gain(candidates: &mut [Candidate]) {
@@ -62,7 +84,7 @@ impl<'a> Search<'a> {
             let index = [BYTES, COUNT, WORK].into_iter().find(|&index| is_outside(index))?;
             let reason =
                 if index == BYTES { ChangeReason::DiskBalance } else { ChangeReason::ReplicaBalance };
-            cluster.nodes[node].is_available().then_some(reason)
+            (cluster.nodes[node].is_available() && cluster.nodes[node].is_measured).then_some(reason)
         };
         let has_excess_peers = replicas.peers.mark_excess_peers();
         let find_source_reason = |node: usize| {
@@ -105,16 +127,21 @@ impl<'a> Search<'a> {
     fn find_best_move(&self, shard_index: usize, source: usize) -> Option<Candidate> {
         let (shard, replicas) = (&self.cluster.shards[shard_index], self.replicas);
         if !self.plan.can_send(shard_index)
-            || !self.cluster.is_stable(shard)
+            || !self.cluster.can_rebalance_shard(shard)
             || shard.descriptor.extra_copy.is_some()
         {
             return None;
         }
+        let is_reason_valid = |reason: &ChangeReason| {
+            *reason != ChangeReason::PeerCount || replicas.peers.has_excess_peer(shard.voters, source)
+        };
+        let source_reason = self.source_reasons[source].filter(is_reason_valid);
         let source_gain = replicas.compute_source_gain(shard, source);
         let mut best: Option<Candidate> = None;
         for target in replicas.list_targets(shard, source) {
             let min_gain = best.as_ref().map_or(0.0, |best| best.gain);
-            if let Some(reason) = self.target_reasons[target].or(self.source_reasons[source])
+            if let Some(reason) = self.target_reasons[target].or(source_reason)
+                && self.cluster.nodes[target].is_measured
                 && source_gain + replicas.compute_max_target_gain(shard, target) > min_gain
                 && !replicas.peers.exceeds_limit(shard.voters, source, target)
             {

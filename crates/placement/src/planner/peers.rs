@@ -151,6 +151,14 @@ impl<'a> Peers<'a> {
         })
     }
 
+    /// Whether the replica on `source` forms a pair that either end does not tolerate.
+    pub fn has_excess_peer(&self, voters: Voters, source: usize) -> bool {
+        iter_pairs(voters, source, source).any(|(node, peer)| {
+            let rank = Self::find_falling_rank(self.get_peers(node, peer), peer);
+            self.scale_count(node, self.cluster.nodes[peer].zone, rank) >= TOLERATED_PEER_COUNT
+        })
+    }
+
     /// Returns, by node, whether it is one end of a pair that either end does not tolerate.
     pub fn mark_excess_peers(&self) -> Vec<bool> {
         let mut is_marked = vec![false; self.peers.len()];

@@ -21,11 +21,11 @@ pub fn demote_drained_nodes(cluster: &Cluster, loads: &mut LeaderLoads, plan: &m
             && plan.can_change(shard_index)
             && let Some((_, order)) = find_best_order(cluster, loads, shard, shard.voters)
         {
-            loads.reorder_voters(shard, shard.voters, order);
+            loads.replace_voters(shard, shard.voters, order);
             plan.add_change(shard_index, build_change(cluster, order), ChangeReason::Drain);
         }
     }
-    loads.update_shares();
+    loads.update_criteria();
 }
 
 /// Reorders the shards of each node that is outside the tolerated range, then those of the nodes that this
@@ -47,7 +47,7 @@ pub fn balance_leaders(cluster: &Cluster, loads: &mut LeaderLoads, plan: &mut Pl
             continue;
         };
         let shard = &cluster.shards[shard_index];
-        loads.reorder_voters(shard, orders.insert(shard_index, order).unwrap_or(shard.voters), order);
+        loads.replace_voters(shard, orders.insert(shard_index, order).unwrap_or(shard.voters), order);
         remaining_step_count -= 1;
         queue.extend(order.into_iter().filter(|&voter| !std::mem::replace(&mut is_queued[voter], true)));
     }
@@ -69,7 +69,7 @@ fn find_best_step(
     let (mut best_gain, mut best_step) = (0.0, None);
     for &shard_index in &cluster.nodes[node].shards {
         let shard = &cluster.shards[shard_index];
-        if plan.can_change(shard_index) && cluster.is_stable(shard) {
+        if plan.can_change(shard_index) && cluster.can_rebalance_shard(shard) {
             let old_order = orders.get(&shard_index).copied().unwrap_or(shard.voters);
             let best = find_best_order(cluster, loads, shard, old_order);
             if let Some((gain, order)) = best.filter(|&(gain, _)| gain > best_gain) {

@@ -20,6 +20,7 @@ pub const BYTES: usize = 2;
 /// Deviations from a node's share, as in `leader_loads`.
 const TARGET_DEVIATION: f64 = 0.05;
 const TOLERATED_RANGES: [(f64, f64); 3] = [(-0.15, 0.30), (-0.30, 0.25), (-0.30, 0.15)];
+const HOTSPOT_DEVIATION: f64 = 0.4;
 const PENALTY_WEIGHTS: Amounts = [1.0, 1.0, 4.0];
 /// A move must narrow a difference of at least this much, plus this share of the shard's own work.
 const MIN_DIFFERENCE: f64 = 0.02;
@@ -174,6 +175,10 @@ impl<'a> Replicas<'a> {
 
     pub fn is_below_range(&self, node: usize, index: usize) -> bool {
         self.get_deviation(node, index) < TOLERATED_RANGES[index].0
+    }
+
+    pub fn is_hotspot(&self, node: usize) -> bool {
+        self.get_deviation(node, WORK) > HOTSPOT_DEVIATION
     }
 
     /// Whether the node holds too much work, and replicas are leaving it.

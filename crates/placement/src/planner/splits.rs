@@ -54,6 +54,7 @@ pub fn split_by_load(
     let resolve_node = |node| {
         // Replicas move first, because fewer and larger ones need fewer moves.
         loads.is_too_busy(node)
+            && cluster.nodes[node].is_measured
             && (replicas.is_shedding_work(node) || !splitter.split_shards(node, MAX_SHARD_WORK, plan))
     };
     (0..cluster.nodes.len()).map(resolve_node).collect()
