@@ -104,7 +104,7 @@ fn measure_operation(name: &str, shard_reply: Reply, build_operation: impl Fn(St
 fn build_reply(body: RequestBody, shard_reply: &Reply) -> Reply {
     match body {
         RequestBody::Shard(..) => shard_reply.clone(),
-        RequestBody::GetMap => Reply::Map(Arc::new(build_map())),
+        RequestBody::GetMap { .. } => Reply::Map(Arc::new(build_map())),
         RequestBody::GetCachedBucket { name } => {
             let layout = BucketLayout { bucket_id: BucketId(1), stripe_count: 16 };
             let bucket = BucketInfo::new(layout, Timestamp(0), 0);

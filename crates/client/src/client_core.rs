@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use slotmap::{Key, SlotMap};
 use zonemeta_protocol::{
-    CatalogEntry, ClusterMap, ControlRequest, ControlResponse, Error, ErrorCode, MonotonicTime, Now,
-    Operation, Output, Reply, RequestBody, Response,
+    CatalogEntry, ClusterMap, Error, ErrorCode, MonotonicTime, Now, Operation, Output, Reply, Response,
 };
 
-use crate::buckets::{Buckets, LookupKey, SHARED_CALL_OPTIONS, Source};
+use crate::buckets::{Buckets, LookupKey, Source};
 use crate::effects::Timer;
-use crate::routing::{CallRequest, CallResult, Failure, Owner, Router, build_retry_later};
+use crate::routing::{CallResult, Failure, Owner, Router, build_retry_later};
 use crate::tasks::{self, Context, Event, Progress, Task, Wait};
 use crate::validation::{estimate_size_bytes, validate_operation};
 use crate::{ConnectionId, CoreSettings, Disconnect, Effect, OperationId, Options, RetryPolicy};
@@ -35,7 +34,6 @@ pub struct ClientCore {
     operations: SlotMap<OperationKey, RunningOperation>,
     /// The operations that were submitted before the map was known.
     map_waiters: Vec<OperationKey>,
-    is_fetching_map: bool,
     outstanding_bytes: usize,
     max_outstanding_bytes: usize,
 }
@@ -48,7 +46,6 @@ impl ClientCore {
             buckets: Buckets::default(),
             operations: SlotMap::with_key(),
             map_waiters: Vec::new(),
-            is_fetching_map: false,
             outstanding_bytes: 0,
             max_outstanding_bytes: settings.max_outstanding_bytes,
         }
@@ -161,7 +158,7 @@ impl ClientCore {
 
     fn dispatch_results(&mut self) {
         loop {
-            self.fetch_map_if_needed();
+            self.router.fetch_map_if_needed(!self.map_waiters.is_empty());
             let Some((owner, result)) = self.router.finished_calls.pop_front() else { return };
             match owner {
                 Owner::Operation { key, tag } => {
@@ -176,29 +173,8 @@ impl ClientCore {
         }
     }
 
-    fn fetch_map_if_needed(&mut self) {
-        if self.is_fetching_map || (self.map_waiters.is_empty() && !self.router.is_map_stale) {
-            return;
-        }
-        self.is_fetching_map = true;
-        let request = match self.get_map() {
-            None => CallRequest::AnyNode(RequestBody::GetMap),
-            Some(_) => CallRequest::from_control(ControlRequest::GetMap),
-        };
-        self.router.start_call(request, SHARED_CALL_OPTIONS, Owner::MapFetch);
-    }
-
     fn handle_map_result(&mut self, result: CallResult) {
-        (self.is_fetching_map, self.router.is_map_stale) = (false, false);
-        let fetched_map = match result.reply {
-            Ok(Reply::Map(map)) => Ok(map),
-            reply => match tasks::expect_control_response(reply) {
-                Ok(ControlResponse::Map(map)) => Ok(Arc::new(map)),
-                Ok(_) => Err(tasks::build_protocol_error("Map")),
-                Err(error) => Err(error),
-            },
-        };
-        let error = fetched_map.map(|map| self.router.install_map(map)).err();
+        let error = self.router.finish_map_fetch(result).err();
         for key in std::mem::take(&mut self.map_waiters) {
             match &error {
                 _ if self.get_map().is_some() => self.deliver_event(key, Event::Start),

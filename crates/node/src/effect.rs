@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use zonemeta_liveness::{LivenessView, WorkerReport};
 use zonemeta_protocol::{Error, MonotonicTime, NodeId, Operation, Output, Request, Response, ShardId};
-use zonemeta_replication::{JobOutput, ReadOutput, ReplicaId};
+use zonemeta_replication::{ChildReplica, JobOutput, ReadOutput, ReplicaId};
 use zonemeta_storage::{DiskSpace, Engine, LogPosition, StorageResult};
 
 use crate::PeerFrame;
@@ -39,6 +39,8 @@ pub enum Input {
         latency: Duration,
     },
     Completion(Completion),
+    /// From [`Effect::Forward`].
+    Child(Box<ChildReplica>),
     OperationResult(Result<Output, Error>),
 }
 
@@ -54,6 +56,8 @@ pub enum Effect {
     ReleaseLog { sequence: u64 },
     /// Its completion returns to the same worker.
     Run(Job),
+    /// For a worker of this node, which may be the same one. The host never drops it.
+    Forward { worker_index: usize, input: Input },
     /// For the node's own client. Its result returns to the same worker.
     RunOperation(Operation),
     /// For [`zonemeta_liveness::Liveness::handle_report`].
@@ -89,7 +93,7 @@ impl Job {
 pub struct Completion(pub(crate) StorageResult<JobResult>);
 
 pub(crate) enum JobResult {
-    Read { shard_id: ShardId, term: u64, output: ReadOutput, permit: Option<ReadPermit> },
+    Read { shard_id: ShardId, service_id: u64, output: ReadOutput, permit: Option<ReadPermit> },
     Replica { shard_id: ShardId, replica_id: ReplicaId, output: JobOutput },
     CheckpointFlushed,
     SnapshotsFlushed { started_at: MonotonicTime, replicas: Vec<(ShardId, ReplicaId)> },

@@ -8,7 +8,9 @@ use std::sync::atomic::AtomicUsize;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zonemeta_liveness::Liveness;
-use zonemeta_replication::{Environment, LogReplay, Tombstones, create_initial_replicas, has_replicas};
+use zonemeta_replication::{
+    Environment, LogReplay, RangeClaims, Tombstones, create_initial_replicas, has_replicas,
+};
 use zonemeta_storage::{Engine, FileSystem, SharedLog, StorageError, StorageResult};
 
 use crate::disk::Genesis;
@@ -96,6 +98,13 @@ fn recover_node(
         _ => {}
     }
 
+    let map = Arc::new(SharedMap::new(disk.read_map(&genesis)?, settings.initial_nodes.clone()));
+    let create_environment = |view, seed| {
+        let settings = settings.replication.clone();
+        Environment::new(node_id, disk_id, settings, engine.clone(), view, map.get_map(), seed)
+    };
+    replay.replay_splits(create_environment(Arc::default(), 0))?;
+    let claims = Arc::new(RangeClaims::load(&*engine)?);
     let (peers, tombstones) = (replay.take_witnesses(), Arc::new(Tombstones::load(&*engine)?));
     let mut replicas: Vec<Vec<_>> = (0..worker_count).map(|_| Vec::new()).collect();
     for replica in replay.recover_replicas(&*engine)? {
@@ -106,7 +115,6 @@ fn recover_node(
     disk.write_identity()?;
     let liveness =
         Liveness::new(genesis.map.cluster_id, node_id, disk.identity.history.clone(), peers, worker_count);
-    let map = Arc::new(SharedMap::new(disk.read_map(&genesis)?, settings.initial_nodes.clone()));
     let context = Arc::new(NodeContext {
         settings: settings.clone(),
         genesis,
@@ -116,9 +124,8 @@ fn recover_node(
         incomplete_worker_count: AtomicUsize::new(worker_count),
     });
     let create_worker = |(index, replicas)| {
-        let (settings, view) = (settings.replication.clone(), liveness.get_view());
-        let mut environment =
-            Environment::new(node_id, disk_id, settings, engine.clone(), view, map.get_map(), rng.random());
+        let mut environment = create_environment(liveness.get_view(), rng.random());
+        environment.claims = claims.clone();
         environment.tombstones = tombstones.clone();
         Worker::new(index, context.clone(), environment, position, replicas)
     };

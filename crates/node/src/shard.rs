@@ -3,11 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use zonemeta_protocol::{MonotonicTime, Rejection, ShardRequest};
+use zonemeta_protocol::{MonotonicTime, Rejection, ShardLoad, ShardRequest};
+use zonemeta_replication::row_sizes::estimate_range_bytes;
 use zonemeta_replication::{Environment, LeaderHint, ReadOutput, Replica};
 use zonemeta_storage::StorageResult;
 
 use crate::admission::{Caller, Outbox};
+use crate::redirect::check_range;
 use crate::service::Service;
 use crate::worker::NodeContext;
 
@@ -54,7 +56,19 @@ impl Shard {
         admitted: AdmittedRequest,
     ) -> StorageResult<()> {
         self.drop_stale_service(outbox);
+        let descriptor = self.replica.get_descriptor();
+        if let Some(rejection) = check_range(&environment.map, descriptor, &admitted.request) {
+            // The client would only be redirected again until the child has started.
+            let has_child = environment.children.iter().any(|child| child.parent_id == descriptor.id);
+            if has_child && environment.now.monotonic < admitted.hold_until {
+                self.held.push_back(admitted);
+            } else {
+                outbox.answer_caller(admitted.caller, Err(rejection));
+            }
+            return Ok(());
+        }
         if let Some(service) = &mut self.service
+            && !service.is_blocked_by_split(&admitted.request)
             && !(admitted.caller.is_mutation && self.replica.is_transferring())
             && self.replica.has_lease(environment)
         {
@@ -82,15 +96,28 @@ impl Shard {
         &mut self,
         environment: &Environment,
         outbox: &mut Outbox,
-        term: u64,
+        service_id: u64,
         output: ReadOutput,
     ) -> StorageResult<()> {
         self.drop_stale_service(outbox);
-        let Some(service) = self.service.as_mut().filter(|service| service.term == term) else {
+        let Some(service) = self.service.as_mut().filter(|service| service.id == service_id) else {
             return Ok(());
         };
-        service.call_machine(environment, &self.replica, outbox, |machine, context| {
-            machine.handle_read_output(context, output)
+        service.handle_read_output(environment, &self.replica, outbox, output)
+    }
+
+    /// Returns the load since the previous result, or since the term began or the shard split. Returns `None` if
+    /// that was a moment ago, or if this replica does not lead.
+    pub fn take_load(&mut self, environment: &Environment) -> Option<ShardLoad> {
+        let meter = &mut self.service.as_mut()?.load;
+        let [read_rate, write_rate] = meter.take_rates(environment.now.monotonic)?;
+        Some(ShardLoad {
+            read_rate,
+            write_rate,
+            size_bytes: estimate_range_bytes(&*environment.engine, &self.replica.get_descriptor().range),
+            is_load_divisible: (read_rate > 0 || write_rate > 0) && meter.find_median().is_some(),
+            are_voters_caught_up: self.replica.are_voters_caught_up(),
+            is_extra_copy_complete: self.replica.is_extra_copy_complete(),
         })
     }
 
@@ -135,14 +162,7 @@ impl Shard {
             }
         }
         let Some(service) = &mut self.service else { return Ok(()) };
-        while let Some(proposal) =
-            service.call_machine(environment, &self.replica, outbox, |machine, context| {
-                machine.take_proposal(context)
-            })
-        {
-            self.replica.propose_changes(&proposal);
-            service.proposal_samples.push_back(outbox.mutation_bytes.start_sample(environment.now.monotonic));
-        }
+        service.propose_entries(environment, &mut self.replica, outbox);
         if self.replica.is_transferring() && !service.has_mutation_callers() {
             self.replica.order_transfer(environment);
         }
@@ -158,18 +178,22 @@ impl Shard {
     ) -> StorageResult<()> {
         let proposal_count = self.replica.advance(environment)?;
         self.drop_stale_service(outbox);
-        match (&mut self.service, self.replica.get_serving_term()) {
-            (Some(service), _) if proposal_count > 0 => {
-                let base_delay = self.replica.estimate_base_commit_delay(environment);
-                for sample in service.proposal_samples.drain(..proposal_count) {
-                    outbox.mutation_bytes.finish_sample(environment.now.monotonic, sample, base_delay);
-                }
-                service.call_machine(environment, &self.replica, outbox, |machine, context| {
-                    (0..proposal_count).try_for_each(|_| machine.handle_applied(context))
-                })?;
+        if let Some(service) = &mut self.service
+            && (proposal_count > 0 || service.is_split_applied(&self.replica))
+        {
+            let base_delay = self.replica.estimate_base_commit_delay(environment);
+            for sample in service.proposal_samples.drain(..proposal_count) {
+                outbox.mutation_bytes.finish_sample(environment.now.monotonic, sample, base_delay);
             }
-            (None, Some(term)) => self.service = Some(Service::new(node, &self.replica, term)?),
-            _ => {}
+            service.call_machine(environment, &self.replica, outbox, |machine, context| {
+                (0..proposal_count).try_for_each(|_| machine.handle_applied(context))
+            })?;
+        }
+        if let Some(mut service) = self.service.take_if(|service| service.is_split_applied(&self.replica)) {
+            service.dismiss_callers(outbox);
+        }
+        if let (None, Some(term)) = (&self.service, self.replica.get_serving_term()) {
+            self.service = Some(Service::new(node, environment.now.monotonic, &self.replica, term)?);
         }
         Ok(())
     }

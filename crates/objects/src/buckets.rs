@@ -91,7 +91,8 @@ impl ObjectMachine {
     }
 
     fn build_bucket_reply(&self, BucketStatus { attempt, state }: BucketStatus, is_empty: bool) -> Reply {
-        Reply::BucketState { attempt, state, is_empty, version_counter: self.version_counter }
+        let (version_counter, shard_end) = (self.version_counter, self.range.end.clone());
+        Reply::BucketState { attempt, state, is_empty, version_counter, shard_end }
     }
 
     /// Answers with the bucket's status once that is applied. Every write that a fence did not reject is

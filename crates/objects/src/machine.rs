@@ -253,7 +253,7 @@ impl StateMachine for ObjectMachine {
         ticket: Ticket,
         request: ShardRequest,
     ) -> StorageResult<()> {
-        if let Err(rejection) = validate_request(&request, &self.range) {
+        if let Err(rejection) = validate_request(&request) {
             context.effects.responses.push((ticket, Err(rejection)));
             return Ok(());
         }

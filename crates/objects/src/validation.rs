@@ -4,19 +4,16 @@ use zonemeta_protocol::limits::{
     MAX_IMPORTED_COUNTER, MAX_KEY_BYTES, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, validate_range,
 };
 use zonemeta_protocol::{
-    BucketId, Error, ImportedVersion, KeyQuery, Mutation, Position, PositionRange, Rejection, ScanKind,
-    ScanRequest, ShardRequest, Uuid, WriteRequest, decode_key,
+    BucketId, Error, ImportedVersion, KeyQuery, Mutation, Position, Rejection, ScanKind, ScanRequest,
+    ShardRequest, Uuid, WriteRequest, decode_key,
 };
 
 /// A scan bound is a key or prefix, plus a suffix that selects a position among or after its rows.
 const MAX_BOUND_BYTES: usize = MAX_KEY_BYTES + 24;
 
-pub(crate) fn validate_request(request: &ShardRequest, range: &PositionRange) -> Result<(), Rejection> {
-    match validate_fields(request) {
-        Err(error) => Err(Rejection::InvalidArgument(error.message)),
-        Ok(Some(position)) if !range.contains(position) => Err(Rejection::WrongShard),
-        Ok(_) => Ok(()),
-    }
+/// The node has checked that the request's position is in the shard's range.
+pub(crate) fn validate_request(request: &ShardRequest) -> Result<(), Rejection> {
+    validate_fields(request).map_err(|error| Rejection::InvalidArgument(error.message))
 }
 
 /// Returns the bucket of a position that has passed validation.
@@ -24,8 +21,7 @@ pub(crate) fn get_bucket_id(position: &Position) -> BucketId {
     position.split().expect("validation rejects truncated positions").1
 }
 
-/// Returns the position that selects the shard, if the request has one.
-fn validate_fields(request: &ShardRequest) -> Result<Option<&Position>, Error> {
+fn validate_fields(request: &ShardRequest) -> Result<(), Error> {
     let position = match request {
         ShardRequest::Get { position } | ShardRequest::AcknowledgeGarbage { position, .. } => position,
         ShardRequest::Query { position, query } => {
@@ -46,15 +42,15 @@ fn validate_fields(request: &ShardRequest) -> Result<Option<&Position>, Error> {
             }
             &write.position
         }
-        ShardRequest::Scan(scan) => return validate_scan(scan).map(|()| Some(&scan.range.start)),
+        ShardRequest::Scan(scan) => return validate_scan(scan),
         ShardRequest::SetBucketState { layout, .. } => {
-            return validate_range("stripe_count", layout.stripe_count, 1, MAX_STRIPE_COUNT).map(|()| None);
+            return validate_range("stripe_count", layout.stripe_count, 1, MAX_STRIPE_COUNT);
         }
         ShardRequest::Control(_) | ShardRequest::StartVerification | ShardRequest::Reconfigure(_) => {
             return Err(Error::invalid_argument("request is a control request; expected an object request"));
         }
     };
-    validate_key_position(position).map(|()| Some(position))
+    validate_key_position(position)
 }
 
 fn validate_import(import: &ImportedVersion, write: &WriteRequest) -> Result<(), Error> {

@@ -7,7 +7,13 @@ use zonemeta_protocol::BucketState::{Deleted, Fenced, Open};
 use zonemeta_protocol::*;
 
 fn build_report(attempt: u64, state: BucketState, is_empty: bool, version_counter: u64) -> Answer {
-    Ok(Reply::BucketState { attempt, state, is_empty, version_counter })
+    Ok(Reply::BucketState {
+        attempt,
+        state,
+        is_empty,
+        version_counter,
+        shard_end: Position::from_slot(SLOT_COUNT),
+    })
 }
 
 #[test]
@@ -86,7 +92,8 @@ fn deletion_ignores_other_buckets() {
     let mut shard = Shard::new();
     shard.put_object("key", &[]);
     let layout = BucketLayout { bucket_id: BucketId(8), stripe_count: 1024 };
-    let request = ShardRequest::SetBucketState { layout, attempt: 1, state: Fenced };
+    let request =
+        ShardRequest::SetBucketState { position: Position::from_slot(0), layout, attempt: 1, state: Fenced };
     assert_eq!(shard.execute_request(request), build_report(1, Fenced, true, 1));
     shard.put_object("key", &[]);
 }

@@ -244,18 +244,19 @@ fn invalid_requests_are_rejected_without_a_proposal() {
         (build_scan(build_position(1, b"a"), build_position(1, b"b"), 0), "max_entries"),
         (build_scan(build_position(1, b"b"), build_position(1, b"b"), 1), "nonempty"),
         (build_scan(build_position(1, b"a"), build_position(2, b"b"), 1), "one stripe"),
-        (ShardRequest::SetBucketState { layout, attempt: 1, state: BucketState::Fenced }, "stripe_count"),
+        (
+            ShardRequest::SetBucketState {
+                position: Position::from_slot(1),
+                layout,
+                attempt: 1,
+                state: BucketState::Fenced,
+            },
+            "stripe_count",
+        ),
         (ShardRequest::Control(ControlRequest::GetMap), "control request"),
     ];
     for (request, expected_text) in cases {
         assert_invalid(shard.execute_request(request), expected_text);
-    }
-    for slot in [0, 2] {
-        let position = build_position(slot, b"a");
-        assert_eq!(
-            shard.execute_request(ShardRequest::GetOutcome { position, uuid }),
-            Err(Rejection::WrongShard)
-        );
     }
     assert_eq!(shard.commit_count, 0);
 }

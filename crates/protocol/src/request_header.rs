@@ -1,6 +1,6 @@
 //! The fields of a request that admission control needs, read without decoding or allocating.
 
-use crate::{BucketId, ShardId, ShardRequest, WriteRequest};
+use crate::{BucketId, Position, ShardId, ShardRequest};
 
 /// The unit of fairness: the requests of one bucket to one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -12,15 +12,7 @@ pub struct Flow {
 
 impl Flow {
     pub fn new(shard_id: ShardId, request: &ShardRequest) -> Flow {
-        let position = match request {
-            ShardRequest::Get { position }
-            | ShardRequest::Write(WriteRequest { position, .. })
-            | ShardRequest::Query { position, .. }
-            | ShardRequest::AcknowledgeGarbage { position, .. }
-            | ShardRequest::GetOutcome { position, .. } => position.split(),
-            ShardRequest::Scan(scan) => scan.range.start.split(),
-            _ => None,
-        };
+        let position = request.get_position().and_then(Position::split);
         Flow { shard_id, bucket_id: position.map_or(BucketId(0), |(_, bucket_id, _)| bucket_id) }
     }
 }
@@ -70,7 +62,7 @@ fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
 mod tests {
     use super::*;
     use crate::{
-        Condition, Mutation, Position, PositionRange, Request, RequestBody, ScanRequest, Uuid, codec,
+        Condition, Mutation, PositionRange, Request, RequestBody, ScanRequest, Uuid, WriteRequest, codec,
     };
 
     #[test]

@@ -100,7 +100,9 @@ pub enum ShardRequest {
         uuid: Uuid,
     },
     /// Returns `BucketState`. The shard keeps the highest `(attempt, state)`; `Deleted` is never replaced.
+    /// `position` selects the shard, and the request covers its whole range.
     SetBucketState {
+        position: Position,
         layout: BucketLayout,
         attempt: u64,
         state: BucketState,
@@ -114,6 +116,21 @@ pub enum ShardRequest {
 }
 
 impl ShardRequest {
+    /// Returns the position that selects the shard, if the request has one.
+    #[inline]
+    pub fn get_position(&self) -> Option<&Position> {
+        match self {
+            ShardRequest::Get { position }
+            | ShardRequest::Write(WriteRequest { position, .. })
+            | ShardRequest::GetOutcome { position, .. }
+            | ShardRequest::Query { position, .. }
+            | ShardRequest::AcknowledgeGarbage { position, .. }
+            | ShardRequest::SetBucketState { position, .. } => Some(position),
+            ShardRequest::Scan(scan) => Some(&scan.range.start),
+            ShardRequest::Control(_) | ShardRequest::StartVerification | ShardRequest::Reconfigure(_) => None,
+        }
+    }
+
     /// Whether the request can change replicated state.
     pub fn is_mutation(&self) -> bool {
         !matches!(

@@ -2,12 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, ShardId};
+use crate::{NodeId, ShardDescriptor, ShardId};
 
 /// One replica's view of its shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub shard_id: ShardId,
+    pub descriptor: ShardDescriptor,
     pub term: u64,
     /// Whether this replica is the leader, holds the lease and accepts requests.
     pub is_serving: bool,

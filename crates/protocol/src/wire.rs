@@ -39,8 +39,12 @@ pub enum RequestBody {
     Shard(ShardId, ShardRequest),
     /// Returns `Pong`.
     Ping,
-    /// Returns `Map`: the node's copy.
-    GetMap,
+    /// Returns `Map`: the registry and the controller from the node's copy, and consecutive shards from the one that
+    /// contains `start`. The node may return fewer than `max_shard_count`, but at least one unless that is 0.
+    GetMap {
+        start: Position,
+        max_shard_count: u32,
+    },
     /// Returns `CachedBucket`: the node's copy, which may be stale or missing.
     GetCachedBucket {
         name: String,
@@ -79,10 +83,14 @@ pub enum Reply {
         is_empty: bool,
         /// The shard's counter. Unless the state is `Open`, no write to the bucket has used a higher one.
         version_counter: u64,
+        /// The end of the range that this reply covers. A later split passes the state on to the child.
+        shard_end: Position,
     },
     Control(Box<ControlResponse>),
     VerificationStarted {
         log_index: u64,
+        /// The nodes of the voters.
+        nodes: Vec<NodeId>,
     },
     Descriptor(Box<ShardDescriptor>),
     /// `None` if the upload does not exist.
@@ -118,8 +126,9 @@ pub enum Rejection {
     Overloaded {
         retry_after_ms: u32,
     },
-    /// The position is outside the shard's range, so the client's map is stale.
-    WrongShard,
+    /// The position is outside the shard's range, or the node has no replica of the shard. Holds what the node knows
+    /// of the shard and the position: committed descriptors, which may be older than the client's.
+    WrongShard(Vec<ShardDescriptor>),
     /// A deletion of the bucket is being decided.
     BucketFenced,
     /// The bucket ID is deleted, and the shard has no outcome for the request.

@@ -1,7 +1,7 @@
 //! The content of a log entry. The entry that a new leader appends is empty.
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::ShardDescriptor;
+use zonemeta_protocol::{Position, ShardDescriptor, ShardId};
 
 use crate::membership::MembershipChange;
 
@@ -19,6 +19,11 @@ pub(crate) enum Command<'a> {
     Verify,
     /// Leaves the range as it is.
     SetDescriptor(ShardDescriptor),
+    /// Gives the positions from `start` on to a new shard.
+    Split {
+        child_id: ShardId,
+        start: Position,
+    },
 }
 
 impl Command<'_> {

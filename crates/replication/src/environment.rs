@@ -1,5 +1,6 @@
 //! What all replicas of one worker share: their inputs, their limits and the effects that they produce.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,9 @@ use zonemeta_liveness::LivenessView;
 use zonemeta_protocol::{ClusterMap, DiskId, MonotonicTime, NodeId, Now, ShardId, codec};
 use zonemeta_storage::{Engine, StorageResult};
 
-use crate::{JobOutput, LogRecord, RepairPacer, ReplicaId, ShardMessage, Tombstones};
+use crate::{
+    ChildReplica, JobOutput, LogRecord, RangeClaims, RepairPacer, ReplicaId, ShardMessage, Tombstones,
+};
 
 #[derive(Clone, Debug)]
 pub struct ReplicationSettings {
@@ -57,6 +60,7 @@ pub struct Environment {
     pub disk_id: DiskId,
     pub settings: ReplicationSettings,
     pub engine: Arc<dyn Engine>,
+    pub claims: Arc<RangeClaims>,
     pub now: Now,
     pub view: Arc<LivenessView>,
     /// The node's copy. It may be stale, and may lack shards that the node holds.
@@ -73,6 +77,8 @@ pub struct Environment {
     pub jobs: Vec<(ShardId, ReplicaId, ReplicaJob)>,
     /// Replicas that expect [`crate::Replica::finish_installation`] after the next [`Engine::flush`] to begin.
     pub flush_requests: Vec<(ShardId, ReplicaId)>,
+    /// Oldest first.
+    pub children: VecDeque<ChildReplica>,
     /// Encoded [`LogRecord`]s that the worker submits as write number `log_write_number`.
     pub log_buffer: Vec<u8>,
     pub log_write_number: u64,
@@ -103,6 +109,8 @@ impl Environment {
             repair: RepairPacer::new(settings.repair_bytes_per_second),
             settings,
             engine,
+            claims: Arc::default(),
+            children: VecDeque::new(),
             now: Now::default(),
             view,
             map,

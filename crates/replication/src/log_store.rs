@@ -13,7 +13,7 @@ use crate::log_record::{EntryId, StoredEntry};
 /// The memory that an entry uses beyond its data.
 const ENTRY_OVERHEAD_BYTES: usize = size_of::<StoredEntry>() + 48;
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct LogStore {
     /// The entry before the first retained one.
     base: EntryId,

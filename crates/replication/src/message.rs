@@ -3,13 +3,12 @@
 use bytes::Bytes;
 use raft::prelude::{Message, MessageType};
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{ShardDescriptor, ShardId};
+use zonemeta_protocol::ShardId;
 use zonemeta_storage::WriteBatch;
 
 use crate::ReplicaId;
 use crate::log_record::{EntryId, StoredEntry};
-use crate::membership::Membership;
-use crate::replica_rows::AppliedState;
+use crate::replica_rows::{AppliedState, ReplicaHeader};
 
 /// The context by which raft-rs marks the vote request of a transfer.
 const TRANSFER_CONTEXT: &[u8] = b"CampaignTransfer";
@@ -25,14 +24,18 @@ pub struct ShardMessage {
 impl ShardMessage {
     /// Whether the message proves that its receiver has left the shard.
     pub fn is_removal(&self) -> bool {
-        matches!(self.body, Body::Removed)
+        matches!(self.body, Body::Removed { .. })
+    }
+
+    pub fn is_vote_request(&self) -> bool {
+        matches!(self.body, Body::Raft(RaftMessage { kind: Kind::PreVote | Kind::Vote, .. }))
     }
 
     /// Returns an upper estimate of the encoded size.
     pub fn estimate_size_bytes(&self) -> usize {
         128 + match &self.body {
             Body::Raft(message) => message.estimate_entry_bytes(),
-            Body::SnapshotOffer(_) => 4096,
+            Body::SnapshotOffer(_) | Body::CreateVoter(_) => 4096,
             Body::SnapshotChunk { batch, .. } => batch.0.len(),
             _ => 0,
         }
@@ -71,8 +74,19 @@ pub(crate) enum Body {
     },
     /// From a replica that the map no longer lists, to whichever replica the node has.
     CheckMembership,
-    /// The receiver has left the shard, and no quorum can need it again.
-    Removed,
+    /// The receiver has left the shard, and no quorum can need it again. `split_entries` are the sender's.
+    Removed {
+        split_entries: Vec<EntryId>,
+    },
+    /// The receiver cannot take the snapshot's range yet. `split_entries` are those of its header.
+    SnapshotRefusal {
+        snapshot_id: u64,
+        split_entries: Vec<EntryId>,
+    },
+    /// Answers a vote request to a replica that does not exist yet.
+    MissingVoter,
+    /// Answers `MissingVoter`, with the sender's header.
+    CreateVoter(Box<ReplicaHeader>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,8 +96,8 @@ pub(crate) struct SnapshotOffer {
     pub term: u64,
     /// The entry before the first that the leader retains.
     pub log_base: EntryId,
-    pub descriptor: ShardDescriptor,
-    pub membership: Membership,
+    /// The leader's.
+    pub header: ReplicaHeader,
     pub applied: AppliedState,
 }
 

@@ -1,15 +1,17 @@
 //! Rebuilds replicas from the shared log and the engine.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use zonemeta_liveness::WitnessList;
 use zonemeta_protocol::{NodeId, ShardId, codec};
 use zonemeta_storage::{Engine, StorageError, StorageResult};
 
+use crate::command::Command;
 use crate::log_record::{LogChange, LogRecord, ReplicaRecord, VoteState};
 use crate::log_store::LogStore;
 use crate::replica_rows::{self, AppliedState, ReplicaHeader};
-use crate::{ReplicaId, Tombstones};
+use crate::{Environment, RangeClaims, Replica, ReplicaId, Tombstones};
 
 /// No log gets this long, and index arithmetic below it cannot overflow.
 const MAX_LOG_INDEX: u64 = 1 << 62;
@@ -39,6 +41,13 @@ impl RecoveredReplica {
         }
         vote_state.commit_index = vote_state.commit_index.clamp(applied.entry.index, log.get_last_index());
         RecoveredReplica { header, applied, vote_state, log, is_in_shared_log: false }
+    }
+
+    fn has_unapplied_split(&self) -> bool {
+        let committed_count = (self.vote_state.commit_index - self.applied.entry.index) as usize;
+        let mut committed = self.log.iter_entries_after(self.applied.entry.index).take(committed_count);
+        !self.header.is_installing
+            && committed.any(|entry| matches!(codec::decode(&entry.data), Ok(Command::Split { .. })))
     }
 
     pub fn get_shard_id(&self) -> ShardId {
@@ -106,6 +115,29 @@ impl LogReplay {
         Ok(())
     }
 
+    /// Applies the committed splits that the engine has lost, because their children may already have voted and
+    /// acknowledged entries. Only the engine is changed; the effects in `environment` are discarded. Blocks.
+    pub fn replay_splits(&self, mut environment: Environment) -> StorageResult<()> {
+        environment.claims = Arc::new(RangeClaims::load(&*environment.engine)?);
+        environment.tombstones = Arc::new(Tombstones::load(&*environment.engine)?);
+        loop {
+            for (header, applied) in replica_rows::load_replicas(&*environment.engine)? {
+                let Some((vote_state, log)) = self.replicas.get(&(header.descriptor.id, header.replica_id))
+                else {
+                    continue;
+                };
+                let recovered = RecoveredReplica::new(header, applied, *vote_state, log.clone());
+                if recovered.has_unapplied_split() {
+                    Replica::new(&mut environment, recovered).advance(&mut environment)?;
+                }
+            }
+            // A child may have split too.
+            if std::mem::take(&mut environment.children).is_empty() {
+                return Ok(());
+            }
+        }
+    }
+
     /// Joins the replayed log with the replicas in `engine`. Fails if the engine has lost flushed writes.
     pub fn recover_replicas(mut self, engine: &dyn Engine) -> StorageResult<Vec<RecoveredReplica>> {
         let tombstones = Tombstones::load(engine)?;
@@ -130,8 +162,13 @@ impl LogReplay {
                 ..RecoveredReplica::new(header, applied, vote_state, log)
             });
         }
-        // A replica that the engine lacks was still receiving its first snapshot, unless its log has entries.
-        match self.replicas.iter().find(|(_, (_, log))| log.get_last_index() > 0) {
+        // A replica that the engine lacks was still receiving its first snapshot, unless it has entries
+        // or has voted.
+        match self
+            .replicas
+            .iter()
+            .find(|(_, (vote_state, log))| log.get_last_index() > 0 || vote_state.vote != 0)
+        {
             Some(((shard_id, _), _)) => {
                 Err(StorageError::Corruption(format!("shard {shard_id} is in the log but not in the engine")))
             }

@@ -13,8 +13,8 @@ use crate::row_keys::REPLICA_FAMILY;
 const HEADER_SUFFIX: u8 = 0;
 const APPLIED_SUFFIX: u8 = 1;
 const TOMBSTONE_SUFFIX: u8 = 2;
-/// Initial voters start after this entry. A replica at index 0 has never had rows.
-const INITIAL_ENTRY: EntryId = EntryId { index: 1, term: 1 };
+/// Initial voters and the children of splits start after this entry. A replica at index 0 has never had rows.
+pub(crate) const INITIAL_ENTRY: EntryId = EntryId { index: 1, term: 1 };
 
 /// Changes rarely.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub(crate) struct ReplicaHeader {
     pub replica_id: ReplicaId,
     pub descriptor: ShardDescriptor,
     pub membership: Membership,
+    /// The entries that have split this shard, in order.
+    pub split_entries: Vec<EntryId>,
     /// Set while the rows are an incomplete snapshot. The replica then votes, but neither
     /// campaigns, appends nor applies.
     pub is_installing: bool,
@@ -110,8 +112,14 @@ pub fn create_initial_replicas<'a>(
             .map(|&id| membership.add_member(id, get_disk_id(id), Role::Voter))
             .collect();
         let Some(replica_id) = ids.into_iter().find(|id| id.get_node_id() == node_id) else { continue };
-        ReplicaHeader { replica_id, descriptor: descriptor.clone(), membership, is_installing: false }
-            .put_row(&mut builder);
+        ReplicaHeader {
+            replica_id,
+            descriptor: descriptor.clone(),
+            membership,
+            split_entries: Vec::new(),
+            is_installing: false,
+        }
+        .put_row(&mut builder);
         AppliedState { entry: INITIAL_ENTRY, machine_state: Bytes::new() }
             .put_row(descriptor.id, &mut builder);
     }

@@ -61,7 +61,8 @@ pub struct MachineContext<'a> {
 /// An error from any method stops the node.
 pub trait StateMachine: Send {
     /// Called only if the lease was valid at an instant after `request` arrived, so any applied state from
-    /// now on is a linearizable answer. `request` is untrusted input.
+    /// now on is a linearizable answer. `request` is untrusted input, but an object shard receives only
+    /// positions in its range.
     fn handle_request(
         &mut self,
         context: &mut MachineContext<'_>,

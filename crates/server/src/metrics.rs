@@ -93,7 +93,7 @@ impl Metrics {
             Rejection::NotLeader { .. } => "not_leader",
             Rejection::Indeterminate => "indeterminate",
             Rejection::Overloaded { .. } => "overloaded",
-            Rejection::WrongShard => "wrong_shard",
+            Rejection::WrongShard(_) => "wrong_shard",
             Rejection::BucketFenced => "bucket_fenced",
             Rejection::BucketDeleted => "bucket_deleted",
             Rejection::InsufficientStorage => "insufficient_storage",

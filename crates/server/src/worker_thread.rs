@@ -134,6 +134,9 @@ impl WorkerDriver {
             Effect::ReleaseLog { sequence } => send_to_log(LogCommand::Release { worker_index, sequence }),
             Effect::Run(job) if job.is_foreground() => self.read_jobs.push(job),
             Effect::Run(job) => services.background_pool.submit_jobs(worker_index, [job]),
+            Effect::Forward { worker_index, input } => {
+                services.host.inboxes[worker_index].push_completions([input])
+            }
             Effect::RunOperation(operation) => self.run_operation(operation),
             Effect::Report(report) => {
                 // The queue is full only while the liveness thread is stalled; later reports supersede this one.

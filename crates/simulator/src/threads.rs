@@ -267,6 +267,7 @@ impl World {
                     .draw_disk_time(node, if job.is_foreground() { MILLISECOND } else { 60 * MILLISECOND });
                 self.schedule_thread_event(node, time, ThreadEvent::RunJob { worker, job });
             }
+            Effect::Forward { worker_index, input } => self.send_to_worker(node, worker_index, input),
             Effect::RunOperation(operation) => {
                 let client = self.get_member(node).client;
                 self.submit_operation(client, operation, Options::default(), Caller::Worker(worker));

@@ -66,7 +66,7 @@ impl Role {
     pub fn authorize_request(self, body: &RequestBody) -> Result<(), Error> {
         self.require_role(match body {
             RequestBody::Ping
-            | RequestBody::GetMap
+            | RequestBody::GetMap { .. }
             | RequestBody::GetCachedBucket { .. }
             | RequestBody::GetReplicas { .. } => Role::ReadOnly,
             RequestBody::Shard(_, request) => get_required_role(request),

@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use zonemeta_protocol::{
     ClusterMap, ControlRequest, Error, ErrorCode, MonotonicTime, NodeId, Reply, RequestBody, ShardId,
-    ShardRequest, WriteRequest,
+    ShardRequest,
 };
 
 use super::peers::PeerIndex;
@@ -42,15 +42,7 @@ impl CallRequest {
             CallRequest::Node(node_id, _) => RouteKey::Node(*node_id),
             CallRequest::Shard(shard_id, _) => RouteKey::Shard(*shard_id),
             CallRequest::Positioned(request) => {
-                let position = match request {
-                    ShardRequest::Get { position }
-                    | ShardRequest::GetOutcome { position, .. }
-                    | ShardRequest::Query { position, .. }
-                    | ShardRequest::AcknowledgeGarbage { position, .. }
-                    | ShardRequest::Write(WriteRequest { position, .. }) => position,
-                    ShardRequest::Scan(scan) => &scan.range.start,
-                    _ => unreachable!("{request:?} has no position"),
-                };
+                let position = request.get_position().expect("a positioned request has a position");
                 let map = map.expect("tasks start after the map is known");
                 RouteKey::Shard(map.shards[map.find_shard_index(position)].id)
             }
@@ -136,6 +128,8 @@ impl Failure {
 #[derive(Debug)]
 pub(crate) struct CallResult {
     pub reply: Result<Reply, Failure>,
+    /// The shard that the latest copy was sent to.
+    pub shard_id: Option<ShardId>,
     /// Whether a copy other than the one behind `reply` may have been executed, or may be executed later.
     pub is_ambiguous: bool,
     pub attempts: AttemptCounts,

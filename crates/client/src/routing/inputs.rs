@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use slotmap::KeyData;
-use zonemeta_protocol::{Error, ErrorCode, NodeId, Rejection, Reply, Response};
+use zonemeta_protocol::{Error, ErrorCode, Rejection, Reply, Response};
 
 use super::call::{CopyKey, Phase};
 use super::peers::Health;
@@ -140,10 +140,7 @@ impl Router {
             // The former leader holds the next copy until it knows its replacement.
             Rejection::Indeterminate => return self.start_hop(key, None),
             Rejection::Overloaded { retry_after_ms } => return self.handle_overload(copy, retry_after_ms),
-            Rejection::WrongShard => {
-                self.is_map_stale = true;
-                build_retry_later(format!("{address} has a newer shard map"), None)
-            }
+            Rejection::WrongShard(descriptors) => return self.handle_wrong_shard(copy, descriptors),
             Rejection::BucketFenced | Rejection::BucketDeleted => {
                 build_retry_later("a deletion of the bucket is in progress".to_owned(), None)
             }
@@ -162,24 +159,6 @@ impl Router {
         } else {
             self.finish_call(key, Err(Failure::Error(error)));
         }
-    }
-
-    fn handle_redirect(&mut self, copy: RequestCopy, leader: Option<NodeId>) {
-        let leader_peer = leader.and_then(|node_id| self.routes.find_node_peer(node_id));
-        self.is_map_stale |= leader.is_some() && leader_peer.is_none();
-        let route_key = self.calls[copy.call].route_key;
-        let route = self.routes.find_route(route_key).filter(|_| !matches!(route_key, RouteKey::Node(_)));
-        let next_peer = route.map(|route| {
-            if let Some(leader_peer) = leader_peer {
-                route.leader = leader_peer;
-            } else if route.leader == copy.peer {
-                route.leader = route.select_next_peer(&self.peers, copy.peer);
-            }
-            leader_peer.unwrap_or_else(|| route.select_next_peer(&self.peers, copy.peer))
-        });
-        // Only a redirect justifies waiting for a suspect peer.
-        let next_peer = next_peer.filter(|&peer| leader_peer.is_some() || !self.peers[peer].is_suspect);
-        self.start_hop(copy.call, next_peer);
     }
 
     fn handle_overload(&mut self, copy: RequestCopy, retry_after_ms: u32) {

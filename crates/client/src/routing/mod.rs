@@ -6,7 +6,9 @@
 
 mod call;
 mod inputs;
+mod map_fetch;
 mod peers;
+mod redirects;
 mod retry;
 mod routes;
 
@@ -19,6 +21,7 @@ use zonemeta_protocol::{ClusterMap, Error, MonotonicTime, Reply, Request};
 
 use self::call::{Call, CopyKey, Phase};
 pub(crate) use self::call::{CallKey, CallRequest, CallResult, Failure, Owner, build_retry_later};
+use self::map_fetch::MapFetch;
 pub(crate) use self::peers::PeerIndex;
 use self::peers::Peers;
 use self::retry::RetryBudget;
@@ -35,10 +38,9 @@ struct RequestCopy {
 pub(crate) struct Router {
     pub environment: Environment,
     pub finished_calls: VecDeque<(Owner, CallResult)>,
-    /// Set when a node's answer contradicts the map.
-    pub is_map_stale: bool,
     peers: Peers,
     routes: Routes,
+    map_fetch: MapFetch,
     calls: SlotMap<CallKey, Call>,
     copies: SlotMap<CopyKey, RequestCopy>,
     budget: Option<RetryBudget>,
@@ -50,8 +52,8 @@ impl Router {
         Router {
             environment: Environment::new(seed),
             finished_calls: VecDeque::new(),
-            is_map_stale: false,
             routes: Routes::new(&mut peers, &settings.endpoints),
+            map_fetch: MapFetch::default(),
             peers,
             calls: SlotMap::with_key(),
             copies: SlotMap::with_key(),
@@ -65,12 +67,6 @@ impl Router {
 
     pub fn get_time(&self) -> MonotonicTime {
         self.environment.now.monotonic
-    }
-
-    pub fn install_map(&mut self, map: Arc<ClusterMap>) {
-        for peer in self.routes.install_map(&mut self.environment, &mut self.peers, map) {
-            self.close_peer(peer);
-        }
     }
 
     /// Describes why no seed endpoint has supplied the map.
@@ -117,7 +113,9 @@ impl Router {
 
     fn finish_call(&mut self, key: CallKey, reply: Result<Reply, Failure>) {
         let call = self.remove_call(key).expect("a call finishes once");
-        let result = CallResult { reply, is_ambiguous: call.is_ambiguous(), attempts: call.attempts };
+        let shard_id = if let RouteKey::Shard(shard_id) = call.route_key { Some(shard_id) } else { None };
+        let result =
+            CallResult { reply, shard_id, is_ambiguous: call.is_ambiguous(), attempts: call.attempts };
         self.finished_calls.push_back((call.owner, result));
     }
 
@@ -204,12 +202,17 @@ impl Router {
         if let Some(peer) = call.next_peer.take() {
             return Some(peer);
         }
-        let route = self.routes.find_route(call.route_key)?;
-        let peer = route.find_responsive_peer(&self.peers).unwrap_or_else(|| {
+        let route = self.routes.find_effective_route(call.route_key)?;
+        let responsive_peer = route.find_responsive_peer(&self.peers);
+        let peer = responsive_peer.unwrap_or_else(|| {
             call.last_peer.map_or(route.leader, |previous| route.select_next_peer(&self.peers, previous))
         });
         if peer != route.leader {
             self.peers.probe_peer(&mut self.environment, route.leader);
+        }
+        if responsive_peer.is_none() && matches!(call.route_key, RouteKey::Shard(_)) {
+            // The shard may have moved to other nodes.
+            self.routes.request_refresh(route.start.clone());
         }
         Some(peer)
     }

@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rustc_hash::FxHashMap;
-use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, ShardId};
+use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, Position, ShardDescriptor, ShardId};
 
 use super::peers::{PeerIndex, Peers};
 use crate::effects::Environment;
+
+/// From this many descriptors, one pass over the map is faster than an insertion for each.
+const MIN_BATCH_LENGTH: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum RouteKey {
@@ -24,11 +27,17 @@ pub(super) struct Route {
     pub leader: PeerIndex,
     /// When a request last succeeded, and at which peer.
     pub last_success: Option<(MonotonicTime, PeerIndex)>,
+    /// The start of the shard.
+    pub start: Position,
 }
 
 impl Route {
     fn new(members: Vec<PeerIndex>) -> Option<Route> {
-        Some(Route { leader: *members.first()?, members, last_success: None })
+        Some(Route { leader: *members.first()?, members, last_success: None, start: Position::default() })
+    }
+
+    fn presume_leader(&mut self, leader: Option<PeerIndex>) {
+        self.leader = leader.filter(|peer| self.members.contains(peer)).unwrap_or(self.leader);
     }
 
     /// Returns the leader, or its first successor that is not suspect.
@@ -47,6 +56,8 @@ impl Route {
 
 pub(super) struct Routes {
     pub map: Option<Arc<ClusterMap>>,
+    /// Set when the registry, or the shards from this position on, seem stale and no redirect corrects them.
+    pub refresh_start: Option<Position>,
     routes: FxHashMap<RouteKey, Route>,
 }
 
@@ -54,47 +65,127 @@ impl Routes {
     pub fn new(peers: &mut Peers, endpoints: &[String]) -> Routes {
         let seeds = endpoints.iter().map(|address| peers.add_peer(address.clone(), None)).collect();
         let routes = Route::new(seeds).map(|route| (RouteKey::AnyNode, route)).into_iter().collect();
-        Routes { map: None, routes }
+        Routes { map: None, refresh_start: None, routes }
     }
 
     pub fn find_route(&mut self, key: RouteKey) -> Option<&mut Route> {
         self.routes.get_mut(&key)
     }
 
+    /// Returns the route for any node in place of a shard's missing one.
+    pub fn find_effective_route(&self, key: RouteKey) -> Option<&Route> {
+        match self.routes.get(&key) {
+            None if matches!(key, RouteKey::Shard(_)) => self.routes.get(&RouteKey::AnyNode),
+            route => route,
+        }
+    }
+
     pub fn find_node_peer(&self, node_id: NodeId) -> Option<PeerIndex> {
         self.routes.get(&RouteKey::Node(node_id)).map(|route| route.leader)
     }
 
-    /// Adopts `map` if it is newer, and returns the peers that no route names any longer.
-    pub fn install_map(
+    /// Adopts the registry of `page` if it is newer, and merges its descriptors. The first page must be a whole
+    /// map. Returns the peers that no route names any longer.
+    pub fn merge_page(
         &mut self,
         environment: &mut Environment,
         peers: &mut Peers,
-        map: Arc<ClusterMap>,
+        page: ClusterMap,
     ) -> Vec<PeerIndex> {
-        let is_stale = self.map.as_ref().is_some_and(|current| current.version >= map.version);
-        if is_stale || map.nodes.is_empty() || map.shards.is_empty() {
-            return Vec::new();
+        let Some(map) = &mut self.map else {
+            self.map = Some(Arc::new(page));
+            return self.rebuild_routes(environment, peers);
+        };
+        let has_new_nodes = page.version > map.version && page.nodes != map.nodes && !page.nodes.is_empty();
+        if page.version > map.version {
+            Arc::make_mut(map).version = page.version;
         }
+        if has_new_nodes {
+            Arc::make_mut(map).nodes = page.nodes;
+        }
+        self.merge_descriptors(page.shards.into_iter().chain([page.controller]).collect());
+        if has_new_nodes { self.rebuild_routes(environment, peers) } else { Vec::new() }
+    }
+
+    /// Returns whether the map has changed.
+    pub fn merge_descriptors(&mut self, mut descriptors: Vec<ShardDescriptor>) -> bool {
+        let Some(map) = &mut self.map else { return false };
+        descriptors.retain(|descriptor| {
+            let known = get_group(map, descriptor);
+            known.id != descriptor.id
+                || known.generation < descriptor.generation
+                || descriptor.range.end < known.range.end
+        });
+        match descriptors.len() {
+            0 => return false,
+            1..MIN_BATCH_LENGTH => descriptors.iter().for_each(|descriptor| {
+                Arc::make_mut(map).merge_descriptor(descriptor.clone());
+            }),
+            _ => Arc::make_mut(map).merge_descriptors(descriptors.clone()),
+        }
+        let map = Arc::clone(map);
+        for descriptor in &descriptors {
+            let shard = get_group(&map, descriptor);
+            self.update_route(shard);
+            let next = &map.shards[map.find_shard_index(&descriptor.range.end)];
+            if descriptor.next_id.is_some() && !self.routes.contains_key(&RouteKey::Shard(next.id)) {
+                // The parent's leader campaigns first.
+                let leader = self.find_route(RouteKey::Shard(shard.id)).map(|route| route.leader);
+                self.update_route(next).into_iter().for_each(|route| route.presume_leader(leader));
+            }
+        }
+        true
+    }
+
+    /// A shard without a known node has no route, and any node redirects its requests.
+    fn update_route(&mut self, shard: &ShardDescriptor) -> Option<&mut Route> {
+        let key = RouteKey::Shard(shard.id);
+        let members: Vec<_> =
+            shard.nodes.iter().filter_map(|&node_id| self.find_node_peer(node_id)).collect();
+        if members.len() < shard.nodes.len() {
+            self.request_refresh(shard.range.start.clone());
+        }
+        let previous_leader = self.routes.remove(&key).map(|route| route.leader);
+        let mut route = Route { start: shard.range.start.clone(), ..Route::new(members)? };
+        route.presume_leader(previous_leader);
+        Some(self.routes.entry(key).or_insert(route))
+    }
+
+    fn rebuild_routes(&mut self, environment: &mut Environment, peers: &mut Peers) -> Vec<PeerIndex> {
+        let Some(map) = self.map.clone() else { return Vec::new() };
+        self.routes
+            .retain(|key, _| !matches!(key, RouteKey::Node(node_id) if map.find_node(*node_id).is_none()));
         let mut members = Vec::new();
         for node in &map.nodes {
             let known_peer = self.find_node_peer(node.id).filter(|&peer| peers[peer].address == node.address);
             let peer = known_peer.unwrap_or_else(|| peers.add_peer(node.address.clone(), Some(node.clone())));
-            self.routes.insert(
-                RouteKey::Node(node.id),
-                Route { members: vec![peer], leader: peer, last_success: None },
-            );
+            self.routes.extend(Route::new(vec![peer]).map(|route| (RouteKey::Node(node.id), route)));
             members.push(peer);
         }
-        for shard in map.iter_groups() {
-            let voters = shard.nodes.iter().filter_map(|&node_id| self.find_node_peer(node_id)).collect();
-            self.routes.extend(Route::new(voters).map(|route| (RouteKey::Shard(shard.id), route)));
+        map.iter_groups().for_each(|shard| _ = self.update_route(shard));
+        let mut unused = self.routes.remove(&RouteKey::AnyNode).map_or(Vec::new(), |route| route.members);
+        unused.retain(|peer| !members.contains(peer));
+        self.routes.extend(Route::new(members).map(|route| (RouteKey::AnyNode, route)));
+        self.draw_any_node(environment);
+        unused
+    }
+
+    /// Sends later requests for any node to a random one.
+    pub fn draw_any_node(&mut self, environment: &mut Environment) {
+        if let Some(route) = self.find_route(RouteKey::AnyNode) {
+            route.leader = route.members[environment.random.random_range(0..route.members.len())];
         }
-        let leader = members[environment.random.random_range(0..members.len())];
-        let previous = self
-            .routes
-            .insert(RouteKey::AnyNode, Route { members: members.clone(), leader, last_success: None });
-        self.map = Some(map);
-        previous.into_iter().flat_map(|route| route.members).filter(|peer| !members.contains(peer)).collect()
+    }
+
+    pub fn request_refresh(&mut self, start: Position) {
+        self.refresh_start.get_or_insert(start);
+    }
+}
+
+/// Returns what `map` has at the start of `descriptor`.
+fn get_group<'a>(map: &'a ClusterMap, descriptor: &ShardDescriptor) -> &'a ShardDescriptor {
+    match descriptor.id {
+        ShardId::CONTROLLER => &map.controller,
+        _ => &map.shards[map.find_shard_index(&descriptor.range.start)],
     }
 }

@@ -18,7 +18,12 @@ impl CallTask {
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
         if let Some(request) = self.request.take() {
-            context.start_call(0, CallRequest::Shard(self.shard_id, *request));
+            // The shard may have split since the caller chose it.
+            let request = match request.get_position() {
+                Some(_) => CallRequest::Positioned(*request),
+                None => CallRequest::Shard(self.shard_id, *request),
+            };
+            context.start_call(0, request);
         }
         let Event::CallFinished { result, .. } = event else { return Ok(None) };
         match result.reply {

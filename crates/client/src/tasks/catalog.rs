@@ -25,11 +25,6 @@ pub(crate) enum CatalogTask {
     },
     /// Holds the buckets of the pages so far.
     ListBuckets(Vec<BucketSummary>),
-    /// Bypasses the cache, because no shard is asked that could report a deleted bucket.
-    LocateKey {
-        bucket: String,
-        key: String,
-    },
 }
 
 impl CatalogTask {
@@ -56,9 +51,7 @@ impl CatalogTask {
             CatalogTask::ListBuckets(buckets) => ControlRequest::ListBuckets {
                 start_after: buckets.last().map(|bucket| bucket.name.clone()).unwrap_or_default(),
             },
-            CatalogTask::GetBucket { bucket } | CatalogTask::LocateKey { bucket, .. } => {
-                ControlRequest::GetBucket { name: bucket.clone() }
-            }
+            CatalogTask::GetBucket { bucket } => ControlRequest::GetBucket { name: bucket.clone() },
         }
     }
 
@@ -82,11 +75,6 @@ impl CatalogTask {
             CatalogTask::GetBucket { bucket } => Output::Bucket(
                 summarize_bucket(expect_entry(result.reply)?).ok_or_else(|| build_no_such_bucket(bucket))?,
             ),
-            CatalogTask::LocateKey { bucket, key } => {
-                let info = expect_entry(result.reply)?.current.ok_or_else(|| build_no_such_bucket(bucket))?;
-                let map = context.get_map();
-                Output::Shard(map.shards[map.find_shard_index(&info.layout.locate_key(key))].id)
-            }
         };
         Ok(Some(output))
     }

@@ -1,12 +1,12 @@
 //! Bucket deletion. Every controller reply holds the catalog entry, and the entry alone selects the next
 //! step, so clients that delete concurrently or resume after a crash converge.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zonemeta_protocol::{
     BucketId, BucketInfo, BucketLayout, BucketState, CatalogEntry, ClusterMap, ControlRequest, DeletionPhase,
-    Error, ErrorCode, Output, Reply, ShardId, ShardRequest,
+    Error, ErrorCode, Output, Position, PositionRange, Reply, SLOT_COUNT, ShardRequest,
 };
 
 use super::{
@@ -16,16 +16,31 @@ use crate::routing::{CallRequest, CallResult, Failure};
 
 const CONTROLLER_TAG: u32 = 0;
 const BEGIN_TAG: u32 = 1;
-const SHARD_TAG: u32 = 2;
+/// Each call to a shard has its own tag, from this one.
+const FIRST_SHARD_TAG: u32 = 2;
 
 /// Setting one state in every shard of the bucket.
 struct Broadcast {
-    bucket_id: BucketId,
+    layout: BucketLayout,
     attempt: u64,
     state: BucketState,
-    unanswered_count: usize,
+    /// By tag, the end of the range that each outstanding call is expected to cover.
+    unanswered: BTreeMap<u32, Position>,
     is_empty: bool,
     max_version_counter: u64,
+}
+
+impl Broadcast {
+    /// Calls each shard that the map has for the bucket's positions in `range`.
+    fn start_calls(&mut self, context: &mut Context, range: &PositionRange) {
+        let Broadcast { layout, attempt, state, .. } = *self;
+        for part in divide_among_shards(&context.get_map(), layout, range) {
+            let tag = self.unanswered.last_key_value().map_or(FIRST_SHARD_TAG, |(tag, _)| tag + 1);
+            self.unanswered.insert(tag, part.end);
+            let request = ShardRequest::SetBucketState { position: part.start, layout, attempt, state };
+            context.start_call(tag, CallRequest::Positioned(request));
+        }
+    }
 }
 
 #[derive(Default)]
@@ -60,7 +75,7 @@ impl DeletionTask {
             self.has_begun |= result.reply.is_ok() || result.is_ambiguous;
         }
         let step = match tag {
-            SHARD_TAG => self.handle_shard_result(context, result),
+            FIRST_SHARD_TAG.. => self.handle_shard_result(context, tag, result),
             _ => expect_entry(result.reply).and_then(|entry| self.handle_entry(context, Arc::new(entry))),
         };
         step.map_err(|error| self.classify_error(error))
@@ -120,26 +135,17 @@ impl DeletionTask {
         }
         self.has_begun |= phase != DeletionPhase::Aborting;
         self.is_aborted = phase == DeletionPhase::Aborting && self.joined_attempt.is_some();
-        let shard_ids = collect_shard_ids(&context.get_map(), layout);
-        let (bucket_id, unanswered_count) = (layout.bucket_id, shard_ids.len());
-        self.broadcast = Some(Broadcast {
-            bucket_id,
-            attempt,
-            state,
-            unanswered_count,
-            is_empty: true,
-            max_version_counter: 0,
-        });
-        for shard_id in shard_ids {
-            let request = ShardRequest::SetBucketState { layout, attempt, state };
-            context.start_call(SHARD_TAG, CallRequest::Shard(shard_id, request));
-        }
+        let unanswered = BTreeMap::new();
+        let broadcast =
+            Broadcast { layout, attempt, state, unanswered, is_empty: true, max_version_counter: 0 };
+        let range = PositionRange { start: Position::from_slot(0), end: Position::from_slot(SLOT_COUNT) };
+        self.broadcast.insert(broadcast).start_calls(context, &range);
     }
 
     /// A shard is past the requested state only after the attempt was decided. The controller then ignores
     /// the decision that this broadcast sends, so the state in a reply needs no check.
-    fn handle_shard_result(&mut self, context: &mut Context, result: CallResult) -> Step {
-        let Reply::BucketState { is_empty, version_counter, .. } =
+    fn handle_shard_result(&mut self, context: &mut Context, tag: u32, result: CallResult) -> Step {
+        let Reply::BucketState { is_empty, version_counter, shard_end, .. } =
             result.reply.map_err(Failure::into_error)?
         else {
             return Err(build_protocol_error("BucketState"));
@@ -147,11 +153,12 @@ impl DeletionTask {
         let broadcast = self.broadcast.as_mut().expect("shard calls belong to a broadcast");
         broadcast.is_empty &= is_empty;
         broadcast.max_version_counter = broadcast.max_version_counter.max(version_counter);
-        broadcast.unanswered_count -= 1;
-        if let Broadcast { bucket_id, attempt, state, is_empty, max_version_counter, unanswered_count: 0 } =
-            *broadcast
-        {
-            let name = self.name.clone();
+        // The shard ends earlier than expected if it has split.
+        let end = broadcast.unanswered.remove(&tag).expect("a call finishes once");
+        broadcast.start_calls(context, &PositionRange { start: shard_end, end });
+        if broadcast.unanswered.is_empty() {
+            let Broadcast { layout, attempt, state, is_empty, max_version_counter, .. } = *broadcast;
+            let (name, bucket_id) = (self.name.clone(), layout.bucket_id);
             let request = match state {
                 BucketState::Fenced => {
                     ControlRequest::DecideDeletion { name, bucket_id, attempt, is_empty, max_version_counter }
@@ -174,12 +181,16 @@ fn send_control(context: &mut Context, request: ControlRequest) {
     context.start_call(CONTROLLER_TAG, CallRequest::from_control(request));
 }
 
-/// Returns the shards that overlap a stripe of the bucket.
-fn collect_shard_ids(map: &ClusterMap, layout: BucketLayout) -> BTreeSet<ShardId> {
-    let mut shard_ids = BTreeSet::new();
-    for stripe in layout.iter_stripe_ranges() {
-        let shards = map.shards[map.find_shard_index(&stripe.start)..].iter();
-        shard_ids.extend(shards.take_while(|shard| shard.range.start < stripe.end).map(|shard| shard.id));
+/// Returns, for each shard, the smallest range that includes its part of the bucket's positions in `range`.
+fn divide_among_shards(map: &ClusterMap, layout: BucketLayout, range: &PositionRange) -> Vec<PositionRange> {
+    let mut parts = BTreeMap::new();
+    for stripe in layout.iter_stripe_ranges().filter_map(|stripe| stripe.intersect(range)) {
+        for shard in &map.shards[map.find_shard_index(&stripe.start)..] {
+            let Some(part) = shard.range.intersect(&stripe) else { break };
+            let hull = parts.entry(shard.id).or_insert_with(|| part.clone());
+            hull.start = part.start.min(hull.start.clone());
+            hull.end = part.end.max(hull.end.clone());
+        }
     }
-    shard_ids
+    parts.into_values().collect()
 }

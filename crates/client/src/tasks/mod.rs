@@ -7,6 +7,7 @@ mod context;
 mod deletion;
 mod garbage;
 mod list;
+mod locate;
 mod object;
 mod purge;
 mod resolver;
@@ -30,6 +31,7 @@ use self::deletion::DeletionTask;
 pub(crate) use self::garbage::validate_garbage_listing;
 use self::garbage::{AcknowledgeTask, ListGarbageTask};
 use self::list::ListTask;
+use self::locate::LocateTask;
 use self::object::ObjectTask;
 use self::purge::PurgeTask;
 use self::status::{StatusTask, VerificationTask};
@@ -60,6 +62,7 @@ pub(crate) enum Task {
     ListGarbage(Box<ListGarbageTask>),
     Acknowledge(AcknowledgeTask),
     Purge(Box<PurgeTask>),
+    Locate(LocateTask),
     Call(CallTask),
     Catalog(CatalogTask),
     Deletion(DeletionTask),
@@ -131,7 +134,7 @@ impl Task {
             }
             Operation::ListBuckets => Task::Catalog(CatalogTask::ListBuckets(Vec::new())),
             Operation::CallShard { shard_id, request } => Task::Call(CallTask::new(shard_id, request)),
-            Operation::LocateKey { bucket, key } => Task::Catalog(CatalogTask::LocateKey { bucket, key }),
+            Operation::LocateKey { bucket, key } => Task::Locate(LocateTask::new(bucket, key)),
             Operation::DeleteBucket { bucket } => Task::Deletion(DeletionTask::new(bucket, None)),
             Operation::ResumeBucketDeletion { bucket, bucket_id } => {
                 Task::Deletion(DeletionTask::new(bucket, Some(bucket_id)))
@@ -148,6 +151,7 @@ impl Task {
             Task::ListGarbage(task) => task.handle_event(context, event),
             Task::Acknowledge(task) => task.handle_event(context, event),
             Task::Purge(task) => task.handle_event(context, event),
+            Task::Locate(task) => task.handle_event(context, event),
             Task::Call(task) => task.handle_event(context, event),
             Task::Catalog(task) => task.handle_event(context, event),
             Task::Deletion(task) => task.handle_event(context, event),

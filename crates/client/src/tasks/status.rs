@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zonemeta_protocol::{
-    ClusterMap, ClusterStatus, Error, NodeId, NodeStatus, Output, ReplicaDigest, ReplicaStatus, Reply,
+    ClusterMap, ClusterStatus, NodeId, NodeStatus, Output, Position, ReplicaDigest, ReplicaStatus, Reply,
     RequestBody, ShardDescriptor, ShardId, ShardRequest, ShardStatus, ShardVerification,
 };
 
@@ -17,6 +17,8 @@ const SURVEY_OPTIONS: Options = Options::with_single_attempt(Duration::from_mill
 const VERIFICATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds the requests that one node's reply can cause.
 const MAX_WORKER_COUNT: u32 = 4096;
+/// Above every node ID.
+const REGISTRY_TAG: u32 = u32::MAX;
 
 /// Collects the replicas of every worker of some nodes. A call's tag is its node ID.
 #[derive(Default)]
@@ -55,16 +57,43 @@ impl Survey {
 #[derive(Default)]
 pub(crate) struct StatusTask {
     survey: Survey,
+    queried_nodes: BTreeSet<NodeId>,
 }
 
 impl StatusTask {
+    /// The map may be stale, so the task refreshes the registry, and takes the shards from the replicas' answers.
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
-        let map = context.get_map();
         match event {
+            Event::CallFinished { tag: REGISTRY_TAG, result } => {
+                self.survey.unanswered_count -= 1;
+                _ = context.router.merge_map_reply(result);
+                self.query_new_nodes(context);
+            }
             Event::CallFinished { tag, result } => self.survey.handle_result(context, tag, result),
-            _ => map.nodes.iter().for_each(|node| self.survey.query_worker(context, node.id, 0)),
+            _ => {
+                self.query_new_nodes(context);
+                self.survey.unanswered_count += 1;
+                let body = RequestBody::GetMap { start: Position::default(), max_shard_count: 0 };
+                context.start_call_with_options(REGISTRY_TAG, CallRequest::AnyNode(body), SURVEY_OPTIONS);
+            }
         }
-        Ok((self.survey.unanswered_count == 0).then(|| Output::Status(self.build_status(&map))))
+        if self.survey.unanswered_count > 0 {
+            return Ok(None);
+        }
+        let latest = self.survey.replicas.values().filter_map(|replicas| {
+            replicas
+                .iter()
+                .map(|(_, replica)| &replica.descriptor)
+                .max_by_key(|descriptor| descriptor.generation)
+        });
+        context.router.merge_descriptors(latest.cloned().collect());
+        Ok(Some(Output::Status(self.build_status(&context.get_map()))))
+    }
+
+    fn query_new_nodes(&mut self, context: &mut Context) {
+        for node in context.get_map().nodes.iter().filter(|node| self.queried_nodes.insert(node.id)) {
+            self.survey.query_worker(context, node.id, 0);
+        }
     }
 
     fn build_status(&self, map: &ClusterMap) -> ClusterStatus {
@@ -112,13 +141,17 @@ impl VerificationTask {
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
         match event {
-            Event::Start => self.start_verification(context)?,
+            Event::Start => {
+                context.start_call(0, CallRequest::Shard(self.shard_id, ShardRequest::StartVerification))
+            }
             Event::CallFinished { result, .. } if self.log_index.is_none() => {
-                let Reply::VerificationStarted { log_index } = result.reply.map_err(Failure::into_error)?
+                let Reply::VerificationStarted { log_index, nodes } =
+                    result.reply.map_err(Failure::into_error)?
                 else {
                     return Err(build_protocol_error("VerificationStarted"));
                 };
                 self.log_index = Some(log_index);
+                self.digests = nodes.into_iter().map(|node_id| (node_id, None)).collect();
                 self.start_survey(context);
             }
             Event::CallFinished { tag, result } => {
@@ -132,22 +165,12 @@ impl VerificationTask {
         Ok(None)
     }
 
-    fn start_verification(&mut self, context: &mut Context) -> Result<(), Error> {
-        let map = context.get_map();
-        let shard = map.iter_groups().find(|shard| shard.id == self.shard_id).ok_or_else(|| {
-            Error::invalid_argument(format!(
-                "shard_id is {}; expected a shard that status lists",
-                self.shard_id
-            ))
-        })?;
-        self.digests = shard.nodes.iter().map(|&node_id| (node_id, None)).collect();
-        context.start_call(0, CallRequest::Shard(self.shard_id, ShardRequest::StartVerification));
-        Ok(())
-    }
-
     fn start_survey(&mut self, context: &mut Context) {
         self.survey = Survey::default();
         for (node_id, _) in self.digests.iter().filter(|(_, digest)| digest.is_none()) {
+            if context.get_map().find_node(*node_id).is_none() {
+                context.router.request_refresh();
+            }
             self.survey.query_worker(context, *node_id, 0);
         }
     }

@@ -161,15 +161,13 @@ fn list_buckets_over_several_pages() {
 
 #[test]
 fn bypass_cache_when_no_shard_is_asked() {
-    for operation in [build_list(0), Operation::LocateKey { bucket: BUCKET.into(), key: KEY.into() }] {
-        let mut harness = Harness::new();
-        harness.submit(operation.clone());
-        harness.answer_get_bucket(build_entry(&[], Some(1)));
-        harness.take_output();
-        harness.submit(operation);
-        harness.answer_get_bucket(build_entry(&[1], None));
-        assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
-    }
+    let mut harness = Harness::new();
+    harness.submit(build_list(0));
+    harness.answer_get_bucket(build_entry(&[], Some(1)));
+    harness.take_output();
+    harness.submit(build_list(0));
+    harness.answer_get_bucket(build_entry(&[1], None));
+    assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
 }
 
 fn answer_empty_scan(harness: &mut Harness, sent: &Sent) {

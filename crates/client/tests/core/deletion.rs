@@ -49,13 +49,29 @@ impl Harness {
     }
 
     fn answer_shards(&mut self, attempt: u64, state: BucketState, is_empty_per_shard: [bool; 2]) {
-        let layout = BucketLayout { bucket_id: BUCKET_ID, stripe_count: 2 };
         for ((shard_id, is_empty), version_counter) in (1..).zip(is_empty_per_shard).zip(VERSION_COUNTERS) {
-            let sent =
-                self.answer_next(1, Ok(Reply::BucketState { attempt, state, is_empty, version_counter }));
-            let request = ShardRequest::SetBucketState { layout, attempt, state };
-            assert_eq!(sent.request.body, RequestBody::Shard(ShardId(shard_id), request));
+            let range = build_map().shards.remove(shard_id - 1).range;
+            let position = self.answer_shard(attempt, state, is_empty, version_counter, range.end.clone());
+            assert!(range.contains(&position), "{position:?} is outside shard {shard_id}");
         }
+    }
+
+    /// Returns the position of the request.
+    fn answer_shard(
+        &mut self,
+        attempt: u64,
+        state: BucketState,
+        is_empty: bool,
+        version_counter: u64,
+        shard_end: Position,
+    ) -> Position {
+        let layout = BucketLayout { bucket_id: BUCKET_ID, stripe_count: 2 };
+        let sent = self
+            .answer_next(1, Ok(Reply::BucketState { attempt, state, is_empty, version_counter, shard_end }));
+        let position = sent.get_shard_request().get_position().unwrap().clone();
+        let expected = ShardRequest::SetBucketState { position: position.clone(), layout, attempt, state };
+        assert_eq!(sent.get_shard_request(), &expected);
+        position
     }
 
     fn abort_attempt(&mut self, attempt: u64) {
@@ -76,6 +92,18 @@ fn delete_empty_bucket() {
     assert!(harness.results.is_empty());
     harness.answer_finish(1, build_entry(&[1], None));
     assert_eq!(harness.take_output(), Output::Done);
+}
+
+#[test]
+fn rule_11_fences_the_child_of_a_shard_that_has_split() {
+    let mut harness = start_deletion(build_attempt_entry(1, Some(Fencing)));
+    let (slot, ..) = harness.requests[0].get_shard_request().get_position().unwrap().split().unwrap();
+    let split_point = Position::new(slot, BUCKET_ID, b"m");
+    let [first_end, second_end] = [0, 1].map(|index| build_map().shards.remove(index).range.end);
+    harness.answer_shard(1, Fenced, true, 1, split_point.clone());
+    harness.answer_shard(1, Fenced, true, 1, second_end);
+    assert_eq!(harness.answer_shard(1, Fenced, false, VERSION_COUNTERS[0], first_end), split_point);
+    harness.answer_decide(1, false, build_attempt_entry(1, Some(Aborting)));
 }
 
 #[test]

@@ -204,17 +204,6 @@ fn stop_all_activity_after_operation_times_out_without_map() {
 }
 
 #[test]
-fn refresh_map_after_wrong_shard() {
-    let mut harness = Harness::new();
-    harness.submit(build_get());
-    harness.answer_next(1, Err(Rejection::WrongShard));
-    let mut map = ClusterMap { version: 2, ..build_map() };
-    map.shards.iter_mut().for_each(|shard| shard.nodes.reverse());
-    harness.answer_next(1, Ok(Reply::Control(Box::new(ControlResponse::Map(map)))));
-    assert_eq!(harness.wait_for_request().unwrap().node, 3);
-}
-
-#[test]
 fn ask_other_replica_after_repeated_overload_rejections() {
     let mut harness = Harness::new();
     harness.advance_time(100);

@@ -4,6 +4,7 @@ mod buckets;
 mod deletion;
 mod failover;
 mod harness;
+mod map;
 mod outcomes;
 mod retries;
 mod status;

@@ -3,6 +3,7 @@ use crate::harness::*;
 fn build_replica(shard_id: u64, term: u64, is_serving: bool, voters: &[u16]) -> ReplicaStatus {
     ReplicaStatus {
         shard_id: ShardId(shard_id),
+        descriptor: build_map().shards.remove(shard_id as usize - 1),
         term,
         is_serving,
         applied_index: 10 * term,
@@ -24,6 +25,7 @@ fn merge_status_of_all_workers_while_node_is_silent() {
         3,
         Ok(Reply::Replicas { worker_count: 2, replicas: vec![build_replica(1, 5, true, &[2, 3])] }),
     );
+    assert!(matches!(harness.take_any_request().request.body, RequestBody::GetMap { .. }));
     let replicas = vec![build_replica(2, 5, false, &[2, 3])];
     let sent = harness.answer_next(3, Ok(Reply::Replicas { worker_count: 2, replicas }));
     assert_eq!(sent.request.body, RequestBody::GetReplicas { worker_index: 1 });
@@ -37,10 +39,36 @@ fn merge_status_of_all_workers_while_node_is_silent() {
 }
 
 #[test]
+fn report_nodes_and_shards_that_the_map_lacks() {
+    let mut harness = Harness::new();
+    harness.submit(Operation::GetStatus);
+    let mut registry = ClusterMap { version: 2, shards: Vec::new(), ..build_map() };
+    registry.nodes.push(NodeInfo { id: NodeId(4), zone: "zone-1".into(), address: "node-4:1".into() });
+    let mut child = build_replica(2, 2, true, &[2, 3, 4]);
+    (child.shard_id, child.descriptor.id) = (ShardId(9), ShardId(9));
+    child.descriptor.range.start = Position::from_slot(SLOT_COUNT - 1);
+    while let Some(sent) = harness.wait_for_request() {
+        let reply = match sent.request.body {
+            RequestBody::GetMap { .. } => Reply::Map(registry.clone().into()),
+            _ => Reply::Replicas {
+                worker_count: 1,
+                replicas: Vec::from_iter((sent.node == 4).then(|| child.clone())),
+            },
+        };
+        harness.answer(&sent, Ok(reply));
+    }
+    let Output::Status(status) = harness.take_output() else { panic!("expected Status") };
+    assert_eq!(status.nodes.iter().filter(|node| node.is_live).count(), 4);
+    let shards: Vec<_> = status.shards.iter().map(|shard| (shard.id.0, shard.leader)).collect();
+    assert_eq!(shards, [(1, None), (2, None), (9, Some(NodeId(4)))]);
+}
+
+#[test]
 fn collect_only_digests_of_started_verification() {
     let mut harness = Harness::new();
     harness.submit(Operation::VerifyShard { shard_id: ShardId(1) });
-    let start = harness.answer_next(1, Ok(Reply::VerificationStarted { log_index: 9 }));
+    let start = harness
+        .answer_next(1, Ok(Reply::VerificationStarted { log_index: 9, nodes: [1, 2, 3].map(NodeId).into() }));
     let build_digest = |log_index| Some(ReplicaDigest { log_index, row_count: 1, digest: 2 });
     while let Some(sent) = harness.wait_for_request() {
         let is_done = sent.node == 1 || (sent.node == 2 && sent.sent_at_ms > start.sent_at_ms + 200);
@@ -59,5 +87,8 @@ fn collect_only_digests_of_started_verification() {
 fn reject_verification_of_unknown_shard() {
     let mut harness = Harness::new();
     harness.submit(Operation::VerifyShard { shard_id: ShardId(99) });
+    while let Some(sent) = harness.wait_for_request() {
+        harness.answer(&sent, Err(Rejection::WrongShard(Vec::new())));
+    }
     assert_eq!(harness.take_error().code, ErrorCode::InvalidArgument);
 }

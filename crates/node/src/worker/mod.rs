@@ -1,12 +1,13 @@
 //! A worker owns a set of shards and never blocks. This file holds its state and its two entry points.
 
+mod children;
 mod maintenance;
 mod membership;
 mod peers;
 mod repair;
 mod requests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use rustc_hash::FxHashMap;
 use zonemeta_controller::CatalogCache;
 use zonemeta_liveness::{Incarnation, LivenessView, Witness};
 use zonemeta_protocol::{MonotonicTime, NodeId, Now, ReplicaStatus, ShardId};
-use zonemeta_replication::{Environment, RecoveredReplica, Replica};
+use zonemeta_replication::{Environment, RecoveredReplica, Replica, ShardMessage};
 use zonemeta_storage::{LogPosition, StorageResult};
 
 use self::maintenance::Maintenance;
@@ -68,6 +69,8 @@ pub struct Worker {
     active_shards: BTreeSet<ShardId>,
     /// Shards that wait for a log sync.
     unsynced_shards: BTreeSet<ShardId>,
+    /// The latest vote requests for replicas that this worker lacks, newest first.
+    early_votes: VecDeque<ShardMessage>,
     log: LogProgress,
     batching: Batching,
     /// The senders of frames since the last report.
@@ -108,6 +111,7 @@ impl Worker {
             messaged_shards: Vec::new(),
             active_shards: BTreeSet::new(),
             unsynced_shards: BTreeSet::new(),
+            early_votes: VecDeque::new(),
             senders: Vec::new(),
             frame_sent_at: BTreeMap::new(),
             catalog: CatalogCache::default(),
@@ -131,6 +135,7 @@ impl Worker {
                 self.handle_log_synced(number, position, latency)
             }
             Input::Completion(completion) => self.handle_job_result(completion.0?)?,
+            Input::Child(child) => self.start_child(*child)?,
             Input::OperationResult(result) => self.handle_operation_result(result),
         }
         Ok(())
@@ -214,6 +219,7 @@ impl Worker {
     fn handle_log_synced(&mut self, number: u64, position: LogPosition, latency: Duration) {
         self.log.record_sync(self.environment.now.monotonic, number, position, latency);
         self.batching.handle_log_synced();
+        self.release_children(number);
         for shard_id in std::mem::take(&mut self.unsynced_shards) {
             self.update_shard(shard_id, |shard, environment, _| {
                 shard.replica.handle_log_synced(environment, number)
@@ -223,12 +229,12 @@ impl Worker {
 
     fn handle_job_result(&mut self, result: JobResult) -> StorageResult<()> {
         match result {
-            JobResult::Read { shard_id, term, output, permit } => {
+            JobResult::Read { shard_id, service_id, output, permit } => {
                 if let Some(permit) = permit {
                     self.outbox.finish_read_job(self.environment.now.monotonic, permit);
                 }
                 self.update_shard(shard_id, |shard, environment, outbox| {
-                    shard.handle_read_output(environment, outbox, term, output)
+                    shard.handle_read_output(environment, outbox, service_id, output)
                 })
                 .transpose()?;
             }

@@ -8,7 +8,6 @@ use zonemeta_storage::StorageResult;
 use super::Worker;
 use crate::join::JoinMessage;
 use crate::peer_frame::{FrameBody, TARGET_PEER_FRAME_BYTES};
-use crate::shard::Shard;
 use crate::{Effect, PeerFrame};
 
 impl Worker {
@@ -61,7 +60,10 @@ impl Worker {
         let local_id = replica.map(Replica::get_replica_id);
         if local_id == Some(message.to) {
             if message.is_removal() {
-                return self.remove_shard(shard_id);
+                let is_accepted = self.update_shard(shard_id, |shard, environment, _| {
+                    shard.replica.accept_removal(environment, &message)
+                });
+                return if is_accepted == Some(true) { self.remove_shard(shard_id) } else { Ok(()) };
             }
             self.messaged_shards.push(shard_id);
             self.update_shard(shard_id, |shard, environment, _| {
@@ -71,13 +73,8 @@ impl Worker {
         } else if local_id > Some(message.to) || self.environment.tombstones.is_removed(shard_id, message.to)
         {
             Replica::handle_message_for_removed_replica(&mut self.environment, message);
-        } else if let Some(replica) =
-            Replica::handle_message_for_missing_replica(&mut self.environment, message)?
-        {
-            if let Some(replaced) = self.shards.insert(shard_id, Shard::new(replica)) {
-                replaced.close(&mut self.outbox);
-            }
-            self.update_shard(shard_id, |_, _, _| ());
+        } else {
+            self.handle_message_for_missing_replica(message)?;
         }
         Ok(())
     }

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use zonemeta_protocol::{Flow, MonotonicTime, Rejection, Reply, Request, RequestBody};
+use zonemeta_protocol::{Flow, MonotonicTime, Reply, Request, RequestBody};
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
 use crate::ConnectionId;
 use crate::admission::{Arrival, Gate, QUEUE_REJECTION, Turn};
 use crate::peer_frame::find_shard_worker;
+use crate::redirect::{build_map_page, reject_missing_shard};
 use crate::shard::{AdmittedRequest, MAX_HOLD_TIME, Shard};
 
 /// Returns the index of the worker that serves `body`.
@@ -17,7 +18,7 @@ pub fn get_worker_index(body: &RequestBody, worker_count: usize) -> usize {
     match body {
         RequestBody::Shard(shard_id, _) => find_shard_worker(*shard_id, worker_count),
         RequestBody::GetReplicas { worker_index } => *worker_index as usize % worker_count,
-        RequestBody::Ping | RequestBody::GetMap | RequestBody::GetCachedBucket { .. } => 0,
+        RequestBody::Ping | RequestBody::GetMap { .. } | RequestBody::GetCachedBucket { .. } => 0,
     }
 }
 
@@ -58,7 +59,9 @@ impl Worker {
                 return turn.map_or(Ok(()), |turn| self.handle_turn(turn));
             }
             RequestBody::Ping => Reply::Pong,
-            RequestBody::GetMap => Reply::Map(self.environment.map.clone()),
+            RequestBody::GetMap { start, max_shard_count } => {
+                Reply::Map(Arc::new(build_map_page(&self.environment.map, &start, max_shard_count)))
+            }
             RequestBody::GetCachedBucket { name } => {
                 Reply::CachedBucket(self.catalog.get_entry(&name).cloned().map(Box::new))
             }
@@ -92,7 +95,13 @@ impl Worker {
 
     fn evaluate_request(&mut self, arrival: Arrival) -> StorageResult<()> {
         let Arrival { connection, request_id, .. } = arrival;
-        let result = self.update_shard(arrival.flow.shard_id, |shard, environment, outbox| {
+        let shard_id = arrival.flow.shard_id;
+        if !self.shards.contains_key(&shard_id) {
+            let rejection = reject_missing_shard(&self.environment, shard_id, &arrival.request);
+            self.outbox.send_response(connection, request_id, Err(rejection));
+            return Ok(());
+        }
+        let result = self.update_shard(shard_id, |shard, environment, outbox| {
             let now = environment.now.monotonic;
             let get_write_pressure = || shard.replica.compute_write_pressure(environment);
             let Some(caller) = outbox.admit_request(now, get_write_pressure, &arrival) else {
@@ -102,9 +111,6 @@ impl Worker {
             let admitted = AdmittedRequest { caller, request: arrival.request, hold_until };
             shard.handle_request(environment, outbox, admitted)
         });
-        result.unwrap_or_else(|| {
-            self.outbox.send_response(connection, request_id, Err(Rejection::NotLeader { leader: None }));
-            Ok(())
-        })
+        result.expect("the worker has the shard")
     }
 }

@@ -85,6 +85,7 @@ impl Generator {
             (self.draw_position(bucket_id), self.draw_uuid(), self.draw_integer());
         match self.random.random_range(0..200) {
             0 => ShardRequest::SetBucketState {
+                position,
                 layout: BucketLayout { bucket_id, stripe_count: self.draw_stripe_count() },
                 attempt: integer,
                 state: self.choose_value(&[BucketState::Fenced, BucketState::Open, BucketState::Deleted]),

@@ -18,4 +18,6 @@ mod preference;
 mod removal;
 mod replacement;
 mod slow_disks;
+mod split_races;
+mod splits;
 mod writes;

@@ -279,7 +279,7 @@ pub fn build_lookup(key: &str, uuid: Uuid) -> ShardRequest {
 }
 
 pub fn build_state_change(attempt: u64, state: BucketState) -> ShardRequest {
-    ShardRequest::SetBucketState { layout: LAYOUT, attempt, state }
+    ShardRequest::SetBucketState { position: Position::from_slot(0), layout: LAYOUT, attempt, state }
 }
 
 pub fn build_answer(outcome: WriteOutcome) -> Answer {

@@ -42,6 +42,9 @@ impl Replica {
                 Command::SetDescriptor(descriptor) => {
                     batches.push(self.apply_descriptor(environment, descriptor))
                 }
+                Command::Split { child_id, start } => {
+                    self.apply_split(environment, &mut batches, child_id, start)?
+                }
                 Command::Verify => {
                     self.write_applied_rows(environment, &mut batches)?;
                     self.start_digest(environment);
@@ -53,7 +56,7 @@ impl Replica {
         Ok(proposal_count)
     }
 
-    fn write_applied_rows(
+    pub(super) fn write_applied_rows(
         &self,
         environment: &Environment,
         batches: &mut Vec<WriteBatch>,

@@ -112,6 +112,7 @@ impl Replica {
         from: ReplicaId,
         message: RaftMessage,
     ) {
+        let Some(message) = self.admit_vote_request(environment, from, message) else { return };
         if message.is_transfer {
             // The leader of the previous term ordered this election, and gave up its lease before.
             self.election.binding.take_if(|binding| binding.term < message.term);

@@ -28,6 +28,8 @@ pub(super) struct Follower {
     /// Whether its entries count as repair.
     pub is_paced: bool,
     pub needs_snapshot: bool,
+    /// Set when the follower refuses a snapshot.
+    pub next_offer_at: MonotonicTime,
     pub snapshot_sender: Option<SnapshotSender>,
 }
 
@@ -123,6 +125,7 @@ impl Replica {
                     is_lagging: false,
                     is_paced: false,
                     needs_snapshot: false,
+                    next_offer_at: MonotonicTime::default(),
                     snapshot_sender: None,
                 }),
             }

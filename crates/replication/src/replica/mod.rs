@@ -4,6 +4,7 @@
 
 mod apply;
 mod catch_up;
+mod creation;
 mod election;
 mod flow_control;
 mod leadership;
@@ -14,6 +15,7 @@ mod removal;
 mod replacement;
 mod snapshot_receiver;
 mod snapshot_sender;
+mod split;
 mod status;
 mod transfer;
 mod verification;
@@ -26,12 +28,14 @@ use raft::{Config, RaftState, RawNode, StateRole};
 use zonemeta_protocol::{ReplicaDigest, ShardDescriptor, ShardId, codec};
 use zonemeta_storage::StorageResult;
 
+use self::creation::HeaderState;
 use self::election::Election;
 use self::flow_control::MAX_FOLLOWER_WRITE_PRESSURE;
 use self::leadership::Leadership;
 use self::persistence::UnsyncedReady;
 use self::snapshot_receiver::SnapshotReceiver;
 use self::snapshot_sender::Chunk;
+pub use self::split::ChildReplica;
 pub use self::status::LeaderHint;
 use crate::command::Command;
 use crate::log_store::LogStore;
@@ -50,10 +54,12 @@ pub struct JobOutput(JobResult);
 enum JobResult {
     ChunkRead { snapshot_id: u64, chunk: Chunk },
     Verified(ReplicaDigest),
+    HeaderFlushed,
 }
 
 pub struct Replica {
     header: ReplicaHeader,
+    header_state: HeaderState,
     applied: AppliedState,
     node: RawNode<LogStore>,
     unsynced: VecDeque<UnsyncedReady>,
@@ -94,6 +100,7 @@ impl Replica {
         let node = RawNode::new(&config, log, &logger).expect("the Raft configuration is valid");
         let mut replica = Replica {
             header,
+            header_state: HeaderState::Durable,
             applied,
             node,
             unsynced: VecDeque::new(),
@@ -185,8 +192,12 @@ impl Replica {
                 self.handle_snapshot_acknowledgement(environment, snapshot_id, part_number);
             }
             Body::SnapshotEnd { snapshot_id } => self.end_snapshot(snapshot_id),
+            Body::SnapshotRefusal { snapshot_id, split_entries } => {
+                self.handle_snapshot_refusal(environment, snapshot_id, &split_entries)
+            }
+            Body::MissingVoter => self.handle_missing_voter(environment, from),
             // The worker handles these, because they concern the replica's existence.
-            Body::CheckMembership | Body::Removed => {}
+            Body::CreateVoter(_) | Body::CheckMembership | Body::Removed { .. } => {}
         }
         Ok(())
     }
@@ -287,6 +298,7 @@ impl Replica {
                 self.handle_chunk_read(environment, snapshot_id, chunk)
             }
             JobResult::Verified(digest) => self.record_digest(digest),
+            JobResult::HeaderFlushed => self.handle_header_flushed(environment),
         }
     }
 

@@ -30,7 +30,9 @@ impl Replica {
             ShardChange::StartMove(replica_move) => self.plan_move(environment, replica_move)?,
             ShardChange::CancelMove => self.plan_cancellation(),
             ShardChange::SetExtraCopy(node_id) => self.plan_extra_copy(environment, node_id)?,
-            change => return Err(format!("{change:?} is not supported")),
+            ShardChange::Split { .. } => {
+                unreachable!("a split involves the state machine; see `propose_split`")
+            }
         };
         Ok(command.map_or(self.applied.entry.index, |command| self.propose_command(&command)))
     }

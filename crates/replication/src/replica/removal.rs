@@ -23,7 +23,17 @@ impl Replica {
     }
 
     pub(super) fn announce_removal(&self, environment: &mut Environment, id: ReplicaId) {
-        self.send_body(environment, id, Body::Removed);
+        self.send_body(environment, id, Body::Removed { split_entries: self.header.split_entries.clone() });
+    }
+
+    /// Returns whether the replica may be erased now. If it must apply a split first, it asks again.
+    pub fn accept_removal(&mut self, environment: &mut Environment, message: &ShardMessage) -> bool {
+        let Body::Removed { split_entries } = &message.body else { return false };
+        let has_split = self.commit_known_splits(split_entries);
+        if has_split {
+            self.send_body(environment, message.from, Body::CheckMembership);
+        }
+        !has_split
     }
 
     /// Answers a message for a replica that this node had, and that therefore leads no term.
@@ -76,6 +86,7 @@ impl Replica {
         replica_rows::put_tombstone(shard_id, replica_id, &mut builder);
         environment.engine.write(&[builder.take_batch()])?;
         environment.tombstones.record_removal(shard_id, replica_id);
+        environment.claims.release_range(shard_id);
         Ok(())
     }
 }

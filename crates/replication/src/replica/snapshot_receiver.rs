@@ -1,4 +1,4 @@
-//! Installs a snapshot directly into the engine, and creates the replica if it is new.
+//! Installs a snapshot directly into the engine.
 //!
 //! A replica erases its rows only if it lacks the snapshot's entry, which is committed. A majority without it
 //! then holds everything that it erases, and it could not have won an election anyway.
@@ -6,12 +6,12 @@
 use zonemeta_storage::{StorageResult, WriteBatch, WriteBatchBuilder};
 
 use super::Replica;
-use crate::log_record::{EntryId, VoteState};
-use crate::log_store::LogStore;
+use super::creation::claim_empty_range;
+use crate::log_record::EntryId;
 use crate::message::{Body, Kind, RaftMessage, SnapshotOffer};
 use crate::repair::RepairMessage;
-use crate::replica_rows::{AppliedState, ReplicaHeader};
-use crate::{Environment, RecoveredReplica, ReplicaId, ShardMessage, row_keys};
+use crate::replica_rows::ReplicaHeader;
+use crate::{Environment, RecoveredReplica, ReplicaId, ShardMessage};
 
 pub(super) struct SnapshotReceiver {
     leader: ReplicaId,
@@ -22,45 +22,6 @@ pub(super) struct SnapshotReceiver {
 }
 
 impl Replica {
-    /// Handles a message for a replica that this node does not have. Returns the replica if the message
-    /// creates it; it then replaces any replica of the shard with a lower ID.
-    pub fn handle_message_for_missing_replica(
-        environment: &mut Environment,
-        message: ShardMessage,
-    ) -> StorageResult<Option<Replica>> {
-        let ShardMessage { shard_id, from, to, body } = message;
-        let reply = match body {
-            Body::SnapshotOffer(offer) => return Self::create_from_offer(environment, from, to, *offer),
-            Body::Raft(RaftMessage { kind: Kind::Append | Kind::Heartbeat, .. }) => Body::RequestSnapshot,
-            Body::SnapshotChunk { snapshot_id, .. } => Body::SnapshotEnd { snapshot_id },
-            _ => return Ok(None),
-        };
-        environment.send_message(ShardMessage { shard_id, from: to, to: from, body: reply });
-        Ok(None)
-    }
-
-    fn create_from_offer(
-        environment: &mut Environment,
-        leader: ReplicaId,
-        replica_id: ReplicaId,
-        offer: SnapshotOffer,
-    ) -> StorageResult<Option<Replica>> {
-        if offer.membership.find_member(replica_id).is_none_or(|member| member.disk_id != environment.disk_id)
-        {
-            return Ok(None);
-        }
-        let header = ReplicaHeader {
-            replica_id,
-            descriptor: offer.descriptor.clone(),
-            membership: offer.membership.clone(),
-            is_installing: true,
-        };
-        let (applied, vote_state, log) = (AppliedState::default(), VoteState::default(), LogStore::default());
-        let mut replica = Replica::new(environment, RecoveredReplica::new(header, applied, vote_state, log));
-        replica.handle_snapshot_offer(environment, leader, offer)?;
-        Ok(Some(replica))
-    }
-
     pub(super) fn handle_snapshot_offer(
         &mut self,
         environment: &mut Environment,
@@ -81,17 +42,34 @@ impl Replica {
             self.send_body(environment, leader, Body::SnapshotEnd { snapshot_id: offer.snapshot_id });
             return Ok(());
         }
-        self.header.is_installing = true;
-        let mut builder = WriteBatchBuilder::default();
-        self.header.put_row(&mut builder);
-        self.applied.put_row(self.get_shard_id(), &mut builder);
-        for (start, end) in row_keys::list_spans(&offer.descriptor) {
-            builder.delete_range(&start, &end);
+        if !self.prepare_installation(environment, &offer.header)? {
+            let (snapshot_id, split_entries) = (offer.snapshot_id, self.header.split_entries.clone());
+            self.send_body(environment, leader, Body::SnapshotRefusal { snapshot_id, split_entries });
+            return Ok(());
         }
-        environment.engine.write(&[builder.take_batch()])?;
         self.snapshot_receiver = Some(SnapshotReceiver { leader, offer, part_number: 0, is_flushing: false });
         self.acknowledge_snapshot_part(environment, 0);
         Ok(())
+    }
+
+    /// Takes the range of `source`, and gives up the rest, which belongs to the children of skipped splits. Returns
+    /// false if this replica must first apply a split, or if `source` precedes one that it has skipped.
+    fn prepare_installation(
+        &mut self,
+        environment: &Environment,
+        source: &ReplicaHeader,
+    ) -> StorageResult<bool> {
+        if self.commit_known_splits(&source.split_entries)
+            || source.descriptor.range.end > self.header.descriptor.range.end
+        {
+            return Ok(false);
+        }
+        self.header.is_installing = true;
+        if source.descriptor.generation > self.header.descriptor.generation {
+            self.header.descriptor = source.descriptor.clone();
+            self.header.split_entries = source.split_entries.clone();
+        }
+        claim_empty_range(environment, &self.header, &self.applied, false)
     }
 
     fn needs_snapshot(&self, offer: &SnapshotOffer) -> bool {
@@ -185,6 +163,5 @@ impl Replica {
 }
 
 fn build_header(replica_id: ReplicaId, offer: &SnapshotOffer) -> ReplicaHeader {
-    let (descriptor, membership) = (offer.descriptor.clone(), offer.membership.clone());
-    ReplicaHeader { replica_id, descriptor, membership, is_installing: false }
+    ReplicaHeader { replica_id, ..offer.header.clone() }
 }

@@ -10,6 +10,7 @@ use zonemeta_storage::{RowReader, ScanStep, StorageResult, WriteBatch, WriteBatc
 
 use super::leadership::Follower;
 use super::{JobOutput, JobResult, Replica};
+use crate::log_record::EntryId;
 use crate::message::{Body, SnapshotOffer};
 use crate::repair::RepairMessage;
 use crate::{Environment, ReplicaId, ReplicaJob, ShardMessage, row_keys};
@@ -17,6 +18,7 @@ use crate::{Environment, ReplicaId, ReplicaJob, ShardMessage, row_keys};
 /// Per worker. Each snapshot pins engine files and log entries until it ends.
 const MAX_CONCURRENT_SNAPSHOT_COUNT: usize = 4;
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(500);
+const REFUSAL_BACKOFF: Duration = Duration::from_millis(200);
 
 /// The start and end keys of the rows that remain to be read, in reverse order.
 type Spans = Vec<(Vec<u8>, Vec<u8>)>;
@@ -102,6 +104,7 @@ impl Replica {
             return;
         };
         follower.needs_snapshot = follower.snapshot_sender.is_none()
+            && follower.next_offer_at <= environment.now.monotonic
             && Self::find_live_member(environment, &follower.member).is_some();
         let has_permit = Arc::strong_count(&environment.snapshot_permit) <= MAX_CONCURRENT_SNAPSHOT_COUNT;
         if !(follower.needs_snapshot && has_permit) {
@@ -114,8 +117,7 @@ impl Replica {
             snapshot_id,
             term: self.node.raft.term,
             log_base: self.node.store().get_base(),
-            descriptor: self.header.descriptor.clone(),
-            membership: self.header.membership.clone(),
+            header: self.header.clone(),
             applied: self.applied.clone(),
         }));
         let phase = Phase::Sending {
@@ -183,6 +185,20 @@ impl Replica {
         let id = follower.member.id;
         self.node.report_snapshot(id.0, SnapshotStatus::Finish);
         self.node.ping();
+    }
+
+    /// The follower may wait for the snapshot of another shard, so this one gives up its permit for a while.
+    pub(super) fn handle_snapshot_refusal(
+        &mut self,
+        environment: &Environment,
+        snapshot_id: u64,
+        split_entries: &[EntryId],
+    ) {
+        let Some(follower) = self.find_snapshot_follower(snapshot_id) else { return };
+        follower.next_offer_at = environment.now.monotonic + REFUSAL_BACKOFF;
+        // A new leader that needs this follower for a quorum has no other way to learn of these commits.
+        self.commit_known_splits(split_entries);
+        self.end_snapshot(snapshot_id);
     }
 
     /// Returns whether a snapshot is in transit or waits to start.

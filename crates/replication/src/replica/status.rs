@@ -101,6 +101,26 @@ impl Replica {
         environment.view.disk.is_full || self.iter_live_voters(environment).any(|peer| peer.disk.is_full)
     }
 
+    /// Whether this replica leads, and every other voter is live and receives entries as they are proposed.
+    pub fn are_voters_caught_up(&self) -> bool {
+        let mut voters = self.header.membership.iter_voters();
+        voters.all(|voter| voter.id == self.header.replica_id || self.is_follower_current(voter))
+    }
+
+    /// Whether this replica leads, and the learner on the descriptor's `extra_copy` has its rows.
+    pub fn is_extra_copy_complete(&self) -> bool {
+        self.header.membership.members.iter().any(|member| {
+            Some(member.id.get_node_id()) == self.header.descriptor.extra_copy
+                && self.is_follower_current(member)
+        })
+    }
+
+    fn is_follower_current(&self, member: &Member) -> bool {
+        let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(member.id));
+        follower.is_some_and(|follower| !follower.is_lagging)
+            && self.get_matched_index(member.id) >= self.node.store().get_base().index
+    }
+
     /// Whether this replica has its rows and votes in both halves of its configuration.
     pub fn is_voter(&self) -> bool {
         let member = self.header.membership.find_member(self.header.replica_id);
@@ -126,6 +146,7 @@ impl Replica {
         };
         ReplicaStatus {
             shard_id: self.get_shard_id(),
+            descriptor: self.header.descriptor.clone(),
             term: self.node.raft.term,
             is_serving,
             applied_index: self.applied.entry.index,

@@ -53,7 +53,10 @@ impl NativeConnection {
     }
 
     pub async fn fetch_map(&mut self) -> ClusterMap {
-        match self.send_request(RequestBody::GetMap).await {
+        match self
+            .send_request(RequestBody::GetMap { start: Default::default(), max_shard_count: u32::MAX })
+            .await
+        {
             Ok(Reply::Map(map)) => ClusterMap::clone(&map),
             result => panic!("GetMap returned {result:?}"),
         }

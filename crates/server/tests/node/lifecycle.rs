@@ -12,7 +12,11 @@ async fn reject_requests_and_report_not_ready_before_joining() {
     cluster.start_node(0);
     wait_until("the node answers", async || cluster.fetch_page(0, "/health").await.is_some()).await;
     assert_eq!(cluster.fetch_page(0, "/health").await.unwrap().0, 503);
-    let result = cluster.connect_as(0, "administrator").await.send_request(RequestBody::GetMap).await;
+    let result = cluster
+        .connect_as(0, "administrator")
+        .await
+        .send_request(RequestBody::GetMap { start: Default::default(), max_shard_count: u32::MAX })
+        .await;
     assert!(matches!(result, Err(Rejection::Overloaded { .. })), "{result:?}");
 
     let error = run_node(cluster.configs[0].clone()).unwrap_err();

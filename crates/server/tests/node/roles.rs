@@ -45,7 +45,7 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
     };
     vec![
         (Role::ReadOnly, RequestBody::Ping),
-        (Role::ReadOnly, RequestBody::GetMap),
+        (Role::ReadOnly, RequestBody::GetMap { start: Default::default(), max_shard_count: u32::MAX }),
         (Role::ReadOnly, RequestBody::GetCachedBucket { name: name() }),
         (Role::ReadOnly, RequestBody::GetReplicas { worker_index: 0 }),
         (Role::ReadOnly, to_shard(ShardRequest::Get { position: position.clone() })),
@@ -58,7 +58,12 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
         (Role::ReadWrite, to_shard(ShardRequest::GetOutcome { position, uuid })),
         (
             Role::Administrator,
-            to_shard(ShardRequest::SetBucketState { layout, attempt: 1, state: BucketState::Open }),
+            to_shard(ShardRequest::SetBucketState {
+                position: Default::default(),
+                layout,
+                attempt: 1,
+                state: BucketState::Open,
+            }),
         ),
         (Role::Administrator, to_shard(ShardRequest::StartVerification)),
         (

@@ -241,6 +241,7 @@ impl Machine {
                     member.queued_commands.push(LogCommand::Release { worker_index, sequence });
                 }
                 Effect::Run(job) => member.jobs.push((time, worker_index, job)),
+                Effect::Forward { worker_index, input } => member.inputs.push((worker_index, input)),
                 Effect::Report(report) => member.node.liveness.handle_report(now, report),
                 // These machines have no client, so their catalog caches stay empty.
                 Effect::RunOperation(_) => {}

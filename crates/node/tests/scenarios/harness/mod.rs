@@ -8,6 +8,7 @@ mod machine;
 mod network;
 mod reconfiguration;
 mod requests;
+mod splits;
 mod topology;
 
 use std::collections::BTreeMap;
@@ -16,11 +17,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zonemeta_node::{NodeSettings, WorkerStatistics};
-use zonemeta_protocol::{ClusterMap, MapDelta, NodeId, NodeInfo, Rejection, ReplicaStatus, Reply, ShardId};
+use zonemeta_protocol::{
+    ClusterMap, MapDelta, NodeId, NodeInfo, Position, Rejection, ReplicaStatus, Reply, ShardId,
+};
 
 pub use self::disk::VirtualDisk;
 use self::machine::Machine;
 pub use self::network::{Header, Kind, Network, Packet};
+pub use self::splits::*;
 
 /// The latency of the network, and by default of each disk operation.
 pub const STEP: Duration = Duration::from_millis(1);
@@ -43,7 +47,7 @@ pub struct Cluster {
     request_count: u64,
     responses: BTreeMap<u64, Result<Reply, Rejection>>,
     /// The value of the latest acknowledged [`Cluster::put_value`] of each key.
-    acknowledged_values: BTreeMap<(ShardId, String), u64>,
+    acknowledged_values: BTreeMap<Position, u64>,
 }
 
 impl Index<NodeId> for Cluster {
@@ -138,7 +142,9 @@ impl Cluster {
     fn check_leases(&mut self) {
         let mut leases = Vec::new();
         for node_id in self.list_node_ids() {
-            let replicas = self.list_replicas(node_id).into_iter().filter(|replica| replica.is_serving);
+            let replicas = self.list_replicas(node_id);
+            replicas.iter().for_each(|replica| self.publish_split(&replica.descriptor));
+            let replicas = replicas.into_iter().filter(|replica| replica.is_serving);
             leases.extend(replicas.map(|replica| (replica.shard_id, (replica.term, node_id))));
         }
         for &(shard_id, lease) in &leases {

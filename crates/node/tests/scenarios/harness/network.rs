@@ -25,7 +25,8 @@ macro_rules! define_kinds {
 define_kinds! {
     Append, AppendResponse, Heartbeat, HeartbeatResponse, PreVote, PreVoteResponse, Vote, VoteResponse,
     TimeoutNow, CheckLeader, Release, RequestSnapshot, SnapshotOffer, SnapshotChunk, SnapshotAcknowledgement,
-    SnapshotEnd, CheckMembership, Removed, Proposal, Request, Response
+    SnapshotEnd, SnapshotRefusal, MissingVoter, CreateVoter, CheckMembership, Removed, Proposal, Request,
+    Response
 }
 
 /// The encoding of a [`PeerFrame`] that carries replication messages.

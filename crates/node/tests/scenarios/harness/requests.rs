@@ -18,9 +18,11 @@ fn decode_value(reply: Reply) -> Option<u64> {
 }
 
 impl Cluster {
-    fn locate_key(&self, shard_id: ShardId, key: &str) -> Position {
+    /// A shard that the map lacks is taken for a child of the first.
+    pub fn locate_key(&self, shard_id: ShardId, key: &str) -> Position {
         let map = self.get_map();
-        let (slot, _, _) = map.shards[shard_id.0 as usize - 1].range.start.split().unwrap();
+        let shard = map.shards.iter().find(|shard| shard.id == shard_id);
+        let (slot, _, _) = shard.unwrap_or(&map.shards[0]).range.start.split().unwrap();
         Position::new(slot, BucketId(1), &encode_key(key))
     }
 
@@ -105,7 +107,7 @@ impl Cluster {
         let write = self.build_put(shard_id, key, value);
         let result = self.call_leader(shard_id, ShardRequest::Write(write));
         assert!(matches!(result, Ok(Reply::Outcome(WriteOutcome::Committed { .. }))), "got {result:?}");
-        self.acknowledged_values.insert((shard_id, key.to_owned()), value);
+        self.acknowledged_values.insert(self.locate_key(shard_id, key), value);
     }
 
     /// Writes `key_count` keys, one entry each.
@@ -138,7 +140,7 @@ impl Cluster {
                     }
                     Some(Some(Ok(Reply::Outcome(WriteOutcome::Committed { .. })))) => {
                         max_latency = max_latency.max(self.time - *started_at);
-                        self.acknowledged_values.insert((*shard_id, key), 1);
+                        self.acknowledged_values.insert(self.locate_key(*shard_id, &key), 1);
                         return false;
                     }
                     Some(Some(result)) => panic!("shard {shard_id} answered {result:?} at {:?}", self.time),
@@ -169,8 +171,11 @@ impl Cluster {
 
     #[track_caller]
     pub fn assert_acknowledged_values(&mut self) {
-        for ((shard_id, key), value) in self.acknowledged_values.clone() {
-            assert_eq!(self.get_value(shard_id, &key), Some(value), "key {key} of shard {shard_id}");
+        for (position, value) in self.acknowledged_values.clone() {
+            let map = self.get_map();
+            let shard_id = map.shards[map.find_shard_index(&position)].id;
+            let reply = self.call_leader(shard_id, ShardRequest::Get { position: position.clone() });
+            assert_eq!(decode_value(reply.unwrap()), Some(value), "{position:?} of shard {shard_id}");
         }
     }
 
@@ -225,7 +230,7 @@ impl Cluster {
     #[track_caller]
     fn start_verification(&mut self, shard_id: ShardId) -> u64 {
         match self.call_leader(shard_id, ShardRequest::StartVerification) {
-            Ok(Reply::VerificationStarted { log_index }) => log_index,
+            Ok(Reply::VerificationStarted { log_index, .. }) => log_index,
             result => panic!("shard {shard_id} answered {result:?}"),
         }
     }

@@ -1,7 +1,7 @@
 //! Changes to the nodes' maps. These machines have no client, so the scenario stands in for the controller.
 
 use zonemeta_node::NodeSettings;
-use zonemeta_protocol::{MapDelta, NodeId, NodeInfo, ShardId};
+use zonemeta_protocol::{MapDelta, NodeId, NodeInfo, ShardDescriptor, ShardId};
 
 use super::machine::Machine;
 use super::{Cluster, NODE_IDS};
@@ -31,6 +31,17 @@ impl Cluster {
         self.map_delta.descriptors.push(descriptor);
         self.map_delta.version = self.get_map().version + 1;
         self.run_step();
+    }
+
+    pub(super) fn publish_split(&mut self, descriptor: &ShardDescriptor) {
+        let map = self.get_map();
+        let known = &map.shards[map.find_shard_index(&descriptor.range.start)];
+        let is_new = descriptor.range.end < known.range.end || known.generation == 0;
+        if is_new && descriptor.id != ShardId::CONTROLLER && !self.map_delta.descriptors.contains(descriptor)
+        {
+            self.map_delta.descriptors.push(descriptor.clone());
+            self.map_delta.version = self.map_delta.version.max(map.version) + 1;
+        }
     }
 }
 

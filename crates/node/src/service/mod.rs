@@ -1,4 +1,6 @@
-//! A leader's state machine for one term, with the requests that it has not answered yet.
+//! A leader's state machine for one term and one range, with the requests that it has not answered yet.
+
+mod split;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -6,20 +8,33 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use zonemeta_controller::ControlMachine;
 use zonemeta_objects::{ObjectMachine, ObjectSettings};
-use zonemeta_protocol::{Flow, Rejection, Reply, ShardId, ShardRequest};
-use zonemeta_replication::{Environment, MachineContext, MachineEffects, Replica, StateMachine, Ticket};
+use zonemeta_protocol::{
+    Flow, MonotonicTime, Reconfiguration, Rejection, Reply, ShardChange, ShardId, ShardRequest,
+};
+use zonemeta_replication::{
+    Environment, MachineContext, MachineEffects, ReadOutput, Replica, StateMachine, Ticket,
+};
 use zonemeta_storage::StorageResult;
 
+use self::split::{ProposedSplit, SplitRequest};
 use crate::admission::{Caller, Outbox, Sample};
 use crate::effect::JobResult;
+use crate::load::LoadMeter;
 use crate::worker::NodeContext;
 use crate::{Effect, Job};
 
 /// Takes the log index that the request has waited for.
 type BuildReply = fn(&Replica, u64) -> Reply;
 
+fn build_descriptor_reply(replica: &Replica, _log_index: u64) -> Reply {
+    Reply::Descriptor(Box::new(replica.get_descriptor().clone()))
+}
+
 pub(crate) struct Service {
     pub term: u64,
+    /// The applied index at which the service began. No other service of the shard has it.
+    pub id: u64,
+    pub load: LoadMeter,
     machine: Box<dyn StateMachine>,
     machine_effects: MachineEffects,
     callers: FxHashMap<Ticket, Caller>,
@@ -30,10 +45,17 @@ pub(crate) struct Service {
     current_flow: Option<Flow>,
     /// The requests that the replica serves without the machine, each with the log index that it waits for.
     replica_requests: Vec<(u64, Ticket, BuildReply)>,
+    split_requests: VecDeque<SplitRequest>,
+    proposed_split: Option<ProposedSplit>,
 }
 
 impl Service {
-    pub fn new(node: &NodeContext, replica: &Replica, term: u64) -> StorageResult<Service> {
+    pub fn new(
+        node: &NodeContext,
+        now: MonotonicTime,
+        replica: &Replica,
+        term: u64,
+    ) -> StorageResult<Service> {
         let (descriptor, state) = (replica.get_descriptor(), replica.get_machine_state());
         let machine: Box<dyn StateMachine> = if descriptor.id == ShardId::CONTROLLER {
             Box::new(ControlMachine::new(Arc::new(node.genesis.map.clone()), state)?)
@@ -46,6 +68,8 @@ impl Service {
         };
         Ok(Service {
             term,
+            id: replica.get_applied_index(),
+            load: LoadMeter::new(now),
             machine,
             machine_effects: MachineEffects::default(),
             callers: FxHashMap::default(),
@@ -53,6 +77,8 @@ impl Service {
             proposal_samples: VecDeque::new(),
             current_flow: None,
             replica_requests: Vec::new(),
+            split_requests: VecDeque::new(),
+            proposed_split: None,
         })
     }
 
@@ -78,15 +104,21 @@ impl Service {
         let flow = caller.charge.flow;
         self.callers.insert(ticket, caller);
         let (log_index, build_reply): (_, BuildReply) = match request {
-            ShardRequest::StartVerification => {
-                (Ok(replica.propose_verification()), |_, log_index| Reply::VerificationStarted { log_index })
+            ShardRequest::StartVerification => (Ok(replica.propose_verification()), |replica, log_index| {
+                Reply::VerificationStarted { log_index, nodes: replica.get_descriptor().nodes.clone() }
+            }),
+            ShardRequest::Reconfigure(Reconfiguration {
+                generation,
+                change: ShardChange::Split { child_id, point },
+            }) => {
+                self.request_split(environment, replica, outbox, (ticket, generation), child_id, point);
+                return Ok(());
             }
             ShardRequest::Reconfigure(reconfiguration) => {
-                (replica.propose_reconfiguration(environment, reconfiguration), |replica, _| {
-                    Reply::Descriptor(Box::new(replica.get_descriptor().clone()))
-                })
+                (replica.propose_reconfiguration(environment, reconfiguration), build_descriptor_reply)
             }
             request => {
+                self.load.record_request(environment.now.monotonic, &request);
                 self.current_flow = Some(flow);
                 return self.call_machine(environment, replica, outbox, |machine, context| {
                     machine.handle_request(context, ticket, request)
@@ -100,6 +132,39 @@ impl Service {
             }
         }
         Ok(())
+    }
+
+    pub fn handle_read_output(
+        &mut self,
+        environment: &Environment,
+        replica: &Replica,
+        outbox: &mut Outbox,
+        output: ReadOutput,
+    ) -> StorageResult<()> {
+        match output.downcast() {
+            Ok(request) => self.split_requests.push_back(*request),
+            Err(output) => self.call_machine(environment, replica, outbox, |machine, context| {
+                machine.handle_read_output(context, output)
+            })?,
+        }
+        Ok(())
+    }
+
+    /// Proposes what has been requested or evaluated, and passes on the answers that are due.
+    pub fn propose_entries(&mut self, environment: &Environment, replica: &mut Replica, outbox: &mut Outbox) {
+        self.propose_splits(environment, replica, outbox);
+        self.propose_changes(environment, replica, outbox);
+    }
+
+    fn propose_changes(&mut self, environment: &Environment, replica: &mut Replica, outbox: &mut Outbox) {
+        // After a split, a row change might belong to the child.
+        let may_propose = self.proposed_split.is_none();
+        while let Some(proposal) = self.call_machine(environment, replica, outbox, |machine, context| {
+            if may_propose { machine.take_proposal(context) } else { None }
+        }) {
+            replica.propose_changes(&proposal);
+            self.proposal_samples.push_back(outbox.mutation_bytes.start_sample(environment.now.monotonic));
+        }
     }
 
     /// Runs `call` and passes on the machine's effects.
@@ -130,12 +195,12 @@ impl Service {
                 outbox.answer_caller(caller, response);
             }
         }
-        let (shard_id, term) = (replica.get_descriptor().id, self.term);
+        let (shard_id, service_id) = (replica.get_descriptor().id, self.id);
         let flow = self.current_flow.take();
         for read in reads.drain(..) {
             let permit = flow.map(|flow| outbox.start_read_job(environment.now.monotonic, flow));
             let job = Job::new(true, move |engine| {
-                Ok(JobResult::Read { shard_id, term, output: read(engine)?, permit })
+                Ok(JobResult::Read { shard_id, service_id, output: read(engine)?, permit })
             });
             outbox.effects.push(Effect::Run(job));
         }

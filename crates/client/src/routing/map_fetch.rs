@@ -1,0 +1,113 @@
+//! Fetches the map in pages, from any node: all of it at the start, and one short page when it seems stale.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use zonemeta_protocol::{
+    ClusterMap, Error, MonotonicTime, Position, PositionRange, Reply, RequestBody, SLOT_COUNT,
+    ShardDescriptor,
+};
+
+use super::routes::RouteKey;
+use super::{CallRequest, CallResult, Failure, Owner, Router};
+use crate::buckets::SHARED_CALL_OPTIONS;
+use crate::tasks::build_protocol_error;
+
+const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+const REFRESH_SHARD_COUNT: u32 = 256;
+
+#[derive(Default)]
+pub(super) struct MapFetch {
+    is_running: bool,
+    next_refresh_at: MonotonicTime,
+    /// The pages of the first map so far, and the start of the next.
+    partial: Option<(ClusterMap, Position)>,
+}
+
+impl MapFetch {
+    /// Returns the map after its last page. Pages may come from different nodes, so their ranges may overlap.
+    fn add_page(&mut self, mut page: ClusterMap) -> Result<Option<ClusterMap>, Error> {
+        let last = page.shards.last().filter(|_| !page.nodes.is_empty());
+        let last = last.ok_or_else(|| build_protocol_error("a map with nodes and shards"))?;
+        let remainder = last.next_id.map(|id| ShardDescriptor {
+            id,
+            range: PositionRange { start: last.range.end.clone(), end: Position::from_slot(SLOT_COUNT) },
+            nodes: last.nodes.clone(),
+            ..ShardDescriptor::default()
+        });
+        let next_start = remainder.as_ref().map(|remainder| remainder.range.start.clone());
+        let map = match self.partial.take() {
+            None => {
+                page.shards.extend(remainder);
+                page
+            }
+            Some((mut map, _)) => {
+                page.shards.into_iter().for_each(|shard| _ = map.merge_descriptor(shard));
+                map
+            }
+        };
+        let Some(next_start) = next_start else { return Ok(Some(map)) };
+        self.partial = Some((map, next_start));
+        Ok(None)
+    }
+}
+
+impl Router {
+    /// `has_waiters` tells whether an operation waits for the first map.
+    #[inline]
+    pub fn fetch_map_if_needed(&mut self, has_waiters: bool) {
+        if !self.map_fetch.is_running && (has_waiters || self.routes.refresh_start.is_some()) {
+            self.start_map_fetch();
+        }
+    }
+
+    fn start_map_fetch(&mut self) {
+        let now = self.get_time();
+        let body = if self.routes.map.is_none() {
+            let start = self.map_fetch.partial.as_ref().map(|(_, start)| start.clone()).unwrap_or_default();
+            RequestBody::GetMap { start, max_shard_count: u32::MAX }
+        } else {
+            let is_due = now >= self.map_fetch.next_refresh_at;
+            let Some(start) = self.routes.refresh_start.take_if(|_| is_due) else { return };
+            self.map_fetch.next_refresh_at = now + REFRESH_INTERVAL;
+            // The previous node's copy may stay stale.
+            self.routes.draw_any_node(&mut self.environment);
+            let route = self.routes.find_route(RouteKey::AnyNode);
+            if route.and_then(|route| route.find_responsive_peer(&self.peers)).is_none() {
+                return;
+            }
+            RequestBody::GetMap { start, max_shard_count: REFRESH_SHARD_COUNT }
+        };
+        self.map_fetch.is_running = true;
+        self.start_call(CallRequest::AnyNode(body), SHARED_CALL_OPTIONS, Owner::MapFetch);
+    }
+
+    /// Takes the result of the call of [`Owner::MapFetch`].
+    pub fn finish_map_fetch(&mut self, result: CallResult) -> Result<(), Error> {
+        self.map_fetch.is_running = false;
+        self.merge_map_reply(result)
+    }
+
+    /// Takes the result of any [`RequestBody::GetMap`].
+    pub fn merge_map_reply(&mut self, result: CallResult) -> Result<(), Error> {
+        let Reply::Map(page) = result.reply.map_err(Failure::into_error)? else {
+            return Err(build_protocol_error("Map"));
+        };
+        let page = Arc::unwrap_or_clone(page);
+        let page = if self.routes.map.is_some() { Some(page) } else { self.map_fetch.add_page(page)? };
+        let Some(page) = page else { return Ok(()) };
+        for peer in self.routes.merge_page(&mut self.environment, &mut self.peers, page) {
+            self.close_peer(peer);
+        }
+        self.resume_parked_calls();
+        Ok(())
+    }
+
+    pub fn merge_descriptors(&mut self, descriptors: Vec<ShardDescriptor>) {
+        self.routes.merge_descriptors(descriptors);
+    }
+
+    pub fn request_refresh(&mut self) {
+        self.routes.request_refresh(Position::default());
+    }
+}

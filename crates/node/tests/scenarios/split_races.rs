@@ -1,0 +1,192 @@
+//! Splits that race with crashes, elections, snapshots and disk replacement.
+
+use std::time::Duration;
+
+use zonemeta_protocol::{NodeId, ShardChange, SplitPoint};
+
+use crate::harness::*;
+
+#[test]
+fn survive_power_loss_at_every_step_of_a_split() {
+    for step_count in 1..25 {
+        for victim_indexes in [&[0][..], &[1], &[0, 1, 2]] {
+            let (mut cluster, nodes) =
+                Cluster::start_with(step_count.into(), |settings| settings.worker_count = 2);
+            cluster.put_values_on_both_sides(1);
+            cluster.submit_split(nodes[0]);
+            cluster.run_for(step_count * STEP);
+            victim_indexes.iter().for_each(|&index| cluster[nodes[index]].cycle_power());
+            cluster.run_step();
+            cluster.assert_recovery();
+            cluster.assert_disk_counts(None);
+        }
+    }
+}
+
+/// No engine has flushed either split, so the children exist only in the log.
+#[test]
+fn recover_acknowledged_writes_of_a_child_and_a_grandchild() {
+    for seed in 0..10 {
+        let (mut cluster, nodes) = Cluster::start_with(seed, |settings| settings.worker_count = 2);
+        cluster.split_shard();
+        cluster.put_value(CHILD, "n", 1);
+        let point = SplitPoint::At(cluster.locate_key(CHILD, "t"));
+        cluster.reconfigure_shard(CHILD, ShardChange::Split { child_id: GRANDCHILD, point });
+        cluster.put_value(GRANDCHILD, "u", 2);
+        for _ in 0..2 {
+            nodes.iter().for_each(|&node_id| cluster[node_id].cycle_power());
+            cluster.run_for(2 * STEP);
+        }
+        cluster.assert_recovery();
+        cluster.assert_disk_counts(None);
+    }
+}
+
+#[test]
+fn answer_a_vote_request_that_precedes_the_split() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.network.isolate_replica(CHILD, third);
+    let parent_rule = cluster.network.isolate_replica(SHARD, successor);
+    cluster.submit_split(leader);
+    cluster.wait_for_message(CHILD, Kind::Vote);
+    cluster.run_for(5 * STEP);
+    assert!(cluster.find_replica(successor, CHILD).is_none());
+    cluster.network.release_packets(parent_rule);
+    cluster.network.remove_rule(parent_rule);
+    cluster.wait_for_leader(CHILD);
+    let requests = cluster.list_packets(STEP, |header| header.is_message(CHILD, Kind::PreVote));
+    assert!(requests.is_empty(), "the first campaign failed");
+    cluster.assert_recovery();
+}
+
+/// The follower neither gets the child's leadership nor its snapshot while its parent has the range.
+#[test]
+fn create_the_child_from_the_log_after_refusing_its_snapshot() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.put_values_on_both_sides(1);
+    let parent_rule = cluster.network.isolate_replica(SHARD, third);
+    cluster.split_shard();
+    cluster.put_value(CHILD, UPPER_KEY, 2);
+    cluster.reconfigure_shard(CHILD, ShardChange::SetPreference(vec![third, leader, successor]));
+    cluster.wait_for_message(CHILD, Kind::SnapshotRefusal);
+    cluster.assert_throughout(5 * SECOND, "the child waits for its parent", |cluster| {
+        cluster.find_replica(third, CHILD).is_none() && cluster.find_leader(CHILD) == Some(leader)
+    });
+    cluster.network.remove_rule(parent_rule);
+    cluster.wait_for_failover(CHILD, leader);
+    cluster.assert_recovery();
+    assert!(cluster.list_packets(STEP, |header| header.kind == Kind::SnapshotChunk).is_empty());
+}
+
+/// Returns a cluster whose third node is off, and has missed entries that no log retains.
+fn start_with_lagging_node() -> (Cluster, [NodeId; 3]) {
+    let (mut cluster, nodes) = Cluster::start_with(0, force_snapshots);
+    cluster.put_values_on_both_sides(1);
+    cluster.run_for(SECOND);
+    cluster[nodes[2]].power_off();
+    cluster.put_values_on_both_sides(2);
+    cluster.run_for(SECOND);
+    (cluster, nodes)
+}
+
+#[test]
+fn erase_the_child_range_when_a_snapshot_skips_the_split() {
+    let (mut cluster, [.., third]) = start_with_lagging_node();
+    cluster.split_shard();
+    cluster.run_for(SECOND);
+    cluster.network.isolate_replica(CHILD, third);
+    cluster[third].power_on();
+    cluster.wait_for_message(SHARD, Kind::SnapshotEnd);
+    cluster.run_for(SECOND);
+    assert!(cluster.has_record(third, LOWER_KEY) && !cluster.has_record(third, UPPER_KEY));
+    assert!(cluster.find_replica(third, CHILD).is_none());
+    cluster.assert_recovery();
+}
+
+/// The successor acknowledges the split and loses power before it learns of the commit. The third node then skips
+/// the split, so only the leader has a child.
+fn split_on_one_node() -> (Cluster, [NodeId; 3]) {
+    let (mut cluster, [leader, successor, third]) = start_with_lagging_node();
+    cluster.submit_split(leader);
+    cluster.wait_for_message(SHARD, Kind::AppendResponse);
+    cluster[successor].power_off();
+    cluster.run_for(200 * MILLISECOND);
+    assert!(cluster.find_replica(leader, CHILD).is_some());
+    cluster[third].power_on();
+    (cluster, [leader, successor, third])
+}
+
+#[test]
+fn elect_the_child_with_a_voter_that_skipped_the_split() {
+    let (mut cluster, [_, successor, _]) = split_on_one_node();
+    cluster.put_value(CHILD, "y", 3);
+    cluster.assert_acknowledged_values();
+    cluster[successor].power_on();
+    cluster.assert_recovery();
+}
+
+#[test]
+fn cast_no_vote_before_the_created_voter_is_flushed() {
+    let (mut cluster, [_, successor, third]) = split_on_one_node();
+    let child_rule = cluster.network.isolate_replica(CHILD, third);
+    cluster.wait_for_message(SHARD, Kind::SnapshotEnd);
+    cluster[third].conditions.background_latency = Duration::MAX;
+    cluster.network.remove_rule(child_rule);
+    cluster.wait_until("the voter exists", |cluster| cluster.find_replica(third, CHILD).is_some());
+    cluster.assert_throughout(2 * SECOND, "the child has no leader", |cluster| {
+        cluster.find_leader(CHILD).is_none()
+    });
+    cluster[third].conditions.background_latency = STEP;
+    cluster.wait_for_leader(CHILD);
+    cluster[successor].power_on();
+    cluster.assert_recovery();
+}
+
+/// The successor has the only copy of the child's rows when the parent's snapshot reaches it.
+#[test]
+fn apply_an_acknowledged_split_before_installing_a_later_snapshot() {
+    let (mut cluster, [leader, successor, third]) = split_on_one_node();
+    let child_rule = cluster.network.isolate_replica(CHILD, leader);
+    cluster.wait_for_message(SHARD, Kind::SnapshotEnd);
+    cluster.wait_for_leader(SHARD);
+    cluster.put_values(SHARD, 5, 3);
+    cluster.run_for(SECOND);
+    cluster[leader].power_off();
+    cluster.network.remove_rule(child_rule);
+    cluster[successor].power_on();
+    assert_eq!(cluster.wait_for_leader(SHARD), third);
+    assert_eq!(cluster.wait_for_leader(CHILD), successor);
+    cluster.assert_acknowledged_values();
+    cluster[leader].power_on();
+    cluster.assert_recovery();
+}
+
+#[test]
+fn postpone_a_split_during_a_disk_replacement() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    cluster.put_values_on_both_sides(1);
+    let chunk_rule = cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    cluster[third].wipe_disk();
+    cluster.wait_for_message(SHARD, Kind::SnapshotChunk);
+    assert_eq!(cluster.split_shard().generation, 1);
+    cluster.network.remove_rule(chunk_rule);
+    cluster.wait_for_health();
+    assert_eq!(cluster.split_shard().generation, 2);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn replace_a_disk_that_is_lost_at_any_step_of_a_split_and_then_lose_a_zone() {
+    for (step_count, victim_index) in (1..20).zip([0, 1, 2].into_iter().cycle()) {
+        let (mut cluster, nodes) = Cluster::start();
+        cluster.put_values_on_both_sides(1);
+        cluster.submit_split(nodes[0]);
+        cluster.run_for(step_count * STEP);
+        cluster[nodes[victim_index]].wipe_disk();
+        cluster.run_step();
+        cluster.assert_recovery();
+        cluster[nodes[(victim_index + 1) % 3]].power_off();
+        cluster.run_for(SECOND);
+        cluster.assert_acknowledged_values();
+    }
+}

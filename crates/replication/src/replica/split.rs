@@ -1,0 +1,164 @@
+//! Divides a shard in two. One entry lowers the parent's end and creates the child, on the same nodes and with the
+//! same replica IDs. No row moves.
+//!
+//! The child must be as durable as the entry, although the engine has no log:
+//!
+//! - It starts only once the parent's log records that the entry is committed. Recovery can then always apply the
+//!   entry again, before it joins the child with its own log.
+//! - A replica that holds the entry may have one of only two copies of the child's rows, so it applies the entry
+//!   before it erases them for any reason. It learns that the entry is committed from `split_entries`.
+
+use std::fmt;
+
+use zonemeta_protocol::limits::{MAX_INTEGER, validate_range};
+use zonemeta_protocol::{Position, PositionRange, ShardDescriptor, ShardId};
+use zonemeta_storage::{StorageResult, WriteBatch, WriteBatchBuilder};
+
+use super::Replica;
+use crate::command::Command;
+use crate::log_record::{EntryId, VoteState};
+use crate::log_store::LogStore;
+use crate::replica_rows::{AppliedState, INITIAL_ENTRY, ReplicaHeader};
+use crate::{Environment, RecoveredReplica, row_keys};
+
+/// A replica that a split has created in the engine, and that no worker runs yet.
+pub struct ChildReplica {
+    recovered: RecoveredReplica,
+    pub parent_id: ShardId,
+    /// The log write of the parent's worker that must be synced before the child starts.
+    pub write_number: u64,
+    is_parent_leader: bool,
+}
+
+impl ChildReplica {
+    pub fn get_shard_id(&self) -> ShardId {
+        self.recovered.get_shard_id()
+    }
+
+    /// The parent's leader campaigns at once. The child has no leader to disturb, so it needs no pre-vote.
+    pub fn start_replica(self, environment: &mut Environment) -> Replica {
+        let mut replica = Replica::new(environment, self.recovered);
+        if self.is_parent_leader && replica.node.raft.promotable() {
+            replica.node.raft.campaign(raft::CAMPAIGN_ELECTION);
+            replica.delay_campaign(environment);
+        }
+        replica
+    }
+}
+
+impl fmt::Debug for ChildReplica {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("ChildReplica").field("shard_id", &self.get_shard_id()).finish_non_exhaustive()
+    }
+}
+
+impl Replica {
+    /// Returns whether the split can be proposed now, or why it is invalid. `start` is `None` while it is unknown.
+    pub fn check_split(
+        &self,
+        environment: &Environment,
+        generation: u64,
+        child_id: ShardId,
+        start: Option<&Position>,
+    ) -> Result<bool, String> {
+        let descriptor = &self.header.descriptor;
+        if descriptor.id == ShardId::CONTROLLER {
+            return Err("shard_id is 0; the controller cannot be split".to_owned());
+        }
+        validate_range("child_id", child_id.0, 1, MAX_INTEGER).map_err(|error| error.message)?;
+        if let Some(start) = start.filter(|start| !start.is_valid_boundary()) {
+            return Err(format!(
+                "the split point has {} bytes; expected a slot, a bucket ID and an encoded key, {} bytes at most",
+                start.0.len(),
+                Position::MAX_BOUNDARY_BYTES
+            ));
+        }
+        if generation != descriptor.generation || self.node.raft.has_pending_conf() {
+            return Ok(false);
+        }
+        if environment.claims.has_claim(child_id)
+            || environment.map.shards.iter().any(|shard| shard.id == child_id)
+        {
+            return Err(format!("child_id is {child_id}; expected an ID that no shard has"));
+        }
+        let is_inside =
+            start.is_none_or(|start| descriptor.range.start < *start && *start < descriptor.range.end);
+        Ok(is_inside && self.is_membership_settled())
+    }
+
+    /// Requires [`Replica::check_split`] to allow it. From now on, the caller serves nothing at or above `start`
+    /// (safety rule 4), and proposes no row changes until the returned index is applied.
+    pub fn propose_split(&mut self, child_id: ShardId, start: Position) -> u64 {
+        self.propose_command(&Command::Split { child_id, start })
+    }
+
+    /// Writes `batches` and the split atomically.
+    pub(super) fn apply_split(
+        &mut self,
+        environment: &mut Environment,
+        batches: &mut Vec<WriteBatch>,
+        child_id: ShardId,
+        start: Position,
+    ) -> StorageResult<()> {
+        let parent_id = self.get_shard_id();
+        tracing::debug!(shard_id = parent_id.0, child_id = child_id.0, ?start, "applying a split");
+        let header = self.divide_header(child_id, start);
+        let applied =
+            AppliedState { entry: INITIAL_ENTRY, machine_state: self.applied.machine_state.clone() };
+        let mut builder = WriteBatchBuilder::default();
+        self.header.put_row(&mut builder);
+        self.persist_commit_index(environment);
+
+        let claims = environment.claims.clone();
+        let mut ranges = claims.lock_ranges();
+        ranges.insert(parent_id, self.header.descriptor.range.clone());
+        if ranges.contains_key(&child_id) {
+            tracing::error!(
+                shard_id = parent_id.0,
+                child_id = child_id.0,
+                "the child's ID belongs to another shard"
+            );
+        } else if header.membership.find_member(header.replica_id).is_none()
+            || environment.tombstones.is_removed(child_id, header.replica_id)
+        {
+            for (start, end) in row_keys::iter_position_spans(&header.descriptor.range) {
+                builder.delete_range(&start, &end);
+            }
+        } else {
+            header.put_row(&mut builder);
+            applied.put_row(child_id, &mut builder);
+            ranges.insert(child_id, header.descriptor.range.clone());
+            environment.children.push_back(ChildReplica {
+                recovered: RecoveredReplica::new(header, applied, VoteState::default(), LogStore::default()),
+                parent_id,
+                write_number: environment.log_write_number,
+                is_parent_leader: self.leadership.is_some(),
+            });
+        }
+        batches.push(builder.take_batch());
+        self.write_applied_rows(environment, batches)
+    }
+
+    /// Keeps the range below `start`, and returns the header of the child.
+    fn divide_header(&mut self, child_id: ShardId, start: Position) -> ReplicaHeader {
+        let parent = &mut self.header.descriptor;
+        parent.generation += 1;
+        let end = std::mem::replace(&mut parent.range.end, start.clone());
+        let next_id = parent.next_id.replace(child_id);
+        let descriptor =
+            ShardDescriptor { id: child_id, range: PositionRange { start, end }, next_id, ..parent.clone() };
+        let child = ReplicaHeader { descriptor, split_entries: Vec::new(), ..self.header.clone() };
+        self.header.split_entries.push(self.applied.entry);
+        child
+    }
+
+    /// `split_entries` are committed. Returns whether this replica holds one that it has not applied yet; the
+    /// next [`Replica::advance`] then applies it, if it is synced.
+    pub(super) fn commit_known_splits(&mut self, split_entries: &[EntryId]) -> bool {
+        let log = &mut self.node.raft.raft_log;
+        let mut unapplied = split_entries.iter().filter(|entry| entry.index > self.applied.entry.index);
+        let held =
+            unapplied.rfind(|entry| !self.header.is_installing && log.match_term(entry.index, entry.term));
+        held.inspect(|entry| log.commit_to(entry.index)).is_some()
+    }
+}
