@@ -1,112 +1,184 @@
-//! The state engine on RocksDB, with one column family and no write-ahead log.
+//! The state engine: a log-structured merge tree without a log of its own. docs/engine.md describes it.
 
-mod directory;
-mod error;
+mod background;
+mod buffer;
+mod cache;
+mod compaction;
+mod cursor;
+mod flush;
+mod keys;
+mod layout;
+mod manifest;
 mod options;
 mod pacing;
 mod reader;
+pub mod rocks;
+mod store;
+mod table;
+mod threads;
 
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use rocksdb::properties::{self, PropName};
-use rocksdb::{DB, ErrorKind, ReadOptions, ReadTier, WriteOptions};
-use zonemeta_storage::{CachedRead, Engine, RowChange, RowReader, StorageResult, WriteBatch};
+use bytes::Bytes;
+use zonemeta_storage::{
+    CachedRead, Engine, FileSystem, RowReader, RowVisitor, ScanEnd, StorageResult, WriteBatch,
+};
 
-use crate::error::convert_error;
+use crate::keys::Bounds;
 pub use crate::options::EngineOptions;
-use crate::options::LEVEL_0_COMPACTION_FILE_COUNT;
 pub use crate::pacing::{SharedScheduler, lower_thread_priority};
-use crate::reader::{RocksSnapshot, copy_value};
+use crate::reader::{Reader, Snapshot};
+use crate::store::Store;
+use crate::threads::{BackgroundThreads, POLL_INTERVAL};
 
-/// Each backlog adds no write pressure at its first value, and stops admission at its second.
-const IMMUTABLE_MEMTABLE_LIMITS: (u64, u64) = (1, 4);
-const LEVEL_0_FILE_LIMITS: (u64, u64) = (2 * LEVEL_0_COMPACTION_FILE_COUNT, 24);
-const PENDING_COMPACTION_BYTE_LIMITS: (u64, u64) = (8 << 30, 32 << 30);
+/// Background I/O reaches the device in chunks of this size, so that a log sync never queues behind more.
+const CHUNK_BYTES: usize = 256 << 10;
 
-pub struct RocksEngine {
-    database: DB,
-    write_options: WriteOptions,
-    cached_read_options: ReadOptions,
-    blocking_read_options: ReadOptions,
+/// Is called before each chunk of background work, with its size in bytes. An error ends all background work.
+pub type Pace<'a> = dyn FnMut(usize) -> StorageResult<()> + 'a;
+
+/// Dropping the engine does not flush it.
+pub struct TieredEngine {
+    store: Arc<Store>,
+    threads: Option<BackgroundThreads>,
 }
 
-impl RocksEngine {
-    /// Creates the database if `path` has none. Dropping the engine does not flush it.
-    pub fn open(path: &Path, options: &EngineOptions) -> StorageResult<RocksEngine> {
-        let rocksdb_options = options::build_rocksdb_options(options).map_err(convert_error)?;
-        let database = directory::open_database(path, rocksdb_options)?;
-        let mut write_options = WriteOptions::default();
-        write_options.disable_wal(true);
-        let mut cached_read_options = ReadOptions::default();
-        cached_read_options.set_read_tier(ReadTier::BlockCache);
-        let blocking_read_options = ReadOptions::default();
-        Ok(RocksEngine { database, write_options, cached_read_options, blocking_read_options })
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EngineStatistics {
+    pub partition_count: usize,
+    pub table_count: usize,
+    /// The most runs in one partition.
+    pub max_run_count: usize,
+    /// The tables' blocks, including those that no run covers.
+    pub data_bytes: u64,
+    /// Indexes and filters.
+    pub metadata_bytes: usize,
+}
+
+impl TieredEngine {
+    /// Creates the engine if `directory` has none. Until [`TieredEngine::start_threads`], it is deterministic:
+    /// [`Engine::flush`] works on the calling thread, and the caller runs all other background work.
+    pub fn open(
+        fs: Arc<dyn FileSystem>,
+        directory: &Path,
+        options: EngineOptions,
+    ) -> StorageResult<TieredEngine> {
+        Ok(TieredEngine { store: Arc::new(Store::open(fs, directory, options)?), threads: None })
     }
 
-    fn get_property(&self, name: &PropName) -> StorageResult<u64> {
-        let value = self.database.property_int_value(name).map_err(convert_error)?;
-        Ok(value.ok_or_else(|| io::Error::other(format!("state engine lacks property {name}")))?)
+    /// Starts one thread for flushes and `merge_thread_count` for merges.
+    pub fn start_threads(
+        mut self,
+        scheduler: &Arc<SharedScheduler>,
+        merge_thread_count: usize,
+    ) -> StorageResult<Self> {
+        self.threads = Some(BackgroundThreads::start(&self.store, scheduler, merge_thread_count)?);
+        Ok(self)
     }
 
-    fn check_background_errors(&self) -> StorageResult<()> {
-        let error_count = self.get_property(properties::BACKGROUND_ERRORS)?;
-        if error_count == 0 {
-            return Ok(());
+    /// Flushes the oldest full buffer, and returns whether there was one.
+    pub fn run_flush(&self, pace: &mut Pace<'_>) -> StorageResult<bool> {
+        self.store.run_flush(pace)
+    }
+
+    /// Runs the most urgent merge, and returns whether there was one.
+    pub fn run_merge(&self, pace: &mut Pace<'_>) -> StorageResult<bool> {
+        self.store.run_merge(pace)
+    }
+
+    pub fn collect_statistics(&self) -> EngineStatistics {
+        let layout = self.store.get_layout();
+        let (partitions, tables) = (layout.get_partitions(), layout.list_tables());
+        EngineStatistics {
+            partition_count: partitions.len(),
+            table_count: tables.len(),
+            max_run_count: partitions.iter().map(|partition| partition.runs.len()).max().unwrap_or(0),
+            data_bytes: tables.values().map(|run| run.table.descriptor.data_bytes).sum(),
+            metadata_bytes: tables.values().map(|run| run.table.get_memory_bytes()).sum(),
         }
-        // Only a write returns the error itself, which tells corruption from an I/O error.
-        self.write(&[])?;
-        Err(io::Error::other(format!("state engine had {error_count} background errors; see its LOG")).into())
+    }
+
+    /// A lookup reads a buffer under its lock, so it needs no limit to see only whole writes.
+    #[inline]
+    fn read_latest<T>(&self, read: impl FnOnce(Reader<'_>) -> T) -> T {
+        read(Reader {
+            store: &self.store,
+            version: &self.store.version.load(),
+            limit: u32::MAX,
+            is_snapshot: false,
+        })
     }
 }
 
-impl Engine for RocksEngine {
+impl RowReader for TieredEngine {
+    fn get(&self, key: &[u8]) -> StorageResult<Option<Bytes>> {
+        self.read_latest(|reader| reader.read_value(key))
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<ScanEnd> {
+        self.read_latest(|reader| {
+            Reader { limit: reader.version.buffers[0].get_limit(), ..reader }.scan_rows(start, end, visitor)
+        })
+    }
+}
+
+impl Engine for TieredEngine {
     fn write(&self, batches: &[WriteBatch]) -> StorageResult<()> {
-        let size_bytes: usize = batches.iter().map(|batch| batch.0.len()).sum();
-        let mut rocksdb_batch = rocksdb::WriteBatch::with_capacity_bytes(size_bytes + 64);
-        for change in batches.iter().flat_map(WriteBatch::iter_changes) {
-            match change? {
-                RowChange::Put { key, value } => rocksdb_batch.put(key, value),
-                RowChange::Delete { key } => rocksdb_batch.delete(key),
-                RowChange::DeleteRange { start, end } if start < end => {
-                    rocksdb_batch.delete_range(start, end)
-                }
-                RowChange::DeleteRange { .. } => {}
-            }
-        }
-        self.database.write_opt(rocksdb_batch, &self.write_options).map_err(convert_error)
+        self.store.write_batches(batches)
     }
 
     fn get_cached(&self, key: &[u8]) -> StorageResult<CachedRead> {
-        match self.database.get_pinned_opt(key, &self.cached_read_options) {
-            Ok(value) => Ok(CachedRead::Ready(copy_value(value))),
-            Err(error) if error.kind() == ErrorKind::Incomplete => Ok(CachedRead::WouldBlock),
-            Err(error) => Err(convert_error(error)),
-        }
+        self.read_latest(|reader| reader.find_value(key, false))
     }
 
     fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader> {
-        Arc::new(RocksSnapshot::new(self))
+        Arc::new(Snapshot::new(self.store.clone()))
     }
 
     fn estimate_size_bytes(&self, start: &[u8], end: &[u8]) -> u64 {
-        self.database.get_approximate_sizes(&[rocksdb::Range::new(start, end.max(start))]).iter().sum()
+        let (version, bounds) = (self.store.version.load(), Bounds::new(start, end));
+        if bounds.is_empty() {
+            return 0;
+        }
+        let buffered_bytes: u64 =
+            version.buffers.iter().map(|buffer| buffer.estimate_size_bytes(bounds)).sum();
+        buffered_bytes + version.layout.estimate_size_bytes(bounds)
     }
 
     fn flush(&self) -> StorageResult<()> {
-        self.database.flush().map_err(convert_error)
+        let (buffer_id, coordinator) = (self.store.request_flush(), &self.store.coordinator);
+        loop {
+            let event_count = coordinator.get_event_count();
+            coordinator.check_failure()?;
+            if coordinator.is_durable(buffer_id) {
+                return Ok(());
+            }
+            match self.threads {
+                Some(_) => coordinator.wait_for_event(event_count, POLL_INTERVAL),
+                None => _ = self.run_flush(&mut |_| Ok(()))?,
+            }
+        }
     }
 
     fn get_write_pressure(&self) -> StorageResult<f64> {
-        self.check_background_errors()?;
-        let backlogs = [
-            (properties::NUM_IMMUTABLE_MEM_TABLE, IMMUTABLE_MEMTABLE_LIMITS),
-            (&properties::num_files_at_level(0), LEVEL_0_FILE_LIMITS),
-            (properties::ESTIMATE_PENDING_COMPACTION_BYTES, PENDING_COMPACTION_BYTE_LIMITS),
-        ];
-        backlogs.into_iter().try_fold(0.0, |pressure: f64, (name, (low, high))| {
-            Ok(pressure.max(self.get_property(name)?.saturating_sub(low) as f64 / (high - low) as f64))
-        })
+        self.store.coordinator.check_failure().map(|()| self.store.compute_write_pressure())
     }
+}
+
+/// Starts loading the cache line at `address`, which need not be valid.
+#[inline(always)]
+fn prefetch_line(address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: A prefetch never faults.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}
+
+#[inline(always)]
+fn prefetch_bytes(bytes: &[u8]) {
+    bytes.chunks(64).for_each(|line| prefetch_line(line.as_ptr()));
 }

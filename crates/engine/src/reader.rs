@@ -1,143 +1,191 @@
-//! Blocking reads of the current rows or of a snapshot.
+//! Lookups and scans of one version.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use rocksdb::{DB, DBPinnableSlice, ErrorKind, ReadOptions, Snapshot};
-use zonemeta_storage::{RowReader, RowVisitor, ScanEnd, ScanStep, StorageResult};
+use zonemeta_storage::{CachedRead, RowReader, RowVisitor, ScanEnd, ScanStep, StorageResult};
 
-use crate::RocksEngine;
-use crate::error::convert_error;
+use crate::buffer::BufferCursor;
+use crate::compaction::TombstoneSpan;
+use crate::cursor::MergeCursor;
+use crate::keys::Bounds;
+use crate::store::{Store, Version};
+use crate::table::{TableCursor, TableRead};
 
-/// The deleted or superseded rows that a scan skips between two rows before it returns
-/// [`ScanEnd::Incomplete`]; a few milliseconds of work.
-const MAX_SKIPPED_ROW_COUNT: u64 = 32_768;
+pub struct Reader<'a> {
+    pub store: &'a Store,
+    pub version: &'a Version,
+    /// Hides the later writes to the version's first buffer.
+    pub limit: u32,
+    /// Snapshots are read in bulk, which would evict the working set.
+    pub is_snapshot: bool,
+}
 
-pub fn copy_value(value: Option<DBPinnableSlice<'_>>) -> Option<Bytes> {
-    value.map(|value| Bytes::copy_from_slice(&value))
+impl<'a> Reader<'a> {
+    fn get_buffer_limit(&self, buffer_index: usize) -> u32 {
+        if buffer_index == 0 { self.limit } else { u32::MAX }
+    }
+
+    #[inline]
+    pub fn find_value(&self, key: &[u8], may_block: bool) -> StorageResult<CachedRead> {
+        let Version { buffers, layout } = self.version;
+        let hash = self.store.hash_key(key);
+        for (index, buffer) in buffers.iter().enumerate() {
+            if let Some(value) = buffer.find_value(key, hash, self.get_buffer_limit(index)) {
+                return Ok(CachedRead::Ready(value.map(Bytes::copy_from_slice)));
+            }
+        }
+        let runs = &layout.get_partitions()[layout.find_partition(key)].runs;
+        for run in runs.iter().filter(|run| run.table.may_contain(hash)) {
+            match run.table.find_value(key, hash, &self.store.caches, may_block)? {
+                TableRead::Absent => {}
+                TableRead::Found(value) => return Ok(CachedRead::Ready(value)),
+                TableRead::WouldBlock => return Ok(CachedRead::WouldBlock),
+            }
+        }
+        Ok(CachedRead::Ready(None))
+    }
+
+    pub fn read_value(&self, key: &[u8]) -> StorageResult<Option<Bytes>> {
+        match self.find_value(key, true)? {
+            CachedRead::Ready(value) => Ok(value),
+            CachedRead::WouldBlock => unreachable!("a lookup that may block always ends"),
+        }
+    }
+
+    /// `bounds` is inside partition `partition_index`.
+    fn merge_sources(&self, partition_index: usize, bounds: Bounds<'a>) -> StorageResult<MergeCursor<'a>> {
+        let (mut merge, mut deleted_ranges) = (MergeCursor::default(), Vec::new());
+        for (index, buffer) in self.version.buffers.iter().enumerate() {
+            let cursor = BufferCursor::new(buffer, self.get_buffer_limit(index), bounds);
+            let own_ranges = cursor.list_deleted_ranges();
+            merge.add_source(cursor, bounds.start, &deleted_ranges)?;
+            deleted_ranges.extend(own_ranges);
+        }
+        let caches = (!self.is_snapshot).then_some(&self.store.caches);
+        for run in &self.version.layout.get_partitions()[partition_index].runs {
+            merge.add_source(
+                TableCursor::new(&run.table, bounds.end, caches),
+                bounds.start,
+                &deleted_ranges,
+            )?;
+        }
+        Ok(merge)
+    }
+
+    pub fn scan_rows(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        visitor: &mut RowVisitor<'_>,
+    ) -> StorageResult<ScanEnd> {
+        let layout = &self.version.layout;
+        let mut scan = Scan { reader: self, start, skipped_count: 0, seek_target: Vec::new() };
+        let mut position = start.to_vec();
+        while &position[..] < end {
+            let index = layout.find_partition(&position);
+            let bounds = layout.get_bounds(index).intersect(Bounds::new(&position, end));
+            if let Some(scan_end) = scan.visit_rows(self.merge_sources(index, bounds)?, bounds, visitor)? {
+                return Ok(scan_end);
+            }
+            let reached = bounds.end.unwrap_or(end).max(&scan.seek_target);
+            if reached >= end {
+                break;
+            }
+            position = reached.to_vec();
+        }
+        Ok(ScanEnd::Exhausted)
+    }
 }
 
 struct Scan<'a> {
-    database: &'a DB,
-    snapshot: Option<&'a Snapshot<'a>>,
+    reader: &'a Reader<'a>,
+    start: &'a [u8],
+    skipped_count: usize,
+    /// The visitor's last seek, which may lie beyond the current partition.
+    seek_target: Vec<u8>,
 }
 
 impl Scan<'_> {
-    fn visit_rows(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<ScanEnd> {
-        match self.iterate_range(start, end, MAX_SKIPPED_ROW_COUNT, visitor)? {
-            ScanEnd::Incomplete(key) if key == start => self.visit_until_file_end(start, end, visitor),
-            scan_end => Ok(scan_end),
-        }
-    }
-
-    /// RocksDB's C API does not tell where an iterator reached its limit, so a scan that starts in a long run
-    /// of deleted rows cannot resume from there. The nearest file boundary bounds its work instead, to one
-    /// file per level and the memtables.
-    fn visit_until_file_end(
-        &self,
-        start: &[u8],
-        end: &[u8],
+    /// Returns `None` at the end of `bounds`.
+    fn visit_rows(
+        &mut self,
+        mut merge: MergeCursor<'_>,
+        bounds: Bounds<'_>,
         visitor: &mut RowVisitor<'_>,
-    ) -> StorageResult<ScanEnd> {
-        let files = self.database.live_files().map_err(convert_error)?;
-        let boundaries = files.into_iter().filter_map(|file| file.end_key);
-        let Some(boundary) = boundaries.filter(|key| start < &key[..] && &key[..] < end).min() else {
-            return self.iterate_range(start, end, 0, visitor);
-        };
-        let mut resume_key = boundary.clone();
-        let scan_end = self.iterate_range(start, &boundary, 0, &mut |key, value| {
-            let step = visitor(key, value);
-            if let ScanStep::Seek(target) = &step
-                && *target > resume_key
-            {
-                resume_key.clone_from(target);
-            }
-            step
-        })?;
-        Ok(match scan_end {
-            ScanEnd::Exhausted if &resume_key[..] < end => ScanEnd::Incomplete(resume_key),
-            scan_end => scan_end,
-        })
-    }
-
-    /// `max_skipped_count` 0 means no limit. The key of an incomplete scan may equal `start`.
-    fn iterate_range(
-        &self,
-        start: &[u8],
-        end: &[u8],
-        max_skipped_count: u64,
-        visitor: &mut RowVisitor<'_>,
-    ) -> StorageResult<ScanEnd> {
-        if start >= end {
-            return Ok(ScanEnd::Exhausted);
-        }
-        let mut options = ReadOptions::default();
-        options.set_iterate_upper_bound(end);
-        options.set_max_skippable_internal_keys(max_skipped_count);
-        if let Some(snapshot) = self.snapshot {
-            options.set_snapshot(snapshot);
-            // Snapshots are read in bulk, which would evict the working set.
-            options.fill_cache(false);
-        }
-        let mut iterator = self.database.raw_iterator_opt(options);
-        let mut resume_key = start.to_vec();
-        iterator.seek(start);
-        while let Some((key, value)) = iterator.item() {
+    ) -> StorageResult<Option<ScanEnd>> {
+        let Reader { store, version, .. } = *self.reader;
+        let mut span = TombstoneSpan::default();
+        while let Some((key, value, source_index)) = merge.get_row() {
+            let Some(value) = value else {
+                if self.skipped_count + merge.superseded_count >= store.options.max_skipped_count
+                    && key > self.start
+                {
+                    self.report_span(&mut span, Some(key));
+                    return Ok(Some(ScanEnd::Incomplete(key.to_vec())));
+                }
+                self.skipped_count += 1;
+                match version.buffers.get(source_index) {
+                    Some(buffer) => _ = buffer.skipped_count.fetch_add(1, Ordering::Relaxed),
+                    None => span.add_tombstone(key),
+                }
+                merge.advance()?;
+                continue;
+            };
+            self.report_span(&mut span, Some(key));
             match visitor(key, value) {
-                ScanStep::Continue => {
-                    resume_key.clear();
-                    resume_key.extend_from_slice(key);
-                    resume_key.push(0);
-                    iterator.next();
-                }
-                ScanStep::Seek(target) if &target[..] >= end => return Ok(ScanEnd::Exhausted),
+                ScanStep::Continue => merge.advance()?,
                 ScanStep::Seek(target) => {
-                    iterator.seek(&target);
-                    resume_key = target;
+                    assert!(&target[..] > key, "seek target {target:?} is not above row {key:?}");
+                    self.seek_target = target;
+                    if !bounds.ends_after(&self.seek_target) {
+                        return Ok(None);
+                    }
+                    merge.seek(&self.seek_target)?;
                 }
-                ScanStep::Stop => return Ok(ScanEnd::Stopped),
+                ScanStep::Stop => return Ok(Some(ScanEnd::Stopped)),
             }
         }
-        match iterator.status() {
-            Ok(()) => Ok(ScanEnd::Exhausted),
-            Err(error) if error.kind() == ErrorKind::Incomplete => Ok(ScanEnd::Incomplete(resume_key)),
-            Err(error) => Err(convert_error(error)),
+        self.report_span(&mut span, bounds.end);
+        Ok(None)
+    }
+
+    #[inline]
+    fn report_span(&self, span: &mut TombstoneSpan, end: Option<&[u8]>) {
+        let Reader { store, is_snapshot, .. } = *self.reader;
+        if let Some((range, _)) = span.finish_span(end, &store.options)
+            && !is_snapshot
+        {
+            store.coordinator.request_merge(range);
         }
     }
 }
 
-impl RowReader for RocksEngine {
+/// Keeps its version's buffers and tables until it is dropped.
+pub struct Snapshot {
+    store: Arc<Store>,
+    version: Arc<Version>,
+    limit: u32,
+}
+
+impl Snapshot {
+    pub fn new(store: Arc<Store>) -> Snapshot {
+        let version = store.version.load_full();
+        Snapshot { limit: version.buffers[0].get_limit(), version, store }
+    }
+
+    fn get_reader(&self) -> Reader<'_> {
+        Reader { store: &self.store, version: &self.version, limit: self.limit, is_snapshot: true }
+    }
+}
+
+impl RowReader for Snapshot {
     fn get(&self, key: &[u8]) -> StorageResult<Option<Bytes>> {
-        self.database.get_pinned_opt(key, &self.blocking_read_options).map(copy_value).map_err(convert_error)
+        self.get_reader().read_value(key)
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<ScanEnd> {
-        Scan { database: &self.database, snapshot: None }.visit_rows(start, end, visitor)
-    }
-}
-
-pub struct RocksSnapshot {
-    /// Borrows `engine`, so it is declared, and dropped, first.
-    snapshot: Snapshot<'static>,
-    engine: Arc<RocksEngine>,
-}
-
-impl RocksSnapshot {
-    pub fn new(engine: Arc<RocksEngine>) -> RocksSnapshot {
-        // SAFETY: The database has a fixed address inside the `Arc`, which outlives `snapshot`. The extended
-        // lifetime does not leave this type.
-        let database: &'static DB = unsafe { &*std::ptr::from_ref(&engine.database) };
-        RocksSnapshot { snapshot: database.snapshot(), engine }
-    }
-}
-
-impl RowReader for RocksSnapshot {
-    fn get(&self, key: &[u8]) -> StorageResult<Option<Bytes>> {
-        self.snapshot.get_pinned(key).map(copy_value).map_err(convert_error)
-    }
-
-    fn scan(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<ScanEnd> {
-        Scan { database: &self.engine.database, snapshot: Some(&self.snapshot) }
-            .visit_rows(start, end, visitor)
+        self.get_reader().scan_rows(start, end, visitor)
     }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use rocksdb::{DB, Options};
 use zonemeta_storage::{FileSystem, OsFileSystem, StorageError, StorageResult};
 
-use crate::error::convert_error;
+use super::error::convert_error;
 
 const FORMAT_PREFIX: &str = "zonemeta-format-";
 const FORMAT_VERSION: &str = "1";

@@ -1,0 +1,195 @@
+//! Decides which flush or merge runs next. It starts no thread and reads no clock.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+use zonemeta_storage::{StorageError, StorageResult};
+
+use crate::Pace;
+use crate::compaction::{Merge, compute_merge_pressure, plan_merge, plan_range_merge};
+use crate::flush::flush_buffer;
+use crate::keys::KeyRange;
+use crate::store::Store;
+
+/// Further requests are dropped. The next scan of their range repeats them.
+const MAX_REQUESTED_MERGE_COUNT: usize = 256;
+/// The write buffers' worth of memory that adds no write pressure, and the amount that stops admission.
+const BUFFER_COUNT_LIMITS: (f64, f64) = (2.0, 5.0);
+/// Merges are saved in the manifest by the next flush, when none is left, or after this many.
+const MAX_UNSAVED_MERGE_COUNT: usize = 32;
+
+#[derive(Default)]
+pub struct Coordinator {
+    /// Buffers up to this ID must be flushed.
+    requested_buffer_id: AtomicU64,
+    durable_buffer_id: AtomicU64,
+    flush_lock: Mutex<()>,
+    /// Key ranges with many tombstones.
+    requested_merges: Mutex<VecDeque<KeyRange>>,
+    merges: Mutex<MergeState>,
+    /// The first background error, and whether it is corruption. It ends all background work.
+    failure: OnceLock<(String, bool)>,
+    /// Counts the events that a thread may wait for.
+    event_count: Mutex<u64>,
+    event: Condvar,
+}
+
+#[derive(Default)]
+struct MergeState {
+    busy_ranges: Vec<KeyRange>,
+    unsaved_count: usize,
+    /// Requested merges alternate with the others, so that neither kind starves.
+    is_request_next: bool,
+}
+
+impl Coordinator {
+    pub fn wake_threads(&self) {
+        *self.event_count.lock() += 1;
+        self.event.notify_all();
+    }
+
+    pub fn get_event_count(&self) -> u64 {
+        *self.event_count.lock()
+    }
+
+    /// Returns once the event count differs from `seen_count`, or after `timeout`.
+    pub fn wait_for_event(&self, seen_count: u64, timeout: Duration) {
+        self.event.wait_while_for(&mut self.event_count.lock(), |count| *count == seen_count, timeout);
+    }
+
+    pub fn request_merge(&self, range: KeyRange) {
+        let mut ranges = self.requested_merges.lock();
+        let is_new =
+            !ranges.iter().any(|other| other.get_bounds().contains(&range.start) && other.end == range.end);
+        if is_new && ranges.len() < MAX_REQUESTED_MERGE_COUNT && !range.get_bounds().is_empty() {
+            ranges.push_back(range);
+            drop(ranges);
+            self.wake_threads();
+        }
+    }
+
+    pub fn is_durable(&self, buffer_id: u64) -> bool {
+        self.durable_buffer_id.load(Ordering::Acquire) >= buffer_id
+    }
+
+    pub fn check_failure(&self) -> StorageResult<()> {
+        match self.failure.get() {
+            None => Ok(()),
+            Some((reason, true)) => Err(StorageError::Corruption(reason.clone())),
+            Some((reason, false)) => Err(io::Error::other(reason.clone()).into()),
+        }
+    }
+
+    pub fn record_failure(&self, error: &StorageError) {
+        self.failure.get_or_init(|| match error {
+            StorageError::Corruption(reason) => (reason.clone(), true),
+            _ => (format!("the engine's background work failed: {error}"), false),
+        });
+        self.wake_threads();
+    }
+
+    fn run_unless_failed(&self, work: impl FnOnce() -> StorageResult<bool>) -> StorageResult<bool> {
+        self.check_failure()?;
+        work().inspect_err(|error| self.record_failure(error))
+    }
+}
+
+impl Store {
+    /// Returns the ID of a buffer whose flush makes all writes so far durable.
+    pub fn request_flush(&self) -> u64 {
+        let version = self.version.load();
+        let buffer_id = version.buffers[0].id - u64::from(version.buffers[0].get_size_bytes() == 0);
+        self.coordinator.requested_buffer_id.fetch_max(buffer_id, Ordering::AcqRel);
+        self.coordinator.wake_threads();
+        buffer_id
+    }
+
+    pub fn is_flush_due(&self) -> bool {
+        let version = self.version.load();
+        version.buffers.len() > 1
+            || self.coordinator.requested_buffer_id.load(Ordering::Acquire) >= version.buffers[0].id
+    }
+
+    /// Returns whether the tombstones of the first buffer would soon cost scans more than a flush.
+    pub fn has_many_buffered_tombstones(&self) -> bool {
+        let buffer = &self.version.load().buffers[0];
+        let (key_count, tombstone_count) = buffer.count_rows();
+        tombstone_count >= self.options.min_tombstone_span_count
+            && (tombstone_count * 4 >= key_count
+                || buffer.skipped_count.load(Ordering::Relaxed) >= key_count * 4)
+    }
+
+    /// Flushes the oldest buffer if that is due, and returns whether it was.
+    pub fn run_flush(&self, pace: &mut Pace<'_>) -> StorageResult<bool> {
+        let _guard = self.coordinator.flush_lock.lock();
+        self.coordinator.run_unless_failed(|| {
+            if !self.is_flush_due() {
+                return Ok(false);
+            }
+            let buffer = self.version.load().buffers.last().cloned().expect("a version has a buffer");
+            self.freeze_buffer(buffer.id)?;
+            flush_buffer(self, &buffer, pace)?;
+            self.coordinator.durable_buffer_id.store(buffer.id, Ordering::Release);
+            self.coordinator.wake_threads();
+            drop(buffer);
+            self.release_unused_resources().map(|()| true)
+        })
+    }
+
+    /// Runs the most urgent merge, and returns whether there was one.
+    pub fn run_merge(&self, pace: &mut Pace<'_>) -> StorageResult<bool> {
+        self.coordinator.run_unless_failed(|| {
+            let merge = self.reserve_merge();
+            let range = merge.as_ref().map(|merge| merge.get_bounds().to_range());
+            merge.map_or(Ok(()), |merge| merge.run(self, pace))?;
+            let mut state = self.coordinator.merges.lock();
+            state.busy_ranges.retain(|other| Some(other) != range.as_ref());
+            state.unsaved_count += usize::from(range.is_some());
+            if state.unsaved_count >= if range.is_some() { MAX_UNSAVED_MERGE_COUNT } else { 1 } {
+                state.unsaved_count = 0;
+                drop(state);
+                self.save_manifest()?;
+            }
+            self.release_unused_resources().map(|()| range.is_some())
+        })
+    }
+
+    fn reserve_merge(&self) -> Option<Merge> {
+        let mut state = self.coordinator.merges.lock();
+        // A merge publishes its layout before it releases its range, so this layout has every finished merge.
+        let layout = self.get_layout();
+        let busy_ranges = &state.busy_ranges;
+        let plan_request = || {
+            let is_available = |range: &KeyRange| {
+                !busy_ranges.iter().any(|busy| busy.get_bounds().overlaps(range.get_bounds()))
+            };
+            let mut ranges = self.coordinator.requested_merges.lock();
+            let range = ranges.iter().position(is_available).and_then(|index| ranges.remove(index))?;
+            drop(ranges);
+            let (merge, remainder) = plan_range_merge(&layout, range.get_bounds());
+            remainder.into_iter().for_each(|range| self.coordinator.request_merge(range));
+            Some(merge)
+        };
+        let plan_other = || plan_merge(&layout, &self.options, busy_ranges);
+        let merge = if state.is_request_next {
+            plan_request().or_else(plan_other)
+        } else {
+            plan_other().or_else(plan_request)
+        }?;
+        state.is_request_next = !state.is_request_next;
+        state.busy_ranges.push(merge.get_bounds().to_range());
+        Some(merge)
+    }
+
+    pub fn compute_write_pressure(&self) -> f64 {
+        let version = self.version.load();
+        let buffered_bytes: usize = version.buffers.iter().map(|buffer| buffer.get_size_bytes()).sum();
+        let (low, high) = BUFFER_COUNT_LIMITS;
+        let buffer_pressure = (buffered_bytes as f64 / self.options.buffer_bytes as f64 - low) / (high - low);
+        buffer_pressure.max(compute_merge_pressure(&version.layout))
+    }
+}

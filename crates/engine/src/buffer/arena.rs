@@ -1,0 +1,142 @@
+//! The memory of a write buffer: an append-only sequence of row versions, which readers use without a lock.
+//!
+//! A version is a header of four `u32`, the key, and the value. Only a key's first version holds the key, and
+//! links to the latest one. Each later version links to its predecessor. Offsets order versions in time.
+
+use std::io;
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use memmap2::{Advice, MmapMut, MmapRaw};
+
+const HEADER_BYTES: usize = 16;
+const LINK_BYTES: usize = 4;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+/// The offset of a fully written version. It is valid only for the arena that returned it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct VersionOffset(u32);
+
+impl VersionOffset {
+    pub fn is_below(self, limit: u32) -> bool {
+        self.0 < limit
+    }
+}
+
+pub struct Arena {
+    memory: MmapRaw,
+    /// The bytes below it never change, except for the links of first versions.
+    length: AtomicU32,
+}
+
+/// The exclusive right to append to an arena.
+pub struct AppendToken(());
+
+/// Returns an upper bound of the space that [`Arena::append_version`] uses.
+pub fn compute_version_bytes(key_bytes: usize, value_bytes: usize) -> usize {
+    (HEADER_BYTES + key_bytes + value_bytes).next_multiple_of(LINK_BYTES)
+}
+
+impl Arena {
+    /// Pages take memory only once they are written.
+    pub fn new(capacity_bytes: usize) -> io::Result<(Arena, AppendToken)> {
+        let capacity_bytes = capacity_bytes.next_multiple_of(HUGE_PAGE_BYTES);
+        if u32::try_from(capacity_bytes).is_err() {
+            return Err(io::Error::other(format!("a write of {capacity_bytes} bytes exceeds 4 GiB")));
+        }
+        let memory = MmapMut::map_anon(capacity_bytes)?;
+        if capacity_bytes > HUGE_PAGE_BYTES {
+            // Accesses are random, and a TLB miss costs as much as a cache miss. Failure only costs time.
+            _ = memory.advise(Advice::HugePage);
+        }
+        Ok((Arena { memory: memory.into(), length: AtomicU32::new(0) }, AppendToken(())))
+    }
+
+    pub fn get_length(&self) -> u32 {
+        self.length.load(Ordering::Acquire)
+    }
+
+    /// Appends a key's first version, or the successor of the latest version of `first`.
+    pub fn append_version(
+        &self,
+        _token: &mut AppendToken,
+        first: Option<VersionOffset>,
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) -> VersionOffset {
+        let offset = self.get_length();
+        let key = if first.is_some() { &[] } else { key };
+        let value_bytes = value.unwrap_or_default();
+        let size_bytes = compute_version_bytes(key.len(), value_bytes.len());
+        let capacity_bytes = self.memory.len();
+        assert!(offset as usize + size_bytes <= capacity_bytes, "{size_bytes} bytes at {offset} overflow");
+        let previous = first.map_or(offset, |first| self.get_latest(first).0);
+        let header = [offset, previous, key.len() as u32, value.map_or(0, |value| value.len() as u32 + 1)];
+        // SAFETY: The bytes are inside the mapping. No reader has an offset at or above `length`, and the
+        // token excludes other writers.
+        let target = unsafe {
+            std::slice::from_raw_parts_mut(self.memory.as_mut_ptr().add(offset as usize), size_bytes)
+        };
+        target[..HEADER_BYTES].copy_from_slice(header.map(u32::to_ne_bytes).as_flattened());
+        target[HEADER_BYTES..][..key.len()].copy_from_slice(key);
+        target[HEADER_BYTES + key.len()..][..value_bytes.len()].copy_from_slice(value_bytes);
+        self.length.store(offset + size_bytes as u32, Ordering::Release);
+        if let Some(first) = first {
+            self.get_link(first).store(offset, Ordering::Release);
+        }
+        VersionOffset(offset)
+    }
+
+    #[inline]
+    fn get_link(&self, first: VersionOffset) -> &AtomicU32 {
+        // SAFETY: A version starts inside the mapping at a multiple of 4. Once it is written, its link is
+        // accessed only atomically.
+        unsafe { AtomicU32::from_ptr(self.memory.as_mut_ptr().add(first.0 as usize).cast()) }
+    }
+
+    #[inline]
+    fn get_latest(&self, first: VersionOffset) -> VersionOffset {
+        VersionOffset(self.get_link(first).load(Ordering::Acquire))
+    }
+
+    /// Returns the predecessor, the key and the value of a version.
+    #[inline]
+    fn read_version(&self, offset: VersionOffset) -> (VersionOffset, &[u8], Option<&[u8]>) {
+        // SAFETY: `append_version` wrote the header, and a key and a value of the header's lengths, before it
+        // returned `offset`. None of the bytes after the link changes later.
+        unsafe {
+            let start = self.memory.as_ptr().add(offset.0 as usize);
+            let [previous, key_length, value_tag] = start.add(LINK_BYTES).cast::<[u32; 3]>().read();
+            let key = std::slice::from_raw_parts(start.add(HEADER_BYTES), key_length as usize);
+            let value = value_tag.checked_sub(1).map(|value_length| {
+                std::slice::from_raw_parts(start.add(HEADER_BYTES + key.len()), value_length as usize)
+            });
+            (VersionOffset(previous), key, value)
+        }
+    }
+
+    #[inline]
+    pub fn get_key(&self, first: VersionOffset) -> &[u8] {
+        self.read_version(first).1
+    }
+
+    /// Returns the offset and value of a key's last version below `limit`, which is above `first`.
+    #[inline]
+    pub fn find_version(&self, first: VersionOffset, limit: u32) -> (VersionOffset, Option<&[u8]>) {
+        let mut offset = self.get_latest(first);
+        loop {
+            let (previous, _, value) = self.read_version(offset);
+            if offset.is_below(limit) || offset == first {
+                return (offset, value);
+            }
+            offset = previous;
+        }
+    }
+
+    /// Starts loading the first `line_count` cache lines of a version.
+    #[inline]
+    pub fn prefetch_version(&self, offset: VersionOffset, line_count: usize) {
+        for line_index in 0..line_count {
+            crate::prefetch_line(self.memory.as_ptr().wrapping_add(offset.0 as usize + 64 * line_index));
+        }
+    }
+}

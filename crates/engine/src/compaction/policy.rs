@@ -1,0 +1,161 @@
+//! Chooses the next merge.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+use std::sync::Arc;
+
+use super::{Merge, MergePart};
+use crate::EngineOptions;
+use crate::keys::{Bounds, KeyRange};
+use crate::layout::{Layout, Run, sum_run_bytes};
+
+/// The newest runs are merged once they are this many times the largest of them. A row is therefore rewritten
+/// once each time that the engine grows by this factor.
+const GROWTH_FACTOR: u64 = 6;
+/// Each run above this count lowers the required factor by one, which bounds the count whatever the sizes.
+const MAX_RUN_COUNT: usize = 20;
+/// The run count of one partition that adds no write pressure, and the one that stops admission.
+const RUN_COUNT_LIMITS: (f64, f64) = (24.0, 64.0);
+/// Superseded rows, and the parts of tables that no run covers, may each take this fraction of the engine.
+const GARBAGE_DIVISOR: u64 = 5;
+const UNUSED_DIVISOR: u64 = 16;
+/// Either may also take this many write buffers, because a small engine's space matters less than its writes.
+const MIN_WASTE_BUFFER_COUNT: u64 = 4;
+/// Range deletions and merges of tombstones add partitions. Above this multiple, small ones are merged.
+const MAX_PARTITION_COUNT_FACTOR: usize = 4;
+
+struct Planner<'a> {
+    layout: &'a Layout,
+    options: &'a EngineOptions,
+    busy_ranges: &'a [KeyRange],
+}
+
+/// Returns the most urgent merge outside `busy_ranges`.
+pub fn plan_merge(layout: &Layout, options: &EngineOptions, busy_ranges: &[KeyRange]) -> Option<Merge> {
+    let planner = Planner { layout, options, busy_ranges };
+    // Merges for space go first when waste is twice its allowance, so that tier merges cannot starve them.
+    let plan_space_merge =
+        |slack| planner.plan_garbage_merge(slack).or_else(|| planner.plan_unused_merge(slack));
+    plan_space_merge(2)
+        .or_else(|| planner.plan_tier_merge())
+        .or_else(|| plan_space_merge(1))
+        .or_else(|| planner.plan_partition_merge())
+}
+
+/// Returns a merge of all runs in the first partition of `bounds`, and the remainder of `bounds`.
+pub fn plan_range_merge(layout: &Layout, bounds: Bounds<'_>) -> (Merge, Option<KeyRange>) {
+    let index = layout.find_partition(bounds.start);
+    let part_bounds = layout.get_bounds(index).intersect(bounds);
+    let inputs = layout.clip_runs(index, part_bounds);
+    let part =
+        MergePart { range: part_bounds.to_range(), inputs, older_runs: Vec::new(), garbage_bytes: None };
+    let remainder = part_bounds.end.map(|start| Bounds { start, end: bounds.end });
+    (Merge(vec![part]), remainder.filter(|bounds| !bounds.is_empty()).map(Bounds::to_range))
+}
+
+pub fn compute_merge_pressure(layout: &Layout) -> f64 {
+    let run_count = layout.get_partitions().iter().map(|partition| partition.runs.len()).max().unwrap_or(0);
+    let (low, high) = RUN_COUNT_LIMITS;
+    ((run_count as f64 - low) / (high - low)).max(0.0)
+}
+
+/// Returns how many of the newest runs are due for a merge.
+fn count_due_runs(runs: &[Run]) -> Option<usize> {
+    let factor = GROWTH_FACTOR.saturating_sub(runs.len().saturating_sub(MAX_RUN_COUNT) as u64);
+    let (mut total_bytes, mut largest_bytes, mut due_count) = (0, 0, None);
+    for (index, run) in runs.iter().enumerate() {
+        total_bytes += run.size_bytes;
+        largest_bytes = largest_bytes.max(run.size_bytes);
+        if index > 0 && total_bytes >= largest_bytes * factor {
+            due_count = Some(index + 1);
+        }
+    }
+    due_count
+}
+
+impl Planner<'_> {
+    fn is_available(&self, index: usize) -> bool {
+        !self.busy_ranges.iter().any(|range| range.get_bounds().overlaps(self.layout.get_bounds(index)))
+    }
+
+    /// Iterates over the index and runs of each partition that is not being merged.
+    fn iter_available(&self) -> impl Iterator<Item = (usize, &[Run])> {
+        let partitions = self.layout.get_partitions().iter().map(|partition| &partition.runs[..]);
+        partitions.enumerate().filter(|&(index, _)| self.is_available(index))
+    }
+
+    fn create_part(&self, index: usize, run_indexes: Range<usize>) -> MergePart {
+        let partition = &self.layout.get_partitions()[index];
+        MergePart {
+            range: self.layout.get_bounds(index).to_range(),
+            garbage_bytes: (run_indexes.len() == partition.runs.len()).then_some(partition.garbage_bytes),
+            older_runs: partition.runs[run_indexes.end..].to_vec(),
+            inputs: partition.runs[run_indexes].to_vec(),
+        }
+    }
+
+    fn create_full_part(&self, index: usize) -> MergePart {
+        self.create_part(index, 0..self.layout.get_partitions()[index].runs.len())
+    }
+
+    fn compute_allowance(&self, divisor: u64) -> u64 {
+        (self.layout.get_size_bytes() / divisor)
+            .max(MIN_WASTE_BUFFER_COUNT * self.options.buffer_bytes as u64)
+    }
+
+    fn plan_tier_merge(&self) -> Option<Merge> {
+        let due_partitions = self
+            .iter_available()
+            .filter_map(|(index, runs)| Some((Reverse(runs.len()), index, count_due_runs(runs)?)));
+        let (_, index, run_count) = due_partitions.min()?;
+        Some(Merge(vec![self.create_part(index, 0..run_count)]))
+    }
+
+    /// Merges all runs of the partition with the highest share of superseded rows.
+    fn plan_garbage_merge(&self, slack: u64) -> Option<Merge> {
+        let partitions = self.layout.get_partitions();
+        let garbage_bytes: u64 = partitions.iter().map(|partition| partition.garbage_bytes).sum();
+        if garbage_bytes <= slack * self.compute_allowance(GARBAGE_DIVISOR) {
+            return None;
+        }
+        let compute_permille = |(index, runs): (usize, &[Run])| {
+            (partitions[index].garbage_bytes * 1000 / sum_run_bytes(runs).max(1), index)
+        };
+        let (permille, index) = self.iter_available().map(compute_permille).max()?;
+        (permille * GARBAGE_DIVISOR >= 1000).then(|| Merge(vec![self.create_full_part(index)]))
+    }
+
+    /// Rewrites a run of the table that frees the most space per byte written.
+    fn plan_unused_merge(&self, slack: u64) -> Option<Merge> {
+        let tables = self.layout.list_tables();
+        let count_unused_bytes =
+            |total: &Run| total.table.descriptor.data_bytes.saturating_sub(total.size_bytes);
+        if tables.values().map(count_unused_bytes).sum::<u64>()
+            <= slack * self.compute_allowance(UNUSED_DIVISOR)
+        {
+            return None;
+        }
+        let table =
+            &tables.values().max_by_key(|total| count_unused_bytes(total) * 1000 / total.size_bytes)?.table;
+        self.iter_available().find_map(|(index, runs)| {
+            let run_index = runs.iter().position(|run| Arc::ptr_eq(&run.table, table))?;
+            Some(Merge(vec![self.create_part(index, run_index..run_index + 1)]))
+        })
+    }
+
+    /// Merges the smallest two neighbors into one table, which lets the layout join them.
+    fn plan_partition_merge(&self) -> Option<Merge> {
+        let partitions = self.layout.get_partitions();
+        if partitions.len() <= MAX_PARTITION_COUNT_FACTOR * self.options.partition_count {
+            return None;
+        }
+        let pairs =
+            (1..partitions.len()).filter(|&index| self.is_available(index - 1) && self.is_available(index));
+        let sum_pair_bytes = |index: usize| {
+            sum_run_bytes(&partitions[index - 1].runs) + sum_run_bytes(&partitions[index].runs)
+        };
+        let (size_bytes, index) = pairs.map(|index| (sum_pair_bytes(index), index)).min()?;
+        (size_bytes <= self.layout.compute_max_partition_bytes(self.options) / 4)
+            .then(|| Merge(vec![self.create_full_part(index - 1), self.create_full_part(index)]))
+    }
+}

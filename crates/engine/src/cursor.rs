@@ -1,0 +1,134 @@
+//! Ordered iteration over one source of rows, and the merge of several.
+
+use smallvec::SmallVec;
+use zonemeta_storage::StorageResult;
+
+use crate::keys::{KeyRange, get_head};
+
+/// A cursor has an upper bound, and no position before its first seek. `seek` and `advance` return whether it
+/// is on a row. Once they return false, it is not used again.
+pub trait Cursor {
+    /// Moves to the first row at or after `key`, which is above the current row's.
+    fn seek(&mut self, key: &[u8]) -> StorageResult<bool>;
+    fn advance(&mut self) -> StorageResult<bool>;
+    fn get_key(&self) -> &[u8];
+    /// Returns `None` for a tombstone.
+    fn get_value(&self) -> Option<&[u8]>;
+}
+
+/// Skips the rows in ranges that a newer source has deleted.
+struct MaskedCursor<'a> {
+    source: Box<dyn Cursor + 'a>,
+    deleted_ranges: Vec<KeyRange>,
+}
+
+impl MaskedCursor<'_> {
+    fn skip_deleted_rows(&mut self) -> StorageResult<bool> {
+        while let Some(range) =
+            self.deleted_ranges.iter().find(|range| range.get_bounds().contains(self.source.get_key()))
+        {
+            if !range.end.as_ref().map_or(Ok(false), |end| self.source.seek(end))? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Cursor for MaskedCursor<'_> {
+    fn seek(&mut self, key: &[u8]) -> StorageResult<bool> {
+        Ok(self.source.seek(key)? && self.skip_deleted_rows()?)
+    }
+
+    fn advance(&mut self) -> StorageResult<bool> {
+        Ok(self.source.advance()? && self.skip_deleted_rows()?)
+    }
+
+    fn get_key(&self) -> &[u8] {
+        self.source.get_key()
+    }
+
+    fn get_value(&self) -> Option<&[u8]> {
+        self.source.get_value()
+    }
+}
+
+/// Yields each key once, with the value or tombstone of the first source that has it.
+#[derive(Default)]
+pub struct MergeCursor<'a> {
+    sources: SmallVec<[Box<dyn Cursor + 'a>; 16]>,
+    /// The key head and index of each source that is on a row, by descending key and then descending index.
+    /// A sorted list beats a heap here: sources are few, and the largest supplies most rows.
+    order: SmallVec<[(u128, usize); 16]>,
+    pub superseded_count: usize,
+}
+
+impl<'a> MergeCursor<'a> {
+    /// Adds a source that is older than all earlier ones, at its first row from `start` on.
+    pub fn add_source(
+        &mut self,
+        source: impl Cursor + 'a,
+        start: &[u8],
+        deleted_ranges: &[KeyRange],
+    ) -> StorageResult<()> {
+        let mut source: Box<dyn Cursor + 'a> = Box::new(source);
+        if !deleted_ranges.is_empty() {
+            source = Box::new(MaskedCursor { source, deleted_ranges: deleted_ranges.to_vec() });
+        }
+        let is_on_row = source.seek(start)?;
+        self.sources.push(source);
+        if is_on_row {
+            self.insert_source(self.sources.len() - 1);
+        }
+        Ok(())
+    }
+
+    fn insert_source(&mut self, index: usize) {
+        let key = self.sources[index].get_key();
+        let head = get_head(key);
+        let is_later = |&(other_head, other): &(u128, usize)| {
+            other_head > head || other_head == head && (self.sources[other].get_key(), other) > (key, index)
+        };
+        let position = self.order.iter().rposition(is_later).map_or(0, |position| position + 1);
+        self.order.insert(position, (head, index));
+    }
+
+    /// Returns the current key, its value, and the index of its source.
+    #[inline]
+    pub fn get_row(&self) -> Option<(&[u8], Option<&[u8]>, usize)> {
+        let &(_, index) = self.order.last()?;
+        Some((self.sources[index].get_key(), self.sources[index].get_value(), index))
+    }
+
+    pub fn advance(&mut self) -> StorageResult<()> {
+        let Some((head, index)) = self.order.pop() else { return Ok(()) };
+        while let Some(&(other_head, other)) = self.order.last()
+            && other_head == head
+            && self.sources[other].get_key() == self.sources[index].get_key()
+        {
+            self.order.pop();
+            self.superseded_count += 1;
+            self.advance_source(other)?;
+        }
+        self.advance_source(index)
+    }
+
+    fn advance_source(&mut self, index: usize) -> StorageResult<()> {
+        if self.sources[index].advance()? {
+            self.insert_source(index);
+        }
+        Ok(())
+    }
+
+    pub fn seek(&mut self, key: &[u8]) -> StorageResult<()> {
+        while let Some(&(_, index)) = self.order.last()
+            && self.sources[index].get_key() < key
+        {
+            self.order.pop();
+            if self.sources[index].seek(key)? {
+                self.insert_source(index);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,101 @@
+//! Writes the oldest buffer to one table, which becomes the newest run of every partition that it overlaps.
+
+use std::sync::Arc;
+
+use zonemeta_storage::StorageResult;
+
+use crate::Pace;
+use crate::buffer::{BufferCursor, WriteBuffer};
+use crate::compaction::TombstoneSpan;
+use crate::cursor::Cursor;
+use crate::keys::{Bounds, KeyRange};
+use crate::layout::{Layout, Run};
+use crate::store::Store;
+use crate::table::TableWriter;
+
+/// One put in this many is looked up in the older filters, to estimate how much it supersedes.
+const GARBAGE_SAMPLE_INTERVAL: u64 = 16;
+/// A span of tombstones is merged only if it deletes at least this fraction of its key range.
+const MIN_TOMBSTONE_DENSITY_DIVISOR: u64 = 4;
+
+struct Flush<'a> {
+    store: &'a Store,
+    writer: TableWriter<'a>,
+    /// The start of each partition, with the size of its rows that the buffer supersedes.
+    garbage: Vec<(&'a [u8], u64)>,
+    tombstone_ranges: Vec<KeyRange>,
+}
+
+/// `buffer` is frozen and the oldest. Flushes do not run concurrently.
+pub fn flush_buffer(store: &Store, buffer: &WriteBuffer, pace: &mut Pace<'_>) -> StorageResult<()> {
+    let deleted_ranges = buffer.list_deleted_ranges();
+    let delete_ranges =
+        |layout: &mut Layout| deleted_ranges.iter().for_each(|range| layout.delete_range(range.get_bounds()));
+    // Concurrent merges add no key, so a key that this layout lacks stays absent.
+    let mut older = Layout::clone(&store.get_layout());
+    delete_ranges(&mut older);
+    let mut flush =
+        Flush { store, writer: TableWriter::new(store), garbage: Vec::new(), tombstone_ranges: Vec::new() };
+    for (index, partition) in older.get_partitions().iter().enumerate() {
+        flush.write_partition(buffer, older.get_bounds(index), &partition.runs, pace)?;
+    }
+    let table = flush.writer.finish_table(pace)?.map(Arc::new);
+    store.edit_layout(table.as_ref(), true, |layout| {
+        delete_ranges(layout);
+        table.iter().for_each(|table| layout.add_newest_table(table));
+        flush.garbage.iter().for_each(|&(start, size_bytes)| layout.add_garbage(start, size_bytes));
+    });
+    flush.tombstone_ranges.into_iter().for_each(|range| store.coordinator.request_merge(range));
+    store.save_manifest()
+}
+
+impl<'a> Flush<'a> {
+    fn write_partition(
+        &mut self,
+        buffer: &WriteBuffer,
+        bounds: Bounds<'a>,
+        runs: &[Run],
+        pace: &mut Pace<'_>,
+    ) -> StorageResult<()> {
+        let find_older_row_bytes = |hash| {
+            runs.iter().find(|run| run.table.may_contain(hash)).map(|run| run.table.get_mean_row_bytes())
+        };
+        let (mut span, mut garbage_bytes) = (TombstoneSpan::default(), 0);
+        let mut cursor = BufferCursor::new(buffer, u32::MAX, bounds);
+        let mut is_on_row = cursor.seek(bounds.start)?;
+        while is_on_row {
+            let (key, value) = (cursor.get_key(), cursor.get_value());
+            let hash = self.store.hash_key(key);
+            if value.is_some() {
+                self.finish_span(&mut span, key, runs);
+                if hash.is_multiple_of(GARBAGE_SAMPLE_INTERVAL) {
+                    garbage_bytes += find_older_row_bytes(hash).unwrap_or(0) * GARBAGE_SAMPLE_INTERVAL;
+                }
+                self.writer.add_row(key, hash, value, pace)?;
+            } else if let Some(row_bytes) = find_older_row_bytes(hash) {
+                garbage_bytes += row_bytes;
+                span.add_tombstone(key);
+                self.writer.add_row(key, hash, None, pace)?;
+            }
+            is_on_row = cursor.advance()?;
+        }
+        let last_key = [cursor.get_key(), &[0]].concat();
+        self.finish_span(&mut span, &last_key, runs);
+        self.garbage.push((bounds.start, garbage_bytes));
+        Ok(())
+    }
+
+    #[inline]
+    fn finish_span(&mut self, span: &mut TombstoneSpan, end: &[u8], runs: &[Run]) {
+        if let Some((range, tombstone_count)) = span.finish_span(Some(end), &self.store.options) {
+            let count_rows = |run: &Run| {
+                run.table.estimate_size_bytes(range.get_bounds()) / run.table.get_mean_row_bytes().max(1)
+            };
+            if runs.iter().map(count_rows).sum::<u64>()
+                <= tombstone_count as u64 * MIN_TOMBSTONE_DENSITY_DIVISOR
+            {
+                self.tombstone_ranges.push(range);
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Key comparison and key ranges.
+
+use std::cmp::Ordering;
+
+/// Returns the first 16 bytes of `key`, padded with zeros. A lower head implies a lower key.
+#[inline]
+pub fn get_head(key: &[u8]) -> u128 {
+    u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(|| {
+        let mut head = [0; 16];
+        head[..key.len()].copy_from_slice(key);
+        head
+    }))
+}
+
+#[inline]
+pub fn count_common_bytes(left: &[u8], right: &[u8]) -> usize {
+    let mut count = 0;
+    for (left_word, right_word) in left.as_chunks::<8>().0.iter().zip(right.as_chunks::<8>().0) {
+        let difference = u64::from_le_bytes(*left_word) ^ u64::from_le_bytes(*right_word);
+        if difference != 0 {
+            return count + difference.trailing_zeros() as usize / 8;
+        }
+        count += 8;
+    }
+    count + left[count..].iter().zip(&right[count..]).take_while(|(left, right)| left == right).count()
+}
+
+/// Returns the index of the last of some ascending keys that is at most `key`, or 0 if there is none.
+/// `get_key` is called only for keys that share their head with `key`.
+#[inline]
+pub fn find_floor<'a>(heads: &[u128], key: &[u8], get_key: impl Fn(usize) -> &'a [u8]) -> usize {
+    let head = get_head(key);
+    let mut high = heads.partition_point(|other| *other <= head);
+    if high > 0 && heads[high - 1] == head {
+        let mut width = 1;
+        while width < high && heads[high - 1 - width] == head {
+            width *= 2;
+        }
+        let mut low = high.saturating_sub(width);
+        while low < high {
+            let middle = low.midpoint(high);
+            match get_key(middle).cmp(key) {
+                Ordering::Greater => high = middle,
+                _ => low = middle + 1,
+            }
+        }
+    }
+    high.saturating_sub(1)
+}
+
+/// The keys from `start`, inclusive, to `end`, exclusive. Without an `end`, it has no upper bound.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds<'a> {
+    pub start: &'a [u8],
+    pub end: Option<&'a [u8]>,
+}
+
+impl<'a> Bounds<'a> {
+    pub fn new(start: &'a [u8], end: &'a [u8]) -> Bounds<'a> {
+        Bounds { start, end: Some(end) }
+    }
+
+    #[inline]
+    pub fn ends_after(&self, key: &[u8]) -> bool {
+        self.end.is_none_or(|end| key < end)
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        self.start <= key && self.ends_after(key)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.ends_after(self.start)
+    }
+
+    pub fn intersect(&self, other: Bounds<'a>) -> Bounds<'a> {
+        Bounds { start: self.start.max(other.start), end: self.end.into_iter().chain(other.end).min() }
+    }
+
+    pub fn overlaps(&self, other: Bounds<'a>) -> bool {
+        !self.intersect(other).is_empty()
+    }
+
+    pub fn to_range(self) -> KeyRange {
+        KeyRange { start: self.start.to_vec(), end: self.end.map(<[u8]>::to_vec) }
+    }
+}
+
+/// Owned [`Bounds`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeyRange {
+    pub start: Vec<u8>,
+    pub end: Option<Vec<u8>>,
+}
+
+impl KeyRange {
+    pub fn get_bounds(&self) -> Bounds<'_> {
+        Bounds { start: &self.start, end: self.end.as_deref() }
+    }
+}

@@ -1,0 +1,194 @@
+//! The state that readers, writers and background work share.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use zonemeta_storage::{FileSystem, RowChange, StorageError, StorageResult, WriteBatch};
+
+use crate::EngineOptions;
+use crate::background::Coordinator;
+use crate::buffer::{WriteBuffer, compute_change_bytes};
+use crate::cache::Caches;
+use crate::layout::Layout;
+use crate::manifest::{MANIFEST_NAME, Manifest};
+use crate::table::{Table, get_table_path, parse_table_name};
+
+/// The sources of all rows. Only the first buffer changes.
+pub struct Version {
+    /// Newest first, and never empty. All but the first wait for a flush.
+    pub buffers: SmallVec<[Arc<WriteBuffer>; 2]>,
+    pub layout: Arc<Layout>,
+}
+
+pub struct Store {
+    pub fs: Arc<dyn FileSystem>,
+    pub directory: PathBuf,
+    pub options: EngineOptions,
+    pub caches: Caches,
+    pub coordinator: Coordinator,
+    pub version: ArcSwap<Version>,
+    /// Held to write to the first buffer, and to replace `version`.
+    write_lock: Mutex<()>,
+    /// Held to compute a layout from the current one. Guards every table that has a file.
+    tables: Mutex<Vec<Arc<Table>>>,
+    /// The layout of the durable manifest, which keeps its tables from being removed.
+    durable_layout: Mutex<Arc<Layout>>,
+    /// Flushed buffers that readers may still use. No reader must be the one to free them.
+    retired_buffers: Mutex<Vec<Arc<WriteBuffer>>>,
+    next_table_id: AtomicU64,
+    hash_seed: u64,
+}
+
+/// Returns the stored manifest, after creating it if the directory has no file of an engine.
+fn open_manifest(
+    fs: &dyn FileSystem,
+    directory: &Path,
+    names: &[String],
+    seed: u64,
+) -> StorageResult<Manifest> {
+    if !names.iter().any(|name| name == MANIFEST_NAME) {
+        if let Some(name) = names.iter().find(|name| name.starts_with("zonemeta-format-")) {
+            return Err(StorageError::UnsupportedFormat(format!("state engine {directory:?} has {name:?}")));
+        }
+        if names.iter().any(|name| parse_table_name(name).is_some()) {
+            return Err(StorageError::Corruption(format!("state engine {directory:?} lacks its manifest")));
+        }
+        Manifest::new(seed, &Layout::default()).save(fs, directory)?;
+    }
+    Manifest::load(fs, directory)
+}
+
+impl Store {
+    pub fn open(fs: Arc<dyn FileSystem>, directory: &Path, options: EngineOptions) -> StorageResult<Store> {
+        fs.create_directory(directory)?;
+        // A crashed process may have replaced the manifest without making that durable.
+        fs.sync_directory(directory)?;
+        let names = fs.list_directory(directory)?;
+        let manifest = open_manifest(&*fs, directory, &names, options.hash_seed)?;
+        let layout = Arc::new(manifest.open_layout(&*fs, directory)?);
+        let tables = layout.list_tables();
+        let stored_ids = names.iter().filter_map(|name| parse_table_name(name));
+        for id in stored_ids.clone().filter(|id| !tables.contains_key(id)) {
+            fs.remove_file(&get_table_path(directory, id))?;
+        }
+        let buffers = [Arc::new(WriteBuffer::new(1, options.buffer_bytes, 0)?)].into_iter().collect();
+        let store = Store {
+            fs,
+            directory: directory.into(),
+            caches: Caches::new(options.cache_bytes),
+            options,
+            coordinator: Coordinator::default(),
+            version: ArcSwap::from_pointee(Version { buffers, layout: layout.clone() }),
+            write_lock: Mutex::default(),
+            tables: Mutex::new(tables.into_values().map(|run| run.table).collect()),
+            durable_layout: Mutex::new(layout),
+            retired_buffers: Mutex::default(),
+            next_table_id: AtomicU64::new(stored_ids.max().map_or(1, |id| id.wrapping_add(1))),
+            hash_seed: manifest.hash_seed,
+        };
+        store.release_unused_resources()?;
+        Ok(store)
+    }
+
+    /// One hash serves the buffers, the filters and the row cache.
+    #[inline]
+    pub fn hash_key(&self, key: &[u8]) -> u64 {
+        xxhash_rust::xxh3::xxh3_64_with_seed(key, self.hash_seed)
+    }
+
+    pub fn allocate_table_id(&self) -> u64 {
+        self.next_table_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub fn get_layout(&self) -> Arc<Layout> {
+        self.version.load().layout.clone()
+    }
+
+    pub fn write_batches(&self, batches: &[WriteBatch]) -> StorageResult<()> {
+        let (mut changes, mut size_bytes) = (SmallVec::<[_; 32]>::new(), 0);
+        for change in batches.iter().flat_map(WriteBatch::iter_changes) {
+            let change = change?;
+            size_bytes += compute_change_bytes(&change);
+            match change {
+                RowChange::Put { key, .. } | RowChange::Delete { key } => {
+                    changes.push((change, self.hash_key(key)))
+                }
+                RowChange::DeleteRange { start, end } if start < end => changes.push((change, 0)),
+                RowChange::DeleteRange { .. } => {}
+            }
+        }
+        let _guard = self.write_lock.lock();
+        while !self.version.load().buffers[0].try_apply(&changes, size_bytes) {
+            self.add_buffer(size_bytes)?;
+            self.coordinator.wake_threads();
+        }
+        Ok(())
+    }
+
+    /// The caller holds `write_lock`.
+    fn add_buffer(&self, min_capacity_bytes: usize) -> StorageResult<()> {
+        let version = self.version.load_full();
+        let (key_count, _) = version.buffers[0].count_rows();
+        let capacity_bytes = self.options.buffer_bytes.max(min_capacity_bytes);
+        let buffer = WriteBuffer::new(version.buffers[0].id + 1, capacity_bytes, key_count + key_count / 8)?;
+        let buffers = [Arc::new(buffer)].into_iter().chain(version.buffers.iter().cloned()).collect();
+        self.version.store(Arc::new(Version { buffers, layout: version.layout.clone() }));
+        Ok(())
+    }
+
+    /// Ends the writes to buffer `id`, unless they have ended.
+    pub fn freeze_buffer(&self, id: u64) -> StorageResult<()> {
+        let _guard = self.write_lock.lock();
+        if self.version.load().buffers[0].id == id { self.add_buffer(0) } else { Ok(()) }
+    }
+
+    /// Publishes an edit of the layout that adds `table`. If `is_flush`, that replaces the oldest buffer.
+    pub fn edit_layout(&self, table: Option<&Arc<Table>>, is_flush: bool, edit: impl FnOnce(&mut Layout)) {
+        let mut tables = self.tables.lock();
+        tables.extend(table.cloned());
+        // Keeps the previous layout from being freed under `write_lock`.
+        let previous_layout = self.get_layout();
+        let mut layout = Layout::clone(&previous_layout);
+        edit(&mut layout);
+        layout.balance_partitions(layout.compute_max_partition_bytes(&self.options));
+        let _guard = self.write_lock.lock();
+        let mut buffers = self.version.load().buffers.clone();
+        if is_flush {
+            self.retired_buffers.lock().extend(buffers.pop());
+        }
+        self.version.store(Arc::new(Version { buffers, layout: Arc::new(layout) }));
+    }
+
+    /// Makes the current layout durable. Every layout holds a prefix of the writes, so this is safe at any time.
+    pub fn save_manifest(&self) -> StorageResult<()> {
+        let mut durable_layout = self.durable_layout.lock();
+        let layout = self.get_layout();
+        if !Arc::ptr_eq(&layout, &durable_layout) {
+            // The names of new tables become durable before the manifest that lists them.
+            self.fs.sync_directory(&self.directory)?;
+            Manifest::new(self.hash_seed, &layout).save(&*self.fs, &self.directory)?;
+            *durable_layout = layout;
+        }
+        Ok(())
+    }
+
+    /// Frees the buffers and removes the tables that no reader, layout or manifest refers to.
+    pub fn release_unused_resources(&self) -> StorageResult<()> {
+        let unused_buffers: Vec<_> =
+            self.retired_buffers.lock().extract_if(.., |buffer| Arc::strong_count(buffer) == 1).collect();
+        drop(unused_buffers);
+        let mut tables = self.tables.lock();
+        let unused_tables: Vec<_> = tables.extract_if(.., |table| Arc::strong_count(table) == 1).collect();
+        let metadata_bytes = tables.iter().map(|table| table.get_memory_bytes()).sum();
+        drop(tables);
+        self.caches.reserve_metadata(metadata_bytes);
+        for table in unused_tables {
+            self.fs.remove_file(&get_table_path(&self.directory, table.get_id()))?;
+        }
+        Ok(())
+    }
+}

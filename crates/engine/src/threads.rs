@@ -1,0 +1,107 @@
+//! The threads that flush and merge, paced by the I/O scheduler.
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use zonemeta_storage::{IoScheduler, StorageResult, WriteClass};
+
+use crate::store::Store;
+use crate::{SharedScheduler, lower_thread_priority};
+
+/// Idle threads look for work this often. Readers do not report when they release a table.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The workers of a node ask for a flush within a few milliseconds, and should share it.
+const FLUSH_DELAY: Duration = Duration::from_millis(10);
+/// A buffer with many tombstones is flushed once no flush has ended for this long.
+const TOMBSTONE_FLUSH_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Dropping it abandons the work in progress, as a crash does.
+pub struct BackgroundThreads {
+    store: Arc<Store>,
+    handles: Vec<JoinHandle<()>>,
+}
+
+impl BackgroundThreads {
+    pub fn start(
+        store: &Arc<Store>,
+        scheduler: &Arc<SharedScheduler>,
+        merge_thread_count: usize,
+    ) -> io::Result<Self> {
+        let mut threads = BackgroundThreads { store: store.clone(), handles: Vec::new() };
+        for index in 0..=merge_thread_count.max(1) {
+            let class = if index == 0 { WriteClass::Flush } else { WriteClass::Compaction };
+            let name = if index == 0 { "flush".into() } else { format!("merge-{}", index - 1) };
+            let thread = BackgroundThread { store: store.clone(), scheduler: scheduler.clone(), class };
+            threads.handles.push(std::thread::Builder::new().name(name).spawn(move || thread.run())?);
+        }
+        Ok(threads)
+    }
+}
+
+impl Drop for BackgroundThreads {
+    fn drop(&mut self) {
+        self.store.coordinator.record_failure(&io::Error::other("the engine is closed").into());
+        self.handles.drain(..).for_each(|handle| _ = handle.join());
+    }
+}
+
+struct BackgroundThread {
+    store: Arc<Store>,
+    scheduler: Arc<SharedScheduler>,
+    class: WriteClass,
+}
+
+impl BackgroundThread {
+    fn run(&self) {
+        lower_thread_priority();
+        if catch_unwind(AssertUnwindSafe(|| self.run_until_failure())).is_err() {
+            self.store.coordinator.record_failure(&io::Error::other("a background thread panicked").into());
+        }
+    }
+
+    fn run_until_failure(&self) -> StorageResult<()> {
+        let mut worked_at = Instant::now();
+        loop {
+            let event_count = self.store.coordinator.get_event_count();
+            let pace = &mut |size_bytes| self.wait_for_budget(size_bytes);
+            let has_worked = match self.class {
+                WriteClass::Flush => {
+                    if worked_at.elapsed() > TOMBSTONE_FLUSH_INTERVAL
+                        && self.store.has_many_buffered_tombstones()
+                    {
+                        self.store.request_flush();
+                    }
+                    self.store.coordinator.check_failure()?;
+                    self.store.is_flush_due() && {
+                        std::thread::sleep(FLUSH_DELAY);
+                        self.store.run_flush(pace)?
+                    }
+                }
+                WriteClass::Compaction => self.store.run_merge(pace)?,
+            };
+            if has_worked {
+                worked_at = Instant::now();
+            } else {
+                self.store.coordinator.wait_for_event(event_count, POLL_INTERVAL);
+            }
+        }
+    }
+
+    /// A chunk takes well under a millisecond of CPU, and the thread leaves the core after each.
+    fn wait_for_budget(&self, size_bytes: usize) -> StorageResult<()> {
+        std::thread::yield_now();
+        loop {
+            self.store.coordinator.check_failure()?;
+            let request = |scheduler: &mut IoScheduler, now| {
+                scheduler.request_write(now, self.class, size_bytes as u64)
+            };
+            match self.scheduler.update_scheduler(request) {
+                Ok(()) => return Ok(()),
+                Err(delay) => std::thread::sleep(delay),
+            }
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Runs the same seeded operations on the engine and on `MemoryEngine`. Reads, writes, flushes and other merges
+//! also run in the middle of flushes and merges.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use zonemeta_engine::TieredEngine;
+use zonemeta_storage::memory::{MemoryEngine, MemoryFileSystem};
+use zonemeta_storage::{CachedRead, Engine, RowReader, StorageResult};
+
+use crate::support::{Traffic, finish_background_work, list_rows, open_engine, run_seeds};
+
+struct Comparison<'a> {
+    engine: Arc<TieredEngine>,
+    model: Arc<MemoryEngine>,
+    snapshots: [Arc<dyn RowReader>; 2],
+    traffic: Traffic,
+    random: &'a mut SmallRng,
+    is_flushing: bool,
+    merge_depth: usize,
+}
+
+fn create_snapshots(engine: &Arc<TieredEngine>, model: &Arc<MemoryEngine>) -> [Arc<dyn RowReader>; 2] {
+    [engine.clone().create_snapshot(), model.clone().create_snapshot()]
+}
+
+impl Comparison<'_> {
+    fn run_steps(&mut self, step_count: usize) {
+        for _ in 0..step_count {
+            self.compare_reads();
+            let batches = [(); 2].map(|()| self.traffic.generate_batch(self.random));
+            self.engine.write(&batches).and_then(|()| self.model.write(&batches)).unwrap();
+            self.run_background_work();
+        }
+    }
+
+    fn interleave_steps(&mut self, step_count: usize) -> StorageResult<()> {
+        self.run_steps(step_count);
+        Ok(())
+    }
+
+    fn compare_reads(&mut self) {
+        let key = self.traffic.generate_key(self.random);
+        if let CachedRead::Ready(value) = self.engine.get_cached(&key).unwrap() {
+            assert_eq!(value, self.model.get(&key).unwrap(), "key {key:?}");
+        }
+        self.traffic.compare_readers(&*self.engine, &*self.model, self.random);
+        self.traffic.compare_readers(&*self.snapshots[0], &*self.snapshots[1], self.random);
+    }
+
+    fn run_background_work(&mut self) {
+        let (engine, step_count) = (self.engine.clone(), self.random.random_range(0..8));
+        match self.random.random_range(0..100) {
+            0 => self.snapshots = create_snapshots(&self.engine, &self.model),
+            1..4 if !self.is_flushing => engine.flush().unwrap(),
+            4..14 if !self.is_flushing => {
+                self.is_flushing = true;
+                engine.run_flush(&mut |_| self.interleave_steps(step_count)).unwrap();
+                self.is_flushing = false;
+            }
+            14..30 if self.merge_depth < 2 => {
+                self.merge_depth += 1;
+                engine.run_merge(&mut |_| self.interleave_steps(2 * step_count)).unwrap();
+                self.merge_depth -= 1;
+            }
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn match_memory_engine_across_background_work_snapshots_and_restarts() {
+    run_seeds(60, |random| {
+        let (fs, model) = (MemoryFileSystem::new(random.random()), Arc::new(MemoryEngine::default()));
+        let traffic = Traffic::generate(random);
+        for _ in 0..3 {
+            let engine = Arc::new(open_engine(&fs).unwrap());
+            let snapshots = create_snapshots(&engine, &model);
+            let (engine, model) = (&engine, &model);
+            Comparison {
+                engine: engine.clone(),
+                model: model.clone(),
+                snapshots,
+                traffic,
+                random,
+                is_flushing: false,
+                merge_depth: 0,
+            }
+            .run_steps(400);
+            engine.flush().and_then(|()| finish_background_work(engine)).unwrap();
+            assert_eq!(list_rows(&**engine).unwrap(), list_rows(&**model).unwrap());
+            assert_eq!(fs.list_files().len(), engine.collect_statistics().table_count + 1);
+            fs.simulate_power_loss();
+        }
+    });
+}

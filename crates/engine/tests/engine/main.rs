@@ -1,0 +1,9 @@
+//! Tests the engine through its public interface.
+
+mod concurrency;
+mod corruption;
+mod crashes;
+mod differential;
+mod maintenance;
+mod rocks;
+mod support;

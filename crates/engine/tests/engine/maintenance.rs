@@ -1,0 +1,157 @@
+//! Background work bounds runs, space and the cost of scans.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use zonemeta_engine::{EngineOptions, TieredEngine};
+use zonemeta_storage::memory::MemoryFileSystem;
+use zonemeta_storage::{Engine, RowReader, ScanEnd, ScanStep};
+
+use crate::support::{finish_background_work, open_engine, write_rows};
+
+const ROW_COUNT: u32 = 20_000;
+const FLUSH_ROW_COUNT: usize = 200;
+
+/// Puts or deletes `keys`, with a flush and all merges after each few. Returns the bytes written.
+fn change_rows(engine: &TieredEngine, keys: impl IntoIterator<Item = u32>, is_put: bool) -> usize {
+    let (keys, mut merged_bytes): (Vec<u32>, _) = (keys.into_iter().collect(), 0);
+    for keys in keys.chunks(FLUSH_ROW_COUNT) {
+        write_rows(engine, |builder| {
+            for key in keys {
+                let value: [u8; 32] = SmallRng::seed_from_u64((*key).into()).random();
+                if is_put {
+                    builder.put_row(&key.to_be_bytes(), &value)
+                } else {
+                    builder.delete_row(&key.to_be_bytes())
+                }
+            }
+        });
+        engine.flush().unwrap();
+        let mut count_bytes = |size_bytes| {
+            merged_bytes += size_bytes;
+            Ok(())
+        };
+        while engine.run_merge(&mut count_bytes).unwrap() {}
+    }
+    merged_bytes
+}
+
+fn shuffle_keys(keys: Range<u32>) -> impl Iterator<Item = u32> {
+    keys.clone().map(move |key| keys.start + key * 7_919 % keys.len() as u32)
+}
+
+fn create_engine() -> TieredEngine {
+    let engine = open_engine(&MemoryFileSystem::default()).unwrap();
+    change_rows(&engine, shuffle_keys(0..ROW_COUNT), true);
+    engine
+}
+
+/// Returns the number of calls that a scan needs to reach its first row.
+fn count_scan_calls(engine: &TieredEngine, start: u32) -> usize {
+    let (mut start, mut call_count) = (start.to_be_bytes().to_vec(), 1);
+    while let ScanEnd::Incomplete(key) = engine.scan(&start, &[1], &mut |_, _| ScanStep::Stop).unwrap() {
+        assert!(key > start, "resume key {key:?} is not above {start:?}");
+        (start, call_count) = (key, call_count + 1);
+    }
+    call_count
+}
+
+#[test]
+fn bound_runs_and_write_amplification_during_growth() {
+    let engine = open_engine(&MemoryFileSystem::default()).unwrap();
+    let merged_bytes = change_rows(&engine, shuffle_keys(0..ROW_COUNT), true);
+    let statistics = engine.collect_statistics();
+    assert!(statistics.max_run_count <= 20 && statistics.partition_count >= 4, "{statistics:?}");
+    assert!(merged_bytes < 4 * statistics.data_bytes as usize, "{merged_bytes} {statistics:?}");
+    assert_eq!(engine.get_write_pressure().unwrap(), 0.0);
+}
+
+#[test]
+fn reclaim_the_space_of_overwritten_and_deleted_rows() {
+    let engine = create_engine();
+    let initial_bytes = engine.collect_statistics().data_bytes;
+    for _ in 0..3 {
+        change_rows(&engine, shuffle_keys(0..ROW_COUNT), true);
+        assert!(engine.collect_statistics().data_bytes < initial_bytes * 3 / 2);
+    }
+    change_rows(&engine, shuffle_keys(0..ROW_COUNT), false);
+    assert!(engine.collect_statistics().data_bytes < initial_bytes / 5);
+}
+
+#[test]
+fn drop_a_deleted_range_once_no_snapshot_reads_it() {
+    let fs = MemoryFileSystem::default();
+    let engine = Arc::new(open_engine(&fs).unwrap());
+    change_rows(&engine, shuffle_keys(0..2_000), true);
+    let snapshot = engine.clone().create_snapshot();
+    write_rows(&*engine, |builder| builder.delete_range(&[], &[1]));
+    engine.flush().unwrap();
+    assert!(snapshot.get(&7_u32.to_be_bytes()).unwrap().is_some());
+    drop(snapshot);
+    finish_background_work(&engine).unwrap();
+    assert_eq!((fs.list_files().len(), engine.collect_statistics().partition_count), (1, 1));
+}
+
+#[test]
+fn bound_the_partitions_that_range_deletions_add() {
+    let engine = create_engine();
+    for key in (0..ROW_COUNT).step_by(100) {
+        write_rows(&engine, |builder| builder.delete_range(&key.to_be_bytes(), &(key + 10).to_be_bytes()));
+    }
+    engine.flush().and_then(|()| finish_background_work(&engine)).unwrap();
+    assert!(engine.collect_statistics().partition_count < 40, "{:?}", engine.collect_statistics());
+}
+
+#[test]
+fn merge_dense_tombstones_without_a_scan() {
+    let engine = create_engine();
+    change_rows(&engine, shuffle_keys(5_000..6_000), false);
+    assert_eq!(count_scan_calls(&engine, 5_000), 1);
+}
+
+#[test]
+fn merge_the_tombstones_that_a_scan_meets() {
+    let fs = MemoryFileSystem::default();
+    let engine = open_engine(&fs).unwrap();
+    change_rows(&engine, 0..2_000, true);
+    write_rows(&engine, |builder| (500..600_u32).for_each(|key| builder.delete_row(&key.to_be_bytes())));
+    engine.flush().unwrap();
+    // A restart forgets the merges that the flush requested.
+    let engine = open_engine(&fs).unwrap();
+    finish_background_work(&engine).unwrap();
+    assert!(count_scan_calls(&engine, 500) > 10);
+    finish_background_work(&engine).unwrap();
+    assert_eq!(count_scan_calls(&engine, 500), 1);
+}
+
+#[test]
+fn estimate_the_size_of_buffered_and_stored_rows() {
+    let fs = Arc::new(MemoryFileSystem::default());
+    let engine = TieredEngine::open(fs, "/engine".as_ref(), EngineOptions::default()).unwrap();
+    let random = &mut SmallRng::seed_from_u64(1);
+    write_rows(&engine, |builder| {
+        (0..ROW_COUNT).for_each(|key| builder.put_row(&key.to_be_bytes(), &random.random::<[u8; 196]>()))
+    });
+    for _ in 0..2 {
+        let size_bytes = engine.estimate_size_bytes(&5_000_u32.to_be_bytes(), &10_000_u32.to_be_bytes());
+        assert!((900_000..1_150_000).contains(&size_bytes), "{size_bytes}");
+        assert_eq!(engine.estimate_size_bytes(&[1], &[2]) + engine.estimate_size_bytes(&[1], &[0]), 0);
+        engine.flush().unwrap();
+    }
+}
+
+#[test]
+fn raise_write_pressure_while_background_work_is_behind() {
+    let engine = open_engine(&MemoryFileSystem::default()).unwrap();
+    (0..100).for_each(|key| write_rows(&engine, |builder| builder.put_row(&[0], &[key; 1_000])));
+    assert!(engine.get_write_pressure().unwrap() > 1.0);
+    for key in 0..70 {
+        write_rows(&engine, |builder| builder.put_row(&[0], &[key]));
+        engine.flush().unwrap();
+    }
+    assert!(engine.get_write_pressure().unwrap() > 1.0);
+    finish_background_work(&engine).unwrap();
+    assert_eq!(engine.get_write_pressure().unwrap(), 0.0);
+}
