@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use zonemeta_engine::{EngineOptions, RocksEngine};
+use zonemeta_engine::{EngineOptions, SharedScheduler, TieredEngine};
 use zonemeta_storage::{Engine, LogOptions, OsFileSystem, SharedLog, WriteBatch, WriteBatchBuilder};
 
 const INTERVAL: Duration = Duration::from_millis(4);
@@ -36,8 +36,13 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Err("usage: measure_engine DIRECTORY".into());
     };
     let directory = tempfile::tempdir_in(PathBuf::from(directory))?;
-    let options = EngineOptions::default();
-    let engine = Arc::new(RocksEngine::open(&directory.path().join("engine"), &options)?);
+    let scheduler = Arc::new(SharedScheduler::default());
+    let engine = TieredEngine::open(
+        Arc::new(OsFileSystem),
+        &directory.path().join("engine"),
+        EngineOptions::default(),
+    )?;
+    let engine = Arc::new(engine.start_threads(&scheduler, 1)?);
     let mut log =
         SharedLog::open(Arc::new(OsFileSystem), directory.path(), LogOptions::default(), &mut |_| Ok(()))?;
     let mut random: SmallRng = rand::make_rng();
@@ -46,7 +51,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (batch, start) = (generate_batch(&mut random), Instant::now());
         let position = log.append(std::slice::from_ref(&batch.0))?;
         let sync_latency = start.elapsed();
-        options.scheduler.update_scheduler(|scheduler, now| scheduler.record_log_sync(now, sync_latency, 0));
+        scheduler.update_scheduler(|scheduler, now| scheduler.record_log_sync(now, sync_latency, 0));
         engine.write(&[batch])?;
         write_latencies.push(start.elapsed() - sync_latency);
         sync_latencies.push(sync_latency);

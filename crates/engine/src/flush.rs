@@ -15,8 +15,6 @@ use crate::table::TableWriter;
 
 /// One put in this many is looked up in the older filters, to estimate how much it supersedes.
 const GARBAGE_SAMPLE_INTERVAL: u64 = 16;
-/// A span of tombstones is merged only if it deletes at least this fraction of its key range.
-const MIN_TOMBSTONE_DENSITY_DIVISOR: u64 = 4;
 
 struct Flush<'a> {
     store: &'a Store,
@@ -67,7 +65,7 @@ impl<'a> Flush<'a> {
             let (key, value) = (cursor.get_key(), cursor.get_value());
             let hash = self.store.hash_key(key);
             if value.is_some() {
-                self.finish_span(&mut span, key, runs);
+                self.finish_span(&mut span, key);
                 if hash.is_multiple_of(GARBAGE_SAMPLE_INTERVAL) {
                     garbage_bytes += find_older_row_bytes(hash).unwrap_or(0) * GARBAGE_SAMPLE_INTERVAL;
                 }
@@ -80,22 +78,13 @@ impl<'a> Flush<'a> {
             is_on_row = cursor.advance()?;
         }
         let last_key = [cursor.get_key(), &[0]].concat();
-        self.finish_span(&mut span, &last_key, runs);
+        self.finish_span(&mut span, &last_key);
         self.garbage.push((bounds.start, garbage_bytes));
         Ok(())
     }
 
     #[inline]
-    fn finish_span(&mut self, span: &mut TombstoneSpan, end: &[u8], runs: &[Run]) {
-        if let Some((range, tombstone_count)) = span.finish_span(Some(end), &self.store.options) {
-            let count_rows = |run: &Run| {
-                run.table.estimate_size_bytes(range.get_bounds()) / run.table.get_mean_row_bytes().max(1)
-            };
-            if runs.iter().map(count_rows).sum::<u64>()
-                <= tombstone_count as u64 * MIN_TOMBSTONE_DENSITY_DIVISOR
-            {
-                self.tombstone_ranges.push(range);
-            }
-        }
+    fn finish_span(&mut self, span: &mut TombstoneSpan, end: &[u8]) {
+        self.tombstone_ranges.extend(span.finish_span(Some(end), &self.store.options));
     }
 }

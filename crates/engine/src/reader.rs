@@ -154,7 +154,7 @@ impl Scan<'_> {
     #[inline]
     fn report_span(&self, span: &mut TombstoneSpan, end: Option<&[u8]>) {
         let Reader { store, is_snapshot, .. } = *self.reader;
-        if let Some((range, _)) = span.finish_span(end, &store.options)
+        if let Some(range) = span.finish_span(end, &store.options)
             && !is_snapshot
         {
             store.coordinator.request_merge(range);

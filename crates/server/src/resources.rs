@@ -2,21 +2,20 @@
 
 use std::fs::{File, TryLockError};
 use std::path::Path;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use zonemeta_engine::{EngineOptions, SharedScheduler};
+use zonemeta_engine::EngineOptions;
 use zonemeta_node::NodeSettings;
 use zonemeta_storage::{FileSystem, OsFileSystem};
 
 use crate::NodeConfig;
 
-/// Shares of the memory limit. At worst five memtables and twice the retained log exist at once, which leaves
+/// Shares of the memory limit. At worst five write buffers and twice the retained log exist at once, which leaves
 /// 3/16 for indexes, queues and the page cache.
 const CACHE_MEMORY_DIVISOR: usize = 4;
-const MEMTABLE_MEMORY_DIVISOR: usize = 16;
+const BUFFER_MEMORY_DIVISOR: usize = 16;
 const RETAINED_LOG_MEMORY_DIVISOR: usize = 8;
 const MAX_CLIENT_COUNT: u64 = 16_384;
 /// A killed process holds its lock until the kernel has finished its writes.
@@ -37,22 +36,22 @@ pub(crate) fn build_node_settings(config: &NodeConfig) -> NodeSettings {
 
 fn limit_memory(settings: &mut NodeSettings, memory_bytes: usize) {
     settings.retained_log_bytes = settings.retained_log_bytes.min(memory_bytes / RETAINED_LOG_MEMORY_DIVISOR);
-    // The inverse of the memtable size in `build_engine_options`.
-    let max_checkpoint_bytes = memory_bytes / MEMTABLE_MEMORY_DIVISOR * 2 / 3;
+    // The inverse of the write buffer size in `build_engine_options`.
+    let max_checkpoint_bytes = memory_bytes / BUFFER_MEMORY_DIVISOR * 2 / 3;
     settings.checkpoint_bytes = settings.checkpoint_bytes.min(max_checkpoint_bytes as u64);
 }
 
 pub(crate) fn build_engine_options(
     config: &NodeConfig,
     settings: &NodeSettings,
-    scheduler: Arc<SharedScheduler>,
+    hash_seed: u64,
 ) -> EngineOptions {
     let default_cache_bytes = || read_memory_limit() as usize / CACHE_MEMORY_DIVISOR;
     EngineOptions {
         cache_bytes: config.cache_mib.map_or_else(default_cache_bytes, |cache_mib| cache_mib << 20),
-        background_thread_count: settings.worker_count.div_ceil(2),
-        memtable_bytes: settings.checkpoint_bytes as usize * 3 / 2,
-        scheduler,
+        buffer_bytes: settings.checkpoint_bytes as usize * 3 / 2,
+        hash_seed,
+        ..EngineOptions::default()
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use zonemeta_client::Client;
-use zonemeta_engine::RocksEngine;
+use zonemeta_engine::TieredEngine;
 use zonemeta_node::{Opened, open_node};
 use zonemeta_storage::{Engine, OsFileSystem};
 use zonemeta_transport::{Identity, TlsContext};
@@ -75,10 +75,14 @@ fn load_credentials(config: &NodeConfig) -> anyhow::Result<(Option<TlsContext>, 
 
 fn open_and_serve(environment: Arc<Environment>, sockets: NodeSockets, client: Client) -> anyhow::Result<()> {
     let settings = build_node_settings(&environment.config);
-    let engine_options = build_engine_options(&environment.config, &settings, environment.scheduler.clone());
+    let hash_seed = u64::from_le_bytes(generate_secret()?);
+    let engine_options = build_engine_options(&environment.config, &settings, hash_seed);
     environment.metrics.set_worker_count(settings.worker_count);
-    let open_engine =
-        |path: &Path| Ok(Arc::new(RocksEngine::open(path, &engine_options)?) as Arc<dyn Engine>);
+    let open_engine = |path: &Path| {
+        let engine = TieredEngine::open(Arc::new(OsFileSystem), path, engine_options.clone())?;
+        let merge_thread_count = settings.worker_count.div_ceil(2);
+        Ok(Arc::new(engine.start_threads(&environment.scheduler, merge_thread_count)?) as Arc<dyn Engine>)
+    };
     loop {
         let seed = u64::from_le_bytes(generate_secret()?);
         let opened = open_node(&settings, Arc::new(OsFileSystem), &open_engine, seed)

@@ -1,21 +1,31 @@
 //! Merges adjacent runs of a key range into one table.
 
 mod policy;
+mod tombstones;
 
 use std::sync::Arc;
 
 use zonemeta_storage::StorageResult;
 
 pub use self::policy::{compute_merge_pressure, plan_merge, plan_range_merge};
+pub use self::tombstones::TombstoneSpan;
 use crate::cursor::MergeCursor;
 use crate::keys::{Bounds, KeyRange};
 use crate::layout::{Run, sum_run_bytes};
 use crate::store::Store;
 use crate::table::{TableCursor, TableWriter};
-use crate::{CHUNK_BYTES, EngineOptions, Pace};
+use crate::{CHUNK_BYTES, Pace};
 
 /// Reading a row that the merge drops is charged as a write of this size, so that such work is paced too.
 const DROPPED_ROW_COST_BYTES: usize = 64;
+
+fn pace_dropped_rows(row_count: &mut usize, pace: &mut Pace<'_>) -> StorageResult<()> {
+    if *row_count * DROPPED_ROW_COST_BYTES < CHUNK_BYTES {
+        return Ok(());
+    }
+    *row_count = 0;
+    pace(CHUNK_BYTES)
+}
 
 /// The part of a merge within one partition.
 pub struct MergePart {
@@ -28,23 +38,39 @@ pub struct MergePart {
     pub garbage_bytes: Option<u64>,
 }
 
-/// Adjacent parts, in key order.
-pub struct Merge(pub Vec<MergePart>);
+pub enum Merge {
+    /// Adjacent parts, in key order.
+    Parts(Vec<MergePart>),
+    /// All runs of a range, as far as most of its keys turn out to be deleted.
+    Tombstones(MergePart),
+}
 
 impl Merge {
     pub fn get_bounds(&self) -> Bounds<'_> {
-        Bounds { start: &self.0[0].range.start, end: self.0[self.0.len() - 1].range.end.as_deref() }
+        match self {
+            Merge::Parts(parts) => {
+                Bounds { start: &parts[0].range.start, ..parts[parts.len() - 1].range.get_bounds() }
+            }
+            Merge::Tombstones(part) => part.range.get_bounds(),
+        }
     }
 
     /// No other merge overlaps this one.
-    pub fn run(&self, store: &Store, pace: &mut Pace<'_>) -> StorageResult<()> {
+    pub fn run(self, store: &Store, pace: &mut Pace<'_>) -> StorageResult<()> {
+        let parts = match self {
+            Merge::Parts(parts) => parts,
+            Merge::Tombstones(part) => match part.narrow_to_deleted_keys(&store.options, pace)? {
+                Some(part) => vec![part],
+                None => return Ok(()),
+            },
+        };
         let mut writer = TableWriter::new(store);
-        for part in &self.0 {
+        for part in &parts {
             part.write_rows(store, &mut writer, pace)?;
         }
         let output = writer.finish_table(pace)?.map(Arc::new);
         store.edit_layout(output.as_ref(), false, |layout| {
-            for MergePart { range, inputs, garbage_bytes, .. } in &self.0 {
+            for MergePart { range, inputs, garbage_bytes, .. } in &parts {
                 let output_bytes =
                     output.as_ref().map_or(0, |table| table.estimate_size_bytes(range.get_bounds()));
                 let removed_bytes =
@@ -58,18 +84,21 @@ impl Merge {
 }
 
 impl MergePart {
+    fn merge_inputs(&self) -> StorageResult<MergeCursor<'_>> {
+        let (mut merge, Bounds { start, end }) = (MergeCursor::default(), self.range.get_bounds());
+        for run in &self.inputs {
+            merge.add_source(TableCursor::new(&run.table, end, None), start, &[])?;
+        }
+        Ok(merge)
+    }
+
     fn write_rows(
         &self,
         store: &Store,
         writer: &mut TableWriter<'_>,
         pace: &mut Pace<'_>,
     ) -> StorageResult<()> {
-        let Bounds { start, end } = self.range.get_bounds();
-        let mut merge = MergeCursor::default();
-        for run in &self.inputs {
-            merge.add_source(TableCursor::new(&run.table, end, None), start, &[])?;
-        }
-        let mut dropped_count = 0;
+        let (mut merge, mut dropped_count) = (self.merge_inputs()?, 0);
         while let Some((key, value, _)) = merge.get_row() {
             let hash = store.hash_key(key);
             if value.is_some() || self.older_runs.iter().any(|run| run.table.may_contain(hash)) {
@@ -79,35 +108,8 @@ impl MergePart {
             }
             merge.advance()?;
             dropped_count += std::mem::take(&mut merge.superseded_count);
-            if dropped_count * DROPPED_ROW_COST_BYTES >= CHUNK_BYTES {
-                pace(CHUNK_BYTES)?;
-                dropped_count = 0;
-            }
+            pace_dropped_rows(&mut dropped_count, pace)?;
         }
         Ok(())
-    }
-}
-
-/// Counts consecutive tombstones, which make scans slow until they are merged.
-#[derive(Default)]
-pub struct TombstoneSpan {
-    start: Vec<u8>,
-    count: usize,
-}
-
-impl TombstoneSpan {
-    pub fn add_tombstone(&mut self, key: &[u8]) {
-        if self.count == 0 {
-            key.clone_into(&mut self.start);
-        }
-        self.count += 1;
-    }
-
-    /// Ends the span before `end`. Returns its range and tombstone count if it is long enough for a merge.
-    #[inline]
-    pub fn finish_span(&mut self, end: Option<&[u8]>, options: &EngineOptions) -> Option<(KeyRange, usize)> {
-        let count = std::mem::take(&mut self.count);
-        (count >= options.min_tombstone_span_count)
-            .then(|| (Bounds { start: &self.start, end }.to_range(), count))
     }
 }

@@ -50,7 +50,7 @@ pub fn plan_range_merge(layout: &Layout, bounds: Bounds<'_>) -> (Merge, Option<K
     let part =
         MergePart { range: part_bounds.to_range(), inputs, older_runs: Vec::new(), garbage_bytes: None };
     let remainder = part_bounds.end.map(|start| Bounds { start, end: bounds.end });
-    (Merge(vec![part]), remainder.filter(|bounds| !bounds.is_empty()).map(Bounds::to_range))
+    (Merge::Tombstones(part), remainder.filter(|bounds| !bounds.is_empty()).map(Bounds::to_range))
 }
 
 pub fn compute_merge_pressure(layout: &Layout) -> f64 {
@@ -108,7 +108,7 @@ impl Planner<'_> {
             .iter_available()
             .filter_map(|(index, runs)| Some((Reverse(runs.len()), index, count_due_runs(runs)?)));
         let (_, index, run_count) = due_partitions.min()?;
-        Some(Merge(vec![self.create_part(index, 0..run_count)]))
+        Some(Merge::Parts(vec![self.create_part(index, 0..run_count)]))
     }
 
     /// Merges all runs of the partition with the highest share of superseded rows.
@@ -122,7 +122,7 @@ impl Planner<'_> {
             (partitions[index].garbage_bytes * 1000 / sum_run_bytes(runs).max(1), index)
         };
         let (permille, index) = self.iter_available().map(compute_permille).max()?;
-        (permille * GARBAGE_DIVISOR >= 1000).then(|| Merge(vec![self.create_full_part(index)]))
+        (permille * GARBAGE_DIVISOR >= 1000).then(|| Merge::Parts(vec![self.create_full_part(index)]))
     }
 
     /// Rewrites a run of the table that frees the most space per byte written.
@@ -139,7 +139,7 @@ impl Planner<'_> {
             &tables.values().max_by_key(|total| count_unused_bytes(total) * 1000 / total.size_bytes)?.table;
         self.iter_available().find_map(|(index, runs)| {
             let run_index = runs.iter().position(|run| Arc::ptr_eq(&run.table, table))?;
-            Some(Merge(vec![self.create_part(index, run_index..run_index + 1)]))
+            Some(Merge::Parts(vec![self.create_part(index, run_index..run_index + 1)]))
         })
     }
 
@@ -156,6 +156,6 @@ impl Planner<'_> {
         };
         let (size_bytes, index) = pairs.map(|index| (sum_pair_bytes(index), index)).min()?;
         (size_bytes <= self.layout.compute_max_partition_bytes(self.options) / 4)
-            .then(|| Merge(vec![self.create_full_part(index - 1), self.create_full_part(index)]))
+            .then(|| Merge::Parts(vec![self.create_full_part(index - 1), self.create_full_part(index)]))
     }
 }

@@ -108,7 +108,8 @@ fn bound_the_partitions_that_range_deletions_add() {
 fn merge_dense_tombstones_without_a_scan() {
     let engine = create_engine();
     change_rows(&engine, shuffle_keys(5_000..6_000), false);
-    assert_eq!(count_scan_calls(&engine, 5_000), 1);
+    // All 1,000 tombstones would take 250 calls. Those outside the last flush's spans remain.
+    assert!(count_scan_calls(&engine, 5_000) < 10);
 }
 
 #[test]
