@@ -69,6 +69,7 @@ impl World {
             && !damaged.must_be_abandoned
             && self.machines[damaged.node].process_number > damaged.process_number
             && let node = damaged.node
+            && !self.machines[node].disk.has_damaged_block()
             && self.is_voter_in_all_shards(node)
         {
             tracing::info!("node {} is repaired", get_node_id(node));
@@ -134,7 +135,10 @@ impl World {
 
     pub fn roll_back_engine(&mut self, node: usize) -> bool {
         let Some(image) = self.damage.images.remove(&node) else { return false };
-        self.replace_disk(node, |_, disk| VirtualDisk { engines: image.engines, ..disk }, false)
+        let restore_engine = |_: &mut World, disk: VirtualDisk| {
+            disk.restore_engine(&image).expect("a copied image has no injected failure")
+        };
+        self.replace_disk(node, restore_engine, false)
     }
 
     pub fn corrupt_file(&mut self, node: usize) -> bool {

@@ -1,19 +1,21 @@
-//! A machine's disk: a file system, and the state engines that its directories stand for.
+//! A machine's disk: a file system, and the injected faults of the state engines on it.
 
 use std::collections::BTreeMap;
-use std::path::Path;
-use std::sync::Arc;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
-use zonemeta_storage::memory::{EngineFaults, MemoryEngine, MemoryFileSystem};
-use zonemeta_storage::{FileSystem, LogOptions, SharedLog, StorageResult};
+use zonemeta_storage::memory::{EngineFaults, MemoryFileSystem};
+use zonemeta_storage::{Engine, FileSystem, LogOptions, SharedLog, StorageResult};
+
+use crate::engine::{EngineCondition, SharedCondition, lock_mutex, open_engine};
 
 pub const DATA_DIRECTORY: &str = "/data";
-const MARKER_PREFIX: &str = "engine-";
 
 pub struct VirtualDisk {
     pub fs: MemoryFileSystem,
-    /// An empty marker file has the engine's ID in its name, so removing the directory removes the engine.
-    pub engines: BTreeMap<u64, Arc<MemoryEngine>>,
+    /// By the engine's directory.
+    engines: BTreeMap<PathBuf, SharedCondition>,
 }
 
 impl VirtualDisk {
@@ -21,41 +23,49 @@ impl VirtualDisk {
         VirtualDisk { fs: MemoryFileSystem::new(seed), engines: BTreeMap::new() }
     }
 
-    /// Returns the engine in `path`. A new one takes `seed` as its ID.
+    /// A new engine starts with `faults`.
     pub fn open_engine(
         &mut self,
         path: &Path,
         faults: EngineFaults,
         seed: u64,
-    ) -> StorageResult<Arc<MemoryEngine>> {
-        self.fs.create_directory(path)?;
-        let names = self.fs.list_directory(path)?;
-        let stored_id = names.iter().find_map(|name| name.strip_prefix(MARKER_PREFIX)?.parse().ok());
-        let id = stored_id.unwrap_or(seed);
-        let engine = self.engines.entry(id).or_insert_with(|| {
-            let engine = MemoryEngine::new(seed);
-            engine.set_faults(faults);
-            Arc::new(engine)
-        });
-        self.fs.open_file(&path.join(format!("{MARKER_PREFIX}{id}")))?;
-        self.fs.sync_directory(path)?;
-        Ok(engine.clone())
+    ) -> StorageResult<Arc<dyn Engine>> {
+        self.engines.retain(|other_path, _| other_path == path);
+        let create_condition = || Arc::new(Mutex::new(EngineCondition { faults, has_damaged_block: false }));
+        let condition = self.engines.entry(path.into()).or_insert_with(create_condition);
+        Ok(Arc::new(open_engine(&self.fs, path, condition.clone(), seed)?))
     }
 
     /// Returns the disk as a power loss would leave it now.
     pub fn copy_image(&self) -> VirtualDisk {
         let fs = self.fs.copy_image();
         fs.simulate_power_loss();
-        let engines = self.engines.iter().map(|(&id, engine)| (id, Arc::new(engine.copy_image())));
+        let copy_condition = |condition: &SharedCondition| Arc::new(Mutex::new(*lock_mutex(condition)));
+        let engines = self.engines.iter().map(|(path, condition)| (path.clone(), copy_condition(condition)));
         VirtualDisk { fs, engines: engines.collect() }
     }
 
-    pub fn update_engine_faults(&self, update: impl Fn(&mut EngineFaults)) {
-        for engine in self.engines.values() {
-            let mut faults = engine.get_faults();
-            update(&mut faults);
-            engine.set_faults(faults);
+    /// Replaces the engine's files with those of `image`.
+    pub fn restore_engine(self, image: &VirtualDisk) -> io::Result<VirtualDisk> {
+        let capacity_bytes = self.fs.get_space(DATA_DIRECTORY.as_ref())?.total_bytes;
+        self.fs.set_capacity(MemoryFileSystem::DEFAULT_CAPACITY_BYTES);
+        for directory in image.engines.keys() {
+            self.fs.remove_directory(directory)?;
+            self.fs.create_directory(directory)?;
+            for path in image.fs.list_directory(directory)?.iter().map(|name| directory.join(name)) {
+                self.fs.replace_file(&path, &image.fs.read_file(&path)?)?;
+            }
         }
+        self.fs.set_capacity(capacity_bytes);
+        Ok(self)
+    }
+
+    pub fn has_damaged_block(&self) -> bool {
+        self.engines.values().any(|condition| lock_mutex(condition).has_damaged_block)
+    }
+
+    pub fn update_engine_faults(&self, update: impl Fn(&mut EngineFaults)) {
+        self.engines.values().for_each(|condition| update(&mut lock_mutex(condition).faults));
     }
 
     /// Returns the sequence that the log in `directory` would recover.

@@ -5,6 +5,7 @@
 mod clients;
 mod damage;
 mod disk;
+mod engine;
 mod faults;
 mod invariants;
 mod machine;

@@ -71,7 +71,7 @@ impl World {
         let disk = RefCell::new(&mut self.machines[node].disk);
         let open_engine = |path: &Path| -> StorageResult<Arc<dyn Engine>> {
             let seed = engine_seed.replace(engine_seed.get().wrapping_add(1));
-            Ok(disk.borrow_mut().open_engine(path, self.scenario.engine_faults, seed)?)
+            disk.borrow_mut().open_engine(path, self.scenario.engine_faults, seed)
         };
         open_node(&settings, fs, &open_engine, node_seed)
     }
@@ -171,7 +171,6 @@ impl World {
             self.activity.add_count("elections", elections.sum());
         }
         machine.process_number += 1;
-        machine.disk.engines.values().for_each(|engine| engine.simulate_crash());
         match kind {
             StopKind::Crash => self.reset_connections(node),
             StopKind::PowerLoss => {

@@ -35,7 +35,7 @@ pub struct EngineFaults {
 }
 
 impl EngineFaults {
-    fn check_failure(&self) -> StorageResult<()> {
+    pub fn check_failure(&self) -> StorageResult<()> {
         match self.failure {
             None => Ok(()),
             Some(EngineFailure::Corruption) => Err(StorageError::Corruption("injected into engine".into())),

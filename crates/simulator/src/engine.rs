@@ -1,0 +1,135 @@
+//! The server's state engine at miniature sizes, with injected faults and seeded background work.
+
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use zonemeta_engine::{EngineOptions, TieredEngine};
+use zonemeta_storage::memory::{EngineFailure, EngineFaults, MemoryFileSystem};
+use zonemeta_storage::{
+    CachedRead, Engine, RowReader, RowVisitor, ScanEnd, ScanStep, StorageError, StorageResult, WriteBatch,
+};
+
+use crate::random::Random;
+
+/// The chance per maintenance tick that a damaged block is read, if no request has read it.
+const DISCOVERY_PROBABILITY: f64 = 0.05;
+const MAX_BACKGROUND_STEP_COUNT: usize = 4;
+
+#[derive(Clone, Copy, Default)]
+pub struct EngineCondition {
+    pub faults: EngineFaults,
+    /// Whether a block was damaged when the engine was opened. The engine itself learns that only by reading it.
+    pub has_damaged_block: bool,
+}
+
+/// Belongs to the disk, and so outlives a process.
+pub type SharedCondition = Arc<Mutex<EngineCondition>>;
+
+pub fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a panic ends the simulation")
+}
+
+/// The engine, or a snapshot of it.
+pub struct FaultyReader<R: ?Sized> {
+    reader: Arc<R>,
+    condition: SharedCondition,
+    random: Mutex<Random>,
+}
+
+pub fn open_engine(
+    fs: &MemoryFileSystem,
+    path: &Path,
+    condition: SharedCondition,
+    seed: u64,
+) -> StorageResult<FaultyReader<TieredEngine>> {
+    let reader =
+        Arc::new(TieredEngine::open(Arc::new(fs.clone()), path, EngineOptions::create_miniature(seed))?);
+    // A snapshot leaves the caches empty.
+    let result = reader.clone().create_snapshot().scan_fully(&[], &[u8::MAX], &mut |_, _| ScanStep::Continue);
+    lock_mutex(&condition).has_damaged_block = match result {
+        Err(StorageError::Corruption(_)) => true,
+        result => result.map(|_| false)?,
+    };
+    Ok(FaultyReader { reader, condition, random: Mutex::new(Random::new(seed)) })
+}
+
+impl<R: ?Sized> FaultyReader<R> {
+    fn get_faults(&self) -> EngineFaults {
+        lock_mutex(&self.condition).faults
+    }
+
+    fn draw_bool(&self, probability: f64) -> bool {
+        lock_mutex(&self.random).draw_bool(probability)
+    }
+}
+
+impl<R: RowReader + ?Sized> RowReader for FaultyReader<R> {
+    fn get(&self, key: &[u8]) -> StorageResult<Option<Bytes>> {
+        self.get_faults().check_failure()?;
+        self.reader.get(key)
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<ScanEnd> {
+        let (faults, mut resume_key) = (self.get_faults(), None);
+        faults.check_failure()?;
+        let scan_end = self.reader.scan(start, end, &mut |key, value| {
+            if key > start && self.draw_bool(faults.incomplete_probability) {
+                resume_key = Some(key.to_vec());
+                return ScanStep::Stop;
+            }
+            visitor(key, value)
+        })?;
+        Ok(resume_key.map_or(scan_end, ScanEnd::Incomplete))
+    }
+}
+
+impl Engine for FaultyReader<TieredEngine> {
+    fn write(&self, batches: &[WriteBatch]) -> StorageResult<()> {
+        self.reader.write(batches)
+    }
+
+    fn get_cached(&self, key: &[u8]) -> StorageResult<CachedRead> {
+        if self.draw_bool(self.get_faults().would_block_probability) {
+            return Ok(CachedRead::WouldBlock);
+        }
+        self.reader.get_cached(key)
+    }
+
+    fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader> {
+        let random = Mutex::new(Random::new(lock_mutex(&self.random).draw_seed()));
+        Arc::new(FaultyReader {
+            reader: self.reader.clone().create_snapshot(),
+            condition: self.condition.clone(),
+            random,
+        })
+    }
+
+    fn estimate_size_bytes(&self, start: &[u8], end: &[u8]) -> u64 {
+        self.reader.estimate_size_bytes(start, end)
+    }
+
+    fn flush(&self) -> StorageResult<()> {
+        let faults = self.get_faults();
+        if faults.failure == Some(EngineFailure::Io) {
+            faults.check_failure()?;
+        }
+        self.reader.flush()
+    }
+
+    /// Workers call this on every maintenance tick, so it stands in for the engine's threads.
+    fn get_write_pressure(&self) -> StorageResult<f64> {
+        let EngineCondition { faults, has_damaged_block } = *lock_mutex(&self.condition);
+        faults.check_failure()?;
+        if has_damaged_block && self.draw_bool(DISCOVERY_PROBABILITY) {
+            return Err(StorageError::Corruption("a background read found a damaged block".into()));
+        }
+        let step_count = lock_mutex(&self.random).draw_index(MAX_BACKGROUND_STEP_COUNT);
+        for _ in 0..step_count {
+            if !self.reader.run_flush(&mut |_| Ok(()))? && !self.reader.run_merge(&mut |_| Ok(()))? {
+                break;
+            }
+        }
+        Ok(self.reader.get_write_pressure()?.max(faults.write_pressure))
+    }
+}
