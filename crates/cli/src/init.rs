@@ -35,7 +35,7 @@ pub fn initialize_cluster(arguments: &InitArguments, is_json: bool) -> Result<()
         );
     }
     let rows = arguments.hosts.iter().zip(&cluster.node_configs).map(|(host, config_path)| {
-        [host.zone.clone(), format_address(host), config_path.display().to_string()]
+        [host.zone.clone(), host.format_address(), config_path.display().to_string()]
     });
     let credentials: Vec<_> = cluster.client_directories.iter().map(|path| path.to_string_lossy()).collect();
     print_line(format_args!(
@@ -45,7 +45,7 @@ pub fn initialize_cluster(arguments: &InitArguments, is_json: bool) -> Result<()
          zonemeta --endpoint {} --credentials {} status",
         format_table_with_header(["ZONE", "ADDRESS", "CONFIGURATION"], rows),
         credentials.join(", "),
-        quote_shell_word(&format_address(&arguments.hosts[0])),
+        quote_shell_word(&arguments.hosts[0].format_address()),
         quote_shell_word(&credentials[0]),
     ))
 }
@@ -60,11 +60,7 @@ pub fn renew_certificates(arguments: &RenewArguments, is_json: bool) -> Result<(
     ))
 }
 
-fn format_address(HostSpec { host, port, .. }: &HostSpec) -> String {
-    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
-}
-
-fn parse_host(text: &str) -> Result<HostSpec, String> {
+pub fn parse_host(text: &str) -> Result<HostSpec, String> {
     let (zone, address) = text.split_once('=').ok_or("expected ZONE=HOST[:PORT]")?;
     if address.parse::<Ipv6Addr>().is_ok() {
         return Err(format!("expected an IPv6 address in brackets: {zone}=[{address}]"));
@@ -96,7 +92,7 @@ mod tests {
             ("a=[2001:db8::1]", "[2001:db8::1]:7400"),
             ("a=[2001:db8::1]:9000", "[2001:db8::1]:9000"),
         ] {
-            assert_eq!(format_address(&parse_host(text).unwrap()), expected);
+            assert_eq!(parse_host(text).unwrap().format_address(), expected);
         }
         for text in ["db1.example", "a=db1.example:65535", "a=db1.example:", "a=2001:db8::1"] {
             assert!(parse_host(text).is_err(), "{text}");

@@ -1,13 +1,16 @@
 //! The `zonemeta` binary: a node, a local cluster and the command-line client.
 
 mod buckets;
+mod configure;
 mod dev;
 mod failure;
 mod init;
 mod listing;
+mod membership;
 mod node;
 mod objects;
 mod output;
+mod placement;
 mod session;
 mod status;
 mod verify;
@@ -16,6 +19,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
+
+use zonemeta_protocol::NodeMode;
 
 use crate::session::{ClientArguments, Session};
 
@@ -66,6 +71,20 @@ enum AdminCommand {
     Init(init::InitArguments),
     /// Reissue the certificates that `admin init` generated
     Renew(init::RenewArguments),
+    /// Register new nodes, and generate their certificates and configurations
+    AddNode(membership::AddArguments),
+    /// Move leadership away from nodes, before maintenance
+    Drain(membership::ModeArguments),
+    /// Move all replicas away from nodes, and remove the nodes from the cluster
+    Decommission(membership::ModeArguments),
+    /// Undo a drain, or cancel a decommission
+    Resume(membership::ModeArguments),
+    /// Print each node's replicas and load, and the changes in progress
+    Plan(placement::PlanArguments),
+    /// Print or change the settings of repair and balancing
+    Configure(configure::ConfigureArguments),
+    /// Split a shard at a key
+    Split(objects::ObjectName),
     /// Compare the replicas of each shard at one log index
     Verify(verify::VerifyArguments),
 }
@@ -104,6 +123,25 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
         Command::Status(arguments) => status::print_status(&session.await?, &arguments).await,
         Command::Admin(AdminCommand::Init(arguments)) => init::initialize_cluster(&arguments, client.json),
         Command::Admin(AdminCommand::Renew(arguments)) => init::renew_certificates(&arguments, client.json),
+        Command::Admin(AdminCommand::AddNode(arguments)) => {
+            membership::add_nodes(&session.await?, &arguments).await
+        }
+        Command::Admin(AdminCommand::Drain(arguments)) => {
+            membership::set_node_mode(&session.await?, &arguments, NodeMode::Drained).await
+        }
+        Command::Admin(AdminCommand::Decommission(arguments)) => {
+            membership::set_node_mode(&session.await?, &arguments, NodeMode::Decommissioning).await
+        }
+        Command::Admin(AdminCommand::Resume(arguments)) => {
+            membership::set_node_mode(&session.await?, &arguments, NodeMode::Active).await
+        }
+        Command::Admin(AdminCommand::Plan(arguments)) => {
+            placement::print_plan(&session.await?, &arguments).await
+        }
+        Command::Admin(AdminCommand::Configure(arguments)) => {
+            configure::configure_cluster(&session.await?, &arguments).await
+        }
+        Command::Admin(AdminCommand::Split(name)) => placement::split_shard(&session.await?, name).await,
         Command::Admin(AdminCommand::Verify(arguments)) => {
             verify::verify_shards(&session.await?, &arguments).await
         }

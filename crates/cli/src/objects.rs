@@ -15,9 +15,9 @@ use crate::session::Session;
 #[derive(clap::Args)]
 pub struct ObjectName {
     /// The bucket name
-    bucket: String,
+    pub bucket: String,
     /// 1 to 1024 bytes of UTF-8
-    key: String,
+    pub key: String,
 }
 
 #[derive(clap::Args)]

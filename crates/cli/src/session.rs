@@ -35,6 +35,7 @@ pub struct ClientArguments {
 pub struct Session {
     pub client: Client,
     pub is_json: bool,
+    pub has_tls: bool,
     /// The value of `--timeout`, if given.
     pub timeout: Option<Duration>,
 }
@@ -50,7 +51,12 @@ impl Session {
             config.tls = Some(tls.with_context(|| format!("cannot load --credentials {directory:?}"))?);
         }
         probe_endpoints(&endpoints, timeout).await?;
-        Ok(Session { client: Client::new(config)?, is_json: arguments.json, timeout: arguments.timeout })
+        Ok(Session {
+            client: Client::new(config)?,
+            is_json: arguments.json,
+            has_tls: arguments.credentials.is_some(),
+            timeout: arguments.timeout,
+        })
     }
 
     /// Prints `output` with `--json`, and `text` without it.

@@ -4,12 +4,14 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot};
 use zonemeta_protocol::{
-    BucketOptions, BucketSummary, ClusterStatus, DeleteObject, Error, ErrorCode, ListObjects, Operation,
-    Outcome, Output, Page, PutObject, Record, RequestId, ShardId, ShardVerification, Written, build_uuid,
+    BucketOptions, BucketSummary, ClusterChange, ClusterStatus, ControlResponse, DeleteObject, Error,
+    ErrorCode, ListObjects, Operation, Outcome, Output, Page, PlacementRequest, PlacementResponse,
+    PlacementStatus, PutObject, Record, RequestId, ShardId, ShardVerification, Written, build_uuid,
 };
 use zonemeta_transport::{PreciseTimer, read_clocks};
 
 use crate::driver::{Recipient, Submission, run_driver};
+use crate::tasks::{build_protocol_error, expect_control_response};
 use crate::{AttemptCounts, ClientTls, CoreSettings, Options};
 
 #[derive(Clone, Debug)]
@@ -150,6 +152,29 @@ impl Client {
 
     pub async fn get_status(&self) -> Result<ClusterStatus, Error> {
         execute_typed!(self, Operation::GetStatus, Output::Status)
+    }
+
+    /// Returns the shard that starts at `key`.
+    pub async fn split_shard(&self, bucket: &str, key: &str) -> Result<ShardId, Error> {
+        let operation = Operation::SplitShard { bucket: bucket.to_owned(), key: key.to_owned() };
+        execute_typed!(self, operation, Output::Shard)
+    }
+
+    /// Returns the controller's view of the nodes and shards. With `change`, previews it without applying it.
+    pub async fn get_placement(&self, change: Option<ClusterChange>) -> Result<PlacementStatus, Error> {
+        self.request_placement(PlacementRequest::GetStatus { change }).await
+    }
+
+    /// Returns once the controller has recorded `change`. The resulting moves follow.
+    pub async fn change_cluster(&self, change: ClusterChange) -> Result<PlacementStatus, Error> {
+        self.request_placement(PlacementRequest::ChangeCluster(change)).await
+    }
+
+    async fn request_placement(&self, request: PlacementRequest) -> Result<PlacementStatus, Error> {
+        match expect_control_response(Ok(*execute_typed!(self, request.into(), Output::Reply)?))? {
+            ControlResponse::Placement(PlacementResponse::Status(status)) => Ok(status),
+            _ => Err(build_protocol_error("Status")),
+        }
     }
 
     pub async fn verify_shard(&self, shard_id: ShardId) -> Result<ShardVerification, Error> {

@@ -31,9 +31,9 @@ pub(crate) fn validate_operation(operation: &Operation, options: &Options) -> Re
         Operation::DeleteObject(delete) => {
             validate_write(&delete.bucket, &delete.key, delete.condition, delete.request_id.as_ref())
         }
-        Operation::GetObject { bucket, key } | Operation::LocateKey { bucket, key } => {
-            validate_path(bucket, key)
-        }
+        Operation::GetObject { bucket, key }
+        | Operation::LocateKey { bucket, key }
+        | Operation::SplitShard { bucket, key } => validate_path(bucket, key),
         Operation::GetOutcome { request_id } => validate_request_id(request_id),
         Operation::Write { target, mutation } => {
             validate_write(&target.bucket, &target.key, target.condition, target.request_id.as_ref())?;

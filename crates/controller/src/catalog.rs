@@ -26,6 +26,8 @@ const MAX_DELETED_BUCKETS_PER_PAGE: usize = 5_000;
 pub(crate) struct Counters {
     pub catalog_version: u64,
     last_bucket_id: u32,
+    pub map_version: u64,
+    pub last_shard_id: u64,
 }
 
 /// Each mutation returns the changed entry, or `None` if it has no effect. [`Catalog::insert_entry`] then

@@ -1,10 +1,14 @@
 //! The control state machine: node registry, shard map and bucket catalog.
 
+mod administration;
 mod cache;
 mod catalog;
 mod machine;
+mod measurements;
+mod planning;
 mod purge_schedule;
 mod rows;
+mod topology;
 
 pub use cache::CatalogCache;
 pub use catalog::MAX_DELETED_BUCKETS_PER_NAME;

@@ -9,14 +9,18 @@ use std::time::Duration;
 
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_range};
 use zonemeta_protocol::{
-    BucketId, CatalogEntry, ClusterMap, ControlRequest, ControlResponse, Error, MonotonicTime, Operation,
-    Rejection, Reply, ShardRequest, Timestamp, codec,
+    BucketId, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, Error,
+    MonotonicTime, Operation, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange, Rejection,
+    Reply, ShardId, ShardRequest, Timestamp, codec,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, StateMachine, Ticket};
-use zonemeta_storage::{StorageResult, WriteBatchBuilder};
+use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
 
 use crate::catalog::Catalog;
+use crate::measurements::Measurements;
+use crate::planning::Planning;
 use crate::rows::{self, Row, StoredState};
+use crate::topology::{MapChange, Topology};
 
 /// How long a deletion attempt may stay unfinished before the controller resumes it, and resumes it again.
 const RESUME_DELAY: Duration = Duration::from_secs(2);
@@ -33,10 +37,26 @@ enum LoadState {
     Loaded,
 }
 
+pub(crate) enum ReadResult {
+    State(StoredState),
+    Plan(Vec<PlannedChange>),
+    Status(Ticket, PlacementStatus),
+}
+
+pub(crate) fn start_read(
+    context: &mut MachineContext<'_>,
+    read: impl FnOnce(&dyn RowReader) -> StorageResult<ReadResult> + Send + 'static,
+) {
+    context.effects.reads.push(Box::new(|reader| Ok(Box::new(read(reader)?))));
+}
+
 pub struct ControlMachine {
     load_state: LoadState,
-    map: Arc<ClusterMap>,
-    catalog: Catalog,
+    pub(crate) catalog: Catalog,
+    pub(crate) topology: Topology,
+    pub(crate) settings: ClusterSettings,
+    pub(crate) measurements: Measurements,
+    pub(crate) planning: Planning,
     /// When to resume each unfinished deletion attempt, by bucket name.
     resumptions: BTreeMap<String, (MonotonicTime, BucketId)>,
     /// The proposals that replication has not taken yet.
@@ -46,16 +66,22 @@ pub struct ControlMachine {
 }
 
 impl ControlMachine {
-    /// `initial_map` is stored if the controller has no map yet.
-    pub fn new(initial_map: Arc<ClusterMap>, machine_state: &[u8]) -> StorageResult<ControlMachine> {
+    /// `bootstrap_map` must be the same on every node.
+    pub fn new(bootstrap_map: Arc<ClusterMap>, machine_state: &[u8]) -> StorageResult<ControlMachine> {
         let mut catalog = Catalog::default();
         if !machine_state.is_empty() {
             catalog.counters = codec::decode(machine_state)?;
         }
+        let counters = &mut catalog.counters;
+        counters.map_version = counters.map_version.max(bootstrap_map.version);
+        counters.last_shard_id = counters.last_shard_id.max(bootstrap_map.shards.len() as u64);
         Ok(ControlMachine {
             load_state: LoadState::NotStarted,
-            map: initial_map,
             catalog,
+            topology: Topology::new(bootstrap_map),
+            settings: ClusterSettings::default(),
+            measurements: Measurements::default(),
+            planning: Planning::default(),
             resumptions: BTreeMap::new(),
             batches: VecDeque::new(),
             waiting_responses: VecDeque::new(),
@@ -65,12 +91,55 @@ impl ControlMachine {
     fn start_loading(&mut self, context: &mut MachineContext<'_>) {
         if matches!(self.load_state, LoadState::NotStarted) {
             self.load_state = LoadState::Loading(Vec::new());
-            context.effects.reads.push(Box::new(|reader| Ok(Box::new(rows::load_state(reader)?))));
+            start_read(context, |reader| rows::load_state(reader).map(ReadResult::State));
         }
     }
 
     fn serve_request(&mut self, context: &mut MachineContext<'_>, ticket: Ticket, request: ControlRequest) {
-        let result = match self.evaluate_request(context, request) {
+        let result = match request {
+            ControlRequest::Placement(request) => {
+                let result = self.evaluate_placement_request(context, ticket, *request).transpose();
+                result.map(|result| result.map(ControlResponse::Placement))
+            }
+            request => Some(self.evaluate_request(context, request)),
+        };
+        if let Some(result) = result {
+            self.respond_when_applied(context, ticket, result);
+        }
+    }
+
+    /// Returns `None` if a job answers `ticket`.
+    fn evaluate_placement_request(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        ticket: Ticket,
+        request: PlacementRequest,
+    ) -> Result<Option<PlacementResponse>, Error> {
+        let now = context.now.monotonic;
+        match request {
+            PlacementRequest::GetStatus { change } => {
+                self.administer_cluster(context, ticket, change, true)?
+            }
+            PlacementRequest::ChangeCluster(change) => {
+                self.administer_cluster(context, ticket, Some(change), false)?
+            }
+            PlacementRequest::SplitShard { bucket, key } => {
+                return Ok(Some(PlacementResponse::Split(self.request_split(now, &bucket, &key)?)));
+            }
+            PlacementRequest::Report(report) => {
+                return Ok(Some(PlacementResponse::Directives(self.handle_report(now, report)?)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn respond_when_applied(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        ticket: Ticket,
+        result: Result<ControlResponse, Error>,
+    ) {
+        let result = match result {
             Ok(response) => Ok(Reply::Control(Box::new(response))),
             Err(error) => Err(Rejection::InvalidArgument(error.message)),
         };
@@ -84,7 +153,10 @@ impl ControlMachine {
     ) -> Result<ControlResponse, Error> {
         let catalog = &mut self.catalog;
         let (name, change) = match &request {
-            ControlRequest::GetMap => return Ok(ControlResponse::Map(ClusterMap::clone(&self.map))),
+            ControlRequest::GetMap => {
+                return Ok(ControlResponse::Map(ClusterMap::clone(self.topology.get_map())));
+            }
+            ControlRequest::Placement(_) => unreachable!("serve_request dispatches {request:?}"),
             ControlRequest::ListBuckets { start_after } => {
                 return Ok(ControlResponse::Entries(catalog.list_buckets(start_after)));
             }
@@ -132,16 +204,47 @@ impl ControlMachine {
         self.catalog.insert_entry(entry);
     }
 
-    fn write_row(&mut self, (key, value): Row) {
-        let mut batch = self
-            .batches
-            .pop_back_if(|batch| batch.get_size_bytes() < MAX_PROPOSAL_BYTES)
-            .unwrap_or_else(|| {
-                self.waiting_responses.push_back(Vec::new());
-                WriteBatchBuilder::default()
-            });
-        batch.put_row(&key, &value);
-        self.batches.push_back(batch);
+    pub(crate) fn change_map(&mut self, changes: Vec<MapChange>) {
+        let assign_version = |change| {
+            self.catalog.counters.map_version += 1;
+            let change = (self.catalog.counters.map_version, change);
+            self.write_row(rows::encode_map_change(&change));
+            change
+        };
+        let changes = changes.into_iter().map(assign_version).collect();
+        self.topology.insert_changes(changes);
+    }
+
+    /// The counter commits before any response that holds the ID, so no ID is used twice.
+    pub(crate) fn allocate_shard_id(&mut self) -> ShardId {
+        self.open_batch();
+        self.catalog.counters.last_shard_id += 1;
+        ShardId(self.catalog.counters.last_shard_id)
+    }
+
+    pub(crate) fn write_row(&mut self, (key, value): Row) {
+        self.open_batch().put_row(&key, &value);
+    }
+
+    fn open_batch(&mut self) -> &mut WriteBatchBuilder {
+        if self.batches.back().is_none_or(|batch| batch.get_size_bytes() >= MAX_PROPOSAL_BYTES) {
+            self.batches.push_back(WriteBatchBuilder::default());
+            self.waiting_responses.push_back(Vec::new());
+        }
+        self.batches.back_mut().expect("a batch is open")
+    }
+
+    fn finish_loading(&mut self, context: &mut MachineContext<'_>, stored: StoredState) {
+        self.settings = stored.settings;
+        self.topology.insert_changes(stored.map_changes);
+        for entry in stored.entries {
+            self.insert_entry(context.now.monotonic, entry);
+        }
+        if let LoadState::Loading(requests) = std::mem::replace(&mut self.load_state, LoadState::Loaded) {
+            for (ticket, request) in requests {
+                self.serve_request(context, ticket, request);
+            }
+        }
     }
 }
 
@@ -170,18 +273,12 @@ impl StateMachine for ControlMachine {
         context: &mut MachineContext<'_>,
         output: ReadOutput,
     ) -> StorageResult<()> {
-        let stored =
-            output.downcast::<StoredState>().expect("the controller's only read job loads its state");
-        match stored.map {
-            Some(map) => self.map = Arc::new(map),
-            None => rows::encode_map(&Arc::clone(&self.map)).for_each(|row| self.write_row(row)),
-        }
-        for entry in stored.entries {
-            self.insert_entry(context.now.monotonic, entry);
-        }
-        if let LoadState::Loading(requests) = std::mem::replace(&mut self.load_state, LoadState::Loaded) {
-            for (ticket, request) in requests {
-                self.serve_request(context, ticket, request);
+        match *output.downcast().expect("start_read starts every job") {
+            ReadResult::State(stored) => self.finish_loading(context, stored),
+            ReadResult::Plan(plan) => self.handle_plan(context.now.monotonic, plan),
+            ReadResult::Status(ticket, status) => {
+                let response = ControlResponse::Placement(PlacementResponse::Status(status));
+                self.respond_when_applied(context, ticket, Ok(response));
             }
         }
         Ok(())
@@ -201,6 +298,9 @@ impl StateMachine for ControlMachine {
 
     fn handle_tick(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
         self.start_loading(context);
+        if matches!(self.load_state, LoadState::Loaded) {
+            self.tick_planning(context);
+        }
         let now = context.now.monotonic;
         context.effects.operations.extend(self.catalog.poll_purges());
         let mut overdue: Vec<_> = self.resumptions.iter_mut().filter(|(_, (time, _))| *time <= now).collect();

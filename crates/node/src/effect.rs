@@ -17,6 +17,11 @@ use crate::admission::ReadPermit;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
 
+impl ConnectionId {
+    /// Reserved for requests that a worker makes of its own shards. They get no response.
+    pub(crate) const LOCAL: ConnectionId = ConnectionId(u64::MAX);
+}
+
 #[derive(Debug)]
 pub enum Input {
     /// The host has checked the caller's permission. `received_at` is when it read the request.

@@ -11,7 +11,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, BucketLayout, ClusterMap, Timestamp};
+use crate::{BucketId, BucketLayout, ClusterMap, PlacementRequest, PlacementResponse, Timestamp};
 
 /// What a shard knows about a bucket. A bucket without a recorded state is open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -128,6 +128,8 @@ pub enum ControlRequest {
     PurgeBucket { name: String, bucket_id: BucketId, horizon_ms: u64 },
     /// Returns `Map`.
     GetMap,
+    /// Returns `Placement`.
+    Placement(Box<PlacementRequest>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,4 +137,5 @@ pub enum ControlResponse {
     Entry(CatalogEntry),
     Entries(Vec<CatalogEntry>),
     Map(ClusterMap),
+    Placement(PlacementResponse),
 }

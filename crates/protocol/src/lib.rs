@@ -3,6 +3,7 @@
 //! There are two request layers. An [`Operation`] is what an application asks of a client. The client
 //! turns it into one or more [`Request`]s, each addressed to a node.
 
+mod administration;
 mod catalog;
 pub mod codec;
 mod error;
@@ -10,6 +11,7 @@ mod ids;
 pub mod limits;
 mod list_entry;
 mod mutation;
+mod node_info;
 mod object_model;
 mod operation;
 mod plan;
@@ -24,11 +26,13 @@ mod time;
 mod topology;
 mod wire;
 
+pub use administration::*;
 pub use catalog::*;
 pub use error::*;
 pub use ids::*;
 pub use list_entry::*;
 pub use mutation::*;
+pub use node_info::*;
 pub use object_model::*;
 pub use operation::*;
 pub use plan::*;

@@ -81,6 +81,8 @@ pub enum Operation {
     GetOutcome { request_id: RequestId },
     /// Returns `Shard`.
     LocateKey { bucket: String, key: String },
+    /// Returns `Shard`: the one that starts at the key.
+    SplitShard { bucket: String, key: String },
     /// Returns `Status`.
     GetStatus,
     /// Returns `Verification`.

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::{MapDelta, NodeId, Reconfiguration, ShardDescriptor, ShardId};
+
 /// What the leader of a shard has measured.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardLoad {
@@ -28,4 +30,38 @@ pub enum NodeMode {
     Drained,
     /// Gives up all of its replicas, and then leaves the registry.
     Decommissioning,
+}
+
+/// What one worker sends the controller about once a second, and soon after its shards have changed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LoadReport {
+    pub node_id: NodeId,
+    /// Only from worker 0.
+    pub node: Option<NodeReport>,
+    /// Whether the worker has rejected requests for lack of capacity since its previous report.
+    pub is_overloaded: bool,
+    /// The shards that the worker leads. A report between two measurements has no loads.
+    pub shards: Vec<(ShardDescriptor, Option<ShardLoad>)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub map_version: u64,
+    pub worker_count: u16,
+    /// 0 until it is measured.
+    pub disk_total_bytes: u64,
+    pub disk_available_bytes: u64,
+}
+
+/// The controller's answer to a [`LoadReport`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Directives {
+    /// One page of the changes after [`NodeReport::map_version`], if there are any.
+    pub map_delta: Option<MapDelta>,
+    pub map_version: u64,
+    pub catalog_version: u64,
+    /// For shards in the report.
+    pub reconfigurations: Vec<(ShardId, Reconfiguration)>,
+    /// For the whole node.
+    pub max_repair_bytes_per_second: Option<u64>,
 }

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BucketLayout, BucketState, ControlRequest, ListEntry, Mutation, Position, PositionRange, Reconfiguration,
-    ScanKind, Uuid, WriteFailure,
+    BucketLayout, BucketState, ControlRequest, ListEntry, Mutation, PlacementRequest, Position,
+    PositionRange, Reconfiguration, ScanKind, Uuid, WriteFailure,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,6 +133,9 @@ impl ShardRequest {
 
     /// Whether the request can change replicated state.
     pub fn is_mutation(&self) -> bool {
+        if let ShardRequest::Control(ControlRequest::Placement(request)) = self {
+            return !matches!(**request, PlacementRequest::GetStatus { .. });
+        }
         !matches!(
             self,
             ShardRequest::Get { .. }

@@ -2,16 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, NodeId, Position, PositionRange, ShardId};
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct NodeInfo {
-    pub id: NodeId,
-    pub zone: String,
-    /// `host:port` of the native protocol (TCP) and of heartbeats (UDP).
-    pub address: String,
-}
+use crate::{ClusterId, NodeId, NodeInfo, Position, PositionRange, ShardId};
 
 /// Replaces the voter on `from` by one on `to`, a node of the same zone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +122,10 @@ impl ClusterMap {
 
     /// Like [`ClusterMap::merge_descriptor`] for each, in one pass over the map.
     pub fn merge_descriptors(&mut self, mut descriptors: Vec<ShardDescriptor>) {
+        // An insertion moves half of the map on average, but in one `memmove`.
+        if descriptors.len() < 16 {
+            return descriptors.into_iter().for_each(|descriptor| _ = self.merge_descriptor(descriptor));
+        }
         descriptors.sort_by(|left, right| left.range.start.cmp(&right.range.start));
         let mut remaining = std::mem::take(&mut self.shards).into_iter().peekable();
         for descriptor in descriptors {

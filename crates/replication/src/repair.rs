@@ -80,7 +80,7 @@ impl RepairQueue {
 pub struct RepairPacer {
     pub(crate) data: RepairQueue,
     pub(crate) acknowledgements: RepairQueue,
-    max_bytes_per_second: u64,
+    pub max_bytes_per_second: u64,
     /// Present until the end of the repair is logged.
     receiving_until: Option<MonotonicTime>,
     /// This worker's share of the I/O scheduler's budget.

@@ -4,15 +4,12 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{NodeId, NodeInfo, limits};
+use zonemeta_protocol::{Error, MAX_NODE_COUNT, NodeId, NodeInfo, limits};
 use zonemeta_transport::TlsFiles;
 
 const ZONE_COUNT: usize = 3;
-const MAX_NODE_COUNT: usize = 1000;
-const MAX_ZONE_NAME_BYTES: usize = 63;
-const MAX_HOST_BYTES: usize = 253;
 
 /// An absent optional field takes the default in `docs/configuration.md`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,7 +30,7 @@ pub struct NodeConfig {
     pub garbage_grace_period_s: Option<u64>,
     pub tls: Option<TlsConfig>,
     pub testing: Option<TestingConfig>,
-    /// The initial nodes, this one included. Every node has the same list.
+    /// This node, and nodes that can admit it. At bootstrap every node has the same list.
     pub nodes: Vec<NodeInfo>,
 }
 
@@ -157,13 +154,8 @@ pub(crate) fn validate_node_count(node_count: usize) -> anyhow::Result<()> {
 fn validate_nodes(nodes: &[NodeInfo]) -> anyhow::Result<()> {
     validate_node_count(nodes.len())?;
     let (mut ids, mut addresses) = (BTreeSet::new(), BTreeSet::new());
-    for NodeInfo { id, zone, address } in nodes {
-        validate_option("nodes.id", Some(id.0), 1, u16::MAX)?;
-        split_address("nodes.address", address)?;
-        ensure!(
-            (1..=MAX_ZONE_NAME_BYTES).contains(&zone.len()) && zone.chars().all(is_name_character),
-            "nodes.zone is {zone:?}; expected 1 to {MAX_ZONE_NAME_BYTES} letters, digits, '.', '-' or '_'"
-        );
+    for node @ NodeInfo { id, address, .. } in nodes {
+        node.validate().map_err(remove_error_code)?;
         ensure!(ids.insert(id), "nodes.id {id} occurs twice; expected unique IDs");
         ensure!(
             addresses.insert(address),
@@ -175,23 +167,6 @@ fn validate_nodes(nodes: &[NodeInfo]) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn is_name_character(character: char) -> bool {
-    character.is_ascii_alphanumeric() || matches!(character, '.' | '-' | '_')
-}
-
-/// Returns the host, without the brackets of an IPv6 address, and the port.
-pub(crate) fn split_address<'a>(parameter: &str, address: &'a str) -> anyhow::Result<(&'a str, u16)> {
-    if let Some((host, port)) = address.rsplit_once(':')
-        && let Ok(port @ 1..) = port.parse::<u16>()
-    {
-        let is_name = (1..=MAX_HOST_BYTES).contains(&host.len()) && host.chars().all(is_name_character);
-        if is_name || address.parse::<std::net::SocketAddr>().is_ok() {
-            return Ok((host.trim_matches(['[', ']']), port));
-        }
-    }
-    bail!("{parameter} is {address:?}; expected host:port or [IPv6]:port, with a port from 1 to 65535")
-}
-
 fn validate_option<T: PartialOrd + std::fmt::Display>(
     parameter: &str,
     value: Option<T>,
@@ -199,5 +174,13 @@ fn validate_option<T: PartialOrd + std::fmt::Display>(
     maximum: T,
 ) -> anyhow::Result<()> {
     let Some(value) = value else { return Ok(()) };
-    limits::validate_range(parameter, value, minimum, maximum).map_err(|error| anyhow::anyhow!(error.message))
+    limits::validate_range(parameter, value, minimum, maximum).map_err(remove_error_code)
+}
+
+pub(crate) fn split_address<'a>(parameter: &str, address: &'a str) -> anyhow::Result<(&'a str, u16)> {
+    zonemeta_protocol::split_address(parameter, address).map_err(remove_error_code)
+}
+
+fn remove_error_code(error: Error) -> anyhow::Error {
+    anyhow::anyhow!(error.message)
 }

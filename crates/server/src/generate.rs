@@ -31,6 +31,12 @@ pub struct HostSpec {
     pub http_port: u16,
 }
 
+impl HostSpec {
+    pub fn format_address(&self) -> String {
+        format_address(&self.host, self.port)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GeneratedCluster {
     /// In the order of the hosts. Each file's directory holds everything that its node needs.
@@ -53,40 +59,95 @@ pub fn generate_cluster(hosts: &[HostSpec], output_directory: &Path) -> anyhow::
     let authority_key = KeyPair::generate()?;
     let authority_files = create_credentials_directory(&output_directory.join(AUTHORITY_DIRECTORY))?;
     write_new_file(&authority_files.key, &authority_key.serialize_pem(), SECRET_MODE)?;
-    let authority = CertificateAuthority::new(authority_key)?;
-    let authority_pem = authority.build_certificate_pem()?;
+    let authority_pem = CertificateAuthority::new(authority_key)?.build_certificate_pem()?;
     write_new_file(&authority_files.ca, &authority_pem, PUBLIC_MODE)?;
-
-    let write_credentials = |identity: Identity, host: Option<&str>| -> anyhow::Result<PathBuf> {
-        let directory = output_directory.join(identity.to_string());
-        let files = create_credentials_directory(&directory)?;
-        let key = KeyPair::generate()?;
-        write_new_file(&files.ca, &authority_pem, PUBLIC_MODE)?;
-        write_new_file(&files.key, &key.serialize_pem(), SECRET_MODE)?;
-        write_new_file(&files.certificate, &authority.issue_certificate(identity, host, &key)?, PUBLIC_MODE)?;
-        Ok(directory)
-    };
     let heartbeat_key = hex::encode(generate_secret::<32>()?) + "\n";
-    let write_node = |config: &NodeConfig| -> anyhow::Result<PathBuf> {
-        let directory = write_credentials(Identity::Node(config.id), Some(get_host(config)?))?;
-        write_new_file(&directory.join(HEARTBEAT_KEY_FILE), &heartbeat_key, SECRET_MODE)?;
-        write_new_file(&directory.join(CONFIG_FILE), &config.to_toml()?, PUBLIC_MODE)?;
-        Ok(directory.join(CONFIG_FILE))
-    };
+    write_new_file(&authority_files.key.with_file_name(HEARTBEAT_KEY_FILE), &heartbeat_key, SECRET_MODE)?;
+
+    let generator = NodeGenerator::open(output_directory, true)?;
+    let write_client = |identity| generator.write_directory(identity, None);
     Ok(GeneratedCluster {
-        node_configs: configs.iter().map(write_node).collect::<Result<_, _>>()?,
-        client_directories: Identity::CLIENTS
-            .into_iter()
-            .map(|identity| write_credentials(identity, None))
-            .collect::<Result<_, _>>()?,
+        node_configs: configs.iter().map(|config| generator.write_node(config)).collect::<Result<_, _>>()?,
+        client_directories: Identity::CLIENTS.into_iter().map(write_client).collect::<Result<_, _>>()?,
     })
+}
+
+/// Writes the directories of nodes.
+pub struct NodeGenerator {
+    output_directory: PathBuf,
+    /// `None` for a cluster without TLS.
+    authority: Option<CertificateAuthority>,
+}
+
+impl NodeGenerator {
+    /// With TLS, `output_directory` must be one that [`generate_cluster`] wrote.
+    pub fn open(output_directory: &Path, has_tls: bool) -> anyhow::Result<NodeGenerator> {
+        let authority = has_tls.then(|| load_authority(output_directory)).transpose()?;
+        Ok(NodeGenerator { output_directory: output_directory.into(), authority })
+    }
+
+    /// `nodes` must include `id`.
+    pub fn build_config(
+        &self,
+        id: NodeId,
+        host: &HostSpec,
+        nodes: &[NodeInfo],
+    ) -> anyhow::Result<NodeConfig> {
+        build_config(id, host, nodes, self.authority.is_some())
+    }
+
+    /// Returns the path of the configuration. A directory that exists stays as it is, if it is for the same address.
+    pub fn write_node(&self, config: &NodeConfig) -> anyhow::Result<PathBuf> {
+        let identity = Identity::Node(config.id);
+        let path = self.output_directory.join(identity.to_string()).join(CONFIG_FILE);
+        if !path.exists() {
+            self.write_directory(identity, Some(config))?;
+        }
+        ensure!(
+            NodeConfig::load(&path)?.find_node(config.id) == config.find_node(config.id),
+            "{path:?} is for another address or zone; expected the output_directory of this cluster"
+        );
+        Ok(path)
+    }
+
+    /// The directory appears complete or not at all.
+    fn write_directory(&self, identity: Identity, config: Option<&NodeConfig>) -> anyhow::Result<PathBuf> {
+        let directory = self.output_directory.join(identity.to_string());
+        let temporary_directory = directory.with_extension(format!("{}.tmp", std::process::id()));
+        fs::create_dir_all(&self.output_directory)?;
+        let files = create_credentials_directory(&temporary_directory)?;
+        if let Some(authority) = &self.authority {
+            let copy_file = |path: &Path| {
+                let name = path.file_name().expect("the path names a file");
+                let source = self.output_directory.join(AUTHORITY_DIRECTORY).join(name);
+                fs::copy(&source, path).with_context(|| format!("cannot copy {source:?}"))
+            };
+            let key = KeyPair::generate()?;
+            let certificate =
+                authority.issue_certificate(identity, config.map(get_host).transpose()?, &key)?;
+            write_new_file(&files.key, &key.serialize_pem(), SECRET_MODE)?;
+            write_new_file(&files.certificate, &certificate, PUBLIC_MODE)?;
+            copy_file(&files.ca)?;
+            config.map(|_| copy_file(&temporary_directory.join(HEARTBEAT_KEY_FILE))).transpose()?;
+        }
+        if let Some(config) = config {
+            write_new_file(&temporary_directory.join(CONFIG_FILE), &config.to_toml()?, PUBLIC_MODE)?;
+        }
+        fs::rename(&temporary_directory, &directory)
+            .with_context(|| format!("cannot create {directory:?}"))?;
+        Ok(directory)
+    }
+}
+
+fn load_authority(output_directory: &Path) -> anyhow::Result<CertificateAuthority> {
+    let files = TlsFiles::from_directory(&output_directory.join(AUTHORITY_DIRECTORY));
+    CertificateAuthority::new(read_key(&files.key)?)
 }
 
 /// Reissues each certificate under a directory that [`generate_cluster`] wrote, and returns their number.
 /// Keys stay the same, so replacing one file completes a renewal.
 pub fn renew_certificates(output_directory: &Path) -> anyhow::Result<usize> {
-    let authority_files = TlsFiles::from_directory(&output_directory.join(AUTHORITY_DIRECTORY));
-    let authority = CertificateAuthority::new(read_key(&authority_files.key)?)?;
+    let authority = load_authority(output_directory)?;
     let mut renewed_count = 0;
     for entry in fs::read_dir(output_directory)? {
         let directory = entry?.path();
@@ -116,38 +177,40 @@ fn build_configs(hosts: &[HostSpec]) -> anyhow::Result<Vec<NodeConfig>> {
     let build_node = |(id, host): (u16, &HostSpec)| NodeInfo {
         id: NodeId(id),
         zone: host.zone.clone(),
-        address: format_address(&host.host, host.port),
+        address: host.format_address(),
     };
     let nodes: Vec<_> = (1..).zip(hosts).map(build_node).collect();
     let mut tcp_addresses: BTreeSet<_> = nodes.iter().map(|node| node.address.clone()).collect();
-    let TlsFiles { ca, certificate, key } = TlsFiles::from_directory(Path::new(""));
-    let tls = TlsConfig { ca, certificate, key, heartbeat_key: HEARTBEAT_KEY_FILE.into() };
-    let build_config = |(node, host): (&NodeInfo, &HostSpec)| {
-        ensure!(
-            !host.host.to_ascii_lowercase().ends_with(IDENTITY_SUFFIX),
-            "host is {:?}; names under {IDENTITY_SUFFIX} are reserved for identities",
-            host.host
-        );
+    let build_host_config = |(node, host): (&NodeInfo, &HostSpec)| {
         let http_address = format_address(&host.host, host.http_port);
         ensure!(
-            !tcp_addresses.contains(&http_address),
+            tcp_addresses.insert(http_address.clone()),
             "{http_address:?} occurs twice; expected distinct ports"
         );
-        tcp_addresses.insert(http_address);
-        let listen_host = get_listen_host(&host.host);
-        let config = NodeConfig {
-            listen_address: Some(format_address(listen_host, host.port)),
-            tls: Some(tls.clone()),
-            ..NodeConfig::new(
-                node.id,
-                "data".into(),
-                format_address(listen_host, host.http_port),
-                nodes.clone(),
-            )
-        };
-        config.validate().map(|()| config)
+        build_config(node.id, host, &nodes, true)
     };
-    nodes.iter().zip(hosts).map(build_config).collect()
+    nodes.iter().zip(hosts).map(build_host_config).collect()
+}
+
+fn build_config(
+    id: NodeId,
+    host: &HostSpec,
+    nodes: &[NodeInfo],
+    has_tls: bool,
+) -> anyhow::Result<NodeConfig> {
+    ensure!(
+        !host.host.to_ascii_lowercase().ends_with(IDENTITY_SUFFIX),
+        "host is {:?}; names under {IDENTITY_SUFFIX} are reserved for identities",
+        host.host
+    );
+    let TlsFiles { ca, certificate, key } = TlsFiles::from_directory(Path::new(""));
+    let listen_host = get_listen_host(&host.host);
+    let config = NodeConfig {
+        listen_address: Some(format_address(listen_host, host.port)),
+        tls: has_tls.then(|| TlsConfig { ca, certificate, key, heartbeat_key: HEARTBEAT_KEY_FILE.into() }),
+        ..NodeConfig::new(id, "data".into(), format_address(listen_host, host.http_port), nodes.to_vec())
+    };
+    config.validate().map(|()| config)
 }
 
 /// A host often resolves its own name to a loopback address, so a named host listens on every interface.

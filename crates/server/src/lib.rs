@@ -38,5 +38,5 @@ mod termination;
 mod worker_thread;
 
 pub use config::{NodeConfig, TestingConfig, TlsConfig};
-pub use generate::{GeneratedCluster, HostSpec, generate_cluster, renew_certificates};
+pub use generate::{GeneratedCluster, HostSpec, NodeGenerator, generate_cluster, renew_certificates};
 pub use startup::run_node;

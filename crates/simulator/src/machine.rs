@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zonemeta_liveness::{Heartbeat, Liveness, LivenessView, WorkerReport};
 use zonemeta_node::{Disk, Input, Joiner, LogWriter, Worker};
-use zonemeta_protocol::ClusterMap;
 use zonemeta_storage::Engine;
 
 use crate::disk::VirtualDisk;

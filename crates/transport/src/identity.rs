@@ -2,7 +2,10 @@
 
 use std::fmt;
 
-use zonemeta_protocol::{Error, ErrorCode, Mutation, NodeId, Operation, RequestBody, ShardRequest};
+use zonemeta_protocol::{
+    ControlRequest, Error, ErrorCode, Mutation, NodeId, Operation, PlacementRequest, RequestBody,
+    ShardRequest,
+};
 
 /// A DNS name in every node certificate and in no other. Dialers verify it in place of the host name.
 pub const NODE_SERVER_NAME: &str = "node.zonemeta.invalid";
@@ -57,6 +60,7 @@ impl Role {
             Operation::CreateBucket { .. }
             | Operation::DeleteBucket { .. }
             | Operation::PurgeBucket { .. }
+            | Operation::SplitShard { .. }
             | Operation::VerifyShard { .. }
             | Operation::ResumeBucketDeletion { .. } => Role::Administrator,
         })
@@ -84,6 +88,13 @@ impl Role {
 
 fn get_required_role(request: &ShardRequest) -> Role {
     match request {
+        ShardRequest::Control(ControlRequest::Placement(request)) => match **request {
+            PlacementRequest::GetStatus { change: None } => Role::ReadOnly,
+            PlacementRequest::Report(_) => Role::Node,
+            _ => Role::Administrator,
+        },
+        // The controller allocates the IDs of children, and expects to be the only source of changes.
+        ShardRequest::Reconfigure(_) => Role::Node,
         _ if !request.is_mutation() => Role::ReadOnly,
         ShardRequest::Write(write) => get_mutation_role(&write.mutation),
         ShardRequest::GetOutcome { .. } | ShardRequest::AcknowledgeGarbage { .. } => Role::ReadWrite,

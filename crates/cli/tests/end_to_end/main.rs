@@ -8,5 +8,6 @@ mod http;
 mod http_buckets;
 mod http_limits;
 mod http_objects;
+mod membership;
 mod process;
 mod tls;

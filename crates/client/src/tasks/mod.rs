@@ -11,6 +11,7 @@ mod locate;
 mod object;
 mod purge;
 mod resolver;
+mod split;
 mod status;
 mod write_result;
 
@@ -34,6 +35,7 @@ use self::list::ListTask;
 use self::locate::LocateTask;
 use self::object::ObjectTask;
 use self::purge::PurgeTask;
+use self::split::SplitTask;
 use self::status::{StatusTask, VerificationTask};
 use crate::buckets::Source;
 use crate::effects::Environment;
@@ -66,6 +68,7 @@ pub(crate) enum Task {
     Call(CallTask),
     Catalog(CatalogTask),
     Deletion(DeletionTask),
+    Split(SplitTask),
     Status(StatusTask),
     Verification(VerificationTask),
 }
@@ -139,6 +142,7 @@ impl Task {
             Operation::ResumeBucketDeletion { bucket, bucket_id } => {
                 Task::Deletion(DeletionTask::new(bucket, Some(bucket_id)))
             }
+            Operation::SplitShard { bucket, key } => Task::Split(SplitTask::new(bucket, key)),
             Operation::GetStatus => Task::Status(StatusTask::default()),
             Operation::VerifyShard { shard_id } => Task::Verification(VerificationTask::new(shard_id)),
         }
@@ -155,6 +159,7 @@ impl Task {
             Task::Call(task) => task.handle_event(context, event),
             Task::Catalog(task) => task.handle_event(context, event),
             Task::Deletion(task) => task.handle_event(context, event),
+            Task::Split(task) => task.handle_event(context, event),
             Task::Status(task) => task.handle_event(context, event),
             Task::Verification(task) => task.handle_event(context, event),
         }

@@ -43,6 +43,7 @@ const PARSERS: &[(&str, Parser)] = &[
     ("list_parts", parse_body::<uploads::ListPartsRequest>),
     ("get_outcome", parse_body::<GetOutcomeRequest>),
     ("locate_key", parse_body::<LocateKeyRequest>),
+    ("split_shard", parse_body::<SplitShardRequest>),
     ("get_status", parse_body::<GetStatusRequest>),
 ];
 
@@ -145,6 +146,8 @@ define_request! { DeleteBucketRequest { bucket: String } => Operation::DeleteBuc
 define_request! { ListBucketsRequest {} => Operation::ListBuckets }
 
 define_request! { GetOutcomeRequest { request_id: RequestId } => Operation::GetOutcome { request_id } }
+
+define_request! { SplitShardRequest { bucket: String, key: String } => Operation::SplitShard { bucket, key } }
 
 define_request! { LocateKeyRequest { bucket: String, key: String } => Operation::LocateKey { bucket, key } }
 

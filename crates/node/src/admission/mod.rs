@@ -201,7 +201,9 @@ impl Outbox {
     }
 
     pub fn send_response(&mut self, connection: ConnectionId, id: u64, result: Result<Reply, Rejection>) {
-        self.effects.push(Effect::Respond { connection, response: Response::new(id, result) });
+        if connection != ConnectionId::LOCAL {
+            self.effects.push(Effect::Respond { connection, response: Response::new(id, result) });
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zonemeta_liveness::{DiskCondition, HEARTBEAT_INTERVAL, WorkerReport};
-use zonemeta_protocol::{ControlRequest, ControlResponse, Error, MonotonicTime, Output, Reply, ShardId};
+use zonemeta_protocol::{MonotonicTime, ShardId};
 use zonemeta_replication::LogRecord;
 use zonemeta_storage::{DiskSpace, StorageResult};
 
@@ -14,15 +14,12 @@ use crate::{Effect, Job};
 const SLOW_TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a worker that is writing its log anyway adds the witnesses.
 const WITNESS_INTERVAL: Duration = Duration::from_millis(100);
-/// A catalog request whose result is not recognized, such as an error, is repeated after this long.
-const CATALOG_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Maintenance {
     pub tick_at: MonotonicTime,
     slow_tick_at: MonotonicTime,
     witnesses_written_at: MonotonicTime,
-    catalog_request_at: MonotonicTime,
     is_measuring_space: bool,
     is_disk_full: bool,
     pub has_all_voters: bool,
@@ -53,6 +50,7 @@ impl Worker {
         self.send_report();
         if self.environment.view.is_started {
             self.tick_shards()?;
+            self.tick_control();
         }
         self.limit_retained_log();
         self.check_voters();
@@ -102,11 +100,6 @@ impl Worker {
             self.outbox
                 .effects
                 .push(Effect::Run(Job::new(false, move |_| node.disk.get_space().map(JobResult::DiskSpace))));
-        }
-        if self.environment.view.is_started
-            && self.environment.now.monotonic >= self.maintenance.catalog_request_at
-        {
-            self.request_catalog_changes();
         }
         Ok(())
     }
@@ -169,7 +162,8 @@ impl Worker {
         }
     }
 
-    pub(super) fn handle_disk_space(&mut self, DiskSpace { total_bytes, available_bytes }: DiskSpace) {
+    pub(super) fn handle_disk_space(&mut self, space: DiskSpace) {
+        let DiskSpace { total_bytes, available_bytes } = *self.control.disk_space.insert(space);
         let default_bytes = (total_bytes / 20).clamp((256 << 20).min(total_bytes / 4), 4 << 30);
         let min_free_bytes = self.node.settings.min_free_bytes.unwrap_or(default_bytes);
         let is_disk_full = available_bytes < min_free_bytes;
@@ -178,22 +172,5 @@ impl Worker {
         }
         self.maintenance.is_disk_full = is_disk_full;
         self.maintenance.is_measuring_space = false;
-    }
-
-    fn request_catalog_changes(&mut self) {
-        self.maintenance.catalog_request_at = self.environment.now.monotonic + CATALOG_RETRY_INTERVAL;
-        let operation = ControlRequest::ListChanges { after_version: self.catalog.get_version() }.into();
-        self.outbox.effects.push(Effect::RunOperation(operation));
-    }
-
-    pub(super) fn handle_operation_result(&mut self, result: Result<Output, Error>) {
-        let Ok(Output::Reply(reply)) = result else { return };
-        let Reply::Control(response) = *reply else { return };
-        let ControlResponse::Entries(changes) = *response else { return };
-        self.maintenance.catalog_request_at = self.environment.now.monotonic;
-        if !changes.is_empty() {
-            self.catalog.apply_changes(changes);
-            self.request_catalog_changes();
-        }
     }
 }

@@ -1,6 +1,7 @@
 //! A worker owns a set of shards and never blocks. This file holds its state and its two entry points.
 
 mod children;
+mod control;
 mod maintenance;
 mod membership;
 mod peers;
@@ -19,6 +20,7 @@ use zonemeta_protocol::{MonotonicTime, NodeId, Now, ReplicaStatus, ShardId};
 use zonemeta_replication::{Environment, RecoveredReplica, Replica, ShardMessage};
 use zonemeta_storage::{LogPosition, StorageResult};
 
+use self::control::ControlLink;
 use self::maintenance::Maintenance;
 pub use self::requests::get_worker_index;
 use crate::admission::{Outbox, RequestQueue};
@@ -78,6 +80,7 @@ pub struct Worker {
     frame_sent_at: BTreeMap<NodeId, MonotonicTime>,
     /// Used by worker 0.
     catalog: CatalogCache,
+    control: ControlLink,
     maintenance: Maintenance,
     /// When received snapshots may next be flushed, or `None` while they are.
     snapshot_flush_at: Option<MonotonicTime>,
@@ -115,6 +118,7 @@ impl Worker {
             senders: Vec::new(),
             frame_sent_at: BTreeMap::new(),
             catalog: CatalogCache::default(),
+            control: ControlLink::default(),
             snapshot_flush_at: Some(MonotonicTime::default()),
         };
         worker.update_all_shards(|_, _| ());
@@ -136,7 +140,7 @@ impl Worker {
             }
             Input::Completion(completion) => self.handle_job_result(completion.0?)?,
             Input::Child(child) => self.start_child(*child)?,
-            Input::OperationResult(result) => self.handle_operation_result(result),
+            Input::OperationResult(result) => self.handle_operation_result(result)?,
         }
         Ok(())
     }

@@ -41,6 +41,13 @@ impl Worker {
             bytes_per_second / self.node.settings.worker_count as u64;
     }
 
+    /// Applies the operator's limit, which is for all workers of the node.
+    pub(super) fn limit_repair_rate(&mut self, bytes_per_second: Option<u64>) {
+        let share = bytes_per_second.unwrap_or(u64::MAX) / self.node.settings.worker_count as u64;
+        self.environment.repair.max_bytes_per_second =
+            share.min(self.environment.settings.repair_bytes_per_second);
+    }
+
     pub(super) fn flush_snapshots(&mut self) {
         let now = self.environment.now.monotonic;
         if self.environment.flush_requests.is_empty()

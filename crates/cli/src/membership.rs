@@ -1,0 +1,146 @@
+//! `zonemeta admin add-node`, `drain`, `resume` and `decommission`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use zonemeta_protocol::{
+    BlockerCause, ClusterChange, Error, NodeId, NodeInfo, NodeMode, NodePlacement, PlacementStatus,
+};
+use zonemeta_server::{HostSpec, NodeGenerator};
+
+use crate::init::parse_host;
+use crate::output::{format_table_with_header, print_json, print_line, print_notice};
+use crate::placement::{format_blocker, format_mib, print_placement, wait_for_placement};
+use crate::session::Session;
+
+#[derive(clap::Args)]
+pub struct AddArguments {
+    /// The output directory of `zonemeta admin init`. Without --credentials, any directory
+    #[arg(long, value_name = "DIR")]
+    output_dir: PathBuf,
+    /// One per node, in an existing zone. PORT defaults to 7400, and HTTPS uses PORT + 1
+    #[arg(value_name = "ZONE=HOST[:PORT]", value_parser = parse_host, required = true)]
+    hosts: Vec<HostSpec>,
+    /// Print the first changes that would follow, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+}
+
+#[derive(clap::Args)]
+pub struct ModeArguments {
+    #[arg(value_name = "NODE_ID", required_unless_present = "zone", conflicts_with = "zone")]
+    node_ids: Vec<u16>,
+    /// Select every node of a zone
+    #[arg(long)]
+    zone: Option<String>,
+    /// Print the first changes that would follow and what would block them, and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Return once the controller has recorded the change
+    #[arg(long)]
+    no_wait: bool,
+}
+
+/// Registers before it writes files, and skips what exists, so an interrupted command can be repeated.
+pub async fn add_nodes(session: &Session, arguments: &AddArguments) -> Result<()> {
+    let status = session.client.get_placement(None).await?;
+    let generator = NodeGenerator::open(&arguments.output_dir, session.has_tls)?;
+    let added = assign_node_ids(&status, &arguments.hosts)?;
+    let mut nodes: Vec<_> = status.nodes.iter().map(NodePlacement::to_info).collect();
+    nodes.retain(|node| !added.contains(node));
+    nodes.extend(added.iter().cloned());
+    let build_config = |(node, host): (&NodeInfo, _)| generator.build_config(node.id, host, &nodes);
+    let configs = added.iter().zip(&arguments.hosts).map(build_config).collect::<Result<Vec<_>>>()?;
+    let change = ClusterChange::AddNodes(added.clone());
+    if arguments.dry_run {
+        return print_dry_run(session, change).await;
+    }
+    session.client.change_cluster(change).await?;
+    let paths = configs.iter().map(|config| generator.write_node(config)).collect::<Result<Vec<_>>>()?;
+    if session.is_json {
+        return print_json(&serde_json::json!({ "nodes": added, "node_configs": paths }));
+    }
+    let rows = added
+        .into_iter()
+        .zip(paths)
+        .map(|(node, path)| [node.id.to_string(), node.zone, node.address, path.display().to_string()]);
+    print_line(format_args!(
+        "{}\n\nCopy the directory of each configuration to its host, and run there:\n\n  \
+         zonemeta node --config node.toml\n\nThen follow the moves:\n\n  zonemeta admin plan --wait",
+        format_table_with_header(["NODE", "ZONE", "ADDRESS", "CONFIGURATION"], rows)
+    ))
+}
+
+/// A registered address keeps its ID.
+fn assign_node_ids(status: &PlacementStatus, hosts: &[HostSpec]) -> Result<Vec<NodeInfo>> {
+    let mut new_ids = (status.last_node_id.0..=u16::MAX).skip(1).map(NodeId);
+    let assign_id = |host: &HostSpec| {
+        let address = host.format_address();
+        let registered = status.nodes.iter().find(|node| node.address == address).map(|node| node.id);
+        let Some(id) = registered.or_else(|| new_ids.next()) else { bail!("node ID {} is used", u16::MAX) };
+        Ok(NodeInfo { id, zone: host.zone.clone(), address })
+    };
+    hosts.iter().map(assign_id).collect()
+}
+
+pub async fn print_dry_run(session: &Session, change: ClusterChange) -> Result<()> {
+    print_placement(session, &session.client.get_placement(Some(change)).await?)?;
+    print_notice("Dry run: nothing was changed.");
+    Ok(())
+}
+
+pub async fn set_node_mode(session: &Session, arguments: &ModeArguments, mode: NodeMode) -> Result<()> {
+    let node_ids = select_nodes(&session.client.get_placement(None).await?, arguments)?;
+    let change = ClusterChange::SetNodeMode { node_ids: node_ids.clone(), mode };
+    if arguments.dry_run {
+        return print_dry_run(session, change).await;
+    }
+    let mut status = session.client.change_cluster(change).await?;
+    if mode != NodeMode::Active && !arguments.no_wait {
+        status = wait_for_placement(session, |status| describe_progress(status, &node_ids, mode)).await?;
+        print_notice("Done. The nodes can be stopped.");
+    }
+    print_placement(session, &status)
+}
+
+fn select_nodes(status: &PlacementStatus, arguments: &ModeArguments) -> Result<Vec<NodeId>, Error> {
+    let Some(zone) = &arguments.zone else {
+        return Ok(arguments.node_ids.iter().copied().map(NodeId).collect());
+    };
+    let node_ids: Vec<_> =
+        status.nodes.iter().filter(|node| node.zone == *zone).map(|node| node.id).collect();
+    if node_ids.is_empty() {
+        return Err(Error::invalid_argument(format!("zone is {zone:?}; expected a zone that status lists")));
+    }
+    Ok(node_ids)
+}
+
+/// Returns `None` once the nodes are drained or removed. Fails if only the operator can unblock them.
+fn describe_progress(
+    status: &PlacementStatus,
+    node_ids: &[NodeId],
+    mode: NodeMode,
+) -> Result<Option<String>> {
+    let nodes: Vec<_> = status.nodes.iter().filter(|node| node_ids.contains(&node.id)).collect();
+    if let Some(node) = nodes.iter().find(|node| node.mode != mode) {
+        bail!("another command has changed the mode of node {}", node.id);
+    }
+    let blockers: Vec<_> =
+        status.blockers.iter().filter(|blocker| node_ids.contains(&blocker.node_id)).collect();
+    if let Some(blocker) = blockers.iter().find(|blocker| blocker.cause == BlockerCause::LastNodeOfZone) {
+        bail!("{}\nAdd a node to the zone, or cancel with `zonemeta admin resume`", format_blocker(blocker));
+    }
+    let leader_count: usize = nodes.iter().map(|node| node.leader_count).sum();
+    let progress = match mode {
+        // A shard without a report may still be led by one of the nodes.
+        NodeMode::Drained if leader_count + status.unreported_count == 0 => return Ok(None),
+        NodeMode::Drained => format!("{} leaders remain", leader_count + status.unreported_count),
+        _ if nodes.is_empty() => return Ok(None),
+        _ => {
+            let replica_count: usize = nodes.iter().map(|node| node.replica_count).sum();
+            let size = format_mib(nodes.iter().map(|node| node.size_bytes).sum());
+            format!("{replica_count} replicas ({size} MiB) remain, {} moving", status.move_count)
+        }
+    };
+    Ok(Some(blockers.into_iter().map(format_blocker).fold(progress, |text, line| text + "\n" + &line)))
+}

@@ -1,0 +1,151 @@
+//! `zonemeta admin plan` and `split`, and the output that the commands that change the cluster share.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::time::Duration;
+
+use anyhow::Result;
+use zonemeta_protocol::{Blocker, ErrorCode, NodeMode, Output, PlacementStatus};
+
+use crate::objects::ObjectName;
+use crate::output::{escape_value, format_table_with_header, print_json, print_line, print_notice};
+use crate::session::Session;
+use crate::status::format_shard_id;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The planner runs about once a second, so one status without work does not show that it has finished.
+const IDLE_STATUS_COUNT: usize = 5;
+
+#[derive(clap::Args)]
+pub struct PlanArguments {
+    /// Print progress until no change is planned or in progress
+    #[arg(long)]
+    wait: bool,
+}
+
+pub async fn print_plan(session: &Session, arguments: &PlanArguments) -> Result<()> {
+    let status = match arguments.wait {
+        true => wait_until_idle(session).await?,
+        false => session.client.get_placement(None).await?,
+    };
+    print_placement(session, &status)
+}
+
+pub async fn split_shard(session: &Session, name: ObjectName) -> Result<()> {
+    let shard_id = session.client.split_shard(&name.bucket, &name.key).await?;
+    session.print_result(Output::Shard(shard_id), &format!("Shard {shard_id} starts at the key"))
+}
+
+async fn wait_until_idle(session: &Session) -> Result<PlacementStatus> {
+    let mut idle_count = 0;
+    wait_for_placement(session, |status| {
+        let is_idle = status.move_count == 0 && status.planned_changes.is_empty();
+        idle_count = if is_idle { idle_count + 1 } else { 0 };
+        Ok((idle_count < IDLE_STATUS_COUNT).then(|| format_summary(status)))
+    })
+    .await
+}
+
+/// Polls until `describe_progress` returns `None`, and prints each new description to standard error.
+pub async fn wait_for_placement(
+    session: &Session,
+    mut describe_progress: impl FnMut(&PlacementStatus) -> Result<Option<String>>,
+) -> Result<PlacementStatus> {
+    let mut printed = String::new();
+    loop {
+        let progress = match session.client.get_placement(None).await {
+            Ok(status) => match describe_progress(&status)? {
+                Some(progress) => progress,
+                None => return Ok(status),
+            },
+            Err(error) if error.code == ErrorCode::RetryLater => "waiting for the controller".to_owned(),
+            Err(error) => return Err(error.into()),
+        };
+        if progress != printed {
+            print_notice(&progress);
+            printed = progress;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+pub fn print_placement(session: &Session, status: &PlacementStatus) -> Result<()> {
+    if session.is_json {
+        return print_json(status);
+    }
+    let mut text = format!("{}\n\n{}", format_nodes(status), format_summary(status));
+    let mut counts = BTreeMap::new();
+    for change in &status.planned_changes {
+        *counts.entry(change.reason).or_insert(0) += 1;
+    }
+    for (reason, count) in counts {
+        write!(text, "\n  {count} for {}", format_name(&reason).replace('_', " "))?;
+    }
+    if status.settings.is_repair_paused == Some(true) {
+        text += "\nRepair is paused; resume it with `zonemeta admin configure --resume-repair`";
+    }
+    for blocker in &status.blockers {
+        write!(text, "\n{}", format_blocker(blocker))?;
+    }
+    print_line(text)
+}
+
+pub fn format_blocker(&Blocker { node_id, cause, shard_count, shard_id }: &Blocker) -> String {
+    format!(
+        "Node {node_id} is blocked on {shard_count} shards, such as {}: {cause}",
+        format_shard_id(shard_id)
+    )
+}
+
+/// Returns the name that a unit variant has in JSON.
+fn format_name(variant: &impl serde::Serialize) -> String {
+    serde_json::json!(variant).as_str().unwrap_or_default().to_owned()
+}
+
+pub fn format_mib(size_bytes: u64) -> String {
+    format!("{:.1}", size_bytes as f64 / f64::from(1 << 20))
+}
+
+fn format_nodes(status: &PlacementStatus) -> String {
+    let rows = status.nodes.iter().map(|node| {
+        let health = match (node.is_live, node.down_for_s) {
+            (true, _) => "live".to_owned(),
+            (false, 0) => "unknown".to_owned(),
+            (false, seconds) => format!("down for {seconds} s"),
+        };
+        [
+            node.id.to_string(),
+            escape_value(&node.zone).into_owned(),
+            if node.mode == NodeMode::Active {
+                health
+            } else {
+                format!("{health}, {}", format_name(&node.mode))
+            },
+            node.leader_count.to_string(),
+            node.replica_count.to_string(),
+            format_mib(node.size_bytes),
+            node.read_rate.to_string(),
+            node.write_rate.to_string(),
+        ]
+    });
+    format_table_with_header(
+        ["NODE", "ZONE", "STATE", "LEADERS", "REPLICAS", "MIB", "READS/S", "WRITES/S"],
+        rows,
+    )
+}
+
+fn format_summary(status: &PlacementStatus) -> String {
+    let PlacementStatus {
+        shard_count,
+        unreported_count,
+        under_replicated_count,
+        move_count,
+        extra_copy_count,
+        ..
+    } = status;
+    format!(
+        "{shard_count} shards: {unreported_count} without a reporting leader, {under_replicated_count} \
+         under-replicated, {extra_copy_count} with an extra copy, {move_count} moving; {} changes planned",
+        status.planned_changes.len()
+    )
+}

@@ -1,0 +1,178 @@
+//! Applies or previews an operator's change, and reports the progress of placement.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use zonemeta_placement::{NodeHealth, NodeState, PlannerInput, find_blockers, plan_changes};
+use zonemeta_protocol::limits::validate_range;
+use zonemeta_protocol::{
+    ClusterChange, ClusterSettings, Error, MAX_NODE_COUNT, MapDelta, NodeId, NodeInfo, NodeMode,
+    NodePlacement, PlacementStatus, ShardId,
+};
+use zonemeta_replication::{MachineContext, Ticket};
+
+use crate::machine::{ControlMachine, ReadResult, start_read};
+use crate::planning::{build_planner_settings, get_default_settings};
+use crate::rows;
+use crate::topology::MapChange;
+
+impl ControlMachine {
+    /// Answers `ticket` from a job, because the status takes time in proportion to the map.
+    pub(crate) fn administer_cluster(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        ticket: Ticket,
+        change: Option<ClusterChange>,
+        is_dry_run: bool,
+    ) -> Result<(), Error> {
+        let is_preview = is_dry_run && change.is_some();
+        let (node_changes, settings) = self.evaluate_change(change)?;
+        if !is_dry_run && (!node_changes.is_empty() || settings != self.settings) {
+            self.settings = settings;
+            self.write_row(rows::encode_settings(&settings));
+            self.change_map(node_changes.clone());
+            self.discard_directives();
+        }
+        let now = context.now.monotonic;
+        let mut input = self.build_planner_input(now);
+        let leaders = self.measurements.iter_shards(now).map(|(id, leader, _)| (id, leader)).collect();
+        let mut status = PlacementStatus {
+            last_node_id: self.topology.get_last_node_id(),
+            settings: settings.fill_from(get_default_settings()),
+            planned_changes: self.planning.latest_plan.clone(),
+            ..PlacementStatus::default()
+        };
+        start_read(context, move |_| {
+            if is_preview {
+                preview_changes(&mut input, node_changes, settings);
+                status.planned_changes = plan_changes(&input);
+            }
+            summarize_placement(&input, &leaders, &mut status);
+            Ok(ReadResult::Status(ticket, status))
+        });
+        Ok(())
+    }
+
+    fn evaluate_change(
+        &self,
+        change: Option<ClusterChange>,
+    ) -> Result<(Vec<MapChange>, ClusterSettings), Error> {
+        Ok(match change {
+            None => (Vec::new(), self.settings),
+            Some(ClusterChange::AddNodes(nodes)) => (self.evaluate_additions(nodes)?, self.settings),
+            Some(ClusterChange::SetNodeMode { node_ids, mode }) => {
+                (self.evaluate_modes(node_ids, mode)?, self.settings)
+            }
+            Some(ClusterChange::Configure(settings)) => {
+                settings.validate()?;
+                (Vec::new(), settings.fill_from(self.settings))
+            }
+        })
+    }
+
+    fn evaluate_additions(&self, added: Vec<NodeInfo>) -> Result<Vec<MapChange>, Error> {
+        let mut nodes = self.topology.get_map().nodes.clone();
+        let zones: BTreeSet<_> = nodes.iter().map(|node| node.zone.clone()).collect();
+        let mut changes = Vec::new();
+        for info in added {
+            info.validate()?;
+            let NodeInfo { id, zone, address } = &info;
+            let problem = match nodes.iter().find(|node| node.id == *id || node.address == *address) {
+                Some(node) if *node == info => continue,
+                Some(node) => format!(
+                    "node {id} at {address:?} conflicts with node {} at {:?} in zone {:?}; expected a new ID and address",
+                    node.id, node.address, node.zone
+                ),
+                None if self.topology.is_removed(*id) => {
+                    format!("node {id} was decommissioned; expected a new ID")
+                }
+                None if !zones.contains(zone) => format!("zone is {zone:?}; expected one of {zones:?}"),
+                None => {
+                    validate_range("the number of nodes", nodes.len() + 1, 1, MAX_NODE_COUNT)?;
+                    nodes.push(info.clone());
+                    changes.push(MapChange::Node { info, mode: NodeMode::Active });
+                    continue;
+                }
+            };
+            return Err(Error::invalid_argument(problem));
+        }
+        Ok(changes)
+    }
+
+    fn evaluate_modes(&self, node_ids: Vec<NodeId>, mode: NodeMode) -> Result<Vec<MapChange>, Error> {
+        let mut changes = Vec::new();
+        for id in BTreeSet::from_iter(node_ids) {
+            match self.topology.get_map().find_node(id) {
+                Some(_) if self.topology.get_mode(id) == mode => {}
+                Some(info) => changes.push(MapChange::Node { info: info.clone(), mode }),
+                None if mode == NodeMode::Decommissioning && self.topology.is_removed(id) => {}
+                None => {
+                    return Err(Error::invalid_argument(format!("node is {id}; expected a registered node")));
+                }
+            }
+        }
+        Ok(changes)
+    }
+}
+
+/// An added node is assumed to have started.
+fn preview_changes(input: &mut PlannerInput, node_changes: Vec<MapChange>, settings: ClusterSettings) {
+    input.settings = build_planner_settings(settings);
+    let mut delta = MapDelta { version: input.map.version + 1, ..MapDelta::default() };
+    for change in node_changes {
+        let MapChange::Node { info, mode } = change else { continue };
+        let started = NodeState { health: NodeHealth::Live, ..NodeState::default() };
+        input.nodes.entry(info.id).or_insert(started).mode = mode;
+        delta.added_nodes.push(info);
+    }
+    Arc::make_mut(&mut input.map).apply_delta(delta);
+}
+
+fn summarize_placement(
+    input: &PlannerInput,
+    leaders: &FxHashMap<ShardId, NodeId>,
+    status: &mut PlacementStatus,
+) {
+    let mut nodes: Vec<_> =
+        input.map.nodes.iter().map(|node| describe_node(node, input.nodes[&node.id])).collect();
+    let find_index = |id| input.map.nodes.binary_search_by_key(&id, |node| node.id).ok();
+    for shard in input.map.iter_groups() {
+        let load = input.loads.get(&shard.id);
+        let is_voter_down =
+            shard.nodes.iter().any(|&id| find_index(id).is_none_or(|index| !nodes[index].is_live));
+        status.under_replicated_count +=
+            usize::from(is_voter_down || load.is_some_and(|load| !load.are_voters_caught_up));
+        status.move_count += usize::from(shard.pending_move.is_some());
+        status.extra_copy_count += usize::from(shard.extra_copy.is_some());
+        let load = load.copied().unwrap_or_default();
+        for index in shard.iter_replica_nodes().filter_map(find_index) {
+            nodes[index].replica_count += 1;
+            nodes[index].size_bytes = nodes[index].size_bytes.saturating_add(load.size_bytes);
+        }
+        let Some(index) = leaders.get(&shard.id).and_then(|&id| find_index(id)) else {
+            status.unreported_count += 1;
+            continue;
+        };
+        nodes[index].leader_count += 1;
+        nodes[index].read_rate += u64::from(load.read_rate);
+        nodes[index].write_rate += u64::from(load.write_rate);
+    }
+    let leaving: Vec<_> =
+        nodes.iter().filter(|node| node.mode != NodeMode::Active).map(|node| node.id).collect();
+    status.blockers = find_blockers(input, &leaving);
+    status.shard_count = input.map.shards.len();
+    status.nodes = nodes;
+}
+
+fn describe_node(info: &NodeInfo, state: NodeState) -> NodePlacement {
+    NodePlacement {
+        id: info.id,
+        zone: info.zone.clone(),
+        address: info.address.clone(),
+        mode: state.mode,
+        is_live: matches!(state.health, NodeHealth::Live | NodeHealth::Recovered(_)),
+        down_for_s: if let NodeHealth::Down(duration) = state.health { duration.as_secs() } else { 0 },
+        ..NodePlacement::default()
+    }
+}

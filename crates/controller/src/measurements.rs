@@ -1,0 +1,129 @@
+//! What the workers have reported to this leader. It is not replicated: a new leader measures again.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use zonemeta_placement::{DiskSpace, NodeHealth, NodeState};
+use zonemeta_protocol::{
+    LoadReport, MonotonicTime, NodeId, NodeMode, NodeReport, Position, ShardDescriptor, ShardId, ShardLoad,
+};
+
+/// A node or a shard without a report for this long counts as down. Reports are due every second.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(4);
+/// The time constant of the average rates.
+const SMOOTHING_TIME: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+struct NodeMeasurement {
+    report: NodeReport,
+    reported_at: MonotonicTime,
+    recovered_at: Option<MonotonicTime>,
+    overloaded_until: MonotonicTime,
+}
+
+struct ShardMeasurement {
+    leader: NodeId,
+    reported_at: MonotonicTime,
+    /// The end of the range that `load` is for.
+    end: Position,
+    load: Option<(MonotonicTime, ShardLoad)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Measurements {
+    nodes: FxHashMap<NodeId, NodeMeasurement>,
+    /// Since when each node without a report has been expected to send one.
+    expected_since: FxHashMap<NodeId, MonotonicTime>,
+    shards: FxHashMap<ShardId, ShardMeasurement>,
+}
+
+impl Measurements {
+    pub fn expect_node(&mut self, now: MonotonicTime, node_id: NodeId) {
+        self.expected_since.entry(node_id).or_insert(now);
+    }
+
+    pub fn record_report(&mut self, now: MonotonicTime, report: &LoadReport) {
+        let was_down = matches!(self.get_health(now, report.node_id), NodeHealth::Down(_));
+        let node = self.nodes.entry(report.node_id).or_default();
+        node.reported_at = now;
+        node.report = report.node.unwrap_or(node.report);
+        if was_down {
+            node.recovered_at = Some(now);
+        }
+        if report.is_overloaded {
+            node.overloaded_until = now + SMOOTHING_TIME;
+        }
+        for (descriptor, load) in &report.shards {
+            self.record_shard(now, report.node_id, descriptor, *load);
+        }
+    }
+
+    fn record_shard(
+        &mut self,
+        now: MonotonicTime,
+        leader: NodeId,
+        descriptor: &ShardDescriptor,
+        sample: Option<ShardLoad>,
+    ) {
+        let known = self.shards.remove(&descriptor.id).filter(|known| known.end == descriptor.range.end);
+        let (end, previous) = known.map_or_else(
+            // A copy, because a slice would keep the whole report in memory.
+            || (Position(descriptor.range.end.0.to_vec().into()), None),
+            |known| (known.end, known.load),
+        );
+        let load = sample.map(|sample| (now, smooth_load(now, previous, sample))).or(previous);
+        self.shards.insert(descriptor.id, ShardMeasurement { leader, reported_at: now, end, load });
+    }
+
+    fn get_health(&self, now: MonotonicTime, node_id: NodeId) -> NodeHealth {
+        let node = self.nodes.get(&node_id);
+        let heard_at = node.map(|node| node.reported_at).or(self.expected_since.get(&node_id).copied());
+        match (now - heard_at.unwrap_or(now), node) {
+            (silence, _) if silence >= REPORT_TIMEOUT => NodeHealth::Down(silence),
+            (_, None) => NodeHealth::Unknown,
+            (_, Some(node)) => {
+                node.recovered_at.map_or(NodeHealth::Live, |time| NodeHealth::Recovered(now - time))
+            }
+        }
+    }
+
+    pub fn get_node_state(&self, now: MonotonicTime, node_id: NodeId, mode: NodeMode) -> NodeState {
+        let node = self.nodes.get(&node_id);
+        let NodeReport { worker_count, disk_total_bytes, disk_available_bytes, .. } =
+            node.map(|node| node.report).unwrap_or_default();
+        let disk = DiskSpace { total_bytes: disk_total_bytes, available_bytes: disk_available_bytes };
+        NodeState {
+            mode,
+            health: self.get_health(now, node_id),
+            core_count: worker_count,
+            disk: (disk_total_bytes > 0).then_some(disk),
+            is_overloaded: node.is_some_and(|node| now < node.overloaded_until),
+        }
+    }
+
+    /// Iterates over the shards with a recent report, with their leaders and loads.
+    pub fn iter_shards(
+        &self,
+        now: MonotonicTime,
+    ) -> impl Iterator<Item = (ShardId, NodeId, Option<ShardLoad>)> {
+        let recent = self.shards.iter().filter(move |(_, shard)| now - shard.reported_at < REPORT_TIMEOUT);
+        recent.map(|(&id, shard)| (id, shard.leader, shard.load.map(|(_, load)| load)))
+    }
+}
+
+/// Weighs `sample` by the time that it covers. The first sample is taken as it is.
+fn smooth_load(
+    now: MonotonicTime,
+    previous: Option<(MonotonicTime, ShardLoad)>,
+    sample: ShardLoad,
+) -> ShardLoad {
+    let Some((measured_at, average)) = previous else { return sample };
+    let weight = (now - measured_at).div_duration_f64(SMOOTHING_TIME).min(1.0);
+    let mix_rates =
+        |average: u32, sample: u32| (f64::from(average) * (1.0 - weight) + f64::from(sample) * weight) as u32;
+    ShardLoad {
+        read_rate: mix_rates(average.read_rate, sample.read_rate),
+        write_rate: mix_rates(average.write_rate, sample.write_rate),
+        ..sample
+    }
+}

@@ -1,0 +1,214 @@
+//! Runs the planner, and passes its changes to the leaders in the answers to their reports.
+//!
+//! Every change is a compare-and-swap on its shard's generation, so one from an earlier plan or an earlier
+//! controller is harmless. Work in progress is visible in the descriptors, and needs no state here.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use zonemeta_placement::{PlannerInput, PlannerSettings, plan_changes};
+use zonemeta_protocol::limits::{validate_bucket_name, validate_key};
+use zonemeta_protocol::{
+    ClusterSettings, Directives, Error, LoadReport, MonotonicTime, NodeId, NodeMode, PlannedAction,
+    PlannedChange, Reconfiguration, ShardChange, ShardDescriptor, ShardId, SplitPoint, SplitProgress,
+};
+use zonemeta_replication::MachineContext;
+
+use crate::machine::{ControlMachine, ReadResult, start_read};
+use crate::topology::MapChange;
+
+/// The next plan waits this long for the changes of the last. A change that has no effect is never confirmed.
+const DIRECTIVE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A decommissioned node stays registered for this long without a replica, so that a move to it that was
+/// directed earlier is reported first.
+const REMOVAL_DELAY: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct Planning {
+    is_running: bool,
+    /// Whether the operator has acted since the running plan's input was taken.
+    is_superseded: bool,
+    /// The changes that no report has confirmed yet.
+    directives: BTreeMap<ShardId, Reconfiguration>,
+    directives_expire_at: MonotonicTime,
+    pub latest_plan: Vec<PlannedChange>,
+    /// Since when each decommissioning node has been without a replica.
+    empty_since: BTreeMap<NodeId, MonotonicTime>,
+}
+
+impl ControlMachine {
+    pub(crate) fn handle_report(
+        &mut self,
+        now: MonotonicTime,
+        report: LoadReport,
+    ) -> Result<Directives, Error> {
+        report.shards.iter().try_for_each(|(descriptor, _)| validate_descriptor(descriptor))?;
+        if self.topology.get_map().find_node(report.node_id).is_some() {
+            self.measurements.record_report(now, &report);
+        }
+        let (mut changes, mut reconfigurations) = (Vec::new(), Vec::new());
+        for (descriptor, _) in report.shards {
+            match self.planning.directives.get(&descriptor.id) {
+                Some(directive) if directive.generation == descriptor.generation => {
+                    reconfigurations.push((descriptor.id, directive.clone()))
+                }
+                Some(directive) if directive.generation < descriptor.generation => {
+                    self.planning.directives.remove(&descriptor.id);
+                }
+                _ => {}
+            }
+            changes.extend(self.topology.is_newer(&descriptor).then_some(MapChange::Shard(descriptor)));
+        }
+        self.change_map(changes);
+        Ok(Directives {
+            map_delta: report.node.and_then(|node| self.topology.find_delta(node.map_version)),
+            map_version: self.topology.get_map().version,
+            catalog_version: self.catalog.counters.catalog_version,
+            reconfigurations,
+            max_repair_bytes_per_second: self.settings.max_repair_mib_s.map(|rate| u64::from(rate) << 20),
+        })
+    }
+
+    /// Directs the split, unless a shard starts at the key already.
+    pub(crate) fn request_split(
+        &mut self,
+        now: MonotonicTime,
+        bucket: &str,
+        key: &str,
+    ) -> Result<SplitProgress, Error> {
+        validate_bucket_name(bucket)?;
+        validate_key(key)?;
+        let Some(info) = self.catalog.get_entry(bucket).current else {
+            return Ok(SplitProgress::NoSuchBucket);
+        };
+        let (map, position) = (self.topology.get_map(), info.layout.locate_key(key));
+        let shard = &map.shards[map.find_shard_index(&position)];
+        let (id, generation) = (shard.id, shard.generation);
+        if generation == 0 {
+            return Ok(SplitProgress::Pending);
+        } else if shard.range.start == position {
+            return Ok(SplitProgress::Complete(Box::new(shard.clone())));
+        }
+        // Concurrent requests for one shard take turns.
+        let is_taken = self.planning.directives.get(&id).is_some_and(|directive| {
+            matches!(directive.change, ShardChange::Split { point: SplitPoint::At(_), .. })
+        });
+        if !is_taken {
+            self.direct_change(now, id, generation, PlannedAction::Split(SplitPoint::At(position)));
+        }
+        Ok(SplitProgress::Pending)
+    }
+
+    fn direct_change(&mut self, now: MonotonicTime, id: ShardId, generation: u64, action: PlannedAction) {
+        let change = match action {
+            PlannedAction::Split(point) => ShardChange::Split { child_id: self.allocate_shard_id(), point },
+            PlannedAction::Change(change) => change,
+        };
+        self.planning.directives.insert(id, Reconfiguration { generation, change });
+        self.planning.directives_expire_at = now + DIRECTIVE_TIMEOUT;
+    }
+
+    pub(crate) fn tick_planning(&mut self, context: &mut MachineContext<'_>) {
+        let now = context.now.monotonic;
+        self.topology.get_map().nodes.iter().for_each(|node| self.measurements.expect_node(now, node.id));
+        self.remove_decommissioned_nodes(now);
+        if now >= self.planning.directives_expire_at {
+            self.planning.directives.clear();
+        }
+        if self.planning.directives.is_empty() && !std::mem::replace(&mut self.planning.is_running, true) {
+            self.planning.is_superseded = false;
+            let input = self.build_planner_input(now);
+            start_read(context, move |_| Ok(ReadResult::Plan(plan_changes(&input))));
+        }
+    }
+
+    pub(crate) fn handle_plan(&mut self, now: MonotonicTime, plan: Vec<PlannedChange>) {
+        self.planning.is_running = false;
+        if self.planning.is_superseded || !self.planning.directives.is_empty() {
+            return;
+        }
+        for change in &plan {
+            self.direct_change(now, change.shard_id, change.generation, change.action.clone());
+        }
+        self.planning.latest_plan = plan;
+    }
+
+    /// Call when the operator has changed the planner's input.
+    pub(crate) fn discard_directives(&mut self) {
+        self.planning.directives.clear();
+        self.planning.latest_plan.clear();
+        self.planning.is_superseded = true;
+    }
+
+    pub(crate) fn build_planner_input(&self, now: MonotonicTime) -> PlannerInput {
+        let map = self.topology.get_map().clone();
+        let get_state = |id| (id, self.measurements.get_node_state(now, id, self.topology.get_mode(id)));
+        PlannerInput {
+            nodes: map.nodes.iter().map(|node| get_state(node.id)).collect(),
+            loads: self.measurements.iter_shards(now).filter_map(|(id, _, load)| Some((id, load?))).collect(),
+            settings: build_planner_settings(self.settings),
+            map,
+        }
+    }
+
+    fn remove_decommissioned_nodes(&mut self, now: MonotonicTime) {
+        let map = self.topology.get_map();
+        let mut empty_since: BTreeMap<_, _> = (map.nodes.iter().map(|node| node.id))
+            .filter(|&id| self.topology.get_mode(id) == NodeMode::Decommissioning)
+            .map(|id| (id, self.planning.empty_since.get(&id).copied().unwrap_or(now)))
+            .collect();
+        if !empty_since.is_empty() {
+            map.iter_groups()
+                .flat_map(ShardDescriptor::iter_replica_nodes)
+                .for_each(|id| _ = empty_since.remove(&id));
+        }
+        let removed = empty_since.extract_if(.., |_, &mut time| now - time >= REMOVAL_DELAY);
+        let changes = removed.map(|(id, _)| MapChange::RemovedNode(id)).collect();
+        self.change_map(changes);
+        self.planning.empty_since = empty_since;
+    }
+}
+
+fn validate_descriptor(descriptor: &ShardDescriptor) -> Result<(), Error> {
+    let ShardDescriptor { id, generation, range, nodes, .. } = descriptor;
+    if *generation == 0 || nodes.is_empty() || (*id == ShardId::CONTROLLER) == (range.start < range.end) {
+        return Err(Error::invalid_argument(format!(
+            "the descriptor of shard {id} is malformed; expected a generation, nodes and an ordered range"
+        )));
+    }
+    Ok(())
+}
+
+pub(crate) fn get_default_settings() -> ClusterSettings {
+    let defaults = PlannerSettings::default();
+    ClusterSettings {
+        node_repair_delay_s: Some(defaults.node_repair_delay.as_secs()),
+        zone_repair_delay_s: Some(defaults.zone_repair_delay.as_secs()),
+        is_repair_paused: Some(false),
+        max_copies_per_node: Some(defaults.max_copies_per_node),
+        max_repair_mib_s: None,
+        max_shard_size_mib: Some(defaults.max_shard_size_bytes >> 20),
+        min_balanced_load: Some(defaults.min_balanced_load),
+    }
+}
+
+pub(crate) fn build_planner_settings(settings: ClusterSettings) -> PlannerSettings {
+    let defaults = PlannerSettings::default();
+    PlannerSettings {
+        node_repair_delay: settings
+            .node_repair_delay_s
+            .map_or(defaults.node_repair_delay, Duration::from_secs),
+        zone_repair_delay: settings
+            .zone_repair_delay_s
+            .map_or(defaults.zone_repair_delay, Duration::from_secs),
+        max_copies_per_node: match settings.is_repair_paused {
+            Some(true) => 0,
+            _ => settings.max_copies_per_node.unwrap_or(defaults.max_copies_per_node),
+        },
+        max_shard_size_bytes: settings
+            .max_shard_size_mib
+            .map_or(defaults.max_shard_size_bytes, |size| size << 20),
+        min_balanced_load: settings.min_balanced_load.unwrap_or(defaults.min_balanced_load),
+        ..defaults
+    }
+}

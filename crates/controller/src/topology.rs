@@ -1,0 +1,117 @@
+//! The node registry and the shard map in memory, including changes that are not committed yet.
+//!
+//! Every node holds the bootstrap map, so only changes to it are stored. Each has a version, and a node follows
+//! the map by fetching those after its own.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{ClusterMap, MapDelta, NodeId, NodeInfo, NodeMode, ShardDescriptor, ShardId};
+
+/// Keeps a delta with the longest range bounds below the size limit of a response.
+const MAX_CHANGES_PER_DELTA: usize = 1000;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum MapChange {
+    Node { info: NodeInfo, mode: NodeMode },
+    RemovedNode(NodeId),
+    Shard(ShardDescriptor),
+}
+
+/// A change replaces the previous one with the same subject.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub(crate) enum Subject {
+    Node(NodeId),
+    Shard(ShardId),
+}
+
+impl MapChange {
+    pub fn get_subject(&self) -> Subject {
+        match self {
+            MapChange::Node { info: NodeInfo { id, .. }, .. } | MapChange::RemovedNode(id) => {
+                Subject::Node(*id)
+            }
+            MapChange::Shard(descriptor) => Subject::Shard(descriptor.id),
+        }
+    }
+}
+
+pub(crate) struct Topology {
+    map: Arc<ClusterMap>,
+    changes: BTreeMap<u64, MapChange>,
+    versions: BTreeMap<Subject, u64>,
+}
+
+impl Topology {
+    pub fn new(bootstrap_map: Arc<ClusterMap>) -> Topology {
+        Topology { map: bootstrap_map, changes: BTreeMap::new(), versions: BTreeMap::new() }
+    }
+
+    pub fn get_map(&self) -> &Arc<ClusterMap> {
+        &self.map
+    }
+
+    /// The versions of `changes` must be above the map's.
+    pub fn insert_changes(&mut self, changes: Vec<(u64, MapChange)>) {
+        let delta = build_delta(changes.iter().map(|(version, change)| (version, change)));
+        let Some(delta) = delta else { return };
+        Arc::make_mut(&mut self.map).apply_delta(delta);
+        for (version, change) in changes {
+            if let Some(previous) = self.versions.insert(change.get_subject(), version) {
+                self.changes.remove(&previous);
+            }
+            self.changes.insert(version, change);
+        }
+    }
+
+    pub fn find_delta(&self, after_version: u64) -> Option<MapDelta> {
+        build_delta(self.changes.range((Excluded(after_version), Unbounded)).take(MAX_CHANGES_PER_DELTA))
+    }
+
+    /// Whether the map lacks `descriptor` and every later one of its shard.
+    pub fn is_newer(&self, descriptor: &ShardDescriptor) -> bool {
+        let known = match descriptor.id {
+            ShardId::CONTROLLER => &self.map.controller,
+            _ => &self.map.shards[self.map.find_shard_index(&descriptor.range.start)],
+        };
+        known.range.start != descriptor.range.start || known.generation < descriptor.generation
+    }
+
+    fn find_node_change(&self, node_id: NodeId) -> Option<&MapChange> {
+        self.changes.get(self.versions.get(&Subject::Node(node_id))?)
+    }
+
+    pub fn get_mode(&self, node_id: NodeId) -> NodeMode {
+        match self.find_node_change(node_id) {
+            Some(MapChange::Node { mode, .. }) => *mode,
+            _ => NodeMode::Active,
+        }
+    }
+
+    pub fn is_removed(&self, node_id: NodeId) -> bool {
+        matches!(self.find_node_change(node_id), Some(MapChange::RemovedNode(_)))
+    }
+
+    pub fn get_last_node_id(&self) -> NodeId {
+        let changed = match self.versions.range(..=Subject::Node(NodeId(u16::MAX))).next_back() {
+            Some((Subject::Node(node_id), _)) => Some(*node_id),
+            _ => None,
+        };
+        changed.max(self.map.nodes.last().map(|node| node.id)).unwrap_or_default()
+    }
+}
+
+fn build_delta<'a>(changes: impl Iterator<Item = (&'a u64, &'a MapChange)>) -> Option<MapDelta> {
+    let mut delta = MapDelta::default();
+    for (&version, change) in changes {
+        delta.version = delta.version.max(version);
+        match change {
+            MapChange::Node { info, .. } => delta.added_nodes.push(info.clone()),
+            MapChange::RemovedNode(node_id) => delta.removed_nodes.push(*node_id),
+            MapChange::Shard(descriptor) => delta.descriptors.push(descriptor.clone()),
+        }
+    }
+    (delta.version > 0).then_some(delta)
+}

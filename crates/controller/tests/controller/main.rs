@@ -1,0 +1,5 @@
+//! Tests of the control state machine.
+
+mod catalog;
+mod harness;
+mod placement;

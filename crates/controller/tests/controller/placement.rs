@@ -1,0 +1,231 @@
+//! The registry, the map and its deltas, and directives.
+
+use zonemeta_protocol::*;
+
+use crate::harness::*;
+
+impl Controller {
+    fn execute_placement(&mut self, request: PlacementRequest) -> Result<PlacementResponse, Rejection> {
+        self.execute_request(request.into()).map(|response| match response {
+            ControlResponse::Placement(response) => response,
+            response => panic!("response is {response:?}; expected a placement response"),
+        })
+    }
+
+    fn fetch_status(&mut self, request: PlacementRequest) -> PlacementStatus {
+        match self.execute_placement(request) {
+            Ok(PlacementResponse::Status(status)) => status,
+            result => panic!("result is {result:?}; expected a status"),
+        }
+    }
+
+    fn fetch_map(&mut self) -> ClusterMap {
+        match self.execute_request(ControlRequest::GetMap) {
+            Ok(ControlResponse::Map(map)) => map,
+            result => panic!("result is {result:?}; expected a map"),
+        }
+    }
+
+    fn send_report(&mut self, node_id: u16, map_version: u64, shards: &[ShardDescriptor]) -> Directives {
+        let report = LoadReport {
+            node_id: NodeId(node_id),
+            node: Some(NodeReport { map_version, worker_count: 1, ..NodeReport::default() }),
+            is_overloaded: false,
+            shards: shards.iter().map(|descriptor| (descriptor.clone(), None)).collect(),
+        };
+        match self.execute_placement(PlacementRequest::Report(report)) {
+            Ok(PlacementResponse::Directives(directives)) => directives,
+            result => panic!("result is {result:?}; expected directives"),
+        }
+    }
+
+    /// Requests a split at `key`, and returns the change that the leader of its shard then receives.
+    fn direct_split(&mut self, key: &str) -> Reconfiguration {
+        let request = PlacementRequest::SplitShard { bucket: "photos".into(), key: key.into() };
+        assert_eq!(self.execute_placement(request), Ok(PlacementResponse::Split(SplitProgress::Pending)));
+        let shards = self.fetch_map().shards;
+        let [(_, reconfiguration)] = self.send_report(1, 1, &shards).reconfigurations.try_into().unwrap();
+        reconfiguration
+    }
+}
+
+fn build_node(id: u16, zone: &str, address: &str) -> NodeInfo {
+    NodeInfo { id: NodeId(id), zone: zone.into(), address: address.into() }
+}
+
+fn build_addition(node: NodeInfo) -> PlacementRequest {
+    PlacementRequest::ChangeCluster(ClusterChange::AddNodes(vec![node]))
+}
+
+/// Lowers the end of `parent` to `start`, and returns the child.
+fn split_descriptor(parent: &mut ShardDescriptor, id: u64, start: Position) -> ShardDescriptor {
+    parent.generation += 1;
+    let mut child = ShardDescriptor { id: ShardId(id), ..parent.clone() };
+    (child.range.start, parent.range.end, parent.next_id) = (start.clone(), start, Some(child.id));
+    child
+}
+
+/// Returns the shards after `split_count` splits, and every descriptor that existed meanwhile.
+fn build_split_history(split_count: u64) -> (Vec<ShardDescriptor>, Vec<ShardDescriptor>) {
+    let (mut map, mut history) = (ClusterMap::clone(&build_map(3)), Vec::new());
+    for number in 1..=split_count {
+        let start = Position::new((number * 7919 % 3000) as u16, BucketId(number as u32), b"key");
+        let index = map.find_shard_index(&start);
+        let child = split_descriptor(&mut map.shards[index], 100 + number, start);
+        history.extend([map.shards[index].clone(), child.clone()]);
+        map.shards.insert(index + 1, child);
+    }
+    (map.shards, history)
+}
+
+#[test]
+fn merge_descriptors_in_any_order() {
+    let (expected, history) = build_split_history(50);
+    for stride in [1, 3, 7, 49, 99] {
+        let shuffled: Vec<_> =
+            (0..history.len()).map(|index| history[index * stride % 100].clone()).collect();
+        let [mut singly, mut in_bulk] = [(); 2].map(|()| ClusterMap::clone(&build_map(3)));
+        for descriptor in &shuffled {
+            singly.merge_descriptor(descriptor.clone());
+            let is_linked = |pair: &[ShardDescriptor]| {
+                pair[0].range.end == pair[1].range.start && pair[0].next_id == Some(pair[1].id)
+            };
+            assert!(singly.shards.windows(2).all(is_linked));
+        }
+        in_bulk.merge_descriptors(shuffled);
+        assert_eq!((&singly.shards, &in_bulk.shards), (&expected, &expected));
+    }
+}
+
+#[test]
+fn follow_the_map_by_pages_across_a_failover() {
+    let (expected, history) = build_split_history(1500);
+    let mut controller = Controller::new(3);
+    history.chunks(100).for_each(|shards| _ = controller.send_report(1, u64::MAX, shards));
+    controller.change_leader(3);
+    let (mut copy, mut page_count) = (ClusterMap::clone(&build_map(3)), 0);
+    while let Some(delta) = controller.send_report(2, copy.version, &[]).map_delta {
+        copy.apply_delta(delta);
+        page_count += 1;
+    }
+    assert_eq!((page_count, &copy.shards), (2, &expected));
+    assert_eq!(controller.fetch_map(), copy);
+}
+
+#[test]
+fn use_no_child_id_twice_across_a_failover() {
+    let mut controller = Controller::new(3);
+    controller.create_bucket("photos", 1);
+    let first = controller.direct_split("a");
+    controller.change_leader(3);
+    let second = controller.direct_split("a");
+    let ids = [first, second].map(|directive| match directive.change {
+        ShardChange::Split { child_id, .. } => child_id,
+        change => panic!("change is {change:?}; expected a split"),
+    });
+    assert_eq!(ids, [ShardId(49), ShardId(50)]);
+}
+
+#[test]
+fn withhold_a_directive_until_its_child_id_commits() {
+    let mut controller = Controller::new(3);
+    controller.create_bucket("photos", 1);
+    let shards = controller.fetch_map().shards.into_iter().map(|shard| (shard, None)).collect();
+    controller
+        .submit_request(PlacementRequest::SplitShard { bucket: "photos".into(), key: "a".into() }.into());
+    controller
+        .submit_request(PlacementRequest::Report(LoadReport { shards, ..LoadReport::default() }).into());
+    assert!(controller.effects.responses.is_empty());
+    assert!(controller.commit_proposal());
+    assert_eq!(controller.effects.responses.len(), 2);
+}
+
+#[test]
+fn validate_added_nodes() {
+    let mut controller = Controller::new(3);
+    for _ in 0..2 {
+        assert_eq!(controller.fetch_status(build_addition(build_node(4, "0", "node4:7400"))).nodes.len(), 4);
+    }
+    for (node, expected) in [
+        (build_node(4, "1", "node4:7400"), "conflicts with node 4"),
+        (build_node(5, "0", "node1:7400"), "conflicts with node 1"),
+        (build_node(5, "3", "node5:7400"), "zone is \"3\""),
+        (build_node(5, "0", "node5\n:7400"), "nodes.address"),
+        (build_node(0, "0", "node5:7400"), "nodes.id"),
+    ] {
+        let Err(Rejection::InvalidArgument(message)) = controller.execute_placement(build_addition(node))
+        else {
+            panic!("expected an error with {expected:?}")
+        };
+        assert!(message.contains(expected), "{message}");
+    }
+    assert_eq!(controller.fetch_map().nodes.len(), 4);
+}
+
+#[test]
+fn change_nothing_in_a_dry_run() {
+    let mut controller = Controller::new(3);
+    let before = controller.fetch_status(PlacementRequest::GetStatus { change: None });
+    let settings = ClusterSettings { is_repair_paused: Some(true), ..ClusterSettings::default() };
+    for change in [
+        ClusterChange::AddNodes(vec![build_node(4, "0", "node4:7400")]),
+        ClusterChange::SetNodeMode { node_ids: vec![NodeId(1)], mode: NodeMode::Drained },
+        ClusterChange::Configure(settings),
+    ] {
+        assert_ne!(controller.fetch_status(PlacementRequest::GetStatus { change: Some(change) }), before);
+        assert_eq!(controller.fetch_status(PlacementRequest::GetStatus { change: None }), before);
+    }
+}
+
+#[test]
+fn keep_settings_across_changes_and_a_failover() {
+    let mut controller = Controller::new(3);
+    let limit = ClusterSettings { max_repair_mib_s: Some(3), ..ClusterSettings::default() };
+    let delay = ClusterSettings { zone_repair_delay_s: Some(7), ..ClusterSettings::default() };
+    for settings in [limit, delay] {
+        controller.fetch_status(PlacementRequest::ChangeCluster(ClusterChange::Configure(settings)));
+    }
+    controller.change_leader(3);
+    let settings = controller.fetch_status(PlacementRequest::GetStatus { change: None }).settings;
+    assert_eq!((settings.zone_repair_delay_s, settings.node_repair_delay_s), (Some(7), Some(300)));
+    assert_eq!(controller.send_report(1, 1, &[]).max_repair_bytes_per_second, Some(3 << 20));
+    let no_limit = ClusterSettings { max_repair_mib_s: Some(0), ..ClusterSettings::default() };
+    controller.fetch_status(PlacementRequest::ChangeCluster(ClusterChange::Configure(no_limit)));
+    assert_eq!(controller.send_report(1, 1, &[]).max_repair_bytes_per_second, None);
+}
+
+#[test]
+fn remove_only_decommissioned_nodes_without_replicas() {
+    let mut controller = Controller::new(3);
+    controller.fetch_status(build_addition(build_node(4, "0", "node4:7400")));
+    let change =
+        ClusterChange::SetNodeMode { node_ids: vec![NodeId(1), NodeId(4)], mode: NodeMode::Decommissioning };
+    controller.fetch_status(PlacementRequest::ChangeCluster(change));
+    controller.run_ticks(10);
+    while controller.commit_proposal() {}
+    controller.change_leader(3);
+    assert_eq!(controller.fetch_map().nodes, build_map(3).nodes);
+    assert_eq!(controller.fetch_status(PlacementRequest::GetStatus { change: None }).last_node_id, NodeId(4));
+    let result = controller.execute_placement(build_addition(build_node(4, "0", "node4:7400")));
+    assert_eq!(
+        result,
+        Err(Rejection::InvalidArgument("node 4 was decommissioned; expected a new ID".into()))
+    );
+}
+
+#[test]
+fn count_down_time_from_the_last_report() {
+    let mut controller = Controller::new(3);
+    controller.run_ticks(2);
+    for _ in 0..10 {
+        controller.run_ticks(1);
+        controller.send_report(1, 1, &[]);
+    }
+    controller.send_report(2, 1, &[]);
+    controller.run_ticks(3);
+    controller.send_report(1, 1, &[]);
+    controller.run_ticks(2);
+    let nodes = controller.fetch_status(PlacementRequest::GetStatus { change: None }).nodes;
+    let states: Vec<_> = nodes.iter().map(|node| (node.is_live, node.down_for_s)).collect();
+    assert_eq!(states, [(true, 0), (false, 5), (false, 15)]);
+}

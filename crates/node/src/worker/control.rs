@@ -1,0 +1,156 @@
+//! A worker's exchange with the controller: it reports its shards, and receives changes to them and to the
+//! map. Nothing here is needed for reads, writes or failover.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use zonemeta_protocol::{
+    ControlRequest, ControlResponse, Directives, Error, LoadReport, MapDelta, MonotonicTime, NodeReport,
+    Output, PlacementRequest, PlacementResponse, Reply, Request, RequestBody, ShardRequest,
+};
+use zonemeta_storage::{DiskSpace, StorageResult};
+
+use super::Worker;
+use crate::effect::JobResult;
+use crate::{ConnectionId, Effect, Job};
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// A catalog request whose result is not recognized, such as an error, is repeated after this long.
+const CATALOG_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// Changes to shards are stored at most this often, because the whole map is written. A restart fetches the rest.
+const MAP_WRITE_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(super) struct ControlLink {
+    pub disk_space: Option<DiskSpace>,
+    report_at: MonotonicTime,
+    is_awaiting_directives: bool,
+    /// The sum of the generations of the shards in the last report. It changes with them and with leadership.
+    reported_generations: u64,
+    /// Another page of map changes is due once the map has this version.
+    next_page_after: Option<u64>,
+    is_overloaded: bool,
+    catalog_request_at: MonotonicTime,
+    map_write_at: MonotonicTime,
+    is_updating_map: Arc<AtomicBool>,
+}
+
+impl Worker {
+    /// Reports at each interval, and in between when the planner is waiting for the news.
+    pub(super) fn tick_control(&mut self) {
+        let now = self.environment.now.monotonic;
+        self.control.is_overloaded |= self.get_gate().is_some();
+        let leaders = self.shards.values().filter(|shard| shard.is_leader());
+        let generations =
+            leaders.map(|shard| shard.replica.get_descriptor().generation).fold(0, u64::wrapping_add);
+        let control = &mut self.control;
+        let is_measuring = now >= control.report_at;
+        let has_news = generations != control.reported_generations
+            || control.next_page_after.is_some_and(|version| version <= self.environment.map.version);
+        if !is_measuring && (!has_news || control.is_awaiting_directives) {
+            return;
+        }
+        if is_measuring {
+            control.report_at = now + REPORT_INTERVAL;
+        }
+        (control.reported_generations, control.next_page_after) = (generations, None);
+        control.is_awaiting_directives = true;
+        let request = PlacementRequest::Report(self.build_load_report(is_measuring));
+        self.outbox.effects.push(Effect::RunOperation(request.into()));
+    }
+
+    fn build_load_report(&mut self, is_measuring: bool) -> LoadReport {
+        let leaders = self.shards.values_mut().filter(|shard| shard.is_leader());
+        let shards = leaders.map(|shard| {
+            let load = is_measuring.then(|| shard.take_load(&self.environment)).flatten();
+            (shard.replica.get_descriptor().clone(), load)
+        });
+        let node = NodeReport {
+            map_version: self.environment.map.version,
+            worker_count: self.node.settings.worker_count as u16,
+            disk_total_bytes: self.control.disk_space.map_or(0, |space| space.total_bytes),
+            disk_available_bytes: self.control.disk_space.map_or(0, |space| space.available_bytes),
+        };
+        LoadReport {
+            node_id: self.environment.node_id,
+            node: (self.index == 0).then_some(node),
+            is_overloaded: std::mem::take(&mut self.control.is_overloaded),
+            shards: shards.collect(),
+        }
+    }
+
+    pub(super) fn handle_operation_result(&mut self, result: Result<Output, Error>) -> StorageResult<()> {
+        let Ok(Output::Reply(reply)) = result else { return Ok(()) };
+        let Reply::Control(response) = *reply else { return Ok(()) };
+        match *response {
+            ControlResponse::Placement(PlacementResponse::Directives(directives)) => {
+                self.handle_directives(directives)?
+            }
+            ControlResponse::Entries(changes) => {
+                self.control.catalog_request_at = self.environment.now.monotonic;
+                if !changes.is_empty() {
+                    self.catalog.apply_changes(changes);
+                    self.request_catalog_changes();
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_directives(&mut self, directives: Directives) -> StorageResult<()> {
+        let now = self.environment.now.monotonic;
+        self.control.is_awaiting_directives = false;
+        self.limit_repair_rate(directives.max_repair_bytes_per_second);
+        if self.index == 0
+            && directives.catalog_version > self.catalog.get_version()
+            && now >= self.control.catalog_request_at
+        {
+            self.request_catalog_changes();
+        }
+        if let Some(delta) = directives.map_delta {
+            self.control.next_page_after = (delta.version < directives.map_version).then_some(delta.version);
+            self.update_map(delta);
+        }
+        for (shard_id, reconfiguration) in directives.reconfigurations {
+            let body = RequestBody::Shard(shard_id, ShardRequest::Reconfigure(reconfiguration));
+            let request = Request { id: 0, timeout_ms: REPORT_INTERVAL.as_millis() as u32, body };
+            self.handle_request(ConnectionId::LOCAL, request, 0, now)?;
+        }
+        Ok(())
+    }
+
+    fn request_catalog_changes(&mut self) {
+        self.control.catalog_request_at = self.environment.now.monotonic + CATALOG_RETRY_INTERVAL;
+        let request = ControlRequest::ListChanges { after_version: self.catalog.get_version() };
+        self.outbox.effects.push(Effect::RunOperation(request.into()));
+    }
+
+    /// Drops `delta` while another is being applied. The next report fetches it again.
+    fn update_map(&mut self, delta: MapDelta) {
+        let is_updating = self.control.is_updating_map.clone();
+        if is_updating.swap(true, Ordering::AcqRel) {
+            return;
+        }
+        let (now, node) = (self.environment.now.monotonic, self.node.clone());
+        if delta.removed_nodes.contains(&node.settings.node_id) {
+            tracing::info!("this node is decommissioned, and can be stopped");
+        }
+        let is_write_due = now >= self.control.map_write_at;
+        if is_write_due {
+            self.control.map_write_at = now + MAP_WRITE_INTERVAL;
+        }
+        let job = Job::new(false, move |_| {
+            let previous = node.map.get_map();
+            let map = node.map.apply_delta(delta);
+            // A restarted node needs these two to reach its peers and the controller.
+            if is_write_due || map.nodes != previous.nodes || map.controller != previous.controller {
+                node.disk.write_map(&map)?;
+            }
+            is_updating.store(false, Ordering::Release);
+            Ok(JobResult::Done)
+        });
+        self.outbox.effects.push(Effect::Run(job));
+    }
+}

@@ -1,0 +1,145 @@
+//! What operators ask of the controller, and the progress that it reports.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::validate_range;
+use crate::{
+    Blocker, ControlRequest, Directives, Error, LoadReport, NodeId, NodeInfo, NodeMode, Operation,
+    PlannedChange, ShardDescriptor,
+};
+
+/// The controller's requests about nodes and shards. Each is idempotent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PlacementRequest {
+    /// Returns `Status`, as it would be after `change`. Changes nothing.
+    GetStatus { change: Option<ClusterChange> },
+    /// Returns `Status`.
+    ChangeCluster(ClusterChange),
+    /// Returns `Split`. The caller repeats it until the split is complete.
+    SplitShard { bucket: String, key: String },
+    /// Returns `Directives`.
+    Report(LoadReport),
+}
+
+impl From<PlacementRequest> for ControlRequest {
+    fn from(request: PlacementRequest) -> ControlRequest {
+        ControlRequest::Placement(Box::new(request))
+    }
+}
+
+impl From<PlacementRequest> for Operation {
+    fn from(request: PlacementRequest) -> Operation {
+        ControlRequest::from(request).into()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PlacementResponse {
+    Status(PlacementStatus),
+    Split(SplitProgress),
+    Directives(Directives),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SplitProgress {
+    NoSuchBucket,
+    Pending,
+    /// The shard that starts at the key.
+    Complete(Box<ShardDescriptor>),
+}
+
+/// Settings of the whole cluster. In a change, `None` keeps the current value. In a status, only
+/// `max_repair_mib_s` can be `None`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterSettings {
+    pub node_repair_delay_s: Option<u64>,
+    pub zone_repair_delay_s: Option<u64>,
+    /// While set, no new copy of a replica starts.
+    pub is_repair_paused: Option<bool>,
+    pub max_copies_per_node: Option<u32>,
+    /// Limits the snapshots and catch-up that each node sends, and those that it receives. 0 removes the limit.
+    pub max_repair_mib_s: Option<u32>,
+    pub max_shard_size_mib: Option<u64>,
+    /// Load causes no split or move while the busiest node serves fewer lookups per second and core.
+    pub min_balanced_load: Option<u32>,
+}
+
+impl ClusterSettings {
+    pub fn validate(&self) -> Result<(), Error> {
+        const MAX_DELAY_S: u64 = 366 * 86_400;
+        let validate = |parameter, value: Option<u64>, minimum, maximum| {
+            value.map_or(Ok(()), |value| validate_range(parameter, value, minimum, maximum))
+        };
+        validate("node_repair_delay_s", self.node_repair_delay_s, 1, MAX_DELAY_S)?;
+        validate("zone_repair_delay_s", self.zone_repair_delay_s, 1, MAX_DELAY_S)?;
+        validate("max_copies_per_node", self.max_copies_per_node.map(u64::from), 1, 64)?;
+        validate("max_shard_size_mib", self.max_shard_size_mib, 1, 1 << 20)
+    }
+
+    /// Takes each missing value from `defaults`.
+    pub fn fill_from(self, defaults: ClusterSettings) -> ClusterSettings {
+        ClusterSettings {
+            node_repair_delay_s: self.node_repair_delay_s.or(defaults.node_repair_delay_s),
+            zone_repair_delay_s: self.zone_repair_delay_s.or(defaults.zone_repair_delay_s),
+            is_repair_paused: self.is_repair_paused.or(defaults.is_repair_paused),
+            max_copies_per_node: self.max_copies_per_node.or(defaults.max_copies_per_node),
+            max_repair_mib_s: self.max_repair_mib_s.or(defaults.max_repair_mib_s).filter(|&rate| rate > 0),
+            max_shard_size_mib: self.max_shard_size_mib.or(defaults.max_shard_size_mib),
+            min_balanced_load: self.min_balanced_load.or(defaults.min_balanced_load),
+        }
+    }
+}
+
+/// Each is idempotent, and applies entirely or not at all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ClusterChange {
+    AddNodes(Vec<NodeInfo>),
+    SetNodeMode { node_ids: Vec<NodeId>, mode: NodeMode },
+    Configure(ClusterSettings),
+}
+
+/// One node, as the controller sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodePlacement {
+    pub id: NodeId,
+    pub zone: String,
+    pub address: String,
+    pub mode: NodeMode,
+    /// Whether the node has reported in the last few seconds.
+    pub is_live: bool,
+    /// How long the controller's current leader has had no report. 0 for a live node.
+    pub down_for_s: u64,
+    /// Includes the controller, as does `replica_count`.
+    pub leader_count: usize,
+    /// Voters and learners.
+    pub replica_count: usize,
+    pub size_bytes: u64,
+    /// Of the shards that it leads, per second.
+    pub read_rate: u64,
+    pub write_rate: u64,
+}
+
+impl NodePlacement {
+    pub fn to_info(&self) -> NodeInfo {
+        NodeInfo { id: self.id, zone: self.zone.clone(), address: self.address.clone() }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlacementStatus {
+    pub nodes: Vec<NodePlacement>,
+    /// The highest ID that was ever registered.
+    pub last_node_id: NodeId,
+    pub settings: ClusterSettings,
+    pub shard_count: usize,
+    /// Shards whose leader has not reported in the last few seconds.
+    pub unreported_count: usize,
+    /// Shards with a voter that is down or behind.
+    pub under_replicated_count: usize,
+    pub move_count: usize,
+    pub extra_copy_count: usize,
+    /// The planner's latest changes; in a dry run, its first changes after the requested one.
+    pub planned_changes: Vec<PlannedChange>,
+    /// What keeps nodes from being drained or decommissioned.
+    pub blockers: Vec<Blocker>,
+}

@@ -1,0 +1,52 @@
+//! A node's entry in the registry, and its validation.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::validate_range;
+use crate::{Error, NodeId};
+
+pub const MAX_NODE_COUNT: usize = 1000;
+const MAX_ZONE_NAME_BYTES: usize = 63;
+const MAX_HOST_BYTES: usize = 253;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeInfo {
+    pub id: NodeId,
+    pub zone: String,
+    /// `host:port` of the native protocol (TCP) and of heartbeats (UDP).
+    pub address: String,
+}
+
+impl NodeInfo {
+    pub fn validate(&self) -> Result<(), Error> {
+        let NodeInfo { id, zone, address } = self;
+        validate_range("nodes.id", id.0, 1, u16::MAX)?;
+        split_address("nodes.address", address)?;
+        if !(1..=MAX_ZONE_NAME_BYTES).contains(&zone.len()) || !zone.chars().all(is_name_character) {
+            return Err(Error::invalid_argument(format!(
+                "nodes.zone is {zone:?}; expected 1 to {MAX_ZONE_NAME_BYTES} letters, digits, '.', '-' or '_'"
+            )));
+        }
+        Ok(())
+    }
+}
+
+fn is_name_character(character: char) -> bool {
+    character.is_ascii_alphanumeric() || matches!(character, '.' | '-' | '_')
+}
+
+/// Returns the host, without the brackets of an IPv6 address, and the port.
+pub fn split_address<'a>(parameter: &str, address: &'a str) -> Result<(&'a str, u16), Error> {
+    if let Some((host, port)) = address.rsplit_once(':')
+        && let Ok(port @ 1..) = port.parse::<u16>()
+    {
+        let is_name = (1..=MAX_HOST_BYTES).contains(&host.len()) && host.chars().all(is_name_character);
+        if is_name || address.parse::<std::net::SocketAddr>().is_ok() {
+            return Ok((host.trim_matches(['[', ']']), port));
+        }
+    }
+    Err(Error::invalid_argument(format!(
+        "{parameter} is {address:?}; expected host:port or [IPv6]:port, with a port from 1 to 65535"
+    )))
+}
