@@ -26,7 +26,36 @@ struct ShardMeasurement {
     reported_at: MonotonicTime,
     /// The end of the range that `load` is for.
     end: Position,
-    load: Option<(MonotonicTime, ShardLoad)>,
+    load: Option<SmoothedLoad>,
+}
+
+#[derive(Clone, Copy)]
+struct SmoothedLoad {
+    measured_at: MonotonicTime,
+    latest: ShardLoad,
+    read_rate: f64,
+    write_rate: f64,
+}
+
+impl SmoothedLoad {
+    /// Weighs `sample` by the time that it covers. The first sample is taken as it is.
+    fn new(now: MonotonicTime, previous: Option<SmoothedLoad>, sample: ShardLoad) -> SmoothedLoad {
+        let (mut read_rate, mut write_rate) = (f64::from(sample.read_rate), f64::from(sample.write_rate));
+        if let Some(previous) = previous {
+            let retained = 1.0 - (now - previous.measured_at).div_duration_f64(SMOOTHING_TIME).min(1.0);
+            read_rate += (previous.read_rate - read_rate) * retained;
+            write_rate += (previous.write_rate - write_rate) * retained;
+        }
+        SmoothedLoad { measured_at: now, latest: sample, read_rate, write_rate }
+    }
+
+    fn to_load(self) -> ShardLoad {
+        ShardLoad {
+            read_rate: self.read_rate.round() as u32,
+            write_rate: self.write_rate.round() as u32,
+            ..self.latest
+        }
+    }
 }
 
 #[derive(Default)]
@@ -71,7 +100,7 @@ impl Measurements {
             || (Position(descriptor.range.end.0.to_vec().into()), None),
             |known| (known.end, known.load),
         );
-        let load = sample.map(|sample| (now, smooth_load(now, previous, sample))).or(previous);
+        let load = sample.map(|sample| SmoothedLoad::new(now, previous, sample)).or(previous);
         self.shards.insert(descriptor.id, ShardMeasurement { leader, reported_at: now, end, load });
     }
 
@@ -107,23 +136,6 @@ impl Measurements {
         now: MonotonicTime,
     ) -> impl Iterator<Item = (ShardId, NodeId, Option<ShardLoad>)> {
         let recent = self.shards.iter().filter(move |(_, shard)| now - shard.reported_at < REPORT_TIMEOUT);
-        recent.map(|(&id, shard)| (id, shard.leader, shard.load.map(|(_, load)| load)))
-    }
-}
-
-/// Weighs `sample` by the time that it covers. The first sample is taken as it is.
-fn smooth_load(
-    now: MonotonicTime,
-    previous: Option<(MonotonicTime, ShardLoad)>,
-    sample: ShardLoad,
-) -> ShardLoad {
-    let Some((measured_at, average)) = previous else { return sample };
-    let weight = (now - measured_at).div_duration_f64(SMOOTHING_TIME).min(1.0);
-    let mix_rates =
-        |average: u32, sample: u32| (f64::from(average) * (1.0 - weight) + f64::from(sample) * weight) as u32;
-    ShardLoad {
-        read_rate: mix_rates(average.read_rate, sample.read_rate),
-        write_rate: mix_rates(average.write_rate, sample.write_rate),
-        ..sample
+        recent.map(|(&id, shard)| (id, shard.leader, shard.load.map(SmoothedLoad::to_load)))
     }
 }

@@ -63,6 +63,10 @@ impl World {
         for node in 0..self.machines.len() {
             replicas.extend(self.list_replicas(node).into_iter().map(|status| (get_node_id(node), status)));
         }
+        if let Some(map) = &mut self.invariants.map {
+            let descriptors = replicas.iter().map(|(_, status)| status.descriptor.clone());
+            Arc::make_mut(map).merge_descriptors(descriptors.collect());
+        }
         let mut leases: Vec<_> = replicas.iter().filter(|(_, status)| status.is_serving).collect();
         leases.sort_by_key(|(_, status)| std::cmp::Reverse(status.term));
         leases.iter().try_for_each(|(node_id, status)| self.invariants.record_lease(*node_id, status))?;
