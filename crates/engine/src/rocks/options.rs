@@ -20,6 +20,8 @@ pub struct EngineOptions {
     pub memtable_bytes: usize,
     /// Paces the writes of flushes and compactions.
     pub scheduler: Arc<SharedScheduler>,
+    /// A RocksDB options string, which may start with `row_cache;`.
+    pub overrides: String,
 }
 
 impl Default for EngineOptions {
@@ -29,6 +31,7 @@ impl Default for EngineOptions {
             background_thread_count: 1,
             memtable_bytes: 72 << 20,
             scheduler: Arc::default(),
+            overrides: String::new(),
         }
     }
 }
@@ -45,7 +48,10 @@ pub fn build_rocksdb_options(engine_options: &EngineOptions) -> Result<Options, 
     configure_tables(&mut options, engine_options);
     configure_background_work(&mut options, engine_options);
     disable_write_stalls(&mut options);
-    Ok(options)
+    let overrides = engine_options.overrides.strip_prefix("row_cache;").inspect(|_| {
+        options.set_row_cache(&Cache::new_lru_cache(engine_options.cache_bytes));
+    });
+    options.get_options_from_string(overrides.unwrap_or(&engine_options.overrides))
 }
 
 fn configure_tables(options: &mut Options, engine_options: &EngineOptions) {
