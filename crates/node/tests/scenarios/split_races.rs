@@ -5,6 +5,7 @@ use std::time::Duration;
 use zonemeta_protocol::{NodeId, ShardChange, SplitPoint};
 
 use crate::harness::*;
+use crate::moves::{move_to_new_node, start_move, wait_for_move};
 
 #[test]
 fn survive_power_loss_at_every_step_of_a_split() {
@@ -159,6 +160,67 @@ fn apply_an_acknowledged_split_before_installing_a_later_snapshot() {
     cluster.assert_acknowledged_values();
     cluster[leader].power_on();
     cluster.assert_recovery();
+}
+
+#[test]
+fn apply_an_acknowledged_split_before_the_parent_is_removed() {
+    let (mut cluster, [leader, successor, _]) = split_on_one_node();
+    let child_rule = cluster.network.isolate_replica(CHILD, leader);
+    let to = cluster.add_node(successor);
+    start_move(&mut cluster, SHARD, successor, to);
+    wait_for_move(&mut cluster, SHARD, successor, to);
+    cluster.run_for(SECOND);
+    cluster[leader].power_off();
+    cluster.network.remove_rule(child_rule);
+    cluster[successor].power_on();
+    assert_eq!(cluster.wait_for_leader(CHILD), successor);
+    cluster.wait_until("the parent is removed", |cluster| cluster.find_replica(successor, SHARD).is_none());
+    cluster.assert_acknowledged_values();
+}
+
+/// The new leader's only follower has erased its rows for a snapshot from after the split, and so cannot
+/// acknowledge the entry that would show the leader that the split is committed.
+#[test]
+fn learn_of_a_committed_split_from_a_follower_that_skipped_it() {
+    let (mut cluster, [leader, successor, _]) = split_on_one_node();
+    let chunk_rule = cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    cluster.wait_for_message(SHARD, Kind::SnapshotChunk);
+    cluster[leader].power_off();
+    cluster.network.remove_rule(chunk_rule);
+    cluster[successor].power_on();
+    assert_eq!(cluster.wait_for_leader(SHARD), successor);
+    cluster.assert_acknowledged_values();
+}
+
+#[test]
+fn postpone_a_split_during_a_move_and_then_move_each_half() {
+    let (mut cluster, [_, successor, third]) = Cluster::start();
+    cluster.put_values_on_both_sides(1);
+    let to = cluster.add_node(third);
+    start_move(&mut cluster, SHARD, third, to);
+    assert_ne!(cluster.split_shard().next_id, Some(CHILD));
+    wait_for_move(&mut cluster, SHARD, third, to);
+    assert_eq!(cluster.split_shard().next_id, Some(CHILD));
+    start_move(&mut cluster, CHILD, to, third);
+    move_to_new_node(&mut cluster, SHARD, successor);
+    wait_for_move(&mut cluster, CHILD, to, third);
+    [SHARD, CHILD].into_iter().for_each(|shard_id| cluster.assert_shard_recovery(shard_id));
+    let list_records = |node_id| [LOWER_KEY, UPPER_KEY].map(|key| cluster.has_record(node_id, key));
+    assert_eq!([to, third, successor].map(list_records), [[true, false], [false, true], [false, true]]);
+}
+
+#[test]
+fn give_the_child_the_extra_copy_during_a_zone_outage() {
+    let (mut cluster, [_, successor, third]) = Cluster::start();
+    cluster.put_values_on_both_sides(1);
+    let extra_node = cluster.add_node(successor);
+    cluster[third].power_off();
+    cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(Some(extra_node)));
+    cluster.wait_until("the extra copy has the rows", |cluster| cluster.has_record(extra_node, UPPER_KEY));
+    assert_eq!(cluster.split_shard().next_id, Some(CHILD));
+    cluster.put_value(CHILD, "y", 2);
+    cluster.wait_until("the extra copy follows the child", |cluster| cluster.has_record(extra_node, "y"));
+    assert_eq!(cluster.find_replica(extra_node, CHILD).unwrap().learners, [extra_node]);
 }
 
 #[test]
