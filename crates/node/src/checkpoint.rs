@@ -11,7 +11,8 @@ use zonemeta_storage::LogPosition;
 
 /// A disk is slow after this many consecutive syncs above the threshold, so that one stall moves no leader.
 const SLOW_SYNC_COUNT: u32 = 3;
-const SLOW_SYNC_THRESHOLD: Duration = Duration::from_millis(100);
+/// Above the 100 ms for which a saturated throttle can hold a small batch.
+const SLOW_SYNC_THRESHOLD: Duration = Duration::from_millis(150);
 /// A large batch has this threshold instead, because overload makes it slow on a healthy disk too.
 const SLOW_LARGE_SYNC_THRESHOLD: Duration = Duration::from_millis(500);
 /// A disk stays slow for this long afterwards, so that an intermittent fault moves its leaders once.
