@@ -1,5 +1,7 @@
 //! The fields of a request that admission control needs, read without decoding or allocating.
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use crate::{BucketId, Position, ShardId, ShardRequest};
 
 /// The unit of fairness: the requests of one bucket to one shard.
@@ -22,8 +24,12 @@ impl Flow {
 pub struct RequestHeader {
     pub id: u64,
     pub flow: Flow,
+    /// For a scan, a hash of its start without the slot. The first scans of one listing share it.
+    pub listing_hash: Option<u32>,
 }
 
+/// The index of `ShardRequest::Scan`.
+const SCAN_VARIANT_INDEX: u64 = 3;
 /// The index of `RequestBody::Shard`.
 const SHARD_BODY_INDEX: u64 = 0;
 /// The encoding of each variant of [`ShardRequest`] below this index starts with a position.
@@ -37,11 +43,12 @@ impl RequestHeader {
         let (id, _timeout_ms) = (take_field()?, take_field()?);
         take_field().filter(|&index| index == SHARD_BODY_INDEX)?;
         let shard_id = ShardId(take_field()?);
-        take_field().filter(|&index| index < POSITIONED_VARIANT_COUNT)?;
+        let variant_index = take_field().filter(|&index| index < POSITIONED_VARIANT_COUNT)?;
         let position_bytes = usize::try_from(take_field()?).ok()?;
-        let &[_, _, b0, b1, b2, b3] = payload.get(..position_bytes)?.first_chunk()?;
-        let bucket_id = BucketId(u32::from_be_bytes([b0, b1, b2, b3]));
-        Some(RequestHeader { id, flow: Flow { shard_id, bucket_id } })
+        let after_slot = payload.get(size_of::<u16>()..position_bytes)?;
+        let bucket_id = BucketId(u32::from_be_bytes(*after_slot.first_chunk()?));
+        let listing_hash = (variant_index == SCAN_VARIANT_INDEX).then(|| xxh3_64(after_slot) as u32);
+        Some(RequestHeader { id, flow: Flow { shard_id, bucket_id }, listing_hash })
     }
 }
 
@@ -68,6 +75,7 @@ mod tests {
     #[test]
     fn parse_the_same_fields_as_the_decoder() {
         let (position, uuid) = (Position::new(7, BucketId(0x0102_0304), &[b'k'; 200]), Uuid::max());
+        let position_bytes = position.0.clone();
         let range = PositionRange { start: position.clone(), end: Position::from_slot(8) };
         let requests = [
             ShardRequest::Get { position: position.clone() },
@@ -91,9 +99,11 @@ mod tests {
         for (request, id) in requests.into_iter().zip([0, 127, 128, u64::MAX]) {
             let flow = Flow { shard_id: ShardId(id), bucket_id: BucketId(0x0102_0304) };
             assert_eq!(Flow::new(flow.shard_id, &request), flow);
+            let listing_hash =
+                matches!(request, ShardRequest::Scan(_)).then(|| xxh3_64(&position_bytes[2..]) as u32);
             let body = RequestBody::Shard(flow.shard_id, request);
             let payload = codec::encode(&Request { id, timeout_ms: u32::MAX, body });
-            assert_eq!(RequestHeader::parse(&payload), Some(RequestHeader { id, flow }));
+            assert_eq!(RequestHeader::parse(&payload), Some(RequestHeader { id, flow, listing_hash }));
             assert!((0..200).all(|length| RequestHeader::parse(&payload[..length]).is_none()));
         }
     }

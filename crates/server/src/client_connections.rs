@@ -145,9 +145,9 @@ impl<'a> ClientSession<'a> {
 
     /// Returns the ID of the request in `payload` if its worker's gate refuses it.
     fn find_refused_id(&self, payload: &[u8]) -> Option<u64> {
-        let RequestHeader { id, flow } = RequestHeader::parse(payload)?;
-        let gate = self.gates[find_shard_worker(flow.shard_id, self.gates.len())].as_ref()?;
-        (!gate.take_credit(flow)).then_some(id)
+        let header = RequestHeader::parse(payload)?;
+        let gate = self.gates[find_shard_worker(header.flow.shard_id, self.gates.len())].as_ref()?;
+        (!gate.take_credit(&header)).then_some(header.id)
     }
 
     /// Sorts buffered requests into `batches` and `refused_ids`, and returns their number.

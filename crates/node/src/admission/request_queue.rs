@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zonemeta_protocol::{Flow, MonotonicTime, ShardRequest};
+use zonemeta_protocol::{Flow, MonotonicTime, Now, ShardRequest};
 
 use super::budget::{Budget, Charge};
 use super::fair_queue::FairQueue;
@@ -21,6 +21,9 @@ const LIMIT_HOLD_TIME: Duration = Duration::from_millis(100);
 /// A limited flow may queue this multiple of what the last round served it, plus one request. The multiple
 /// is both its queue delay in rounds and the factor by which its share can grow per round.
 const QUEUED_ROUND_COUNT: usize = 2;
+
+/// The weight that the served ratio gives to all earlier rounds.
+const RATIO_DECAY_FACTOR: f64 = 0.9;
 
 /// A flow that the gate limits.
 #[derive(Default)]
@@ -44,6 +47,9 @@ pub(crate) struct RequestQueue {
     queued_bytes: Budget,
     limited_flows: FxHashMap<Flow, LimitedFlow>,
     gate: Option<Arc<Gate>>,
+    /// The requests of limited flows that reached the gate and that were served, with exponential decay.
+    offered_count: f64,
+    served_count: f64,
 }
 
 impl RequestQueue {
@@ -55,6 +61,8 @@ impl RequestQueue {
             queued_bytes: Budget::default(),
             limited_flows: FxHashMap::default(),
             gate: None,
+            offered_count: 0.0,
+            served_count: 0.0,
         }
     }
 
@@ -99,8 +107,9 @@ impl RequestQueue {
         Some(Turn::Evaluate(arrival))
     }
 
-    pub fn finish_round(&mut self, now: MonotonicTime) {
+    pub fn finish_round(&mut self, Now { monotonic: now, wall_ms }: Now) {
         self.used_cost = 0;
+        let served_ratio = self.update_served_ratio();
         for (flow, requests) in self.requests.iter_flows() {
             if now - requests[0].received_at > OVERLOAD_DELAY || self.limited_flows.contains_key(&flow) {
                 let limited = self.limited_flows.entry(flow).or_default();
@@ -113,8 +122,17 @@ impl RequestQueue {
                 let max_count = QUEUED_ROUND_COUNT * std::mem::take(&mut limited.served_count) + 1;
                 (flow, max_count.saturating_sub(std::mem::take(&mut limited.queued_count)))
             });
-            Arc::new(Gate::new(credits))
+            Arc::new(Gate::new(credits, served_ratio, wall_ms))
         });
+    }
+
+    /// Returns the recent fraction of the limited flows' requests that were served.
+    fn update_served_ratio(&mut self) -> f64 {
+        let Some(gate) = &self.gate else { return 1.0 };
+        let served_count: usize = self.limited_flows.values().map(|limited| limited.served_count).sum();
+        self.served_count = self.served_count * RATIO_DECAY_FACTOR + served_count as f64;
+        self.offered_count = self.offered_count * RATIO_DECAY_FACTOR + gate.count_requests() as f64;
+        (self.served_count + 1.0) / (self.offered_count + 1.0)
     }
 }
 
@@ -137,6 +155,8 @@ fn estimate_cost(arrival: &Arrival) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use zonemeta_protocol::RequestHeader;
+
     use super::*;
     use crate::admission::tests::{build_flow, build_get, convert_ms};
 
@@ -152,6 +172,10 @@ mod tests {
         max_delay: Duration,
     }
 
+    fn build_header(flow: Flow, listing_hash: Option<u32>) -> RequestHeader {
+        RequestHeader { id: 1, flow, listing_hash }
+    }
+
     /// Runs rounds in which bucket `i` sends `request_counts[i]` gets, and returns each bucket's results.
     fn run_rounds<const N: usize>(
         queue: &mut RequestQueue,
@@ -164,14 +188,14 @@ mod tests {
             for (bucket_index, request_count) in request_counts.into_iter().enumerate() {
                 let flow = build_flow(bucket_index as u32, 1);
                 for _ in 0..request_count {
-                    match gate.as_ref().is_none_or(|gate| gate.take_credit(flow)) {
+                    match gate.as_ref().is_none_or(|gate| gate.take_credit(&build_header(flow, None))) {
                         true => turns.extend(queue.push_request(now, build_get(flow, now))),
                         false => counts[bucket_index].gated += 1,
                     }
                 }
             }
             turns.extend(std::iter::from_fn(|| queue.pop_request(now)));
-            queue.finish_round(now);
+            queue.finish_round(Now { monotonic: now, wall_ms: now.0 / 1_000_000 });
             for turn in turns {
                 let (Turn::Evaluate(arrival) | Turn::Reject(arrival)) = &turn;
                 let counts = &mut counts[arrival.flow.bucket_id.0 as usize];
@@ -211,13 +235,29 @@ mod tests {
     }
 
     #[test]
+    fn admit_the_same_listings_on_every_worker_and_others_in_the_next_second() {
+        let list_admitted = |request_count, round_count| {
+            let mut queue = RequestQueue::new(ROUND_COST);
+            run_rounds(&mut queue, 0..round_count, [request_count]);
+            let gate = queue.get_gate().unwrap();
+            let is_admitted =
+                |index: &u32| gate.take_credit(&build_header(build_flow(0, 1), Some(index << 24)));
+            (0..256).filter(is_admitted).collect::<Vec<u32>>()
+        };
+        let (half, quarter) = (list_admitted(2 * ROUND_COST, 90), list_admitted(4 * ROUND_COST, 80));
+        assert!(half.len().abs_diff(128) <= 2 && quarter.len().abs_diff(64) <= 2, "{half:?} {quarter:?}");
+        assert!(quarter.iter().all(|index| half.contains(index)));
+        assert!(list_admitted(4 * ROUND_COST, 180).iter().all(|index| !quarter.contains(index)));
+    }
+
+    #[test]
     fn reject_a_request_that_outwaits_its_timeout() {
         let (mut queue, flow) = (RequestQueue::new(1), build_flow(1, 1));
         let build_arrival =
             || Arrival { timeout: Duration::from_millis(5), ..build_get(flow, convert_ms(0)) };
         assert!(matches!(queue.push_request(convert_ms(5), build_arrival()), Some(Turn::Evaluate(_))));
         assert!(queue.push_request(convert_ms(5), build_arrival()).is_none());
-        queue.finish_round(convert_ms(5));
+        queue.finish_round(Now { monotonic: convert_ms(5), wall_ms: 0 });
         assert!(matches!(queue.pop_request(convert_ms(6)), Some(Turn::Reject(_))));
         assert!(matches!(queue.push_request(convert_ms(6), build_arrival()), Some(Turn::Reject(_))));
     }

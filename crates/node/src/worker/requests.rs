@@ -79,7 +79,7 @@ impl Worker {
         while let Some(turn) = self.requests.pop_request(now) {
             self.handle_turn(turn)?;
         }
-        self.requests.finish_round(now);
+        self.requests.finish_round(self.environment.now);
         Ok(())
     }
 
