@@ -25,6 +25,12 @@ pub trait FileSystem: Send + Sync {
     fn sync_directory(&self, path: &Path) -> io::Result<()>;
     fn get_space(&self, path: &Path) -> io::Result<DiskSpace>;
 
+    /// Makes the contents of `file` and the names in `directory` durable, in either order.
+    fn sync_file_and_directory(&self, file: &mut dyn File, directory: &Path) -> io::Result<()> {
+        file.sync()?;
+        self.sync_directory(directory)
+    }
+
     /// Replaces the contents of `path` atomically and durably.
     fn replace_file(&self, path: &Path, contents: &[u8]) -> io::Result<()> {
         let temporary_path = path.with_extension("tmp");

@@ -80,6 +80,18 @@ impl FileSystem for OsFileSystem {
         add_path(fs::File::open(path).and_then(|directory| directory.sync_all()), "sync directory", path)
     }
 
+    /// The two syncs overlap, so on a slow disk they take the time of one.
+    fn sync_file_and_directory(&self, file: &mut dyn File, directory: &Path) -> io::Result<()> {
+        std::thread::scope(|scope| {
+            let thread = std::thread::Builder::new().spawn_scoped(scope, || self.sync_directory(directory));
+            file.sync()?;
+            match thread {
+                Ok(thread) => thread.join().expect("a sync does not panic"),
+                Err(_) => self.sync_directory(directory),
+            }
+        })
+    }
+
     fn get_space(&self, path: &Path) -> io::Result<DiskSpace> {
         let status = add_path(rustix::fs::statvfs(path).map_err(Into::into), "get the free space of", path)?;
         Ok(DiskSpace {

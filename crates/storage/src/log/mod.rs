@@ -71,7 +71,7 @@ impl SharedLog {
         let recovered = recovery::replay_segments(&segments, visit_record)?;
         // Every earlier segment was synced before its successor was named.
         let mut file = segments.open_last_segment()?;
-        file.sync()?;
+        segments.sync_last_segment(&mut *file)?;
         let sequence = recovered.last_segment.next_sequence - 1;
         Ok(SharedLog {
             segments,
@@ -112,7 +112,8 @@ impl SharedLog {
         self.encoder.encode_batch(sequence, self.retained_sequence, records);
         let batch_bytes = self.encoder.blocks.len() as u64;
         let released_count = self.segments.count_released(self.durable_retained_sequence);
-        if self.write_offset > 0 && self.write_offset + batch_bytes > self.segment_bytes {
+        let is_segment_full = self.write_offset > 0 && self.write_offset + batch_bytes > self.segment_bytes;
+        if is_segment_full {
             self.rotate_segment(sequence, released_count > 0)?;
         } else if released_count > MAX_SPARE_SEGMENT_COUNT {
             // One file per batch bounds the latency of an append.
@@ -120,7 +121,11 @@ impl SharedLog {
         }
         self.add_zero_fill(batch_bytes);
         self.file.write_at(self.write_offset, &self.encoder.blocks)?;
-        self.file.sync()?;
+        if is_segment_full {
+            self.segments.sync_last_segment(&mut *self.file)?;
+        } else {
+            self.file.sync()?;
+        }
         self.write_offset += batch_bytes;
         self.position = LogPosition { sequence, total_bytes: self.position.total_bytes + batch_bytes };
         self.durable_retained_sequence = self.retained_sequence;

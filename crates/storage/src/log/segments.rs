@@ -49,12 +49,15 @@ impl SegmentDirectory {
         self.fs.read_file(&self.get_path(first_sequence))
     }
 
-    /// Opens the last segment and makes its name durable.
     pub fn open_last_segment(&self) -> io::Result<Box<dyn File>> {
         let first_sequence = *self.first_sequences.last().expect("a log has at least one segment");
-        let file = self.fs.open_file(&self.get_path(first_sequence))?;
-        self.fs.sync_directory(&self.path)?;
-        Ok(file)
+        self.fs.open_file(&self.get_path(first_sequence))
+    }
+
+    /// Makes the contents and the name of the last segment durable. If a crash keeps only the contents, they are
+    /// in a file that is missing or released, which recovery does not read.
+    pub fn sync_last_segment(&self, file: &mut dyn File) -> io::Result<()> {
+        self.fs.sync_file_and_directory(file, &self.path)
     }
 
     /// Returns the number of segments whose batches are all below `retained_sequence`.
@@ -62,6 +65,7 @@ impl SegmentDirectory {
         self.first_sequences.partition_point(|&first| first <= retained_sequence).saturating_sub(1)
     }
 
+    /// The segment needs [`SegmentDirectory::sync_last_segment`].
     pub fn add_segment(&mut self, first_sequence: u64) -> io::Result<Box<dyn File>> {
         self.first_sequences.push(first_sequence);
         self.open_last_segment()
