@@ -11,8 +11,8 @@ use zonemeta_storage::{IoScheduler, WriteClass};
 
 /// Background writes reach the device in chunks of this size, so that a log sync never queues behind more.
 pub const CHUNK_BYTES: usize = 256 << 10;
-/// A tenth of a core that a worker saturates. The 1.5% of nice 19 would not keep up with that worker's writes.
-const BACKGROUND_NICE_VALUE: i32 = 10;
+/// A quarter of a core that a worker saturates. The tenth of nice 10 does not keep up with that worker's writes.
+const BACKGROUND_NICE_VALUE: i32 = 5;
 
 /// The scheduler of one disk, for the threads that use the disk.
 pub struct SharedScheduler {

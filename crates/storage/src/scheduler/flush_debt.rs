@@ -11,8 +11,10 @@ use super::PACING_PRESSURE;
 
 /// A flush that has requested no write for this long has ended.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(500);
-/// The write pressure is [`PACING_PRESSURE`] at the first debt, and 1 at the second.
+/// The write pressure is [`PACING_PRESSURE`] at the first debt, and would be 1 at the second.
 const PRESSURE_DEBT_BYTES: (u64, u64) = (3 << 20, 19 << 20);
+/// Only the limits on memory and replay stop writes. At this pressure, buckets with few writes still get in.
+const MAX_PRESSURE: f64 = 0.9;
 
 #[derive(Default)]
 pub(super) struct FlushDebt {
@@ -41,8 +43,8 @@ impl FlushDebt {
     pub fn compute_pressure(&self) -> f64 {
         let (low_bytes, high_bytes) = PRESSURE_DEBT_BYTES;
         self.size_bytes.checked_sub(low_bytes).map_or(0.0, |excess_bytes| {
-            let excess = (excess_bytes as f64 / (high_bytes - low_bytes) as f64).min(1.0);
-            PACING_PRESSURE + excess * (1.0 - PACING_PRESSURE)
+            let excess = excess_bytes as f64 / (high_bytes - low_bytes) as f64;
+            (PACING_PRESSURE + excess * (1.0 - PACING_PRESSURE)).min(MAX_PRESSURE)
         })
     }
 }
