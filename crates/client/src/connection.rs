@@ -6,11 +6,12 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
-use zonemeta_protocol::{Error, ErrorCode, Hello, Response};
+use zonemeta_protocol::{Error, ErrorCode, Hello, MonotonicTime, Request, Response};
 use zonemeta_transport::{
-    DialOptions, FrameReader, FrameSender, FrameWriter, TransportError, create_frame_queue, dial,
+    DialOptions, FrameReader, FrameSender, FrameWriter, SendError, TransportError, create_frame_queue, dial,
 };
 
+use crate::request_pacing::RequestPacer;
 use crate::{ClientTls, ConnectionId, Disconnect};
 
 type EventSender = mpsc::Sender<(ConnectionId, ConnectionEvent)>;
@@ -33,10 +34,9 @@ pub(crate) struct ConnectionSettings {
 /// Dropping the handle closes the connection.
 pub(crate) struct ConnectionHandle {
     /// Everything that is queued when the task next runs goes out in one write.
-    pub sender: FrameSender,
-    /// From the node's latest response.
-    pub request_interval: Duration,
-    write_interval: Duration,
+    sender: FrameSender,
+    pub pacer: RequestPacer,
+    write_interval_ms: u8,
     task: JoinHandle<()>,
 }
 
@@ -51,15 +51,21 @@ impl ConnectionHandle {
             let disconnect = run_connection(id, settings, writer, &events).await;
             drop(events.send((id, ConnectionEvent::Ended(disconnect))).await);
         });
-        ConnectionHandle { sender, request_interval: Duration::ZERO, write_interval: Duration::ZERO, task }
+        ConnectionHandle { sender, pacer: RequestPacer::default(), write_interval_ms: 0, task }
     }
 
-    /// Spaces the following writes by the interval that the node has asked for, up to `max_interval`.
-    pub fn limit_write_interval(&mut self, max_interval: Duration) {
-        let interval = self.request_interval.min(max_interval);
-        if std::mem::replace(&mut self.write_interval, interval) != interval {
-            self.sender.set_write_interval(interval);
+    /// See [`RequestPacer::record_request`] for `is_concurrent`.
+    pub fn send_request(
+        &mut self,
+        now: MonotonicTime,
+        request: &Request,
+        is_concurrent: bool,
+    ) -> Result<usize, SendError> {
+        let interval_ms = self.pacer.record_request(now, request, is_concurrent);
+        if std::mem::replace(&mut self.write_interval_ms, interval_ms) != interval_ms {
+            self.sender.set_write_interval(Duration::from_millis(interval_ms.into()));
         }
+        self.sender.send_message(request)
     }
 }
 

@@ -1,10 +1,8 @@
 //! The task that hosts a [`ClientCore`] on tokio.
 
-use std::time::Duration;
-
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
-use zonemeta_protocol::{Error, Hello, NodeInfo, Operation, Output, Request, WIRE_VERSION};
+use zonemeta_protocol::{Error, Hello, NodeInfo, Now, Operation, Output, Request, WIRE_VERSION};
 use zonemeta_transport::{PreciseTimer, SendError, read_clocks};
 
 use crate::connection::{ConnectionEvent, ConnectionHandle, ConnectionSettings};
@@ -17,8 +15,6 @@ use crate::{
 const MAX_BATCH_LENGTH: usize = 1024;
 /// Each event holds the responses of one socket read.
 const EVENT_QUEUE_LENGTH: usize = 256;
-/// The interval between writes to a busy node is at most a request's timeout divided by this.
-const TIMEOUT_PER_INTERVAL: u32 = 8;
 
 pub(crate) enum Recipient {
     Future(oneshot::Sender<Result<Output, Error>>),
@@ -103,10 +99,10 @@ impl Driver {
         for (connection, event) in events {
             match event {
                 ConnectionEvent::Received(responses) => {
-                    if let (Some(handle), Some(response)) =
-                        (self.connections.get_mut(&connection), responses.last())
-                    {
-                        handle.request_interval = Duration::from_millis(response.request_interval_ms.into());
+                    if let Some(handle) = self.connections.get_mut(&connection) {
+                        responses
+                            .iter()
+                            .for_each(|response| handle.pacer.record_response(now.monotonic, response));
                     }
                     responses
                         .into_iter()
@@ -123,14 +119,14 @@ impl Driver {
             self.recipients.insert(self.core.submit(now, operation, options), recipient);
         }
         while let Some(effect) = self.core.poll_effect() {
-            self.apply_effect(effect);
+            self.apply_effect(now, effect);
         }
     }
 
-    fn apply_effect(&mut self, effect: Effect) {
+    fn apply_effect(&mut self, now: Now, effect: Effect) {
         match effect {
             Effect::Connect { connection, address, node } => self.open_connection(connection, address, node),
-            Effect::Send { connection, request } => self.send_request(connection, &request),
+            Effect::Send { connection, request } => self.send_request(now, connection, &request),
             Effect::Close { connection } => drop(self.connections.remove(&connection)),
             Effect::Finished { operation, result, attempts } => {
                 let recipient = self.recipients.remove(&operation).expect("an operation finishes once");
@@ -153,16 +149,12 @@ impl Driver {
         self.connections.insert(connection, handle);
     }
 
-    fn send_request(&mut self, connection: ConnectionId, request: &Request) {
+    fn send_request(&mut self, now: Now, connection: ConnectionId, request: &Request) {
         let Some(handle) = self.connections.get_mut(&connection) else { return };
-        // A sequential caller has no second request to wait for.
-        let is_concurrent = self.recipients.len() > 1;
-        let max_interval_ms = if is_concurrent { request.timeout_ms / TIMEOUT_PER_INTERVAL } else { 0 };
-        handle.limit_write_interval(Duration::from_millis(max_interval_ms.into()));
         // A closed queue reports its own disconnect. A full one means that the node has stopped reading.
-        if handle.sender.send_message(request) == Err(SendError::Full) {
+        if handle.send_request(now.monotonic, request, self.recipients.len() > 1) == Err(SendError::Full) {
             self.connections.remove(&connection);
-            self.core.handle_disconnect(read_clocks(), connection, Disconnect::Lost);
+            self.core.handle_disconnect(now, connection, Disconnect::Lost);
         }
     }
 }

@@ -13,6 +13,7 @@ mod effects;
 mod listing;
 mod object_model;
 mod options;
+mod request_pacing;
 mod routing;
 mod tasks;
 mod timer_wheel;

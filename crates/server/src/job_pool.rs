@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use crossbeam_channel::Sender;
 use zonemeta_node::{Input, Job};
 use zonemeta_storage::Engine;
 
 use crate::host::Host;
 use crate::process::spawn_thread;
 use crate::read_monitor::ReadMonitor;
+use crate::work_queue::WorkQueue;
 
 /// The jobs of a batch share one wakeup in each direction, and run one after another. A larger batch would
 /// leave the disk's queue short when reads miss the page cache.
@@ -16,7 +16,7 @@ const MAX_BATCH_JOB_COUNT: usize = 16;
 
 /// The queue needs no bound of its own, because each worker bounds its outstanding jobs.
 #[derive(Clone)]
-pub(crate) struct JobPool(Sender<(usize, Vec<Job>)>);
+pub(crate) struct JobPool(Arc<WorkQueue<(usize, Vec<Job>)>>);
 
 impl JobPool {
     pub fn start(
@@ -25,10 +25,10 @@ impl JobPool {
         host: &Arc<Host>,
         engine: &Arc<dyn Engine>,
     ) -> anyhow::Result<JobPool> {
-        let (sender, receiver) = crossbeam_channel::unbounded::<(usize, Vec<Job>)>();
+        let pool = JobPool(Arc::new(WorkQueue::new()));
         let name = if is_foreground { "read" } else { "background" };
         for thread_index in 0..thread_count {
-            let (receiver, host, engine) = (receiver.clone(), host.clone(), engine.clone());
+            let (queue, host, engine) = (pool.0.clone(), host.clone(), engine.clone());
             spawn_thread(format!("{name}-{thread_index}"), move || {
                 if !is_foreground {
                     zonemeta_engine::lower_thread_priority();
@@ -38,22 +38,22 @@ impl JobPool {
                     true => monitor.time_read(&host.environment.scheduler, || job.run(&*engine)),
                     false => job.run(&*engine),
                 };
-                for (worker_index, jobs) in receiver {
+                loop {
+                    let (worker_index, jobs) = queue.take_item();
                     let completions: Vec<_> =
                         jobs.into_iter().map(&mut run_job).map(Input::Completion).collect();
                     host.inboxes[worker_index].push_completions(completions);
                 }
-                Ok(())
             })?;
         }
-        Ok(JobPool(sender))
+        Ok(pool)
     }
 
     pub fn submit_jobs(&self, worker_index: usize, jobs: impl IntoIterator<Item = Job>) {
         let mut jobs = jobs.into_iter().peekable();
         while jobs.peek().is_some() {
             let batch = jobs.by_ref().take(MAX_BATCH_JOB_COUNT).collect();
-            self.0.send((worker_index, batch)).expect("pool threads never exit");
+            self.0.push_item((worker_index, batch));
         }
     }
 }

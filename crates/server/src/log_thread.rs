@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use bytes::Bytes;
-use crossbeam_channel::Receiver;
 use zonemeta_node::{Input, LogWriter};
 use zonemeta_storage::StorageResult;
 
 use crate::host::Host;
 use crate::termination::Terminator;
+use crate::work_queue::WorkQueue;
 
 /// The queue of these needs no bound of its own, because each worker bounds its unsynced bytes.
 pub(crate) enum LogCommand {
@@ -27,15 +27,13 @@ struct Group {
 
 pub(crate) fn run_log(
     mut log: LogWriter,
-    commands: &Receiver<LogCommand>,
+    commands: &WorkQueue<LogCommand>,
     host: &Host,
     terminator: &Terminator,
-) {
-    for first_command in commands {
+) -> ! {
+    loop {
         let mut group = Group::default();
-        std::iter::once(first_command)
-            .chain(commands.try_iter())
-            .for_each(|command| group.add_command(command));
+        commands.take_items().into_iter().for_each(|command| group.add_command(command));
         terminator.park_if_stopping();
         if let Err(error) = group.commit(&mut log, host) {
             terminator.handle_storage_error(error);

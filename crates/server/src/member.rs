@@ -17,6 +17,7 @@ use crate::liveness_thread::run_liveness;
 use crate::log_thread::run_log;
 use crate::process::{build_runtime, spawn_thread};
 use crate::termination::Terminator;
+use crate::work_queue::WorkQueue;
 use crate::worker_thread::{WorkerDriver, WorkerServices};
 
 /// The number of concurrent disk reads per worker.
@@ -47,12 +48,9 @@ pub(crate) fn run_member(
     let host = Arc::new(Host::new(environment.clone(), Some(cluster_id), worker_count));
     let terminator = Arc::new(Terminator::new(disk));
 
-    let (log_sender, commands) = crossbeam_channel::unbounded();
-    let (log_host, log_terminator) = (host.clone(), terminator.clone());
-    spawn_thread("log".into(), move || {
-        run_log(log, &commands, &log_host, &log_terminator);
-        Ok(())
-    })?;
+    let log_queue = Arc::new(WorkQueue::new());
+    let (commands, log_host, log_terminator) = (log_queue.clone(), host.clone(), terminator.clone());
+    spawn_thread("log".into(), move || run_log(log, &commands, &log_host, &log_terminator))?;
 
     let (report_sender, reports) = crossbeam_channel::bounded(QUEUED_REPORTS_PER_WORKER * worker_count);
     let socket = HeartbeatSocket::new(sockets.heartbeat_socket, sockets.heartbeat_codec, environment)?;
@@ -71,7 +69,7 @@ pub(crate) fn run_member(
         )?,
         host: host.clone(),
         terminator,
-        log: log_sender,
+        log: log_queue,
         reports: report_sender,
         client,
     };

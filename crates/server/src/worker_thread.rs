@@ -21,6 +21,7 @@ use crate::load_control::LoadMeter;
 use crate::log_thread::LogCommand;
 use crate::peer_connections::PeerConnections;
 use crate::termination::Terminator;
+use crate::work_queue::WorkQueue;
 
 /// The clocks are read once for this many inputs.
 const INPUTS_PER_CLOCK_READ: usize = 32;
@@ -30,7 +31,7 @@ const INPUTS_PER_CLOCK_READ: usize = 32;
 pub(crate) struct WorkerServices {
     pub host: Arc<Host>,
     pub terminator: Arc<Terminator>,
-    pub log: Sender<LogCommand>,
+    pub log: Arc<WorkQueue<LogCommand>>,
     pub reports: Sender<WorkerReport>,
     pub read_pool: JobPool,
     pub background_pool: JobPool,
@@ -121,7 +122,7 @@ impl WorkerDriver {
 
     fn dispatch_effect(&mut self, effect: Effect) {
         let (services, worker_index) = (&self.services, self.worker_index);
-        let send_to_log = |command| services.log.send(command).expect("the log thread never exits");
+        let send_to_log = |command| services.log.push_item(command);
         match effect {
             Effect::Respond { connection, response } => {
                 let response = Response { request_interval_ms: self.request_interval_ms, ..response };
