@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use zonemeta_protocol::ShardVerification;
 use zonemeta_testbed::{Action, Fault, NodeStatistics};
 
-use crate::run::PlacementSample;
+use crate::run::{PlacementSample, ResizeReport};
 use crate::share::Share;
 use crate::statistics::{ResultCounts, SecondRow, Window, format_latency};
 use crate::target::TargetReport;
@@ -62,6 +62,8 @@ pub struct Report {
     pub node_seconds: Vec<Vec<NodeStatistics>>,
     #[serde(skip_deserializing)]
     pub faults: Vec<FaultReport>,
+    #[serde(skip_deserializing)]
+    pub resizes: Vec<ResizeReport>,
     #[serde(skip_deserializing)]
     pub seconds: Vec<SecondRow>,
     #[serde(skip_deserializing)]
@@ -259,6 +261,7 @@ impl Report {
             println!("warning: {} shards have no probe key", self.unprobed_shard_count);
         }
         print_entries("fault", &self.faults);
+        print_entries("resize", &self.resizes);
         print_entries("target miss", &self.target.misses);
         println!("target {}", if self.target.is_met { "met" } else { "not met" });
     }

@@ -146,6 +146,7 @@ fn summarize_placement(
         status.move_count += usize::from(shard.pending_move.is_some());
         status.extra_copy_count += usize::from(shard.extra_copy.is_some());
         let load = load.copied().unwrap_or_default();
+        status.complete_extra_copy_count += usize::from(load.is_extra_copy_complete);
         for index in shard.iter_replica_nodes().filter_map(find_index) {
             nodes[index].replica_count += 1;
             nodes[index].size_bytes = nodes[index].size_bytes.saturating_add(load.size_bytes);

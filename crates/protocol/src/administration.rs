@@ -51,6 +51,7 @@ pub enum SplitProgress {
 /// Settings of the whole cluster. In a change, `None` keeps the current value. In a status, only
 /// `max_repair_mib_s` can be `None`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct ClusterSettings {
     pub node_repair_delay_s: Option<u64>,
     pub zone_repair_delay_s: Option<u64>,
@@ -138,6 +139,8 @@ pub struct PlacementStatus {
     pub under_replicated_count: usize,
     pub move_count: usize,
     pub extra_copy_count: usize,
+    /// The extra copies that have received their snapshot.
+    pub complete_extra_copy_count: usize,
     /// The planner's latest changes; in a dry run, its first changes after the requested one.
     pub planned_changes: Vec<PlannedChange>,
     /// What keeps nodes from being drained or decommissioned.

@@ -6,16 +6,22 @@ use toml::toml;
 use crate::node::NodeDescription;
 use crate::settings::Environment;
 
-pub(crate) fn write_configs(nodes: &[NodeDescription], environment: &Environment) -> Result<()> {
-    let members: Vec<_> = nodes.iter().map(describe_member).collect();
-    for node in nodes {
+/// A node after the first `initial_count` lists those and itself.
+pub(crate) fn write_configs(
+    nodes: &[NodeDescription],
+    initial_count: usize,
+    environment: &Environment,
+) -> Result<()> {
+    for (index, node) in nodes.iter().enumerate() {
+        let spare_node = (index >= initial_count).then_some(node);
+        let members: Vec<_> = nodes[..initial_count].iter().chain(spare_node).map(describe_member).collect();
         let data_directory = toml::Value::try_from(&node.data_directory)
             .with_context(|| format!("data_directory={:?} is not UTF-8", node.data_directory))?;
         let config = toml! {
             id = (node.id)
             data_directory = data_directory
             http_address = (node.http_address.to_string())
-            nodes = (members.clone())
+            nodes = members
 
             [testing]
             zone_rtt_ms = (environment.zone_rtt_ms)

@@ -20,6 +20,8 @@ pub struct TestbedSettings {
     /// The `zonemeta` binary, run as `program node --config FILE`.
     pub program: PathBuf,
     pub node_count: usize,
+    /// The last this many of the `node_count` nodes are no initial members, and start only on request.
+    pub spare_node_count: usize,
     pub cores_per_node: usize,
     /// Every node uses this port, and the next one for HTTP, on its own address. Default: 7400.
     pub base_port: Option<u16>,
@@ -35,7 +37,17 @@ impl TestbedSettings {
         check_range("cores_per_node", Some(self.cores_per_node as f64), 1.0..=1024.0)?;
         check_range("base_port", self.base_port.map(f64::from), 1024.0..=65534.0)?;
         self.environment.validate()?;
-        validate_faults(&self.faults, self.node_count)
+        validate_faults(&self.faults, self.node_count)?;
+        let spare_node_count = self.spare_node_count;
+        ensure!(
+            spare_node_count == 0 || self.faults.is_empty(),
+            "spare_node_count={spare_node_count} allows no faults"
+        );
+        check_range(
+            "spare_node_count",
+            Some(spare_node_count as f64),
+            0.0..=(self.node_count - ZONE_COUNT) as f64,
+        )
     }
 }
 

@@ -35,8 +35,9 @@ impl Testbed {
         let mut setup = Setup { namespaces, settings: &settings, unenforced: Vec::new() };
         let (cluster, generator_cores) = setup.create_cluster()?;
         let nodes: Vec<_> = cluster.nodes.iter().map(|node| node.description.clone()).collect();
-        write_configs(&nodes, &settings.environment)?;
-        cluster.nodes.iter().try_for_each(Node::start_process)?;
+        let initial_count = settings.node_count - settings.spare_node_count;
+        write_configs(&nodes, initial_count, &settings.environment)?;
+        cluster.nodes[..initial_count].iter().try_for_each(Node::start_process)?;
         Ok(Self {
             cluster: Arc::new(cluster),
             nodes,
@@ -50,6 +51,16 @@ impl Testbed {
 
     pub fn get_nodes(&self) -> &[NodeDescription] {
         &self.nodes
+    }
+
+    /// Call once per spare node. `index` is into [`Self::get_nodes`].
+    pub fn start_spare_node(&self, index: usize) -> Result<()> {
+        self.cluster.nodes[index].start_process()
+    }
+
+    /// Kills a node that has left the cluster.
+    pub fn stop_node(&self, index: usize) {
+        self.cluster.nodes[index].supervisor.kill_process();
     }
 
     /// Returns the cores that no node uses, or all cores if `cores_per_node` is unenforced.

@@ -34,9 +34,13 @@ fn sum_counts(counts: &BTreeMap<(usize, usize), Counts>) -> Counts {
 }
 
 impl<'a> ElectionCounter<'a> {
-    pub async fn start(testbed: &'a Testbed, faults: &'a [Fault]) -> Result<ElectionCounter<'a>> {
+    pub async fn start(
+        testbed: &'a Testbed,
+        initial_node_count: usize,
+        faults: &'a [Fault],
+    ) -> Result<ElectionCounter<'a>> {
         let mut counts = BTreeMap::new();
-        for (node_index, node) in testbed.get_nodes().iter().enumerate() {
+        for (node_index, node) in testbed.get_nodes()[..initial_node_count].iter().enumerate() {
             let count = fetch_counts(node.http_address, FIRST_SCRAPE_TIMEOUT).await;
             counts
                 .insert((node_index, 0), count.with_context(|| format!("GET /metrics of node {}", node.id))?);

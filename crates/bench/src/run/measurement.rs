@@ -3,13 +3,14 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use zonemeta_client::{Options, RetryPolicy};
 use zonemeta_testbed::{DiskStatistics, Fault, FaultEvent, NodeStatistics};
 
 use super::Run;
 use super::monitor::{Monitor, Usage};
 use super::placement::PlacementObserver;
+use super::resizing::execute_resizes;
 use crate::generator::load::{LoadContext, LoadSummary, Measurements, execute_schedule};
 use crate::generator::probes::{ProbeTargets, send_probes};
 use crate::generator::{WorkerState, join_thread, run_parallel_phase};
@@ -52,7 +53,7 @@ impl Run<'_> {
             probe_targets: &probe_targets,
             initial_shard_count,
         };
-        let (summaries, probe_log, (usage, placement)) = std::thread::scope(|scope| {
+        let (summaries, probe_log, (usage, placement, resizes)) = std::thread::scope(|scope| {
             let load = scope.spawn(|| {
                 let phase = async |worker: &mut WorkerState| {
                     // A kernel may pack threads that sleep often onto one core, which delays the schedule.
@@ -70,7 +71,8 @@ impl Run<'_> {
             let observations = self.cluster.runtime.block_on(async {
                 tokio::join!(
                     monitor.observe_schedule(&context),
-                    observer.observe_shards(origin, workload.duration_s)
+                    observer.observe_shards(origin, workload.duration_s),
+                    execute_resizes(self.cluster, self.plan, origin)
                 )
             });
             (join_thread(load), join_thread(probes), observations)
@@ -84,6 +86,7 @@ impl Run<'_> {
                 build_fault_reports(&workload.faults, &testbed.get_fault_events(), origin, &probe_log);
         }
         report.placement = placement;
+        report.resizes = resizes.context("a resize failed")?;
         report.probed_shard_count = self.probe_keys.current.len();
         report.unprobed_shard_count = self.probe_keys.unprobed_shard_count;
         let statistics = measurements.into_inner().expect("no worker panicked").statistics;

@@ -7,6 +7,7 @@ mod measurement;
 mod monitor;
 mod placement;
 mod preparation;
+mod resizing;
 mod verification;
 
 use std::path::Path;
@@ -20,6 +21,7 @@ use zonemeta_transport::TlsFiles;
 
 use self::cluster::Cluster;
 pub use self::placement::PlacementSample;
+pub use self::resizing::ResizeReport;
 use crate::arguments::{ClusterArguments, LoadArguments, RunPlan};
 use crate::dataset::{GroupDataset, build_datasets};
 use crate::generator::{HistorySettings, Worker, create_workers, join_thread};
@@ -59,9 +61,11 @@ pub fn run_on_testbed(
         program.display()
     );
     let mut report = start_report(plan)?;
+    let spare_node_count = plan.workload.count_added_nodes(plan.node_count);
     let settings = TestbedSettings {
         program,
-        node_count: plan.node_count,
+        node_count: plan.node_count + spare_node_count,
+        spare_node_count,
         cores_per_node: arguments.cores_per_node.into(),
         base_port: arguments.base_port,
         output_directory: plan.output_directory.clone(),
@@ -78,7 +82,8 @@ pub fn run_on_testbed(
     std::thread::scope(|scope| {
         join_thread(scope.spawn(|| {
             zonemeta_testbed::set_thread_affinity(testbed.get_generator_cores())?;
-            let endpoints = testbed.get_nodes().iter().map(|node| node.address.to_string()).collect();
+            let endpoints =
+                testbed.get_nodes()[..plan.node_count].iter().map(|node| node.address.to_string()).collect();
             let mut config = ClientConfig::new(endpoints);
             config.zone_round_trip = Duration::from_secs_f64(plan.workload.environment.zone_rtt_ms / 1000.0);
             execute_plan(plan, &Cluster::new(config, Some(&testbed))?, &mut report)
@@ -107,6 +112,8 @@ pub fn run_on_existing_cluster(arguments: &LoadArguments) -> Result<Report> {
         ("environment.disk_iops", environment.disk_iops.is_some()),
         ("environment.memory_mib", environment.memory_mib.is_some()),
         ("faults", !plan.workload.faults.is_empty()),
+        ("resizes", !plan.workload.resizes.is_empty()),
+        ("cluster", plan.workload.cluster.is_some()),
     ];
     report.unenforced.extend(fields.iter().filter(|(_, is_set)| *is_set).map(|(field, _)| field.to_string()));
     execute_plan(&plan, &Cluster::new(config, None)?, &mut report)?;

@@ -39,8 +39,9 @@ pub struct Monitor<'a> {
 
 impl<'a> Monitor<'a> {
     pub fn new(cluster: &'a Cluster<'a>, plan: &'a RunPlan) -> Result<Monitor<'a>> {
-        let start_counter =
-            |testbed| cluster.runtime.block_on(ElectionCounter::start(testbed, &plan.workload.faults));
+        let start_counter = |testbed| {
+            cluster.runtime.block_on(ElectionCounter::start(testbed, plan.node_count, &plan.workload.faults))
+        };
         let elections = cluster.testbed.map(start_counter).transpose()?;
         Ok(Monitor { cluster, plan, elections, printed_event_count: 0, printed_exit_count: 0 })
     }

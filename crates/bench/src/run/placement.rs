@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep_until;
-use zonemeta_protocol::{ClusterStatus, NodeId};
+use zonemeta_protocol::{ClusterStatus, NodeId, PlacementStatus};
 
 use super::cluster::Cluster;
 use crate::generator::probes::ProbeTargets;
@@ -21,36 +21,42 @@ const MIN_INTERVAL: Duration = Duration::from_secs(1);
 pub struct PlacementSample {
     pub time_s: f64,
     pub shard_count: usize,
-    pub leaderless_shard_count: usize,
-    /// Shards with fewer than three replicas, learners included, on nodes that answered.
-    pub underreplicated_shard_count: usize,
-    pub learner_count: usize,
     /// By node, for the nodes that answered.
     pub leader_counts: BTreeMap<NodeId, usize>,
+    /// `None` if the controller did not answer.
+    pub controller: Option<ControllerSample>,
+}
+
+/// What the leaders had reported to the controller.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ControllerSample {
+    pub under_replicated_count: usize,
+    pub move_count: usize,
+    pub complete_extra_copy_count: usize,
+    pub extra_copy_count: usize,
+    /// By node: the lookups and writes per second of the shards that it leads.
+    pub request_rates: BTreeMap<NodeId, u64>,
 }
 
 impl PlacementSample {
-    fn new(time_s: f64, status: &ClusterStatus) -> PlacementSample {
+    fn new(time_s: f64, status: &ClusterStatus, placement: Option<PlacementStatus>) -> PlacementSample {
         let live_nodes = status.nodes.iter().filter(|node| node.is_live);
-        let mut sample = PlacementSample {
-            time_s,
-            shard_count: status.shards.len(),
-            leaderless_shard_count: 0,
-            underreplicated_shard_count: 0,
-            learner_count: 0,
-            leader_counts: live_nodes.map(|node| (node.id, 0)).collect(),
-        };
-        for shard in &status.shards {
-            match shard.leader {
-                Some(leader) => *sample.leader_counts.entry(leader).or_default() += 1,
-                None => sample.leaderless_shard_count += 1,
-            }
-            let replicas = shard.voters.iter().chain(&shard.learners);
-            let copy_count = replicas.filter(|node_id| sample.leader_counts.contains_key(node_id)).count();
-            sample.underreplicated_shard_count += usize::from(copy_count < crate::workload::ZONE_COUNT);
-            sample.learner_count += shard.learners.len();
+        let mut leader_counts: BTreeMap<_, _> = live_nodes.map(|node| (node.id, 0)).collect();
+        for leader in status.shards.iter().filter_map(|shard| shard.leader) {
+            *leader_counts.entry(leader).or_default() += 1;
         }
-        sample
+        let controller = placement.map(|placement| ControllerSample {
+            under_replicated_count: placement.under_replicated_count,
+            move_count: placement.move_count,
+            complete_extra_copy_count: placement.complete_extra_copy_count,
+            extra_copy_count: placement.extra_copy_count,
+            request_rates: placement
+                .nodes
+                .iter()
+                .map(|node| (node.id, node.read_rate + node.write_rate))
+                .collect(),
+        });
+        PlacementSample { time_s, shard_count: status.shards.len(), leader_counts, controller }
     }
 }
 
@@ -75,7 +81,8 @@ impl PlacementObserver<'_> {
             if self.share.process_index == 0
                 && let Ok(status) = self.cluster.fetch_status().await
             {
-                samples.push(PlacementSample::new(time_s, &status));
+                let placement = self.cluster.client.get_placement(None).await.ok();
+                samples.push(PlacementSample::new(time_s, &status, placement));
             }
             if let Ok(map) = self.cluster.fetch_map().await {
                 self.probe_keys.follow_map(&map);

@@ -4,11 +4,11 @@ use std::time::Instant;
 
 use anyhow::Result;
 use rand::Rng;
-use zonemeta_protocol::{Condition, Operation};
+use zonemeta_protocol::{ClusterChange, Condition, Operation, PlacementRequest};
 
 use super::Run;
 use crate::dataset::{derive_random, derive_seed, generate_content, iter_worker_objects};
-use crate::generator::session::execute_operations;
+use crate::generator::session::{UNTIMED_OPTIONS, execute_operations};
 use crate::generator::{WorkerState, WriteBuilder, run_parallel_phase};
 use crate::probe_keys::ProbeKey;
 
@@ -17,6 +17,10 @@ const MAX_WARM_BUCKET_COUNT: usize = 256;
 
 impl Run<'_> {
     pub(super) fn prepare_cluster(&mut self) -> Result<()> {
+        if let Some(settings) = self.plan.workload.cluster.filter(|_| self.cluster.testbed.is_some()) {
+            let change = PlacementRequest::ChangeCluster(ClusterChange::Configure(settings));
+            self.cluster.runtime.block_on(self.cluster.call_controller(change.into(), UNTIMED_OPTIONS))?;
+        }
         self.prepare_buckets()?;
         self.preload_objects()?;
         self.warm_clients()

@@ -8,6 +8,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use zonemeta_protocol::ClusterSettings;
 use zonemeta_testbed::{Environment, Fault};
 
 pub const ZONE_COUNT: usize = 3;
@@ -27,6 +28,9 @@ pub struct Workload {
     pub phases: Vec<Phase>,
     #[serde(default)]
     pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub resizes: Vec<Resize>,
+    pub cluster: Option<ClusterSettings>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -118,6 +122,20 @@ pub struct Phase {
     pub group: Option<String>,
 }
 
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Resize {
+    pub at_s: f64,
+    pub scale: f64,
+}
+
+impl Resize {
+    /// Returns the number of nodes after the resize.
+    pub fn count_nodes(&self, initial_node_count: usize) -> usize {
+        scale_quantity(self.scale, initial_node_count / ZONE_COUNT) as usize * ZONE_COUNT
+    }
+}
+
 /// Multiplies a per-node quantity by `node_count` and rounds up.
 pub fn scale_quantity(per_node: f64, node_count: usize) -> u64 {
     // The tolerance keeps 0.1 × 30, which is 3.0000000000000004 in binary, at 3.
@@ -147,6 +165,15 @@ impl Workload {
             .filter(|phase| phase.group.as_ref().is_none_or(|name| *name == group.name))
             .map(|phase| phase.multiplier)
             .product()
+    }
+
+    /// Returns the number of nodes that the resizes add. A decommissioned node is not used again.
+    pub fn count_added_nodes(&self, node_count: usize) -> usize {
+        let counts: Vec<_> = [node_count]
+            .into_iter()
+            .chain(self.resizes.iter().map(|resize| resize.count_nodes(node_count)))
+            .collect();
+        counts.array_windows().map(|[before, after]| after.saturating_sub(*before)).sum()
     }
 
     /// Returns the number of whole or partial seconds in the schedule.

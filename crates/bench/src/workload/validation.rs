@@ -54,11 +54,27 @@ impl Workload {
         for (index, fault) in self.faults.iter().enumerate() {
             validate_bounds(&format!("faults[{index}].at_s"), fault.at_s, 0.0, self.duration_s)?;
         }
+        self.cluster.map(|settings| settings.validate()).transpose().context("cluster")?;
+        self.validate_resizes()?;
         if self.faults.is_empty() {
             // The testbed's limit on the node count does not apply to an existing cluster.
             return Ok(());
         }
         zonemeta_testbed::validate_faults(&self.faults, node_count)
+    }
+
+    fn validate_resizes(&self) -> Result<()> {
+        ensure!(
+            self.resizes.is_empty() || self.faults.is_empty(),
+            "there are resizes and faults; expected only one kind"
+        );
+        let mut previous_s = 0.0;
+        for (index, resize) in self.resizes.iter().enumerate() {
+            validate_bounds(&format!("resizes[{index}].at_s"), resize.at_s, previous_s, self.duration_s)?;
+            validate_bounds(&format!("resizes[{index}].scale"), resize.scale, 0.001, 100.0)?;
+            previous_s = resize.at_s;
+        }
+        Ok(())
     }
 
     fn validate_groups(&self, node_count: usize) -> Result<()> {

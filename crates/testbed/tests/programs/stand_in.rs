@@ -28,6 +28,7 @@ fn main() -> Result<()> {
 
 fn run_host(output_directory: &str, disk_iops: &str) -> Result<()> {
     let settings = TestbedSettings {
+        spare_node_count: 0,
         program: env::current_exe()?,
         node_count: 3,
         cores_per_node: 1,
