@@ -3,6 +3,8 @@
 //! It is postcard, which is positional: a change to a serialized type needs a new format version,
 //! except for an enum variant appended at the end.
 
+use std::convert::Infallible;
+
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,7 +22,36 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Appends the encoding of `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::to_extend(value, buffer).expect("encoding into a Vec cannot fail");
+    postcard::serialize_with_flavor(value, Appender(buffer)).expect("encoding into a Vec cannot fail");
+}
+
+/// Copies slices with `memcpy`, where `postcard::to_extend` iterates over their bytes.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+    type PushError = Infallible;
+    type FinalizeError = Infallible;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> Result<(), Infallible> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> Result<(), Infallible> {
+        match bytes {
+            // Most integers take one byte.
+            &[byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> Result<(), Infallible> {
+        Ok(())
+    }
 }
 
 /// Decodes one value that fills all of `bytes`.

@@ -3,32 +3,43 @@
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
+use slotmap::{DefaultKey, SlotMap};
 use zonemeta_protocol::{BucketId, Flow, ShardId};
 
 /// The cost that a bucket may use per turn.
 const QUANTUM: isize = 8;
 
-struct ShardQueue<T> {
+/// One flow's items, as a linked list. Most flows hold one or two, so a buffer for each would be allocated
+/// for nearly every item.
+struct ShardQueue {
     shard_id: ShardId,
-    /// Not empty.
-    items: VecDeque<T>,
+    first: DefaultKey,
+    last: DefaultKey,
+    /// Positive.
+    item_count: usize,
 }
 
-struct BucketQueue<T> {
+struct BucketQueue {
     deficit: isize,
     /// Not empty. In order of service.
-    shards: VecDeque<ShardQueue<T>>,
+    shards: VecDeque<ShardQueue>,
+}
+
+struct Link<T> {
+    item: T,
+    next: Option<DefaultKey>,
 }
 
 pub(super) struct FairQueue<T> {
-    buckets: FxHashMap<BucketId, BucketQueue<T>>,
+    links: SlotMap<DefaultKey, Link<T>>,
+    buckets: FxHashMap<BucketId, BucketQueue>,
     /// The keys of `buckets`, in order of service.
     order: VecDeque<BucketId>,
 }
 
 impl<T> FairQueue<T> {
     pub fn new() -> FairQueue<T> {
-        FairQueue { buckets: FxHashMap::default(), order: VecDeque::new() }
+        FairQueue { links: SlotMap::new(), buckets: FxHashMap::default(), order: VecDeque::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -40,9 +51,13 @@ impl<T> FairQueue<T> {
             self.order.push_back(bucket_id);
             BucketQueue { deficit: QUANTUM, shards: VecDeque::new() }
         });
+        let key = self.links.insert(Link { item, next: None });
         match bucket.shards.iter_mut().find(|shard| shard.shard_id == shard_id) {
-            Some(shard) => shard.items.push_back(item),
-            None => bucket.shards.push_back(ShardQueue { shard_id, items: [item].into() }),
+            Some(shard) => {
+                self.links[std::mem::replace(&mut shard.last, key)].next = Some(key);
+                shard.item_count += 1;
+            }
+            None => bucket.shards.push_back(ShardQueue { shard_id, first: key, last: key, item_count: 1 }),
         }
     }
 
@@ -57,12 +72,12 @@ impl<T> FairQueue<T> {
             bucket.deficit += QUANTUM;
             self.order.rotate_left(1);
         };
-        let mut shard = bucket.shards.pop_front().expect("a queued bucket has a shard");
-        let item = shard.items.pop_front().expect("a queued shard has an item");
+        let shard = bucket.shards.pop_front().expect("a queued bucket has a shard");
+        let Link { item, next } = self.links.remove(shard.first).expect("a queued shard has an item");
         let cost = get_cost(&item);
         bucket.deficit -= cost as isize;
-        if !shard.items.is_empty() {
-            bucket.shards.push_back(shard);
+        if let Some(first) = next {
+            bucket.shards.push_back(ShardQueue { first, item_count: shard.item_count - 1, ..shard });
         } else if bucket.shards.is_empty() {
             self.buckets.remove(&bucket_id);
             self.order.pop_front();
@@ -70,13 +85,12 @@ impl<T> FairQueue<T> {
         Some((item, cost))
     }
 
-    /// Iterates over the flows that have items.
-    pub fn iter_flows(&self) -> impl Iterator<Item = (Flow, &VecDeque<T>)> {
-        self.buckets.iter().flat_map(|(&bucket_id, bucket)| {
-            bucket
-                .shards
-                .iter()
-                .map(move |shard| (Flow { shard_id: shard.shard_id, bucket_id }, &shard.items))
+    /// Iterates over the flows that have items, each with its oldest item and its item count.
+    pub fn iter_flows(&self) -> impl Iterator<Item = (Flow, &T, usize)> {
+        self.buckets.iter().flat_map(move |(&bucket_id, bucket)| {
+            bucket.shards.iter().map(move |shard| {
+                (Flow { shard_id: shard.shard_id, bucket_id }, &self.links[shard.first].item, shard.item_count)
+            })
         })
     }
 }

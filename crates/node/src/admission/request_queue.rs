@@ -110,10 +110,10 @@ impl RequestQueue {
     pub fn finish_round(&mut self, Now { monotonic: now, wall_ms }: Now) {
         self.used_cost = 0;
         let served_ratio = self.update_served_ratio();
-        for (flow, requests) in self.requests.iter_flows() {
-            if now - requests[0].received_at > OVERLOAD_DELAY || self.limited_flows.contains_key(&flow) {
+        for (flow, oldest, queued_count) in self.requests.iter_flows() {
+            if now - oldest.received_at > OVERLOAD_DELAY || self.limited_flows.contains_key(&flow) {
                 let limited = self.limited_flows.entry(flow).or_default();
-                (limited.queued_count, limited.limited_until) = (requests.len(), now + LIMIT_HOLD_TIME);
+                (limited.queued_count, limited.limited_until) = (queued_count, now + LIMIT_HOLD_TIME);
             }
         }
         self.limited_flows.retain(|_, limited| now < limited.limited_until);
