@@ -1,13 +1,17 @@
-//! The row cache of lookups and the block cache of scans. Entries belong to an immutable table, so writes
+//! The row cache of lookups and the block cache of scans. An entry is valid for one immutable table, so writes
 //! invalidate nothing.
+
+use std::convert::Infallible;
 
 use bytes::Bytes;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use rustc_hash::FxBuildHasher;
 
+use crate::shared_slice::SharedSlice;
+
 /// The slot, hash bucket, reference count and allocator rounding of an entry.
-const ENTRY_OVERHEAD_BYTES: u64 = 160;
+const ENTRY_OVERHEAD_BYTES: u64 = 112;
 /// A shard grows its hash table under its lock, so shards stay small enough for that to be brief.
 const SHARD_BYTES: usize = 8 << 20;
 const MAX_SHARD_COUNT: usize = 1024;
@@ -15,23 +19,46 @@ const MAX_SHARD_COUNT: usize = 1024;
 #[derive(Clone)]
 struct SizeWeighter;
 
-/// The key is a table ID, and a block index or a key hash.
-type ByteCache = Cache<(u64, u64), Bytes, SizeWeighter, FxBuildHasher>;
+/// Covers a typical row, or the key list of a typical block.
+const PREFETCHED_BYTES: usize = 512;
 
-impl Weighter<(u64, u64), Bytes> for SizeWeighter {
-    fn weight(&self, _: &(u64, u64), contents: &Bytes) -> u64 {
-        contents.len() as u64 + ENTRY_OVERHEAD_BYTES
+/// The key and the value of a row.
+#[derive(Clone)]
+struct CachedRow {
+    table_id: u64,
+    key_length: usize,
+    contents: SharedSlice,
+}
+
+type SizedCache<K, V> = Cache<K, V, SizeWeighter, FxBuildHasher>;
+
+impl Weighter<u64, CachedRow> for SizeWeighter {
+    fn weight(&self, _: &u64, row: &CachedRow) -> u64 {
+        row.contents.len() as u64 + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+impl Weighter<(u64, usize), SharedSlice> for SizeWeighter {
+    fn weight(&self, _: &(u64, usize), block: &SharedSlice) -> u64 {
+        block.len() as u64 + ENTRY_OVERHEAD_BYTES
     }
 }
 
 pub struct Caches {
-    /// Each entry is the key's length (`u32`), the key and the value.
-    rows: ByteCache,
-    blocks: ByteCache,
+    /// By key hash, so a row from a newer table replaces its predecessor.
+    rows: SizedCache<u64, CachedRow>,
+    /// By table ID and block index.
+    blocks: SizedCache<(u64, usize), SharedSlice>,
     capacity_bytes: usize,
 }
 
-fn create_cache(capacity_bytes: usize, entry_bytes: usize) -> ByteCache {
+fn create_cache<K: Eq + std::hash::Hash, V: Clone>(
+    capacity_bytes: usize,
+    entry_bytes: usize,
+) -> SizedCache<K, V>
+where
+    SizeWeighter: Weighter<K, V>,
+{
     let options = OptionsBuilder::new()
         .shards((capacity_bytes / SHARD_BYTES).clamp(1, MAX_SHARD_COUNT))
         .estimated_items_capacity(capacity_bytes / entry_bytes + 1)
@@ -60,28 +87,33 @@ impl Caches {
         self.blocks.set_capacity(block_bytes as u64);
     }
 
-    pub fn get_row(&self, table_id: u64, hash: u64, key: &[u8]) -> Option<Bytes> {
-        let mut row = self.rows.get(&(table_id, hash))?;
-        crate::prefetch_bytes(&row[..row.len().min(512)]);
-        let (key_length, remainder) = row.split_first_chunk()?;
-        (remainder[..u32::from_ne_bytes(*key_length) as usize] == *key).then_some(())?;
-        bytes::Buf::advance(&mut row, size_of::<u32>() + key.len());
-        Some(row)
+    #[inline]
+    pub fn get_value(&self, table_id: u64, hash: u64, key: &[u8]) -> Option<Bytes> {
+        let row = self.rows.get(&hash).filter(|row| row.table_id == table_id)?;
+        row.contents.prefetch(PREFETCHED_BYTES);
+        let (cached_key, value) = row.contents.split_at(row.key_length);
+        (cached_key == key).then(|| Bytes::copy_from_slice(value))
     }
 
-    /// Returns a copy of `value`.
-    pub fn insert_row(&self, table_id: u64, hash: u64, key: &[u8], value: &[u8]) -> Bytes {
-        let row = Bytes::from([&(key.len() as u32).to_ne_bytes(), key, value].concat());
-        let value = row.slice(row.len() - value.len()..);
-        self.rows.insert((table_id, hash), row);
-        value
+    pub fn insert_row(&self, table_id: u64, hash: u64, key: &[u8], value: &[u8]) {
+        let Ok(contents) = SharedSlice::create_with(key.len() + value.len(), |contents| {
+            contents[..key.len()].copy_from_slice(key);
+            contents[key.len()..].copy_from_slice(value);
+            Ok::<_, Infallible>(())
+        });
+        self.rows.insert(hash, CachedRow { table_id, key_length: key.len(), contents });
     }
 
-    pub fn get_block(&self, table_id: u64, block_index: usize) -> Option<Bytes> {
-        self.blocks.get(&(table_id, block_index as u64))
+    pub fn get_block(&self, table_id: u64, block_index: usize) -> Option<SharedSlice> {
+        self.blocks.get(&(table_id, block_index)).inspect(|block| block.prefetch(PREFETCHED_BYTES))
     }
 
-    pub fn insert_block(&self, table_id: u64, block_index: usize, block: Bytes) {
-        self.blocks.insert((table_id, block_index as u64), block);
+    pub fn insert_block(&self, table_id: u64, block_index: usize, block: SharedSlice) {
+        self.blocks.insert((table_id, block_index), block);
+    }
+
+    /// Frees memory for reuse, which costs less than the fresh pages of a growing cache.
+    pub fn remove_blocks(&self, table_id: u64, block_count: usize) {
+        (0..block_count).for_each(|block_index| drop(self.blocks.remove(&(table_id, block_index))));
     }
 }

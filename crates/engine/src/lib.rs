@@ -13,6 +13,7 @@ mod options;
 mod pacing;
 mod reader;
 pub mod rocks;
+mod shared_slice;
 mod store;
 mod table;
 mod threads;
@@ -22,7 +23,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use zonemeta_storage::{
-    CachedRead, Engine, FileSystem, RowReader, RowVisitor, ScanEnd, StorageResult, WriteBatch,
+    CachedRead, Engine, FileSystem, RowReader, RowVisitor, ScanEnd, StorageError, StorageResult, WriteBatch,
 };
 
 use crate::keys::Bounds;
@@ -35,7 +36,7 @@ use crate::threads::{BackgroundThreads, POLL_INTERVAL};
 /// Background I/O reaches the device in chunks of this size, so that a log sync never queues behind more.
 const CHUNK_BYTES: usize = 256 << 10;
 
-/// Is called before each chunk of background work, with its size in bytes. An error ends all background work.
+/// Is called before each chunk of background work, with the size of its I/O, which may be 0. An error ends all background work.
 pub type Pace<'a> = dyn FnMut(usize) -> StorageResult<()> + 'a;
 
 /// Dropping the engine does not flush it.
@@ -101,25 +102,30 @@ impl TieredEngine {
 
     /// A lookup reads a buffer under its lock, so it needs no limit to see only whole writes.
     #[inline]
-    fn read_latest<T>(&self, read: impl FnOnce(Reader<'_>) -> T) -> T {
-        read(Reader {
-            store: &self.store,
-            version: &self.store.version.load(),
-            limit: u32::MAX,
-            is_snapshot: false,
+    fn read_latest<T>(&self, may_block: bool, read: impl FnOnce(Reader<'_>) -> T) -> T {
+        read(Reader { store: &self.store, version: &self.store.version.load(), limit: u32::MAX, may_block })
+    }
+
+    fn scan_latest(
+        &self,
+        may_block: bool,
+        start: &[u8],
+        end: &[u8],
+        visitor: &mut RowVisitor<'_>,
+    ) -> StorageResult<ScanEnd> {
+        self.read_latest(may_block, |reader| {
+            Reader { limit: reader.version.buffers[0].get_limit(), ..reader }.scan_rows(start, end, visitor)
         })
     }
 }
 
 impl RowReader for TieredEngine {
     fn get(&self, key: &[u8]) -> StorageResult<Option<Bytes>> {
-        self.read_latest(|reader| reader.read_value(key))
+        self.read_latest(true, |reader| reader.read_value(key))
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<ScanEnd> {
-        self.read_latest(|reader| {
-            Reader { limit: reader.version.buffers[0].get_limit(), ..reader }.scan_rows(start, end, visitor)
-        })
+        self.scan_latest(true, start, end, visitor)
     }
 }
 
@@ -129,7 +135,20 @@ impl Engine for TieredEngine {
     }
 
     fn get_cached(&self, key: &[u8]) -> StorageResult<CachedRead> {
-        self.read_latest(|reader| reader.find_value(key, false))
+        self.read_latest(false, |reader| reader.find_value(key))
+    }
+
+    fn scan_cached(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        visitor: &mut RowVisitor<'_>,
+    ) -> StorageResult<Option<ScanEnd>> {
+        match self.scan_latest(false, start, end, visitor) {
+            Ok(ScanEnd::Incomplete(_)) => Ok(None),
+            Err(StorageError::Io(error)) if error.kind() == std::io::ErrorKind::WouldBlock => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader> {

@@ -11,15 +11,18 @@ use crate::compaction::TombstoneSpan;
 use crate::cursor::MergeCursor;
 use crate::keys::Bounds;
 use crate::store::{Store, Version};
-use crate::table::{TableCursor, TableRead};
+use crate::table::{Access, TableCursor, TableRead};
+
+/// A scan that may not block runs on a worker, and gives up this much earlier.
+const WORKER_SKIP_DIVISOR: usize = 16;
 
 pub struct Reader<'a> {
     pub store: &'a Store,
     pub version: &'a Version,
     /// Hides the later writes to the version's first buffer.
     pub limit: u32,
-    /// Snapshots are read in bulk, which would evict the working set.
-    pub is_snapshot: bool,
+    /// Whether reads may wait for the disk.
+    pub may_block: bool,
 }
 
 impl<'a> Reader<'a> {
@@ -28,17 +31,19 @@ impl<'a> Reader<'a> {
     }
 
     #[inline]
-    pub fn find_value(&self, key: &[u8], may_block: bool) -> StorageResult<CachedRead> {
+    pub fn find_value(&self, key: &[u8]) -> StorageResult<CachedRead> {
         let Version { buffers, layout } = self.version;
         let hash = self.store.hash_key(key);
+        let runs = &layout.get_partitions()[layout.find_partition(key)].runs;
+        // The filters' cache misses overlap those of the buffers.
+        runs.iter().for_each(|run| run.table.prefetch_filter(hash));
         for (index, buffer) in buffers.iter().enumerate() {
             if let Some(value) = buffer.find_value(key, hash, self.get_buffer_limit(index)) {
                 return Ok(CachedRead::Ready(value.map(Bytes::copy_from_slice)));
             }
         }
-        let runs = &layout.get_partitions()[layout.find_partition(key)].runs;
         for run in runs.iter().filter(|run| run.table.may_contain(hash)) {
-            match run.table.find_value(key, hash, &self.store.caches, may_block)? {
+            match run.table.find_value(key, hash, &self.store.caches, self.may_block)? {
                 TableRead::Absent => {}
                 TableRead::Found(value) => return Ok(CachedRead::Ready(value)),
                 TableRead::WouldBlock => return Ok(CachedRead::WouldBlock),
@@ -48,7 +53,7 @@ impl<'a> Reader<'a> {
     }
 
     pub fn read_value(&self, key: &[u8]) -> StorageResult<Option<Bytes>> {
-        match self.find_value(key, true)? {
+        match self.find_value(key)? {
             CachedRead::Ready(value) => Ok(value),
             CachedRead::WouldBlock => unreachable!("a lookup that may block always ends"),
         }
@@ -63,10 +68,10 @@ impl<'a> Reader<'a> {
             merge.add_source(cursor, bounds.start, &deleted_ranges)?;
             deleted_ranges.extend(own_ranges);
         }
-        let caches = (!self.is_snapshot).then_some(&self.store.caches);
+        let access = Access::Scan { caches: &self.store.caches, may_block: self.may_block };
         for run in &self.version.layout.get_partitions()[partition_index].runs {
             merge.add_source(
-                TableCursor::new(&run.table, bounds.end, caches),
+                TableCursor::new(&run.table, bounds.end, access),
                 bounds.start,
                 &deleted_ranges,
             )?;
@@ -115,13 +120,13 @@ impl Scan<'_> {
         bounds: Bounds<'_>,
         visitor: &mut RowVisitor<'_>,
     ) -> StorageResult<Option<ScanEnd>> {
-        let Reader { store, version, .. } = *self.reader;
+        let Reader { store, version, may_block, .. } = *self.reader;
+        let max_skipped_count =
+            store.options.max_skipped_count / if may_block { 1 } else { WORKER_SKIP_DIVISOR };
         let mut span = TombstoneSpan::default();
         while let Some((key, value, source_index)) = merge.get_row() {
             let Some(value) = value else {
-                if self.skipped_count + merge.superseded_count >= store.options.max_skipped_count
-                    && key > self.start
-                {
+                if self.skipped_count + merge.superseded_count >= max_skipped_count && key > self.start {
                     self.report_span(&mut span, Some(key));
                     return Ok(Some(ScanEnd::Incomplete(key.to_vec())));
                 }
@@ -153,10 +158,8 @@ impl Scan<'_> {
 
     #[inline]
     fn report_span(&self, span: &mut TombstoneSpan, end: Option<&[u8]>) {
-        let Reader { store, is_snapshot, .. } = *self.reader;
-        if let Some(range) = span.finish_span(end, &store.options)
-            && !is_snapshot
-        {
+        let store = self.reader.store;
+        if let Some(range) = span.finish_span(end, &store.options) {
             store.coordinator.request_merge(range);
         }
     }
@@ -176,7 +179,7 @@ impl Snapshot {
     }
 
     fn get_reader(&self) -> Reader<'_> {
-        Reader { store: &self.store, version: &self.version, limit: self.limit, is_snapshot: true }
+        Reader { store: &self.store, version: &self.version, limit: self.limit, may_block: true }
     }
 }
 

@@ -39,6 +39,7 @@ pub struct Store {
     durable_layout: Mutex<Arc<Layout>>,
     /// Flushed buffers that readers may still use. No reader must be the one to free them.
     retired_buffers: Mutex<Vec<Arc<WriteBuffer>>>,
+    spare_buffer: Mutex<Option<WriteBuffer>>,
     next_table_id: AtomicU64,
     hash_seed: u64,
 }
@@ -87,6 +88,7 @@ impl Store {
             tables: Mutex::new(tables.into_values().map(|run| run.table).collect()),
             durable_layout: Mutex::new(layout),
             retired_buffers: Mutex::default(),
+            spare_buffer: Mutex::default(),
             next_table_id: AtomicU64::new(stored_ids.max().map_or(1, |id| id.wrapping_add(1))),
             hash_seed: manifest.hash_seed,
         };
@@ -134,7 +136,10 @@ impl Store {
         let version = self.version.load_full();
         let (key_count, _) = version.buffers[0].count_rows();
         let capacity_bytes = self.options.buffer_bytes.max(min_capacity_bytes);
-        let buffer = WriteBuffer::new(version.buffers[0].id + 1, capacity_bytes, key_count + key_count / 8)?;
+        let spare_buffer = self.spare_buffer.lock().take_if(|buffer| buffer.capacity_bytes >= capacity_bytes);
+        let mut buffer = spare_buffer
+            .map_or_else(|| WriteBuffer::new(0, capacity_bytes, key_count + key_count / 8), Ok)?;
+        buffer.id = version.buffers[0].id + 1;
         let buffers = [Arc::new(buffer)].into_iter().chain(version.buffers.iter().cloned()).collect();
         self.version.store(Arc::new(Version { buffers, layout: version.layout.clone() }));
         Ok(())
@@ -180,13 +185,19 @@ impl Store {
     pub fn release_unused_resources(&self) -> StorageResult<()> {
         let unused_buffers: Vec<_> =
             self.retired_buffers.lock().extract_if(.., |buffer| Arc::strong_count(buffer) == 1).collect();
-        drop(unused_buffers);
+        let is_regular = |buffer: &WriteBuffer| buffer.capacity_bytes == self.options.buffer_bytes;
+        if let Some(mut buffer) = unused_buffers.into_iter().filter_map(Arc::into_inner).find(is_regular) {
+            buffer.clear();
+            let previous_spare = self.spare_buffer.lock().replace(buffer);
+            drop(previous_spare);
+        }
         let mut tables = self.tables.lock();
         let unused_tables: Vec<_> = tables.extract_if(.., |table| Arc::strong_count(table) == 1).collect();
         let metadata_bytes = tables.iter().map(|table| table.get_memory_bytes()).sum();
         drop(tables);
         self.caches.reserve_metadata(metadata_bytes);
         for table in unused_tables {
+            self.caches.remove_blocks(table.get_id(), table.get_block_count());
             self.fs.remove_file(&get_table_path(&self.directory, table.get_id()))?;
         }
         Ok(())

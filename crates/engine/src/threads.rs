@@ -93,6 +93,9 @@ impl BackgroundThread {
     /// A chunk takes well under a millisecond of CPU, and the thread leaves the core after each.
     fn wait_for_budget(&self, size_bytes: usize) -> StorageResult<()> {
         std::thread::yield_now();
+        if size_bytes == 0 {
+            return self.store.coordinator.check_failure();
+        }
         loop {
             self.store.coordinator.check_failure()?;
             let request = |scheduler: &mut IoScheduler, now| {

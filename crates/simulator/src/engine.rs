@@ -45,8 +45,7 @@ pub fn open_engine(
 ) -> StorageResult<FaultyReader<TieredEngine>> {
     let reader =
         Arc::new(TieredEngine::open(Arc::new(fs.clone()), path, EngineOptions::create_miniature(seed))?);
-    // A snapshot leaves the caches empty.
-    let result = reader.clone().create_snapshot().scan_fully(&[], &[u8::MAX], &mut |_, _| ScanStep::Continue);
+    let result = reader.scan_fully(&[], &[u8::MAX], &mut |_, _| ScanStep::Continue);
     lock_mutex(&condition).has_damaged_block = match result {
         Err(StorageError::Corruption(_)) => true,
         result => result.map(|_| false)?,
@@ -94,6 +93,18 @@ impl Engine for FaultyReader<TieredEngine> {
             return Ok(CachedRead::WouldBlock);
         }
         self.reader.get_cached(key)
+    }
+
+    fn scan_cached(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        visitor: &mut RowVisitor<'_>,
+    ) -> StorageResult<Option<ScanEnd>> {
+        if self.draw_bool(self.get_faults().would_block_probability) {
+            return Ok(None);
+        }
+        self.reader.scan_cached(start, end, visitor)
     }
 
     fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader> {

@@ -59,6 +59,14 @@ pub trait Engine: RowReader {
     fn write(&self, batches: &[WriteBatch]) -> StorageResult<()>;
     /// Never waits for the disk.
     fn get_cached(&self, key: &[u8]) -> StorageResult<CachedRead>;
+    /// Like [`RowReader::scan`], but never waits for the disk and skips few deleted rows. Returns `None`, possibly
+    /// after visiting some rows, if only [`RowReader::scan`] can answer.
+    fn scan_cached(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        visitor: &mut RowVisitor<'_>,
+    ) -> StorageResult<Option<ScanEnd>>;
     /// Returns an immutable view of the current rows. Never waits for the disk.
     fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader>;
     /// Returns the approximate stored size of the rows in `start..end`, which may include superseded rows.

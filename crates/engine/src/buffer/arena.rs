@@ -51,6 +51,11 @@ impl Arena {
         Ok((Arena { memory: memory.into(), length: AtomicU32::new(0) }, AppendToken(())))
     }
 
+    /// Invalidates all offsets, and keeps the pages.
+    pub fn clear(&mut self) {
+        *self.length.get_mut() = 0;
+    }
+
     pub fn get_length(&self) -> u32 {
         self.length.load(Ordering::Acquire)
     }

@@ -25,7 +25,7 @@ pub struct WriteBuffer {
     pub id: u64,
     /// The tombstones that scans have skipped in this buffer.
     pub skipped_count: AtomicUsize,
-    capacity_bytes: usize,
+    pub capacity_bytes: usize,
     arena: Arena,
     /// Held exclusively for the whole of an atomic write.
     index: RwLock<BufferIndex>,
@@ -81,6 +81,17 @@ impl WriteBuffer {
             tombstone_count: 0,
         });
         Ok(WriteBuffer { id, skipped_count: AtomicUsize::new(0), capacity_bytes, arena, index })
+    }
+
+    /// Empties the buffer for reuse, because the kernel takes longer to clear a fresh page than writes take to fill it.
+    pub fn clear(&mut self) {
+        let index = self.index.get_mut();
+        index.keys.clear();
+        index.order = KeyOrder::default();
+        index.deleted_ranges.clear();
+        index.tombstone_count = 0;
+        self.skipped_count = AtomicUsize::new(0);
+        self.arena.clear();
     }
 
     pub fn get_size_bytes(&self) -> usize {

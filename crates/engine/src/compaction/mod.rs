@@ -1,31 +1,23 @@
 //! Merges adjacent runs of a key range into one table.
 
+mod pacer;
 mod policy;
 mod tombstones;
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use zonemeta_storage::StorageResult;
 
+use self::pacer::MergePacer;
 pub use self::policy::{compute_merge_pressure, plan_merge, plan_range_merge};
 pub use self::tombstones::TombstoneSpan;
+use crate::Pace;
 use crate::cursor::MergeCursor;
 use crate::keys::{Bounds, KeyRange};
 use crate::layout::{Run, sum_run_bytes};
 use crate::store::Store;
-use crate::table::{TableCursor, TableWriter};
-use crate::{CHUNK_BYTES, Pace};
-
-/// Reading a row that the merge drops is charged as a write of this size, so that such work is paced too.
-const DROPPED_ROW_COST_BYTES: usize = 64;
-
-fn pace_dropped_rows(row_count: &mut usize, pace: &mut Pace<'_>) -> StorageResult<()> {
-    if *row_count * DROPPED_ROW_COST_BYTES < CHUNK_BYTES {
-        return Ok(());
-    }
-    *row_count = 0;
-    pace(CHUNK_BYTES)
-}
+use crate::table::{Access, TableCursor, TableWriter};
 
 /// The part of a merge within one partition.
 pub struct MergePart {
@@ -57,18 +49,20 @@ impl Merge {
 
     /// No other merge overlaps this one.
     pub fn run(self, store: &Store, pace: &mut Pace<'_>) -> StorageResult<()> {
+        let missed_bytes = Cell::new(0);
+        let pacer = &mut MergePacer::new(&missed_bytes, pace);
         let parts = match self {
             Merge::Parts(parts) => parts,
-            Merge::Tombstones(part) => match part.narrow_to_deleted_keys(&store.options, pace)? {
+            Merge::Tombstones(part) => match part.narrow_to_deleted_keys(&store.options, pacer)? {
                 Some(part) => vec![part],
                 None => return Ok(()),
             },
         };
         let mut writer = TableWriter::new(store);
         for part in &parts {
-            part.write_rows(store, &mut writer, pace)?;
+            part.write_rows(store, &mut writer, pacer)?;
         }
-        let output = writer.finish_table(pace)?.map(Arc::new);
+        let output = writer.finish_table(&mut |size_bytes| pacer.charge_bytes(size_bytes))?.map(Arc::new);
         store.edit_layout(output.as_ref(), false, |layout| {
             for MergePart { range, inputs, garbage_bytes, .. } in &parts {
                 let output_bytes =
@@ -84,10 +78,14 @@ impl Merge {
 }
 
 impl MergePart {
-    fn merge_inputs(&self) -> StorageResult<MergeCursor<'_>> {
+    fn merge_inputs<'a>(&'a self, missed_bytes: &'a Cell<usize>) -> StorageResult<MergeCursor<'a>> {
         let (mut merge, Bounds { start, end }) = (MergeCursor::default(), self.range.get_bounds());
         for run in &self.inputs {
-            merge.add_source(TableCursor::new(&run.table, end, None), start, &[])?;
+            merge.add_source(
+                TableCursor::new(&run.table, end, Access::Merge { missed_bytes }),
+                start,
+                &[],
+            )?;
         }
         Ok(merge)
     }
@@ -96,19 +94,16 @@ impl MergePart {
         &self,
         store: &Store,
         writer: &mut TableWriter<'_>,
-        pace: &mut Pace<'_>,
+        pacer: &mut MergePacer<'_, '_>,
     ) -> StorageResult<()> {
-        let (mut merge, mut dropped_count) = (self.merge_inputs()?, 0);
+        let mut merge = self.merge_inputs(pacer.missed_bytes)?;
         while let Some((key, value, _)) = merge.get_row() {
             let hash = store.hash_key(key);
             if value.is_some() || self.older_runs.iter().any(|run| run.table.may_contain(hash)) {
-                writer.add_row(key, hash, value, pace)?;
-            } else {
-                dropped_count += 1;
+                writer.add_row(key, hash, value, &mut |size_bytes| pacer.charge_bytes(size_bytes))?;
             }
             merge.advance()?;
-            dropped_count += std::mem::take(&mut merge.superseded_count);
-            pace_dropped_rows(&mut dropped_count, pace)?;
+            pacer.count_row()?;
         }
         Ok(())
     }

@@ -3,10 +3,10 @@
 
 use zonemeta_storage::StorageResult;
 
-use super::{MergePart, pace_dropped_rows};
+use super::{MergePacer, MergePart};
+use crate::EngineOptions;
 use crate::keys::{Bounds, KeyRange};
 use crate::layout::Run;
-use crate::{EngineOptions, Pace};
 
 /// Counts consecutive tombstones.
 #[derive(Default)]
@@ -37,11 +37,11 @@ impl MergePart {
     pub(super) fn narrow_to_deleted_keys(
         self,
         options: &EngineOptions,
-        pace: &mut Pace<'_>,
+        pacer: &mut MergePacer<'_, '_>,
     ) -> StorageResult<Option<MergePart>> {
         let min_surplus = options.min_tombstone_span_count as isize;
-        let (mut surplus, mut max_surplus, mut end, mut unpaced_count) = (0, 0, Vec::new(), 0);
-        let mut merge = self.merge_inputs()?;
+        let (mut surplus, mut max_surplus, mut end) = (0, 0, Vec::new());
+        let mut merge = self.merge_inputs(pacer.missed_bytes)?;
         while let Some((key, value, _)) = merge.get_row().filter(|_| surplus + min_surplus >= max_surplus) {
             surplus += if value.is_none() { 1 } else { -1 };
             if surplus > max_surplus {
@@ -49,8 +49,7 @@ impl MergePart {
                 key.clone_into(&mut end);
             }
             merge.advance()?;
-            unpaced_count += 1;
-            pace_dropped_rows(&mut unpaced_count, pace)?;
+            pacer.count_row()?;
         }
         drop(merge);
         end.push(0);

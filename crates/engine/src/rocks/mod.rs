@@ -84,6 +84,15 @@ impl Engine for RocksEngine {
         }
     }
 
+    fn scan_cached(
+        &self,
+        _: &[u8],
+        _: &[u8],
+        _: &mut zonemeta_storage::RowVisitor<'_>,
+    ) -> StorageResult<Option<zonemeta_storage::ScanEnd>> {
+        Ok(None)
+    }
+
     fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader> {
         Arc::new(RocksSnapshot::new(self))
     }

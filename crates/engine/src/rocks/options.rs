@@ -51,7 +51,10 @@ pub fn build_rocksdb_options(engine_options: &EngineOptions) -> Result<Options, 
     let overrides = engine_options.overrides.strip_prefix("row_cache;").inspect(|_| {
         options.set_row_cache(&Cache::new_lru_cache(engine_options.cache_bytes));
     });
-    options.get_options_from_string(overrides.unwrap_or(&engine_options.overrides))
+    let mut options = options.get_options_from_string(overrides.unwrap_or(&engine_options.overrides))?;
+    // The copy does not keep an earlier environment alive.
+    options.set_env(&create_paced_environment(engine_options.scheduler.clone()));
+    Ok(options)
 }
 
 fn configure_tables(options: &mut Options, engine_options: &EngineOptions) {
@@ -67,7 +70,6 @@ fn configure_tables(options: &mut Options, engine_options: &EngineOptions) {
 
 fn configure_background_work(options: &mut Options, engine_options: &EngineOptions) {
     let thread_count = engine_options.background_thread_count.clamp(1, 64) as i32;
-    options.set_env(&create_paced_environment(engine_options.scheduler.clone()));
     options.set_max_background_jobs(thread_count + 1);
     options.set_max_file_opening_threads(thread_count);
     options.set_level_zero_file_num_compaction_trigger(LEVEL_0_COMPACTION_FILE_COUNT as i32);

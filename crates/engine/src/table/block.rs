@@ -3,9 +3,8 @@
 //! Keys come first so that a search reads a few adjacent cache lines. In a file, a block is followed by its
 //! encoding (one byte) and a CRC-32 that also covers its location.
 
-use bytes::Bytes;
-
 use super::entries::{Entry, MalformedError, encode_entry};
+use crate::shared_slice::SharedSlice;
 
 const LENGTH_BYTES: usize = 4;
 const PLAIN_ENCODING: u8 = 0;
@@ -101,10 +100,10 @@ impl BlockContents {
         }
     }
 
-    pub fn into_plain(self, stored: Bytes) -> Bytes {
+    pub fn into_plain(self, stored: SharedSlice) -> SharedSlice {
         match self {
-            BlockContents::Prefix(length) => stored.slice(..length),
-            BlockContents::Decompressed(plain) => plain.into(),
+            BlockContents::Prefix(length) => stored.into_slice(0..length),
+            BlockContents::Decompressed(plain) => SharedSlice::copy_from(&plain),
         }
     }
 }

@@ -1,8 +1,9 @@
 //! Iterates over the rows of a table.
 
+use std::cell::Cell;
+use std::io;
 use std::ops::Range;
 
-use bytes::Bytes;
 use smallvec::SmallVec;
 use zonemeta_storage::StorageResult;
 
@@ -12,38 +13,49 @@ use super::entries::{Entry, MalformedError, search_entries};
 use crate::CHUNK_BYTES;
 use crate::cache::Caches;
 use crate::cursor::Cursor;
+use crate::shared_slice::SharedSlice;
 
-/// Covers the key list of a typical block.
-const PREFETCHED_BYTES: usize = 512;
+/// A scan that advances through more blocks reads ahead instead of using the cache, which it would flood.
+const MAX_CACHED_BLOCK_COUNT: usize = 4;
+
+#[derive(Clone, Copy)]
+pub enum Access<'a> {
+    /// Unless it `may_block`, a read that needs the disk fails with [`io::ErrorKind::WouldBlock`].
+    Scan { caches: &'a Caches, may_block: bool },
+    /// Counts the bytes that the page cache lacked.
+    Merge { missed_bytes: &'a Cell<usize> },
+}
 
 pub struct TableCursor<'a> {
     table: &'a Table,
     end: Option<&'a [u8]>,
-    /// `None` for bulk reads, which read ahead instead.
-    caches: Option<&'a Caches>,
+    access: Access<'a>,
+    /// The blocks entered since the last seek.
+    sequential_count: usize,
     block_index: usize,
     /// Computed when the cursor first leaves a block, which most scans never do.
     end_block_index: Option<usize>,
     /// The plain form of the current block.
-    block: Bytes,
+    block: Option<SharedSlice>,
     entry: Entry,
     key: SmallVec<[u8; 96]>,
-    /// The stored blocks of the last read, and their file offset.
-    chunk: (Bytes, usize),
+    /// The file offset and the stored blocks of the last read ahead.
+    chunk: Option<(usize, SharedSlice)>,
 }
 
 impl<'a> TableCursor<'a> {
-    pub fn new(table: &'a Table, end: Option<&'a [u8]>, caches: Option<&'a Caches>) -> TableCursor<'a> {
+    pub fn new(table: &'a Table, end: Option<&'a [u8]>, access: Access<'a>) -> TableCursor<'a> {
         TableCursor {
             table,
             end,
-            caches,
+            access,
+            sequential_count: 0,
             block_index: usize::MAX,
             end_block_index: None,
-            block: Bytes::new(),
+            block: None,
             entry: Entry::default(),
             key: SmallVec::new(),
-            chunk: (Bytes::new(), 0),
+            chunk: None,
         }
     }
 
@@ -55,37 +67,59 @@ impl<'a> TableCursor<'a> {
         let table = self.table;
         self.block_index = block_index;
         self.entry = Entry::default();
-        if let Some(block) = self.caches.and_then(|caches| caches.get_block(table.get_id(), block_index)) {
-            crate::prefetch_bytes(&block[..block.len().min(PREFETCHED_BYTES)]);
-            self.block = block;
-            return Ok(());
-        }
-        let extent = table.index.get_extent(block_index);
-        let stored = self.read_stored_block(extent.clone())?;
-        let contents = verify_block(table.get_id(), extent.start as u64, &stored);
-        self.block =
-            contents.map_err(|MalformedError| table.describe_damage(block_index))?.into_plain(stored);
-        if let Some(caches) = self.caches {
-            caches.insert_block(table.get_id(), block_index, self.block.clone());
+        let caches = match self.access {
+            Access::Scan { caches, .. } if self.sequential_count < MAX_CACHED_BLOCK_COUNT => Some(caches),
+            _ => None,
+        };
+        self.block = caches.and_then(|caches| caches.get_block(table.get_id(), block_index));
+        if self.block.is_none() {
+            let extent = table.index.get_extent(block_index);
+            let stored = if caches.is_some() {
+                self.read_bytes(extent.clone())
+            } else {
+                self.read_ahead(extent.clone())
+            }?;
+            let contents = verify_block(table.get_id(), extent.start as u64, &stored);
+            let block =
+                contents.map_err(|MalformedError| table.describe_damage(block_index))?.into_plain(stored);
+            caches.inspect(|caches| caches.insert_block(table.get_id(), block_index, block.clone()));
+            self.block = Some(block);
         }
         Ok(())
     }
 
-    /// A bulk read grows fourfold while the cursor advances, up to a chunk.
-    fn read_stored_block(&mut self, extent: Range<usize>) -> StorageResult<Bytes> {
-        let chunk_extent = self.chunk.1..self.chunk.1 + self.chunk.0.len();
-        if extent.start < chunk_extent.start || extent.end > chunk_extent.end {
-            let mut end = extent.end;
-            if self.caches.is_none() && extent.start <= chunk_extent.end {
-                let last_block_index = self.get_end_block_index().saturating_sub(1);
-                let read_ahead_end = extent.start + (4 * chunk_extent.len()).min(CHUNK_BYTES);
-                end = end.max(read_ahead_end.min(self.table.index.get_extent(last_block_index).end));
+    /// Returns `extent`. Each read is four times the previous one, up to a chunk.
+    fn read_ahead(&mut self, extent: Range<usize>) -> StorageResult<SharedSlice> {
+        let (offset, chunk) = match self.chunk.take() {
+            Some((offset, chunk)) if offset <= extent.start && extent.end <= offset + chunk.len() => {
+                (offset, chunk)
             }
-            let mut buffer = vec![0; end - extent.start];
-            self.table.read_at(extent.start, &mut buffer)?;
-            self.chunk = (buffer.into(), extent.start);
-        }
-        Ok(self.chunk.0.slice(extent.start - self.chunk.1..extent.end - self.chunk.1))
+            previous => {
+                let size_bytes = 4 * previous.map_or(extent.len(), |(_, chunk)| chunk.len());
+                let last_block_index = self.get_end_block_index().saturating_sub(1);
+                let end = self
+                    .table
+                    .index
+                    .get_extent(last_block_index)
+                    .end
+                    .min(extent.start + size_bytes.min(CHUNK_BYTES));
+                (extent.start, self.read_bytes(extent.start..end.max(extent.end))?)
+            }
+        };
+        self.chunk = Some((offset, chunk.clone()));
+        Ok(chunk.into_slice(extent.start - offset..extent.end - offset))
+    }
+
+    fn read_bytes(&self, extent: Range<usize>) -> StorageResult<SharedSlice> {
+        SharedSlice::create_with(extent.len(), |buffer| {
+            match self.access {
+                Access::Scan { may_block: true, .. } => {}
+                _ if self.table.reader.try_read_at(extent.start as u64, buffer) => return Ok(()),
+                Access::Scan { .. } => return Err(io::Error::from(io::ErrorKind::WouldBlock).into()),
+                Access::Merge { missed_bytes } => missed_bytes.set(missed_bytes.get() + buffer.len()),
+            }
+            self.table.read_at(extent.start, buffer)
+        })
     }
 
     /// Moves to the entry that `find_entry` returns from the key list, if any. `key` holds its shared bytes.
@@ -95,7 +129,7 @@ impl<'a> TableCursor<'a> {
         find_entry: impl FnOnce(&Entry, &[u8]) -> Result<Option<Entry>, MalformedError>,
     ) -> StorageResult<bool> {
         let move_to_entry = || {
-            let (list, values) = split_block(&self.block)?;
+            let (list, values) = split_block(self.block.as_deref().unwrap_or_default())?;
             let Some(entry) = find_entry(&self.entry, list)? else { return Ok(false) };
             slice_value(values, &entry)?;
             if entry.shared_length > self.key.len() {
@@ -116,6 +150,7 @@ impl<'a> TableCursor<'a> {
             if self.block_index + 1 >= self.get_end_block_index() {
                 return Ok(false);
             }
+            self.sequential_count += 1;
             self.load_block(self.block_index + 1)?;
             is_on_row = self.move_in_block(Entry::decode_next)?;
         }
@@ -128,6 +163,7 @@ impl Cursor for TableCursor<'_> {
     fn seek(&mut self, key: &[u8]) -> StorageResult<bool> {
         let block_index = self.table.index.find_block(key);
         if block_index != self.block_index {
+            self.sequential_count = 0;
             self.load_block(block_index)?;
         }
         self.key.clear();
@@ -146,7 +182,8 @@ impl Cursor for TableCursor<'_> {
     }
 
     fn get_value(&self) -> Option<&[u8]> {
-        let value = split_block(&self.block).and_then(|(_, values)| slice_value(values, &self.entry));
+        let value = split_block(self.block.as_deref().unwrap_or_default())
+            .and_then(|(_, values)| slice_value(values, &self.entry));
         value.expect("the cursor validated its entry")
     }
 }

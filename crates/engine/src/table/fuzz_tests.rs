@@ -51,7 +51,13 @@ fn read_table(table: &Table, random: &mut SmallRng) -> StorageResult<()> {
     table.estimate_size_bytes(Bounds::new(&start, &end));
     table.find_middle_key(Bounds::new(&start, &end));
     table.find_value(&start, 0, &caches, true)?;
-    let mut cursor = TableCursor::new(table, Some(&end), random.random::<bool>().then_some(&caches));
+    let missed_bytes = &std::cell::Cell::new(0);
+    let access = if random.random() {
+        Access::Scan { caches: &caches, may_block: true }
+    } else {
+        Access::Merge { missed_bytes }
+    };
+    let mut cursor = TableCursor::new(table, Some(&end), access);
     let mut is_on_row = cursor.seek(&start)?;
     while is_on_row {
         cursor.get_value();

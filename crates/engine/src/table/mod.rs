@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use zonemeta_storage::{FileReader, FileSystem, StorageError, StorageResult};
 
 use self::block::{compute_checksum, slice_value, split_block, verify_block};
-pub use self::cursor::TableCursor;
+pub use self::cursor::{Access, TableCursor};
 use self::entries::{MalformedError, search_entries};
 use self::index::BlockIndex;
 pub use self::writer::TableWriter;
@@ -29,6 +29,7 @@ use crate::cache::Caches;
 use crate::keys::Bounds;
 
 const FILE_SUFFIX: &str = ".table";
+const FILTER_BUCKET_BYTES: usize = 32;
 /// A thread keeps its read buffer up to this size.
 const MAX_RETAINED_BUFFER_BYTES: usize = 64 << 10;
 
@@ -112,12 +113,24 @@ impl Table {
         self.descriptor.id
     }
 
+    pub fn get_block_count(&self) -> usize {
+        self.index.get_block_count()
+    }
+
     pub fn get_memory_bytes(&self) -> usize {
         self.index.get_memory_bytes() + self.filter.as_bytes().len()
     }
 
     pub fn get_mean_row_bytes(&self) -> u64 {
         self.descriptor.data_bytes / self.descriptor.row_count.max(1)
+    }
+
+    /// Starts loading the bucket that [`Table::may_contain`] reads, which Parquet's filter format specifies.
+    #[inline]
+    pub fn prefetch_filter(&self, hash: u64) {
+        let bytes = self.filter.as_bytes();
+        let bucket_index = ((hash >> 32) as usize * (bytes.len() / FILTER_BUCKET_BYTES)) >> 32;
+        crate::prefetch_line(bytes.as_ptr().wrapping_add(bucket_index * FILTER_BUCKET_BYTES));
     }
 
     #[inline]
@@ -169,7 +182,7 @@ impl Table {
         caches: &Caches,
         may_block: bool,
     ) -> StorageResult<TableRead> {
-        if let Some(value) = caches.get_row(self.get_id(), hash, key) {
+        if let Some(value) = caches.get_value(self.get_id(), hash, key) {
             return Ok(TableRead::Found(Some(value)));
         }
         thread_local!(static BUFFER: RefCell<Vec<u8>> = RefCell::default());
@@ -186,7 +199,10 @@ impl Table {
             } else if !self.reader.try_read_at(extent.start as u64, stored) {
                 return Ok(TableRead::WouldBlock);
             }
-            let insert_row = |value: &[u8]| caches.insert_row(self.get_id(), hash, key, value);
+            let insert_row = |value: &[u8]| {
+                caches.insert_row(self.get_id(), hash, key, value);
+                Bytes::copy_from_slice(value)
+            };
             verify_block(self.get_id(), extent.start as u64, stored)
                 .and_then(|contents| search_block(contents.get_plain(stored), key, insert_row))
                 .map_err(|MalformedError| self.describe_damage(block_index))

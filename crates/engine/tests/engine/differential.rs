@@ -7,7 +7,7 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use zonemeta_engine::TieredEngine;
 use zonemeta_storage::memory::{MemoryEngine, MemoryFileSystem};
-use zonemeta_storage::{CachedRead, Engine, RowReader, StorageResult};
+use zonemeta_storage::{CachedRead, Engine, RowReader, ScanStep, StorageResult};
 
 use crate::support::{Traffic, finish_background_work, list_rows, open_engine, run_seeds};
 
@@ -45,6 +45,16 @@ impl Comparison<'_> {
         if let CachedRead::Ready(value) = self.engine.get_cached(&key).unwrap() {
             assert_eq!(value, self.model.get(&key).unwrap(), "key {key:?}");
         }
+        let end = [&key[..key.len() / 2], &[8]].concat();
+        let [actual, expected] = [&*self.engine as &dyn Engine, &*self.model].map(|engine| {
+            let mut rows = Vec::new();
+            let scan_end = engine.scan_cached(&key, &end, &mut |key, value| {
+                rows.push([key.to_vec(), value.to_vec()]);
+                ScanStep::Continue
+            });
+            scan_end.unwrap().map(|scan_end| (rows, scan_end))
+        });
+        assert!(actual.is_none() || actual == expected, "scan of {key:?}..{end:?}");
         self.traffic.compare_readers(&*self.engine, &*self.model, self.random);
         self.traffic.compare_readers(&*self.snapshots[0], &*self.snapshots[1], self.random);
     }

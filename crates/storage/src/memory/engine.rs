@@ -179,6 +179,16 @@ impl Engine for MemoryEngine {
         Ok(CachedRead::Ready(state.rows.get(key).cloned()))
     }
 
+    fn scan_cached(
+        &self,
+        start: &[u8],
+        end: &[u8],
+        visitor: &mut RowVisitor<'_>,
+    ) -> StorageResult<Option<ScanEnd>> {
+        let would_block = self.get_cached(start)? == CachedRead::WouldBlock;
+        (!would_block).then(|| self.scan(start, end, visitor)).transpose()
+    }
+
     fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader> {
         let mut state = self.lock_state();
         Arc::new(MemoryEngine::from_rows(state.rows.clone(), state.faults, state.random.random()))
