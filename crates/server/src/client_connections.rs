@@ -112,6 +112,8 @@ impl<'a> ClientSession<'a> {
             host.environment.log_limiter.log_warning(message);
             return None;
         }
+        // Without TLS a node's own client, which reports to the controller, looks like any other local process.
+        let role = if host.environment.tls.is_some() { role } else { Role::Node };
         let id = host.clients.next_id.fetch_add(1, Ordering::Relaxed);
         senders.insert(id, sender.clone());
         host.get_metrics().client_connections.inc();
