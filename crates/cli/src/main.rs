@@ -11,6 +11,7 @@ mod node;
 mod objects;
 mod output;
 mod placement;
+mod recover;
 mod session;
 mod status;
 mod verify;
@@ -87,6 +88,8 @@ enum AdminCommand {
     Split(objects::ObjectName),
     /// Compare the replicas of each shard at one log index
     Verify(verify::VerifyArguments),
+    /// Give shards that have lost their quorum for good a new one, from the most advanced survivor
+    Recover(recover::RecoverArguments),
 }
 
 fn main() -> ExitCode {
@@ -142,6 +145,9 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
             configure::configure_cluster(&session.await?, &arguments).await
         }
         Command::Admin(AdminCommand::Split(name)) => placement::split_shard(&session.await?, name).await,
+        Command::Admin(AdminCommand::Recover(arguments)) => {
+            recover::recover_shards(&session.await?, &arguments).await
+        }
         Command::Admin(AdminCommand::Verify(arguments)) => {
             verify::verify_shards(&session.await?, &arguments).await
         }

@@ -81,7 +81,7 @@ fn format_summary(status: &ClusterStatus) -> String {
     )
 }
 
-fn format_node_ids(node_ids: &[NodeId]) -> String {
+pub fn format_node_ids(node_ids: &[NodeId]) -> String {
     if node_ids.is_empty() {
         return "-".to_owned();
     }

@@ -54,6 +54,7 @@ pub(crate) fn validate_operation(operation: &Operation, options: &Options) -> Re
         Operation::ListBuckets
         | Operation::GetStatus
         | Operation::VerifyShard { .. }
+        | Operation::CallNode { .. }
         | Operation::CallShard { .. } => Ok(()),
     }
 }

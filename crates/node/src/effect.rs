@@ -102,6 +102,7 @@ pub(crate) enum JobResult {
     Replica { shard_id: ShardId, replica_id: ReplicaId, output: JobOutput },
     CheckpointFlushed,
     SnapshotsFlushed { started_at: MonotonicTime, replicas: Vec<(ShardId, ReplicaId)> },
+    RecoveryFlushed(Vec<ChildReplica>),
     DiskSpace(DiskSpace),
     Done,
 }

@@ -36,4 +36,4 @@ mod version_reads;
 mod versions;
 mod write;
 
-pub use machine::{ObjectMachine, ObjectSettings};
+pub use machine::{ObjectMachine, ObjectSettings, skip_lost_values};

@@ -29,6 +29,8 @@ use crate::version_reads::read_version;
 
 /// An idle shard replicates its time at this interval. A leader change loses the unreplicated part.
 const IDLE_PROPOSAL_INTERVAL_MS: u64 = 60_000;
+/// The writes of 80 days at 10,000 per second.
+const MAX_LOST_VERSION_COUNT: u64 = 1 << 36;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ObjectSettings {
@@ -45,6 +47,19 @@ pub(crate) struct MachineState {
     pub time: ShardTime,
     newest_outcome_ms: u64,
     oldest_outcome_ms: Option<u64>,
+}
+
+impl MachineState {
+    fn decode(bytes: &[u8]) -> StorageResult<MachineState> {
+        Ok(if bytes.is_empty() { MachineState::default() } else { codec::decode(bytes)? })
+    }
+}
+
+/// Returns `machine_state` with its counter above any version that `era_count` lost quorums can have assigned.
+pub fn skip_lost_values(machine_state: &[u8], era_count: u64) -> StorageResult<Vec<u8>> {
+    let mut state = MachineState::decode(machine_state)?;
+    state.version_counter += era_count * MAX_LOST_VERSION_COUNT;
+    Ok(codec::encode(&state))
 }
 
 #[expect(clippy::large_enum_variant, reason = "each result is boxed as a ReadOutput")]
@@ -111,8 +126,7 @@ impl ObjectMachine {
         machine_state: &[u8],
         settings: ObjectSettings,
     ) -> StorageResult<ObjectMachine> {
-        let state =
-            if machine_state.is_empty() { MachineState::default() } else { codec::decode(machine_state)? };
+        let state = MachineState::decode(machine_state)?;
         Ok(ObjectMachine {
             shard_id: descriptor.id,
             range: descriptor.range.clone(),

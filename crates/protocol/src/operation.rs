@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
+use crate::{NodeId, RequestBody, 
     BucketId, BucketInfo, BucketOptions, ClusterStatus, Condition, ControlRequest, GarbagePage, Imported,
     ListGarbage, ListParts, ListUploads, ListVersions, Mutation, ObjectContent, ObjectSummary, PartPage,
     Record, Relocated, Reply, RequestId, ShardId, ShardRequest, ShardVerification, Timestamp, UploadPage,
@@ -92,6 +92,8 @@ pub enum Operation {
     /// Used by nodes and by operator commands: sends one idempotent request to the leader of a shard. Returns
     /// `Reply`.
     CallShard { shard_id: ShardId, request: Box<ShardRequest> },
+    /// Used by nodes and by operator commands: sends one request to one node. Returns `Reply`.
+    CallNode { node_id: NodeId, body: Box<RequestBody> },
 }
 
 impl Operation {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
+use crate::{NodeInspection, RecoveryOrder, 
     BucketState, CatalogEntry, ClusterId, ClusterMap, ControlResponse, EncodedRecord, NodeId, PartPage,
     Position, ReplicaStatus, ScanResponse, ShardDescriptor, ShardId, ShardRequest, WriteOutcome,
 };
@@ -53,6 +53,12 @@ pub enum RequestBody {
     GetReplicas {
         worker_index: u32,
     },
+    /// Returns `Inspection`.
+    InspectReplica {
+        shard_id: ShardId,
+    },
+    /// Returns `RecoveryStarted`.
+    RecoverReplica(Box<RecoveryOrder>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +116,8 @@ pub enum Reply {
         worker_count: u32,
         replicas: Vec<ReplicaStatus>,
     },
+    Inspection(Box<NodeInspection>),
+    RecoveryStarted,
 }
 
 /// Why a node did not answer a request. Except after `Indeterminate`, this copy of the request was not

@@ -76,6 +76,11 @@ pub(crate) struct Membership {
 }
 
 impl Membership {
+    /// Returns an empty membership, to which every number up to `last_replica_number` counts as removed.
+    pub fn start_after(last_replica_number: u64) -> Membership {
+        Membership { last_replica_number, ..Membership::default() }
+    }
+
     pub fn add_member(&mut self, node_id: NodeId, disk_id: DiskId, role: Role) -> ReplicaId {
         self.last_replica_number += 1;
         let id = ReplicaId(self.last_replica_number << 16 | u64::from(node_id.0));

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use zonemeta_protocol::{Position, PositionRange, ShardDescriptor, ShardId};
+use zonemeta_storage::WriteBatchBuilder;
 
 /// Each replica's own state, keyed by shard ID. It is not replicated.
 pub const REPLICA_FAMILY: u8 = 0;
@@ -30,4 +31,8 @@ pub fn iter_position_spans(range: &PositionRange) -> impl Iterator<Item = (Vec<u
     POSITION_FAMILIES
         .filter(|_| range.start < range.end)
         .map(move |family| (encode_key(family, &range.start), encode_key(family, &range.end)))
+}
+
+pub(crate) fn erase_position_rows(range: &PositionRange, builder: &mut WriteBatchBuilder) {
+    iter_position_spans(range).for_each(|(start, end)| builder.delete_range(&start, &end));
 }

@@ -50,6 +50,7 @@ impl Role {
             | Operation::ListGarbage(_)
             | Operation::LocateKey { .. }
             | Operation::GetStatus => Role::ReadOnly,
+            Operation::CallNode { body, .. } => return self.authorize_request(body),
             Operation::CallShard { request, .. } => get_required_role(request),
             Operation::Write { mutation, .. } => get_mutation_role(mutation),
             Operation::AcknowledgeGarbage { .. } => Role::ReadWrite,
@@ -73,6 +74,7 @@ impl Role {
             | RequestBody::GetMap { .. }
             | RequestBody::GetCachedBucket { .. }
             | RequestBody::GetReplicas { .. } => Role::ReadOnly,
+            RequestBody::InspectReplica { .. } | RequestBody::RecoverReplica(_) => Role::Administrator,
             RequestBody::Shard(_, request) => get_required_role(request),
         })
     }

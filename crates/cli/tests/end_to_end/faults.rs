@@ -15,19 +15,19 @@ use crate::process::{run_command, send_signal, wait_until};
 const KEY_COUNT: usize = 100;
 
 /// The acknowledged version of every key in a bucket.
-struct BucketModel {
+pub struct BucketModel {
     bucket: String,
     versions: BTreeMap<String, u64>,
 }
 
 impl BucketModel {
-    fn create(client: &HttpClient) -> BucketModel {
+    pub fn create(client: &HttpClient) -> BucketModel {
         let mut model = BucketModel { bucket: client.create_bucket(), versions: BTreeMap::new() };
         model.overwrite_keys(client);
         model
     }
 
-    fn overwrite_keys(&mut self, client: &HttpClient) {
+    pub fn overwrite_keys(&mut self, client: &HttpClient) {
         for key in (0..KEY_COUNT).map(|index| format!("key-{index}")) {
             let previous_version = self.versions.get(&key).copied();
             let condition =
@@ -38,7 +38,7 @@ impl BucketModel {
         }
     }
 
-    fn check_keys(&self, client: &HttpClient) {
+    pub fn check_keys(&self, client: &HttpClient) {
         for (key, &version) in &self.versions {
             assert_eq!(client.get_object(&self.bucket, key).expect_version(), version, "{key}");
         }

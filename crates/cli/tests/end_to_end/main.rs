@@ -10,4 +10,5 @@ mod http_limits;
 mod http_objects;
 mod membership;
 mod process;
+mod recovery;
 mod tls;

@@ -1,29 +1,32 @@
-//! Sends one request to the leader of a shard, and returns its reply.
+//! Sends one request to the leader of a shard or to a node, and returns its reply.
 
-use zonemeta_protocol::{Output, ShardId, ShardRequest};
+use zonemeta_protocol::{NodeId, Output, RequestBody, ShardId, ShardRequest};
 
 use super::{Context, Event, Step, build_outcome_unknown};
 use crate::routing::CallRequest;
 
 pub(crate) struct CallTask {
-    shard_id: ShardId,
     /// `None` once it is sent.
-    request: Option<Box<ShardRequest>>,
+    request: Option<Box<CallRequest>>,
 }
 
 impl CallTask {
     pub fn new(shard_id: ShardId, request: Box<ShardRequest>) -> CallTask {
-        CallTask { shard_id, request: Some(request) }
+        // The shard may have split since the caller chose it.
+        let request = match request.get_position() {
+            Some(_) => CallRequest::Positioned(*request),
+            None => CallRequest::Shard(shard_id, *request),
+        };
+        CallTask { request: Some(Box::new(request)) }
+    }
+
+    pub fn new_node_call(node_id: NodeId, body: RequestBody) -> CallTask {
+        CallTask { request: Some(Box::new(CallRequest::Node(node_id, body))) }
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
         if let Some(request) = self.request.take() {
-            // The shard may have split since the caller chose it.
-            let request = match request.get_position() {
-                Some(_) => CallRequest::Positioned(*request),
-                None => CallRequest::Shard(self.shard_id, *request),
-            };
-            context.start_call(0, request);
+            context.start_call(0, *request);
         }
         let Event::CallFinished { result, .. } = event else { return Ok(None) };
         match result.reply {

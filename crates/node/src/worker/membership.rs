@@ -3,18 +3,23 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
-use zonemeta_protocol::{NodeId, ShardId};
+use zonemeta_protocol::{NodeId, ReplicaInspection, ShardId};
 use zonemeta_replication::Replica;
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
 use crate::effect::JobResult;
 use crate::peer_frame::find_shard_worker;
+use crate::shard::Shard;
 use crate::{Effect, Job};
 
 impl Worker {
-    pub fn iter_replicas(&self) -> impl Iterator<Item = &Replica> {
+    fn iter_replicas(&self) -> impl Iterator<Item = &Replica> {
         self.shards.values().map(|shard| &shard.replica)
+    }
+
+    pub fn inspect_replicas(&self) -> impl Iterator<Item = ReplicaInspection> {
+        self.iter_replicas().map(|replica| replica.inspect_replica(&self.environment))
     }
 
     /// Returns the nodes that the replicas need as peers, if they may have changed since the last call.
@@ -35,11 +40,15 @@ impl Worker {
         }
     }
 
-    pub(super) fn remove_shard(&mut self, shard_id: ShardId) -> StorageResult<()> {
-        let Some(shard) = self.shards.remove(&shard_id) else { return Ok(()) };
+    pub(super) fn take_shard(&mut self, shard_id: ShardId) -> Option<Shard> {
         self.dirty_shards.retain(|&id| id != shard_id);
         self.active_shards.remove(&shard_id);
         self.unsynced_shards.remove(&shard_id);
+        self.shards.remove(&shard_id)
+    }
+
+    pub(super) fn remove_shard(&mut self, shard_id: ShardId) -> StorageResult<()> {
+        let Some(shard) = self.take_shard(shard_id) else { return Ok(()) };
         shard.replica.erase_rows(&mut self.environment)?;
         shard.close(&mut self.outbox);
         Ok(())

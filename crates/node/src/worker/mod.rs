@@ -5,6 +5,7 @@ mod control;
 mod maintenance;
 mod membership;
 mod peers;
+mod quorum_recovery;
 mod repair;
 mod requests;
 
@@ -254,6 +255,7 @@ impl Worker {
                 self.handle_snapshots_flushed(started_at, replicas)
             }
             JobResult::DiskSpace(space) => self.handle_disk_space(space),
+            JobResult::RecoveryFlushed(replicas) => replicas.into_iter().for_each(|child| self.forward_child(child)),
             JobResult::Done => {}
         }
         Ok(())

@@ -16,7 +16,8 @@ use crate::shard::{AdmittedRequest, MAX_HOLD_TIME, Shard};
 /// Returns the index of the worker that serves `body`.
 pub fn get_worker_index(body: &RequestBody, worker_count: usize) -> usize {
     match body {
-        RequestBody::Shard(shard_id, _) => find_shard_worker(*shard_id, worker_count),
+        RequestBody::Shard(shard_id, _) | RequestBody::InspectReplica { shard_id } => find_shard_worker(*shard_id, worker_count),
+        RequestBody::RecoverReplica(order) => find_shard_worker(order.shard_id, worker_count),
         RequestBody::GetReplicas { worker_index } => *worker_index as usize % worker_count,
         RequestBody::Ping | RequestBody::GetMap { .. } | RequestBody::GetCachedBucket { .. } => 0,
     }
@@ -58,6 +59,12 @@ impl Worker {
                 let turn = self.requests.push_request(self.environment.now.monotonic, arrival);
                 return turn.map_or(Ok(()), |turn| self.handle_turn(turn));
             }
+            RequestBody::RecoverReplica(order) => {
+                let result = self.recover_replica(&order)?;
+                self.outbox.send_response(connection, request.id, result);
+                return Ok(());
+            }
+            RequestBody::InspectReplica { shard_id } => self.inspect_replica(shard_id),
             RequestBody::Ping => Reply::Pong,
             RequestBody::GetMap { start, max_shard_count } => {
                 Reply::Map(Arc::new(build_map_page(&self.environment.map, &start, max_shard_count)))

@@ -15,6 +15,7 @@ mod leases;
 mod load;
 mod moves;
 mod preference;
+mod quorum_recovery;
 mod removal;
 mod replacement;
 mod slow_disks;

@@ -10,6 +10,7 @@ mod flow_control;
 mod leadership;
 mod persistence;
 mod preference;
+mod quorum_recovery;
 mod reconfiguration;
 mod removal;
 mod replacement;

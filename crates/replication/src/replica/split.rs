@@ -21,7 +21,7 @@ use crate::log_store::LogStore;
 use crate::replica_rows::{AppliedState, INITIAL_ENTRY, ReplicaHeader};
 use crate::{Environment, RecoveredReplica, row_keys};
 
-/// A replica that a split has created in the engine, and that no worker runs yet.
+/// A replica that a split or a quorum recovery has created in the engine, and that no worker runs yet.
 pub struct ChildReplica {
     recovered: RecoveredReplica,
     pub parent_id: ShardId,
@@ -31,6 +31,11 @@ pub struct ChildReplica {
 }
 
 impl ChildReplica {
+    pub(super) fn new(header: ReplicaHeader, applied: AppliedState, parent_id: ShardId) -> ChildReplica {
+        let recovered = RecoveredReplica::new(header, applied, VoteState::default(), LogStore::default());
+        ChildReplica { recovered, parent_id, write_number: 0, is_parent_leader: false }
+    }
+
     pub fn get_shard_id(&self) -> ShardId {
         self.recovered.get_shard_id()
     }
@@ -121,18 +126,15 @@ impl Replica {
         } else if header.membership.find_member(header.replica_id).is_none()
             || environment.tombstones.is_removed(child_id, header.replica_id)
         {
-            for (start, end) in row_keys::iter_position_spans(&header.descriptor.range) {
-                builder.delete_range(&start, &end);
-            }
+            row_keys::erase_position_rows(&header.descriptor.range, &mut builder);
         } else {
             header.put_row(&mut builder);
             applied.put_row(child_id, &mut builder);
             ranges.insert(child_id, header.descriptor.range.clone());
             environment.children.push_back(ChildReplica {
-                recovered: RecoveredReplica::new(header, applied, VoteState::default(), LogStore::default()),
-                parent_id,
                 write_number: environment.log_write_number,
                 is_parent_leader: self.leadership.is_some(),
+                ..ChildReplica::new(header, applied, parent_id)
             });
         }
         batches.push(builder.take_batch());
@@ -140,7 +142,7 @@ impl Replica {
     }
 
     /// Keeps the range below `start`, and returns the header of the child.
-    fn divide_header(&mut self, child_id: ShardId, start: Position) -> ReplicaHeader {
+    pub(super) fn divide_header(&mut self, child_id: ShardId, start: Position) -> ReplicaHeader {
         let parent = &mut self.header.descriptor;
         parent.generation += 1;
         let end = std::mem::replace(&mut parent.range.end, start.clone());

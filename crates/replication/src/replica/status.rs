@@ -68,13 +68,6 @@ impl Replica {
         self.header.membership.find_member(self.header.replica_id).map(|member| member.role)
     }
 
-    /// Returns the nodes of the old and of the new half. They are equal unless the configuration is joint.
-    pub fn list_voter_halves(&self) -> [Vec<NodeId>; 2] {
-        [Role::Incoming, Role::Outgoing].map(|excluded| {
-            self.header.membership.iter_half(excluded).map(|voter| voter.id.get_node_id()).collect()
-        })
-    }
-
     pub fn get_median_clock(&self, environment: &Environment) -> MedianClock {
         let monotonic_ms = environment.now.monotonic.0 / 1_000_000;
         let local_ms = environment.now.wall_ms;
@@ -128,8 +121,12 @@ impl Replica {
             && member.is_some_and(|member| self.header.membership.get_confirmed_role(member) == Role::Voter)
     }
 
+    pub(super) fn is_serving(&self, environment: &Environment, now: MonotonicTime) -> bool {
+        self.get_serving_term().is_some() && now < self.compute_lease_expiry(environment)
+    }
+
     pub fn get_status(&self, environment: &Environment, now: MonotonicTime) -> ReplicaStatus {
-        let is_serving = self.get_serving_term().is_some() && now < self.compute_lease_expiry(environment);
+        let is_serving = self.is_serving(environment, now);
         let list_nodes = |roles: &[Role]| {
             let members = self.header.membership.members.iter().filter(|member| {
                 let is_local = member.id.get_node_id() == environment.node_id;

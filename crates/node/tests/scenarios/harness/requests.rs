@@ -45,9 +45,18 @@ impl Cluster {
 
     /// Returns the request's ID. The network's rules do not apply to clients.
     pub fn submit_request(&mut self, node_id: NodeId, shard_id: ShardId, request: ShardRequest) -> u64 {
+        self.submit_body(node_id, RequestBody::Shard(shard_id, request))
+    }
+
+    #[track_caller]
+    pub fn call_worker(&mut self, node_id: NodeId, body: RequestBody) -> Result<Reply, Rejection> {
+        let request_id = self.submit_body(node_id, body);
+        self.wait_for_response(request_id)
+    }
+
+    fn submit_body(&mut self, node_id: NodeId, body: RequestBody) -> u64 {
         self.request_count += 1;
-        let request =
-            Request { id: self.request_count, timeout_ms: 5000, body: RequestBody::Shard(shard_id, request) };
+        let request = Request { id: self.request_count, timeout_ms: 5000, body };
         let received_at = self[node_id].read_clocks(self.time).monotonic;
         let worker_index = get_worker_index(&request.body, self[node_id].settings.worker_count);
         let size_bytes = codec::encode(&request).len();

@@ -1,0 +1,154 @@
+//! Decides whether a shard needs recovery, from which replica, and onto which nodes.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use zonemeta_protocol::{
+    ClusterMap, DiskId, NodeId, NodeInspection, ReplicaInspection, ShardDescriptor, ShardId, VoterIdentity,
+};
+
+/// The answers of the nodes that are reachable, for one shard.
+#[derive(Default)]
+pub struct Survey(pub BTreeMap<NodeId, NodeInspection>);
+
+impl Survey {
+    pub fn iter_complete_replicas(&self) -> impl Iterator<Item = (NodeId, &ReplicaInspection)> {
+        let replicas = self.0.iter().filter_map(|(&node_id, node)| Some((node_id, node.replica.as_ref()?)));
+        replicas.filter(|(_, replica)| replica.is_complete)
+    }
+
+    /// Whether the reachable replicas have a leader or can elect one.
+    pub fn has_quorum(&self) -> bool {
+        self.iter_complete_replicas().any(|(_, replica)| replica.is_serving || self.is_electable(replica))
+    }
+
+    fn is_electable(&self, candidate: &ReplicaInspection) -> bool {
+        let is_voter = candidate.voter_halves.iter().flatten().any(|voter| voter.replica_id == candidate.replica_id);
+        is_voter
+            && candidate.voter_halves.iter().all(|half| {
+                half.iter().filter(|voter| self.can_vote_for(voter, candidate)).count() > half.len() / 2
+            })
+    }
+
+    /// A candidate creates a voter that its disk has never had.
+    fn can_vote_for(&self, voter: &VoterIdentity, candidate: &ReplicaInspection) -> bool {
+        let Some(node) = self.0.get(&voter.node_id).filter(|node| node.disk_id == voter.disk_id) else {
+            return false;
+        };
+        match node.replica.as_ref().filter(|replica| replica.replica_id == voter.replica_id) {
+            Some(replica) => replica.last_entry <= candidate.last_entry,
+            None => node.highest_replica_id < voter.replica_id,
+        }
+    }
+
+    /// Returns the complete replica with the most advanced log.
+    pub fn find_survivor(&self) -> Option<(NodeId, &ReplicaInspection)> {
+        self.iter_complete_replicas().max_by_key(|(_, replica)| replica.last_entry)
+    }
+
+    /// Returns one node of each zone but the survivor's: the shard's own if it is reachable, else any that is
+    /// reachable, else the shard's own again, to be replaced like any node that is down.
+    pub fn choose_other_voters(
+        &self,
+        map: &ClusterMap,
+        survivor: NodeId,
+        descriptor: &ShardDescriptor,
+    ) -> Result<Vec<(NodeId, Option<DiskId>)>> {
+        let mut candidates: Vec<_> = map.nodes.iter().collect();
+        // The rotation spreads the shards of a lost node over its zone.
+        candidates.rotate_left((descriptor.id.0 % map.nodes.len().max(1) as u64) as usize);
+        candidates.sort_by_key(|node| (!self.0.contains_key(&node.id), !descriptor.nodes.contains(&node.id)));
+        let survivor = map.find_node(survivor).with_context(|| format!("node {survivor} is not registered"))?;
+        let mut zones = vec![&survivor.zone];
+        let mut voters = Vec::new();
+        for node in candidates {
+            if !zones.contains(&&node.zone) && zones.len() < descriptor.nodes.len() {
+                zones.push(&node.zone);
+                voters.push((node.id, self.0.get(&node.id).map(|inspection| inspection.disk_id)));
+            }
+        }
+        ensure!(
+            voters.iter().any(|(_, disk_id)| disk_id.is_some()),
+            "only zone {:?} has a reachable node, and every write needs two zones; start a node of another zone, \
+             with an empty disk if necessary",
+            survivor.zone
+        );
+        Ok(voters)
+    }
+}
+
+/// Returns the shards that the map has within the range of `descriptor`, apart from that shard itself.
+pub fn list_missed_children<'a>(map: &'a ClusterMap, descriptor: &ShardDescriptor) -> &'a [ShardDescriptor] {
+    if descriptor.id == ShardId::CONTROLLER {
+        return &[];
+    }
+    let later = &map.shards[map.find_shard_index(&descriptor.range.start) + 1..];
+    &later[..later.partition_point(|shard| shard.range.start < descriptor.range.end)]
+}
+
+#[cfg(test)]
+mod tests {
+    use zonemeta_protocol::{ClusterId, NodeInfo};
+
+    use super::*;
+
+    /// Node N has disk N and is in zone N % 3. Its replica has ID N, and nodes 1 to 3 are the voters.
+    fn build_survey(last_indexes: &[(u16, Option<u64>)]) -> Survey {
+        let build_voter =
+            |id: u16| VoterIdentity { node_id: NodeId(id), disk_id: DiskId(id.into()), replica_id: id.into() };
+        let inspect_node = |&(id, last_index): &(u16, Option<u64>)| {
+            let replica = last_index.map(|index| ReplicaInspection {
+                replica_id: id.into(),
+                is_complete: true,
+                last_entry: (2, index),
+                voter_halves: [(); 2].map(|()| (1..=3).map(build_voter).collect()),
+                ..ReplicaInspection::default()
+            });
+            (NodeId(id), NodeInspection { disk_id: DiskId(id.into()), replica, ..NodeInspection::default() })
+        };
+        Survey(last_indexes.iter().map(inspect_node).collect())
+    }
+
+    fn update_second_node(mut survey: Survey, update: impl FnOnce(&mut NodeInspection)) -> Survey {
+        update(survey.0.get_mut(&NodeId(2)).unwrap());
+        survey
+    }
+
+    #[test]
+    fn find_quorum_only_among_voters_that_can_elect_complete_replica() {
+        assert!(build_survey(&[(1, Some(5)), (2, Some(9))]).has_quorum());
+        assert!(!build_survey(&[(1, Some(5)), (4, Some(9))]).has_quorum());
+        let lacking = || build_survey(&[(1, Some(5)), (2, None)]);
+        assert!(lacking().has_quorum());
+        assert!(!update_second_node(lacking(), |node| node.disk_id = DiskId(7)).has_quorum());
+        assert!(!update_second_node(lacking(), |node| node.highest_replica_id = 2).has_quorum());
+        for (last_index, has_quorum) in [(5, true), (6, false)] {
+            let survey = update_second_node(build_survey(&[(1, Some(5)), (2, Some(last_index))]), |node| {
+                node.replica.as_mut().unwrap().is_complete = false
+            });
+            assert_eq!(survey.has_quorum(), has_quorum);
+            assert_eq!(survey.find_survivor().unwrap().0, NodeId(1));
+        }
+    }
+
+    #[test]
+    fn prefer_extra_copy_with_longer_log() {
+        assert_eq!(build_survey(&[(1, Some(5)), (4, Some(9))]).find_survivor().unwrap().0, NodeId(4));
+    }
+
+    #[test]
+    fn choose_one_voter_per_zone_and_require_second_zone() {
+        let build_node = |id| NodeInfo { id: NodeId(id), zone: (id % 3).to_string(), address: String::new() };
+        let descriptor = ShardDescriptor { nodes: [1, 2, 3].map(NodeId).into(), ..ShardDescriptor::default() };
+        let nodes = (1..=6).map(build_node).collect();
+        let map = ClusterMap { cluster_id: ClusterId(1), version: 1, nodes, controller: descriptor, shards: vec![] };
+        let choose_voters = |live_ids: &[u16]| {
+            let survey = build_survey(&Vec::from_iter(live_ids.iter().map(|&id| (id, None))));
+            let voters = survey.choose_other_voters(&map, NodeId(4), &map.controller).ok()?;
+            Some(Vec::from_iter(voters.into_iter().map(|(id, disk_id)| (id.0, disk_id.is_some()))))
+        };
+        assert_eq!(choose_voters(&[1, 2, 4, 5, 6]), Some(vec![(2, true), (6, true)]));
+        assert_eq!(choose_voters(&[4, 5]), Some(vec![(5, true), (3, false)]));
+        assert_eq!(choose_voters(&[1, 4]), None);
+    }
+}

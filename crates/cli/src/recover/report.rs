@@ -1,0 +1,123 @@
+//! What `zonemeta admin recover` prints.
+
+use anyhow::Result;
+use serde::Serialize;
+use zonemeta_protocol::{NodeId, RecoveryOrder, ShardId};
+
+use crate::output::{escape_message, print_json, print_line};
+use crate::session::Session;
+use crate::status::{format_node_ids, format_shard_id};
+
+const SHARD_LOSS: &str = "\
+May be lost: every write after the stated log index, also if it was acknowledged. Such objects return to an
+earlier version, reappear or disappear, and their request IDs have no outcome. No version is used again.
+Keep the lost nodes stopped, or wipe them: until their replicas reach a recovered one, they can serve old data.";
+const CONTROLLER_LOSS: &str = "\
+May be lost in the controller: bucket creations and deletions, node registrations and operator settings after
+the stated log index. Repeat them. The objects of a lost bucket become unreachable.";
+
+#[derive(Serialize)]
+pub struct Plan {
+    survivor: NodeId,
+    last_log_index: u64,
+    voters: Vec<NodeId>,
+    /// Shards that were split from this one and have no replica of their own.
+    children: Vec<ShardId>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "result", rename_all = "snake_case")]
+pub enum Outcome {
+    HasQuorum,
+    NoSurvivor,
+    /// The shard has no replica, and is recovered with `parent_id`.
+    InParent { parent_id: ShardId },
+    Planned(Plan),
+    /// Recovered, but no second zone has the snapshot yet.
+    Copying(Plan),
+    Recovered(Plan),
+    Failed { error: String },
+}
+
+#[derive(Serialize)]
+pub struct ShardReport {
+    shard_id: ShardId,
+    #[serde(flatten)]
+    pub outcome: Outcome,
+}
+
+impl Plan {
+    pub fn new(survivor: NodeId, order: &RecoveryOrder) -> Plan {
+        let children = order.missed_splits.iter().filter(|split| split.is_recovered);
+        Plan {
+            survivor,
+            last_log_index: order.last_entry.1,
+            voters: [survivor].into_iter().chain(order.other_voters.iter().map(|&(id, _)| id)).collect(),
+            children: children.map(|split| split.child_id).collect(),
+        }
+    }
+
+    fn format_source(&self) -> String {
+        let (survivor, index, voters) = (self.survivor, self.last_log_index, format_node_ids(&self.voters));
+        format!("from node {survivor} at log index {index}, with voters on nodes {voters}")
+    }
+}
+
+impl ShardReport {
+    pub fn new(shard_id: ShardId, outcome: Outcome) -> ShardReport {
+        ShardReport { shard_id, outcome }
+    }
+
+    pub fn is_failure(&self) -> bool {
+        matches!(self.outcome, Outcome::NoSurvivor | Outcome::Failed { .. })
+    }
+
+    fn find_plan(&self) -> Option<&Plan> {
+        match &self.outcome {
+            Outcome::Planned(plan) | Outcome::Copying(plan) | Outcome::Recovered(plan) => Some(plan),
+            _ => None,
+        }
+    }
+
+    fn format_line(&self) -> String {
+        let text = match &self.outcome {
+            Outcome::HasQuorum => "refused, because a quorum is reachable".to_owned(),
+            Outcome::NoSurvivor => "no reachable node has a complete replica".to_owned(),
+            Outcome::InParent { parent_id } => format!("has no replica; its rows are in that of shard {parent_id}"),
+            Outcome::Planned(plan) => format!("would be recovered {}", plan.format_source()),
+            Outcome::Copying(plan) => {
+                format!("recovered {}; it serves once a second zone has its snapshot", plan.format_source())
+            }
+            Outcome::Recovered(plan) => format!("recovered {}", plan.format_source()),
+            Outcome::Failed { error } => format!("failed: {}", escape_message(error)),
+        };
+        format!("shard {}: {text}", format_shard_id(self.shard_id))
+    }
+}
+
+/// Returns `reports`, in which a child that its parent's plan covers is no longer a failure.
+pub fn print_reports(session: &Session, mut reports: Vec<ShardReport>) -> Result<Vec<ShardReport>> {
+    for index in 0..reports.len() {
+        let shard_id = reports[index].shard_id;
+        let is_parent = |other: &&ShardReport| other.find_plan().is_some_and(|plan| plan.children.contains(&shard_id));
+        if let Some(parent_id) = reports.iter().find(is_parent).map(|parent| parent.shard_id) {
+            reports[index].outcome = Outcome::InParent { parent_id };
+        }
+    }
+    if session.is_json {
+        print_json(&serde_json::json!({ "shards": reports }))?;
+        return Ok(reports);
+    }
+    reports.iter().try_for_each(|report| print_line(report.format_line()))?;
+    let planned_ids = || reports.iter().filter(|report| report.find_plan().is_some()).map(|report| report.shard_id);
+    if planned_ids().any(|shard_id| shard_id != ShardId::CONTROLLER) {
+        print_line(format_args!("\n{SHARD_LOSS}"))?;
+    }
+    if planned_ids().any(|shard_id| shard_id == ShardId::CONTROLLER) {
+        print_line(format_args!("\n{CONTROLLER_LOSS}"))?;
+    }
+    if reports.is_empty() {
+        print_line("every shard has a leader")?;
+    }
+    Ok(reports)
+}

@@ -1,0 +1,50 @@
+//! Executes an operator's order to recover a shard from this node's replica.
+
+use zonemeta_protocol::{RecoveryOrder, Rejection, Reply, ShardId};
+use zonemeta_replication::Replica;
+use zonemeta_storage::StorageResult;
+
+use super::Worker;
+use crate::effect::JobResult;
+use crate::{Effect, Job};
+
+impl Worker {
+    pub(super) fn inspect_replica(&self, shard_id: ShardId) -> Reply {
+        let replica = self.shards.get(&shard_id).map(|shard| &shard.replica);
+        Reply::Inspection(Box::new(Replica::inspect_node(&self.environment, shard_id, replica)))
+    }
+
+    /// The shard's claim stays, so no message creates a replica until the recovered one starts.
+    pub(super) fn recover_replica(&mut self, order: &RecoveryOrder) -> StorageResult<Result<Reply, Rejection>> {
+        self.advance_shards()?;
+        if let Err(rejection) = self.check_recovery(order) {
+            return Ok(Err(rejection));
+        }
+        tracing::warn!(shard_id = order.shard_id.0, ?order.last_entry, "recovering a shard without its quorum");
+        let mut shard = self.take_shard(order.shard_id).expect("the check has found the shard");
+        let replica = &mut shard.replica;
+        replica.apply_whole_log(&mut self.environment)?;
+        let skip_lost_values = match order.shard_id {
+            ShardId::CONTROLLER => zonemeta_controller::skip_lost_values,
+            _ => zonemeta_objects::skip_lost_values,
+        };
+        let machine_state = skip_lost_values(replica.get_machine_state(), replica.count_skipped_eras(order))?;
+        let replicas = replica.write_recovered_replicas(&self.environment, order, machine_state.into())?;
+        shard.close(&mut self.outbox);
+        let job = Job::new(false, move |engine| engine.flush().map(|()| JobResult::RecoveryFlushed(replicas)));
+        self.outbox.effects.push(Effect::Run(job));
+        Ok(Ok(Reply::RecoveryStarted))
+    }
+
+    fn check_recovery(&self, order: &RecoveryOrder) -> Result<(), Rejection> {
+        let Some(shard) = self.shards.get(&order.shard_id) else {
+            let message = format!("shard_id is {}; this node has no replica of it", order.shard_id);
+            return Err(Rejection::InvalidArgument(message));
+        };
+        // A node that has just started does not know yet which peers are live.
+        if !self.environment.view.is_started || shard.replica.has_unsynced_writes() {
+            return Err(Rejection::Overloaded { retry_after_ms: 100 });
+        }
+        shard.replica.check_recovery(&self.environment, order).map_err(Rejection::InvalidArgument)
+    }
+}

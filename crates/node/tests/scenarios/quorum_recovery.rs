@@ -1,0 +1,201 @@
+//! The explicit recovery of a shard that has lost two voters.
+
+use zonemeta_protocol::{
+    BucketId, ControlRequest, ControlResponse, MissedSplit, NodeId, NodeInspection, RecoveryOrder, Rejection, Reply,
+    RequestBody, ShardChange, ShardId, ShardRequest, WriteOutcome,
+};
+
+use crate::harness::*;
+
+fn inspect_node(cluster: &mut Cluster, node_id: NodeId, shard_id: ShardId) -> NodeInspection {
+    match cluster.call_worker(node_id, RequestBody::InspectReplica { shard_id }) {
+        Ok(Reply::Inspection(inspection)) => *inspection,
+        result => panic!("node {node_id} answered {result:?}"),
+    }
+}
+
+/// The first of `nodes` is the survivor.
+fn build_order(cluster: &mut Cluster, shard_id: ShardId, nodes: [NodeId; 3]) -> RecoveryOrder {
+    cluster.run_for(2 * SECOND);
+    let replica = inspect_node(cluster, nodes[0], shard_id).replica.unwrap();
+    let inspected_nodes: Vec<NodeId> = nodes.into_iter().filter(|&id| cluster[id].get_node().is_some()).collect();
+    let find_disk = |&id| (id, inspected_nodes.contains(&id).then(|| inspect_node(cluster, id, shard_id).disk_id));
+    RecoveryOrder {
+        shard_id,
+        replica_id: replica.replica_id,
+        last_entry: replica.last_entry,
+        other_voters: nodes[1..].iter().map(find_disk).collect(),
+        inspected_nodes,
+        generation: replica.descriptor.generation,
+        missed_splits: Vec::new(),
+    }
+}
+
+fn send_order(cluster: &mut Cluster, survivor: NodeId, order: RecoveryOrder) -> Result<Reply, Rejection> {
+    cluster.call_worker(survivor, RequestBody::RecoverReplica(Box::new(order)))
+}
+
+#[track_caller]
+fn recover_shard(cluster: &mut Cluster, shard_id: ShardId, nodes: [NodeId; 3]) {
+    let order = build_order(cluster, shard_id, nodes);
+    assert_eq!(send_order(cluster, nodes[0], order), Ok(Reply::RecoveryStarted));
+}
+
+/// The write is not recorded as one that must survive.
+fn put_version(cluster: &mut Cluster, shard_id: ShardId, key: &str) -> u64 {
+    let write = cluster.build_put(SHARD, key, 9);
+    match cluster.call_leader(shard_id, ShardRequest::Write(write)) {
+        Ok(Reply::Outcome(WriteOutcome::Committed { version, .. })) => version,
+        result => panic!("got {result:?}"),
+    }
+}
+
+#[test]
+fn keep_every_entry_of_survivor_and_reuse_no_lost_version() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    // The survivor acknowledges this write, and never learns that it is committed.
+    let lag = cluster.network.isolate_replica(SHARD, successor);
+    cluster.put_value(SHARD, "kept", 1);
+    cluster.network.isolate_replica(SHARD, third);
+    cluster.network.remove_rule(lag);
+    let lost_version = put_version(&mut cluster, SHARD, "lost");
+    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    cluster.network.remove_all_rules();
+    recover_shard(&mut cluster, SHARD, [third, leader, successor]);
+    assert_eq!(cluster.get_value(SHARD, "lost"), None);
+    assert!(put_version(&mut cluster, SHARD, "lost") > lost_version);
+    cluster.assert_shard_recovery(SHARD);
+}
+
+#[test]
+fn serve_nothing_until_second_zone_has_rows() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.put_values(SHARD, 5, 1);
+    cluster[leader].wipe_disk();
+    cluster[successor].power_off();
+    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    recover_shard(&mut cluster, SHARD, [third, leader, successor]);
+    cluster.assert_throughout(3 * SECOND, "the shard has no leader", |c| c.find_leader(SHARD).is_none());
+    cluster.network.remove_all_rules();
+    cluster.put_value(SHARD, "key", 2);
+    // This node was down during the recovery, and still has its earlier replica.
+    cluster[successor].power_on();
+    cluster.assert_shard_recovery(SHARD);
+}
+
+#[test]
+fn recover_from_extra_copy_and_fence_earlier_quorum_when_it_returns() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    let nodes = [leader, successor, third].map(|node_id| cluster.add_node(node_id));
+    cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(Some(nodes[0])));
+    cluster.put_values(SHARD, 5, 1);
+    cluster.run_for(2 * SECOND);
+    NODE_IDS.into_iter().for_each(|node_id| cluster[node_id].power_off());
+    recover_shard(&mut cluster, SHARD, nodes);
+    cluster.put_values(SHARD, 5, 2);
+    // The harness fails if one of these holds a lease at any time.
+    NODE_IDS.into_iter().for_each(|node_id| cluster[node_id].power_on());
+    cluster.run_for(3 * SECOND);
+    assert_eq!(NODE_IDS.map(|node_id| cluster.find_replica(node_id, SHARD)), [None, None, None]);
+    cluster.assert_shard_recovery(SHARD);
+}
+
+#[test]
+fn finish_or_repeat_recovery_after_power_loss_at_each_step() {
+    for step_count in 0..12 {
+        let (mut cluster, [leader, successor, third]) = Cluster::start();
+        cluster.put_values(SHARD, 5, 1);
+        cluster.run_for(SECOND);
+        [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+        recover_shard(&mut cluster, SHARD, [third, leader, successor]);
+        cluster.run_for(step_count * STEP);
+        cluster[third].cycle_power();
+        cluster.run_for(3 * SECOND);
+        if cluster.find_leader(SHARD).is_none() {
+            assert_eq!(cluster.find_replica(third, SHARD).unwrap().descriptor.generation, 1);
+            recover_shard(&mut cluster, SHARD, [third, leader, successor]);
+        }
+        cluster.assert_shard_recovery(SHARD);
+        assert_eq!(cluster[third].disk_ids.len(), 1);
+    }
+}
+
+#[test]
+fn recover_or_erase_child_of_split_that_survivor_missed() {
+    for is_recovered in [true, false] {
+        let (mut cluster, [leader, successor, third]) = Cluster::start_with(0, |s| s.worker_count = 2);
+        cluster.put_values_on_both_sides(1);
+        cluster.run_for(SECOND);
+        cluster[third].power_off();
+        let parent = cluster.split_shard();
+        let lost_version = put_version(&mut cluster, CHILD, "zz");
+        cluster[third].power_on();
+        [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+        let mut order = build_order(&mut cluster, SHARD, [third, leader, successor]);
+        order.missed_splits = vec![MissedSplit { child_id: CHILD, start: parent.range.end.clone(), is_recovered }];
+        assert_eq!(send_order(&mut cluster, third, order), Ok(Reply::RecoveryStarted));
+        assert_eq!(cluster.read_descriptor(SHARD).range, parent.range);
+        assert_eq!(cluster.has_record(third, UPPER_KEY), is_recovered);
+        if is_recovered {
+            assert!(put_version(&mut cluster, CHILD, "zz") > lost_version);
+            cluster.assert_shard_recovery(CHILD);
+        }
+    }
+}
+
+#[test]
+fn reuse_no_bucket_id_after_recovery_of_controller() {
+    let create_bucket = |cluster: &mut Cluster, name: &str| -> (BucketId, u64) {
+        let (name, options) = (name.to_owned(), Default::default());
+        let creation = ControlRequest::CreateBucket { name, stripe_count: 4, creation_token: 7, options };
+        let reply = cluster.call_leader(ShardId::CONTROLLER, ShardRequest::Control(creation));
+        let Ok(Reply::Control(response)) = reply else { panic!("got {reply:?}") };
+        let ControlResponse::Entry(entry) = *response else { panic!("got {response:?}") };
+        (entry.current.unwrap().layout.bucket_id, entry.version)
+    };
+    let (mut cluster, _) = Cluster::start();
+    let [leader, successor, third] = cluster.get_preferred_nodes(ShardId::CONTROLLER);
+    let kept = create_bucket(&mut cluster, "kept");
+    cluster.run_for(SECOND);
+    cluster[third].power_off();
+    let lost = create_bucket(&mut cluster, "lost");
+    cluster[third].power_on();
+    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    recover_shard(&mut cluster, ShardId::CONTROLLER, [third, leader, successor]);
+    let created = create_bucket(&mut cluster, "created");
+    assert!(created.0 > lost.0 && created.1 > lost.1, "{created:?} follows {lost:?}");
+    assert_eq!(create_bucket(&mut cluster, "kept"), kept);
+}
+
+#[test]
+fn refuse_recovery_with_quorum_or_invalid_order() {
+    let (mut cluster, nodes @ [leader, successor, third]) = Cluster::start();
+    let order = build_order(&mut cluster, SHARD, nodes);
+    let result = send_order(&mut cluster, leader, order);
+    assert_eq!(result, Err(Rejection::InvalidArgument("shard 1 has a quorum".into())));
+
+    let order = build_order(&mut cluster, SHARD, [third, leader, successor]);
+    let split = MissedSplit { child_id: SHARD, start: cluster.locate_key(SHARD, "m"), is_recovered: true };
+    for order in [
+        order.clone(),
+        RecoveryOrder { inspected_nodes: vec![third], ..order.clone() },
+        RecoveryOrder { shard_id: ShardId(77), ..order.clone() },
+    ] {
+        let result = send_order(&mut cluster, third, order);
+        assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "got {result:?}");
+    }
+    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].power_off());
+    cluster.run_for(SECOND);
+    for order in [
+        RecoveryOrder { last_entry: (1, 1), ..order.clone() },
+        RecoveryOrder { generation: u64::MAX, ..order.clone() },
+        RecoveryOrder { other_voters: vec![(leader, None); 2], ..order.clone() },
+        RecoveryOrder { other_voters: Vec::new(), ..order.clone() },
+        RecoveryOrder { missed_splits: vec![split], ..order },
+    ] {
+        let result = send_order(&mut cluster, third, order);
+        assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "got {result:?}");
+    }
+    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].power_on());
+    cluster.assert_recovery();
+}

@@ -1,0 +1,61 @@
+//! The explicit recovery of a shard that has lost its quorum for good.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DiskId, NodeId, Position, ShardDescriptor, ShardId};
+
+/// A node's answer to [`crate::RequestBody::InspectReplica`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInspection {
+    pub disk_id: DiskId,
+    pub map_version: u64,
+    /// The highest Raft ID that the node has or had for the shard, or 0. It never creates a lower one.
+    pub highest_replica_id: u64,
+    pub replica: Option<ReplicaInspection>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaInspection {
+    pub replica_id: u64,
+    pub descriptor: ShardDescriptor,
+    /// False while the rows are a partial snapshot.
+    pub is_complete: bool,
+    pub is_serving: bool,
+    /// The term and the index of the last log entry.
+    pub last_entry: (u64, u64),
+    /// The old and the new half of the configuration. They are equal unless it is joint.
+    pub voter_halves: [Vec<VoterIdentity>; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterIdentity {
+    pub node_id: NodeId,
+    pub disk_id: DiskId,
+    pub replica_id: u64,
+}
+
+/// Makes one replica the first voter of a new configuration that shares no Raft ID with any earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryOrder {
+    pub shard_id: ShardId,
+    /// The order is refused unless the replica still has this ID and this last entry.
+    pub replica_id: u64,
+    pub last_entry: (u64, u64),
+    /// The order is refused if the replica's node is in contact with a voter that is not among these.
+    pub inspected_nodes: Vec<NodeId>,
+    /// One for each other zone. The disk is `None` for a node that is down.
+    pub other_voters: Vec<(NodeId, Option<DiskId>)>,
+    /// The highest generation known for the shard and for `missed_splits`.
+    pub generation: u64,
+    /// The children that the map has within the replica's range, in order.
+    pub missed_splits: Vec<MissedSplit>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissedSplit {
+    pub child_id: ShardId,
+    pub start: Position,
+    /// Whether the child has no complete replica anywhere, and is recovered from these rows. They are erased
+    /// otherwise.
+    pub is_recovered: bool,
+}

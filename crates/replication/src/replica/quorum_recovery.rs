@@ -1,0 +1,183 @@
+//! Turns the surviving replica of a shard that has lost its quorum into the first voter of a new configuration.
+//!
+//! The new configuration has one voter per zone from the start. The other two are empty: the survivor's campaign
+//! creates them, and nothing commits until one has its snapshot. Generations, terms and Raft IDs move to a new
+//! *era*, above any that the lost replicas can have used. Every earlier replica therefore counts as removed, and
+//! every map prefers the new descriptor.
+
+use bytes::Bytes;
+use zonemeta_protocol::limits::{MAX_INTEGER, validate_range};
+use zonemeta_protocol::{
+    MissedSplit, NodeInspection, RecoveryOrder, ReplicaInspection, ShardDescriptor, ShardId, VoterIdentity,
+};
+use zonemeta_storage::{StorageResult, WriteBatchBuilder};
+
+use super::{ChildReplica, Replica};
+use crate::log_record::EntryId;
+use crate::membership::{Membership, Role};
+use crate::replica_rows::{AppliedState, ReplicaHeader};
+use crate::{Environment, row_keys};
+
+/// The era is the part of a generation, a term or a replica number above these bits.
+const ERA_SHIFT: u32 = 32;
+/// A replica number has 48 bits.
+const MAX_ERA: u64 = u16::MAX as u64;
+
+impl Replica {
+    /// `replica` is the node's replica of the shard, if it has one.
+    pub fn inspect_node(environment: &Environment, shard_id: ShardId, replica: Option<&Replica>) -> NodeInspection {
+        let highest_id = replica.map(Replica::get_replica_id).max(environment.tombstones.find_removed_id(shard_id));
+        NodeInspection {
+            disk_id: environment.disk_id,
+            map_version: environment.map.version,
+            highest_replica_id: highest_id.map_or(0, |id| id.0),
+            replica: replica.map(|replica| replica.inspect_replica(environment)),
+        }
+    }
+
+    pub fn inspect_replica(&self, environment: &Environment) -> ReplicaInspection {
+        let list_voters = |excluded| {
+            let voters = self.header.membership.iter_half(excluded).map(|voter| VoterIdentity {
+                node_id: voter.id.get_node_id(),
+                disk_id: voter.disk_id,
+                replica_id: voter.id.0,
+            });
+            voters.collect()
+        };
+        let log = &self.node.raft.raft_log;
+        ReplicaInspection {
+            replica_id: self.header.replica_id.0,
+            descriptor: self.header.descriptor.clone(),
+            is_complete: !self.header.is_installing,
+            is_serving: self.is_serving(environment, environment.now.monotonic),
+            last_entry: (log.last_term(), log.last_index()),
+            voter_halves: [Role::Incoming, Role::Outgoing].map(list_voters),
+        }
+    }
+
+    /// Returns why `order`, which is untrusted input, must not be executed.
+    pub fn check_recovery(&self, environment: &Environment, order: &RecoveryOrder) -> Result<(), String> {
+        let local = self.inspect_replica(environment);
+        if (local.replica_id, local.last_entry, local.is_complete) != (order.replica_id, order.last_entry, true) {
+            return Err(format!(
+                "last_entry is {:?}; the replica has changed since its inspection, and ends at {:?}",
+                order.last_entry, local.last_entry
+            ));
+        }
+        if local.is_serving || self.has_leader_with_quorum(environment) {
+            return Err(format!("shard {} has a quorum", order.shard_id));
+        }
+        let mut live_voters = self.iter_live_voters(environment);
+        if let Some(peer) = live_voters.find(|peer| !order.inspected_nodes.contains(&peer.node_id)) {
+            return Err(format!("node {} has a live voter, but was not inspected", peer.node_id));
+        }
+        let generation = order.generation.max(local.descriptor.generation);
+        validate_range("generation", generation, 0, (MAX_ERA << ERA_SHIFT) - 1).map_err(|error| error.message)?;
+        self.check_recovery_zones(environment, order)?;
+        self.check_missed_splits(environment, &order.missed_splits)
+    }
+
+    /// A follower cannot see its leader's lease, but it can see the voters that it would come from.
+    fn has_leader_with_quorum(&self, environment: &Environment) -> bool {
+        self.election.binding.is_some()
+            && self.header.membership.find_quorum_value(|voter| {
+                voter.id == self.header.replica_id || Self::find_live_member(environment, voter).is_some()
+            })
+    }
+
+    fn check_recovery_zones(&self, environment: &Environment, order: &RecoveryOrder) -> Result<(), String> {
+        let node_ids = order.other_voters.iter().map(|&(node_id, _)| node_id).chain([environment.node_id]);
+        let mut zones: Vec<_> = node_ids.filter_map(|id| Some(&environment.map.find_node(id)?.zone)).collect();
+        zones.sort_unstable();
+        zones.dedup();
+        let expected_count = self.header.descriptor.nodes.len() - 1;
+        if (order.other_voters.len(), zones.len()) != (expected_count, expected_count + 1) {
+            return Err(format!("other_voters must be {expected_count} registered nodes, one in each other zone"));
+        }
+        Ok(())
+    }
+
+    fn check_missed_splits(&self, environment: &Environment, splits: &[MissedSplit]) -> Result<(), String> {
+        let mut previous_start = &self.header.descriptor.range.start;
+        let mut child_ids = std::collections::BTreeSet::new();
+        for MissedSplit { child_id, start, .. } in splits {
+            validate_range("child_id", child_id.0, 1, MAX_INTEGER).map_err(|error| error.message)?;
+            let is_new = child_ids.insert(child_id) && !environment.claims.has_claim(*child_id);
+            if !is_new || !start.is_valid_boundary() || start <= previous_start {
+                return Err(format!("missed_splits has shard {child_id} twice, out of order or with a replica here"));
+            }
+            previous_start = start;
+        }
+        Ok(())
+    }
+
+    /// Applies the whole log, because a lost leader may have acknowledged any entry in it. Requires that no log
+    /// write is unsynced.
+    pub fn apply_whole_log(&mut self, environment: &mut Environment) -> StorageResult<()> {
+        let raft = &mut self.node.raft;
+        raft.become_follower(raft.term, raft::INVALID_ID);
+        raft.raft_log.commit_to(raft.raft_log.last_index());
+        self.update_role(environment);
+        self.advance(environment).map(drop)
+    }
+
+    /// Returns the number of eras by which `order` advances this replica.
+    pub fn count_skipped_eras(&self, order: &RecoveryOrder) -> u64 {
+        1 + (order.generation >> ERA_SHIFT).saturating_sub(self.header.descriptor.generation >> ERA_SHIFT)
+    }
+
+    /// Requires [`Replica::check_recovery`] and [`Replica::apply_whole_log`]. Writes the replicas that replace this
+    /// one, which may start once the engine has flushed. This replica must get no further input.
+    pub fn write_recovered_replicas(
+        &mut self,
+        environment: &Environment,
+        order: &RecoveryOrder,
+        machine_state: Bytes,
+    ) -> StorageResult<Vec<ChildReplica>> {
+        let era = (self.header.descriptor.generation >> ERA_SHIFT) + self.count_skipped_eras(order);
+        // Of two concurrent recoveries on different nodes, one supersedes the other.
+        let era_start = era << ERA_SHIFT | u64::from(environment.node_id.0) << 8;
+        self.replace_membership(environment, order, era_start);
+        let entry = EntryId { index: self.applied.entry.index + 1, term: era_start };
+        let applied = AppliedState { entry, machine_state };
+        let (mut builder, mut headers) = (WriteBatchBuilder::default(), Vec::new());
+        for split in order.missed_splits.iter().rev() {
+            // The log may have held the split after all.
+            if split.start < self.header.descriptor.range.end {
+                let child = self.divide_header(split.child_id, split.start.clone());
+                if split.is_recovered {
+                    headers.push(child);
+                } else {
+                    row_keys::erase_position_rows(&child.descriptor.range, &mut builder);
+                }
+            }
+        }
+        headers.push(self.header.clone());
+        let mut ranges = environment.claims.lock_ranges();
+        for header in &headers {
+            header.put_row(&mut builder);
+            applied.put_row(header.descriptor.id, &mut builder);
+            ranges.insert(header.descriptor.id, header.descriptor.range.clone());
+        }
+        environment.engine.write(&[builder.take_batch()])?;
+        Ok(headers.into_iter().map(|header| ChildReplica::new(header, applied.clone(), order.shard_id)).collect())
+    }
+
+    fn replace_membership(&mut self, environment: &Environment, order: &RecoveryOrder, era_start: u64) {
+        let mut membership = Membership::start_after(era_start);
+        let replica_id = membership.add_member(environment.node_id, environment.disk_id, Role::Voter);
+        for &(node_id, disk_id) in &order.other_voters {
+            // When a node that was down returns, its disk looks replaced.
+            membership.add_member(node_id, disk_id.unwrap_or_default(), Role::Voter);
+        }
+        let descriptor = ShardDescriptor {
+            generation: era_start,
+            nodes: membership.members.iter().map(|member| member.id.get_node_id()).collect(),
+            pending_move: None,
+            extra_copy: None,
+            ..self.header.descriptor.clone()
+        };
+        self.header =
+            ReplicaHeader { replica_id, descriptor, membership, split_entries: Vec::new(), is_installing: false };
+    }
+}
