@@ -25,7 +25,7 @@ const MAX_DELETED_BUCKETS_PER_PAGE: usize = 5_000;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Counters {
     pub catalog_version: u64,
-    last_bucket_id: u32,
+    pub last_bucket_id: u32,
     pub map_version: u64,
     pub last_shard_id: u64,
 }

@@ -7,9 +7,11 @@ mod machine;
 mod measurements;
 mod planning;
 mod purge_schedule;
+mod recovery;
 mod rows;
 mod topology;
 
 pub use cache::CatalogCache;
 pub use catalog::MAX_DELETED_BUCKETS_PER_NAME;
 pub use machine::ControlMachine;
+pub use recovery::skip_lost_values;

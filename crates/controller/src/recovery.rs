@@ -13,7 +13,8 @@ const MAX_LOST_BUCKET_COUNT: u64 = 1 << 22;
 /// Returns `machine_state` with every counter above what `era_count` lost quorums can have assigned. No ID is then
 /// used twice, and caches accept the next changes.
 pub fn skip_lost_values(machine_state: &[u8], era_count: u64) -> StorageResult<Vec<u8>> {
-    let mut counters = if machine_state.is_empty() { Counters::default() } else { codec::decode(machine_state)? };
+    let mut counters =
+        if machine_state.is_empty() { Counters::default() } else { codec::decode(machine_state)? };
     let Counters { catalog_version, last_bucket_id, map_version, last_shard_id } = &mut counters;
     for counter in [catalog_version, map_version, last_shard_id] {
         *counter += era_count * MAX_LOST_COUNT;

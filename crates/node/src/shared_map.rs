@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use zonemeta_protocol::{ClusterMap, MapDelta, NodeInfo};
+use zonemeta_protocol::{ClusterMap, NodeInfo};
 
 /// The lock is held only to copy or replace the pointer.
 pub struct SharedMap {
@@ -22,10 +22,10 @@ impl SharedMap {
     }
 
     /// Copies the whole map, so it does not run on a worker. Calls must not overlap.
-    pub fn apply_delta(&self, delta: MapDelta) -> Arc<ClusterMap> {
+    pub fn update_map(&self, update: impl FnOnce(&mut ClusterMap)) -> Arc<ClusterMap> {
         let previous = self.get_map();
         let mut map = ClusterMap::clone(&previous);
-        map.apply_delta(delta);
+        update(&mut map);
         override_addresses(&mut map, &self.configured_nodes);
         let map = Arc::new(map);
         *self.map.lock().expect("a panic aborts the process") = map.clone();

@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, RequestBody, 
+use crate::{
     BucketId, BucketInfo, BucketOptions, ClusterStatus, Condition, ControlRequest, GarbagePage, Imported,
-    ListGarbage, ListParts, ListUploads, ListVersions, Mutation, ObjectContent, ObjectSummary, PartPage,
-    Record, Relocated, Reply, RequestId, ShardId, ShardRequest, ShardVerification, Timestamp, UploadPage,
-    UploadWritten, VersionPage, WriteTarget,
+    ListGarbage, ListParts, ListUploads, ListVersions, Mutation, NodeId, ObjectContent, ObjectSummary,
+    PartPage, Record, Relocated, Reply, RequestBody, RequestId, ShardId, ShardRequest, ShardVerification,
+    Timestamp, UploadPage, UploadWritten, VersionPage, WriteTarget,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]

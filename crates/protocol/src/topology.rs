@@ -111,13 +111,38 @@ impl ClusterMap {
             return;
         }
         self.version = delta.version;
-        for node in delta.added_nodes {
+        self.insert_nodes(delta.added_nodes);
+        self.nodes.retain(|node| !delta.removed_nodes.contains(&node.id));
+        self.merge_descriptors(delta.descriptors);
+    }
+
+    /// Whether [`ClusterMap::merge_registry`] would change this map.
+    pub fn lacks_part_of(&self, other: &ClusterMap) -> bool {
+        other.controller.generation > self.controller.generation
+            || self.iter_missing_nodes(other).next().is_some()
+    }
+
+    /// A node that only an older map has may have been removed since.
+    fn iter_missing_nodes<'a>(&self, other: &'a ClusterMap) -> impl Iterator<Item = &'a NodeInfo> {
+        other
+            .nodes
+            .iter()
+            .filter(move |node| other.version > self.version && self.find_node(node.id).is_none())
+    }
+
+    /// Takes the nodes and the controller from another copy. The version stays, so later deltas still apply.
+    pub fn merge_registry(&mut self, other: &ClusterMap) {
+        let added_nodes: Vec<NodeInfo> = self.iter_missing_nodes(other).cloned().collect();
+        self.insert_nodes(added_nodes);
+        self.merge_descriptor(other.controller.clone());
+    }
+
+    fn insert_nodes(&mut self, nodes: Vec<NodeInfo>) {
+        for node in nodes {
             if let Err(index) = self.nodes.binary_search_by_key(&node.id, |node| node.id) {
                 self.nodes.insert(index, node);
             }
         }
-        self.nodes.retain(|node| !delta.removed_nodes.contains(&node.id));
-        self.merge_descriptors(delta.descriptors);
     }
 
     /// Like [`ClusterMap::merge_descriptor`] for each, in one pass over the map.

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeInspection, RecoveryOrder, 
-    BucketState, CatalogEntry, ClusterId, ClusterMap, ControlResponse, EncodedRecord, NodeId, PartPage,
-    Position, ReplicaStatus, ScanResponse, ShardDescriptor, ShardId, ShardRequest, WriteOutcome,
+use crate::{
+    BucketState, CatalogEntry, ClusterId, ClusterMap, ControlResponse, EncodedRecord, NodeId, NodeInspection,
+    PartPage, Position, RecoveryOrder, ReplicaStatus, ScanResponse, ShardDescriptor, ShardId, ShardRequest,
+    WriteOutcome,
 };
 
 /// Covers client messages, peer messages and heartbeats.
@@ -59,6 +60,8 @@ pub enum RequestBody {
     },
     /// Returns `RecoveryStarted`.
     RecoverReplica(Box<RecoveryOrder>),
+    /// From a node: its map without shards. Returns `Map`: the receiver's, likewise.
+    ExchangeRegistry(Arc<ClusterMap>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

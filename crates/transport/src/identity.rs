@@ -75,6 +75,7 @@ impl Role {
             | RequestBody::GetCachedBucket { .. }
             | RequestBody::GetReplicas { .. } => Role::ReadOnly,
             RequestBody::InspectReplica { .. } | RequestBody::RecoverReplica(_) => Role::Administrator,
+            RequestBody::ExchangeRegistry(_) => Role::Node,
             RequestBody::Shard(_, request) => get_required_role(request),
         })
     }

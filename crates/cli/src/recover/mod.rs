@@ -10,8 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, future, stream};
 use zonemeta_client::Options;
 use zonemeta_protocol::{
-    ClusterMap, Error, ErrorCode, MissedSplit, NodeId, NodeInspection, Operation, Output, RecoveryOrder, Reply,
-    RequestBody, ShardDescriptor, ShardId,
+    ClusterMap, Error, ErrorCode, MissedSplit, NodeId, NodeInspection, Operation, Output, RecoveryOrder,
+    Reply, RequestBody, ShardDescriptor, ShardId,
 };
 
 use self::plan::{Survey, list_missed_children};
@@ -53,7 +53,8 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
     let status = session.client.get_status().await?;
     let node_ids: Vec<NodeId> = status.nodes.iter().map(|node| node.id).collect();
     let survey = survey_nodes(session, &node_ids, ShardId::CONTROLLER).await?;
-    let (&newest_id, _) = survey.0.iter().max_by_key(|(_, node)| node.map_version).context("no node answers")?;
+    let (&newest_id, _) =
+        survey.0.iter().max_by_key(|(_, node)| node.map_version).context("no node answers")?;
     let shard_ids: Vec<ShardId> = match arguments.shard {
         Some(shard_id) => vec![ShardId(shard_id)],
         None => iter_groups(&status).filter(|shard| shard.leader.is_none()).map(|shard| shard.id).collect(),
@@ -61,13 +62,17 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
     let recovery = Recovery { session, node_ids: survey.0.into_keys().collect(), newest_id };
     let recover_shard = async |shard_id| {
         let outcome = recovery.recover_shard(shard_id, arguments.dry_run).await;
-        ShardReport::new(shard_id, outcome.unwrap_or_else(|error| Outcome::Failed { error: format!("{error:#}") }))
+        ShardReport::new(
+            shard_id,
+            outcome.unwrap_or_else(|error| Outcome::Failed { error: format!("{error:#}") }),
+        )
     };
     let reports: Vec<_> =
         stream::iter(shard_ids).map(recover_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await;
     let reports = report::print_reports(session, reports)?;
     let is_refused = |outcome: &Outcome| arguments.shard.is_some() && matches!(outcome, Outcome::HasQuorum);
-    let failure_count = reports.iter().filter(|report| report.is_failure() || is_refused(&report.outcome)).count();
+    let failure_count =
+        reports.iter().filter(|report| report.is_failure() || is_refused(&report.outcome)).count();
     ensure!(failure_count == 0, "{failure_count} of {} shards cannot be recovered", reports.len());
     Ok(())
 }
@@ -81,7 +86,11 @@ async fn call_node(session: &Session, node_id: NodeId, body: RequestBody) -> Res
 }
 
 /// Returns `None` if the node does not answer.
-async fn inspect_node(session: &Session, node_id: NodeId, shard_id: ShardId) -> Result<Option<NodeInspection>> {
+async fn inspect_node(
+    session: &Session,
+    node_id: NodeId,
+    shard_id: ShardId,
+) -> Result<Option<NodeInspection>> {
     match call_node(session, node_id, RequestBody::InspectReplica { shard_id }).await {
         Ok(Reply::Inspection(inspection)) => Ok(Some(*inspection)),
         Ok(_) => bail!("node {node_id} sent a malformed reply; expected an inspection"),
@@ -91,7 +100,8 @@ async fn inspect_node(session: &Session, node_id: NodeId, shard_id: ShardId) -> 
 }
 
 async fn survey_nodes(session: &Session, node_ids: &[NodeId], shard_id: ShardId) -> Result<Survey> {
-    let answers = future::try_join_all(node_ids.iter().map(|&id| inspect_node(session, id, shard_id))).await?;
+    let answers =
+        future::try_join_all(node_ids.iter().map(|&id| inspect_node(session, id, shard_id))).await?;
     Ok(Survey(node_ids.iter().zip(answers).filter_map(|(&id, answer)| Some((id, answer?))).collect()))
 }
 

@@ -23,7 +23,8 @@ impl Survey {
     }
 
     fn is_electable(&self, candidate: &ReplicaInspection) -> bool {
-        let is_voter = candidate.voter_halves.iter().flatten().any(|voter| voter.replica_id == candidate.replica_id);
+        let is_voter =
+            candidate.voter_halves.iter().flatten().any(|voter| voter.replica_id == candidate.replica_id);
         is_voter
             && candidate.voter_halves.iter().all(|half| {
                 half.iter().filter(|voter| self.can_vote_for(voter, candidate)).count() > half.len() / 2
@@ -58,7 +59,8 @@ impl Survey {
         // The rotation spreads the shards of a lost node over its zone.
         candidates.rotate_left((descriptor.id.0 % map.nodes.len().max(1) as u64) as usize);
         candidates.sort_by_key(|node| (!self.0.contains_key(&node.id), !descriptor.nodes.contains(&node.id)));
-        let survivor = map.find_node(survivor).with_context(|| format!("node {survivor} is not registered"))?;
+        let survivor =
+            map.find_node(survivor).with_context(|| format!("node {survivor} is not registered"))?;
         let mut zones = vec![&survivor.zone];
         let mut voters = Vec::new();
         for node in candidates {
@@ -94,8 +96,11 @@ mod tests {
 
     /// Node N has disk N and is in zone N % 3. Its replica has ID N, and nodes 1 to 3 are the voters.
     fn build_survey(last_indexes: &[(u16, Option<u64>)]) -> Survey {
-        let build_voter =
-            |id: u16| VoterIdentity { node_id: NodeId(id), disk_id: DiskId(id.into()), replica_id: id.into() };
+        let build_voter = |id: u16| VoterIdentity {
+            node_id: NodeId(id),
+            disk_id: DiskId(id.into()),
+            replica_id: id.into(),
+        };
         let inspect_node = |&(id, last_index): &(u16, Option<u64>)| {
             let replica = last_index.map(|index| ReplicaInspection {
                 replica_id: id.into(),
@@ -139,9 +144,16 @@ mod tests {
     #[test]
     fn choose_one_voter_per_zone_and_require_second_zone() {
         let build_node = |id| NodeInfo { id: NodeId(id), zone: (id % 3).to_string(), address: String::new() };
-        let descriptor = ShardDescriptor { nodes: [1, 2, 3].map(NodeId).into(), ..ShardDescriptor::default() };
+        let descriptor =
+            ShardDescriptor { nodes: [1, 2, 3].map(NodeId).into(), ..ShardDescriptor::default() };
         let nodes = (1..=6).map(build_node).collect();
-        let map = ClusterMap { cluster_id: ClusterId(1), version: 1, nodes, controller: descriptor, shards: vec![] };
+        let map = ClusterMap {
+            cluster_id: ClusterId(1),
+            version: 1,
+            nodes,
+            controller: descriptor,
+            shards: vec![],
+        };
         let choose_voters = |live_ids: &[u16]| {
             let survey = build_survey(&Vec::from_iter(live_ids.iter().map(|&id| (id, None))));
             let voters = survey.choose_other_voters(&map, NodeId(4), &map.controller).ok()?;

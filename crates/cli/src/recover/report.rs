@@ -31,12 +31,16 @@ pub enum Outcome {
     HasQuorum,
     NoSurvivor,
     /// The shard has no replica, and is recovered with `parent_id`.
-    InParent { parent_id: ShardId },
+    InParent {
+        parent_id: ShardId,
+    },
     Planned(Plan),
     /// Recovered, but no second zone has the snapshot yet.
     Copying(Plan),
     Recovered(Plan),
-    Failed { error: String },
+    Failed {
+        error: String,
+    },
 }
 
 #[derive(Serialize)]
@@ -83,7 +87,9 @@ impl ShardReport {
         let text = match &self.outcome {
             Outcome::HasQuorum => "refused, because a quorum is reachable".to_owned(),
             Outcome::NoSurvivor => "no reachable node has a complete replica".to_owned(),
-            Outcome::InParent { parent_id } => format!("has no replica; its rows are in that of shard {parent_id}"),
+            Outcome::InParent { parent_id } => {
+                format!("has no replica; its rows are in that of shard {parent_id}")
+            }
             Outcome::Planned(plan) => format!("would be recovered {}", plan.format_source()),
             Outcome::Copying(plan) => {
                 format!("recovered {}; it serves once a second zone has its snapshot", plan.format_source())
@@ -99,7 +105,8 @@ impl ShardReport {
 pub fn print_reports(session: &Session, mut reports: Vec<ShardReport>) -> Result<Vec<ShardReport>> {
     for index in 0..reports.len() {
         let shard_id = reports[index].shard_id;
-        let is_parent = |other: &&ShardReport| other.find_plan().is_some_and(|plan| plan.children.contains(&shard_id));
+        let is_parent =
+            |other: &&ShardReport| other.find_plan().is_some_and(|plan| plan.children.contains(&shard_id));
         if let Some(parent_id) = reports.iter().find(is_parent).map(|parent| parent.shard_id) {
             reports[index].outcome = Outcome::InParent { parent_id };
         }
@@ -109,7 +116,8 @@ pub fn print_reports(session: &Session, mut reports: Vec<ShardReport>) -> Result
         return Ok(reports);
     }
     reports.iter().try_for_each(|report| print_line(report.format_line()))?;
-    let planned_ids = || reports.iter().filter(|report| report.find_plan().is_some()).map(|report| report.shard_id);
+    let planned_ids =
+        || reports.iter().filter(|report| report.find_plan().is_some()).map(|report| report.shard_id);
     if planned_ids().any(|shard_id| shard_id != ShardId::CONTROLLER) {
         print_line(format_args!("\n{SHARD_LOSS}"))?;
     }

@@ -22,8 +22,8 @@ impl Worker {
     }
 
     pub(super) fn forward_child(&mut self, child: ChildReplica) {
-            let worker_index = find_shard_worker(child.get_shard_id(), self.node.settings.worker_count);
-            self.outbox.effects.push(Effect::Forward { worker_index, input: Input::Child(Box::new(child)) });
+        let worker_index = find_shard_worker(child.get_shard_id(), self.node.settings.worker_count);
+        self.outbox.effects.push(Effect::Forward { worker_index, input: Input::Child(Box::new(child)) });
     }
 
     pub(super) fn start_child(&mut self, child: ChildReplica) -> StorageResult<()> {

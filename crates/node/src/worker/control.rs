@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use zonemeta_protocol::{
-    ControlRequest, ControlResponse, Directives, Error, LoadReport, MapDelta, MonotonicTime, NodeReport,
+    ClusterMap, ControlRequest, ControlResponse, Directives, Error, LoadReport, MonotonicTime, NodeReport,
     Output, PlacementRequest, PlacementResponse, Reply, Request, RequestBody, ShardRequest,
 };
 use zonemeta_storage::{DiskSpace, StorageResult};
@@ -82,7 +82,14 @@ impl Worker {
 
     pub(super) fn handle_operation_result(&mut self, result: Result<Output, Error>) -> StorageResult<()> {
         let Ok(Output::Reply(reply)) = result else { return Ok(()) };
-        let Reply::Control(response) = *reply else { return Ok(()) };
+        let response = match *reply {
+            Reply::Control(response) => response,
+            Reply::Map(registry) => {
+                self.merge_registry(registry);
+                return Ok(());
+            }
+            _ => return Ok(()),
+        };
         match *response {
             ControlResponse::Placement(PlacementResponse::Directives(directives)) => {
                 self.handle_directives(directives)?
@@ -102,6 +109,7 @@ impl Worker {
     fn handle_directives(&mut self, directives: Directives) -> StorageResult<()> {
         let now = self.environment.now.monotonic;
         self.control.is_awaiting_directives = false;
+        self.discovery.controller_heard_at = now;
         self.limit_repair_rate(directives.max_repair_bytes_per_second);
         if self.index == 0
             && directives.catalog_version > self.catalog.get_version()
@@ -111,7 +119,10 @@ impl Worker {
         }
         if let Some(delta) = directives.map_delta {
             self.control.next_page_after = (delta.version < directives.map_version).then_some(delta.version);
-            self.update_map(delta);
+            if delta.removed_nodes.contains(&self.environment.node_id) {
+                tracing::info!("this node is decommissioned, and can be stopped");
+            }
+            self.update_map(move |map| map.apply_delta(delta));
         }
         for (shard_id, reconfiguration) in directives.reconfigurations {
             let body = RequestBody::Shard(shard_id, ShardRequest::Reconfigure(reconfiguration));
@@ -127,23 +138,20 @@ impl Worker {
         self.outbox.effects.push(Effect::RunOperation(request.into()));
     }
 
-    /// Drops `delta` while another is being applied. The next report fetches it again.
-    fn update_map(&mut self, delta: MapDelta) {
+    /// Drops `update` while another is being applied. The next report or exchange repeats it.
+    pub(super) fn update_map(&mut self, update: impl FnOnce(&mut ClusterMap) + Send + 'static) {
         let is_updating = self.control.is_updating_map.clone();
         if is_updating.swap(true, Ordering::AcqRel) {
             return;
         }
         let (now, node) = (self.environment.now.monotonic, self.node.clone());
-        if delta.removed_nodes.contains(&node.settings.node_id) {
-            tracing::info!("this node is decommissioned, and can be stopped");
-        }
         let is_write_due = now >= self.control.map_write_at;
         if is_write_due {
             self.control.map_write_at = now + MAP_WRITE_INTERVAL;
         }
         let job = Job::new(false, move |_| {
             let previous = node.map.get_map();
-            let map = node.map.apply_delta(delta);
+            let map = node.map.update_map(update);
             // A restarted node needs these two to reach its peers and the controller.
             if is_write_due || map.nodes != previous.nodes || map.controller != previous.controller {
                 node.disk.write_map(&map)?;

@@ -95,6 +95,9 @@ impl Worker {
         if self.index != 0 {
             return Ok(());
         }
+        if self.environment.view.is_started {
+            self.tick_discovery();
+        }
         if !std::mem::replace(&mut self.maintenance.is_measuring_space, true) {
             let node = self.node.clone();
             self.outbox

@@ -2,6 +2,7 @@
 
 mod children;
 mod control;
+mod discovery;
 mod maintenance;
 mod membership;
 mod peers;
@@ -22,6 +23,7 @@ use zonemeta_replication::{Environment, RecoveredReplica, Replica, ShardMessage}
 use zonemeta_storage::{LogPosition, StorageResult};
 
 use self::control::ControlLink;
+use self::discovery::Discovery;
 use self::maintenance::Maintenance;
 pub use self::requests::get_worker_index;
 use crate::admission::{Outbox, RequestQueue};
@@ -82,6 +84,7 @@ pub struct Worker {
     /// Used by worker 0.
     catalog: CatalogCache,
     control: ControlLink,
+    discovery: Discovery,
     maintenance: Maintenance,
     /// When received snapshots may next be flushed, or `None` while they are.
     snapshot_flush_at: Option<MonotonicTime>,
@@ -105,6 +108,7 @@ impl Worker {
             index,
             log: LogProgress::new(position, node.settings.checkpoint_bytes),
             batching: Batching::default(),
+            discovery: Discovery::default(),
             maintenance: Maintenance::default(),
             requests: RequestQueue::new(node.settings.round_cost),
             node,
@@ -255,7 +259,9 @@ impl Worker {
                 self.handle_snapshots_flushed(started_at, replicas)
             }
             JobResult::DiskSpace(space) => self.handle_disk_space(space),
-            JobResult::RecoveryFlushed(replicas) => replicas.into_iter().for_each(|child| self.forward_child(child)),
+            JobResult::RecoveryFlushed(replicas) => {
+                replicas.into_iter().for_each(|child| self.forward_child(child))
+            }
             JobResult::Done => {}
         }
         Ok(())

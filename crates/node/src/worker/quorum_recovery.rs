@@ -15,7 +15,10 @@ impl Worker {
     }
 
     /// The shard's claim stays, so no message creates a replica until the recovered one starts.
-    pub(super) fn recover_replica(&mut self, order: &RecoveryOrder) -> StorageResult<Result<Reply, Rejection>> {
+    pub(super) fn recover_replica(
+        &mut self,
+        order: &RecoveryOrder,
+    ) -> StorageResult<Result<Reply, Rejection>> {
         self.advance_shards()?;
         if let Err(rejection) = self.check_recovery(order) {
             return Ok(Err(rejection));
@@ -31,7 +34,8 @@ impl Worker {
         let machine_state = skip_lost_values(replica.get_machine_state(), replica.count_skipped_eras(order))?;
         let replicas = replica.write_recovered_replicas(&self.environment, order, machine_state.into())?;
         shard.close(&mut self.outbox);
-        let job = Job::new(false, move |engine| engine.flush().map(|()| JobResult::RecoveryFlushed(replicas)));
+        let job =
+            Job::new(false, move |engine| engine.flush().map(|()| JobResult::RecoveryFlushed(replicas)));
         self.outbox.effects.push(Effect::Run(job));
         Ok(Ok(Reply::RecoveryStarted))
     }

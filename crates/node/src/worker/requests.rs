@@ -16,10 +16,15 @@ use crate::shard::{AdmittedRequest, MAX_HOLD_TIME, Shard};
 /// Returns the index of the worker that serves `body`.
 pub fn get_worker_index(body: &RequestBody, worker_count: usize) -> usize {
     match body {
-        RequestBody::Shard(shard_id, _) | RequestBody::InspectReplica { shard_id } => find_shard_worker(*shard_id, worker_count),
+        RequestBody::Shard(shard_id, _) | RequestBody::InspectReplica { shard_id } => {
+            find_shard_worker(*shard_id, worker_count)
+        }
         RequestBody::RecoverReplica(order) => find_shard_worker(order.shard_id, worker_count),
         RequestBody::GetReplicas { worker_index } => *worker_index as usize % worker_count,
-        RequestBody::Ping | RequestBody::GetMap { .. } | RequestBody::GetCachedBucket { .. } => 0,
+        RequestBody::Ping
+        | RequestBody::ExchangeRegistry(_)
+        | RequestBody::GetMap { .. }
+        | RequestBody::GetCachedBucket { .. } => 0,
     }
 }
 
@@ -41,7 +46,7 @@ impl Worker {
         size_bytes: usize,
         received_at: MonotonicTime,
     ) -> StorageResult<()> {
-        let reply = match request.body {
+        let result = match request.body {
             RequestBody::Shard(shard_id, shard_request) => {
                 let arrival = Arrival {
                     connection,
@@ -59,25 +64,22 @@ impl Worker {
                 let turn = self.requests.push_request(self.environment.now.monotonic, arrival);
                 return turn.map_or(Ok(()), |turn| self.handle_turn(turn));
             }
-            RequestBody::RecoverReplica(order) => {
-                let result = self.recover_replica(&order)?;
-                self.outbox.send_response(connection, request.id, result);
-                return Ok(());
-            }
-            RequestBody::InspectReplica { shard_id } => self.inspect_replica(shard_id),
-            RequestBody::Ping => Reply::Pong,
+            RequestBody::RecoverReplica(order) => self.recover_replica(&order)?,
+            RequestBody::ExchangeRegistry(registry) => self.exchange_registry(registry),
+            RequestBody::InspectReplica { shard_id } => Ok(self.inspect_replica(shard_id)),
+            RequestBody::Ping => Ok(Reply::Pong),
             RequestBody::GetMap { start, max_shard_count } => {
-                Reply::Map(Arc::new(build_map_page(&self.environment.map, &start, max_shard_count)))
+                Ok(Reply::Map(Arc::new(build_map_page(&self.environment.map, &start, max_shard_count))))
             }
             RequestBody::GetCachedBucket { name } => {
-                Reply::CachedBucket(self.catalog.get_entry(&name).cloned().map(Box::new))
+                Ok(Reply::CachedBucket(self.catalog.get_entry(&name).cloned().map(Box::new)))
             }
-            RequestBody::GetReplicas { .. } => Reply::Replicas {
+            RequestBody::GetReplicas { .. } => Ok(Reply::Replicas {
                 worker_count: self.node.settings.worker_count as u32,
                 replicas: self.list_replicas(self.environment.now),
-            },
+            }),
         };
-        self.outbox.send_response(connection, request.id, Ok(reply));
+        self.outbox.send_response(connection, request.id, result);
         Ok(())
     }
 

@@ -1,8 +1,8 @@
 //! The explicit recovery of a shard that has lost two voters.
 
 use zonemeta_protocol::{
-    BucketId, ControlRequest, ControlResponse, MissedSplit, NodeId, NodeInspection, RecoveryOrder, Rejection, Reply,
-    RequestBody, ShardChange, ShardId, ShardRequest, WriteOutcome,
+    BucketId, ControlRequest, ControlResponse, MissedSplit, NodeId, NodeInspection, RecoveryOrder, Rejection,
+    Reply, RequestBody, ShardChange, ShardId, ShardRequest, WriteOutcome,
 };
 
 use crate::harness::*;
@@ -18,8 +18,10 @@ fn inspect_node(cluster: &mut Cluster, node_id: NodeId, shard_id: ShardId) -> No
 fn build_order(cluster: &mut Cluster, shard_id: ShardId, nodes: [NodeId; 3]) -> RecoveryOrder {
     cluster.run_for(2 * SECOND);
     let replica = inspect_node(cluster, nodes[0], shard_id).replica.unwrap();
-    let inspected_nodes: Vec<NodeId> = nodes.into_iter().filter(|&id| cluster[id].get_node().is_some()).collect();
-    let find_disk = |&id| (id, inspected_nodes.contains(&id).then(|| inspect_node(cluster, id, shard_id).disk_id));
+    let inspected_nodes: Vec<NodeId> =
+        nodes.into_iter().filter(|&id| cluster[id].get_node().is_some()).collect();
+    let find_disk =
+        |&id| (id, inspected_nodes.contains(&id).then(|| inspect_node(cluster, id, shard_id).disk_id));
     RecoveryOrder {
         shard_id,
         replica_id: replica.replica_id,
@@ -132,7 +134,8 @@ fn recover_or_erase_child_of_split_that_survivor_missed() {
         cluster[third].power_on();
         [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
         let mut order = build_order(&mut cluster, SHARD, [third, leader, successor]);
-        order.missed_splits = vec![MissedSplit { child_id: CHILD, start: parent.range.end.clone(), is_recovered }];
+        order.missed_splits =
+            vec![MissedSplit { child_id: CHILD, start: parent.range.end.clone(), is_recovered }];
         assert_eq!(send_order(&mut cluster, third, order), Ok(Reply::RecoveryStarted));
         assert_eq!(cluster.read_descriptor(SHARD).range, parent.range);
         assert_eq!(cluster.has_record(third, UPPER_KEY), is_recovered);

@@ -227,6 +227,7 @@ impl Replica {
         if self.unsynced.is_empty() || self.node.raft.leader_id != raft::INVALID_ID {
             self.node.campaign().expect("a campaign has no error case");
             self.election.campaign_count += 1;
+            self.check_membership_with_learners(environment);
         }
         self.delay_campaign(environment);
     }

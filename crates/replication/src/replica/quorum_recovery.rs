@@ -25,8 +25,13 @@ const MAX_ERA: u64 = u16::MAX as u64;
 
 impl Replica {
     /// `replica` is the node's replica of the shard, if it has one.
-    pub fn inspect_node(environment: &Environment, shard_id: ShardId, replica: Option<&Replica>) -> NodeInspection {
-        let highest_id = replica.map(Replica::get_replica_id).max(environment.tombstones.find_removed_id(shard_id));
+    pub fn inspect_node(
+        environment: &Environment,
+        shard_id: ShardId,
+        replica: Option<&Replica>,
+    ) -> NodeInspection {
+        let highest_id =
+            replica.map(Replica::get_replica_id).max(environment.tombstones.find_removed_id(shard_id));
         NodeInspection {
             disk_id: environment.disk_id,
             map_version: environment.map.version,
@@ -58,7 +63,9 @@ impl Replica {
     /// Returns why `order`, which is untrusted input, must not be executed.
     pub fn check_recovery(&self, environment: &Environment, order: &RecoveryOrder) -> Result<(), String> {
         let local = self.inspect_replica(environment);
-        if (local.replica_id, local.last_entry, local.is_complete) != (order.replica_id, order.last_entry, true) {
+        if (local.replica_id, local.last_entry, local.is_complete)
+            != (order.replica_id, order.last_entry, true)
+        {
             return Err(format!(
                 "last_entry is {:?}; the replica has changed since its inspection, and ends at {:?}",
                 order.last_entry, local.last_entry
@@ -72,7 +79,8 @@ impl Replica {
             return Err(format!("node {} has a live voter, but was not inspected", peer.node_id));
         }
         let generation = order.generation.max(local.descriptor.generation);
-        validate_range("generation", generation, 0, (MAX_ERA << ERA_SHIFT) - 1).map_err(|error| error.message)?;
+        validate_range("generation", generation, 0, (MAX_ERA << ERA_SHIFT) - 1)
+            .map_err(|error| error.message)?;
         self.check_recovery_zones(environment, order)?;
         self.check_missed_splits(environment, &order.missed_splits)
     }
@@ -87,12 +95,15 @@ impl Replica {
 
     fn check_recovery_zones(&self, environment: &Environment, order: &RecoveryOrder) -> Result<(), String> {
         let node_ids = order.other_voters.iter().map(|&(node_id, _)| node_id).chain([environment.node_id]);
-        let mut zones: Vec<_> = node_ids.filter_map(|id| Some(&environment.map.find_node(id)?.zone)).collect();
+        let mut zones: Vec<_> =
+            node_ids.filter_map(|id| Some(&environment.map.find_node(id)?.zone)).collect();
         zones.sort_unstable();
         zones.dedup();
         let expected_count = self.header.descriptor.nodes.len() - 1;
         if (order.other_voters.len(), zones.len()) != (expected_count, expected_count + 1) {
-            return Err(format!("other_voters must be {expected_count} registered nodes, one in each other zone"));
+            return Err(format!(
+                "other_voters must be {expected_count} registered nodes, one in each other zone"
+            ));
         }
         Ok(())
     }
@@ -104,7 +115,9 @@ impl Replica {
             validate_range("child_id", child_id.0, 1, MAX_INTEGER).map_err(|error| error.message)?;
             let is_new = child_ids.insert(child_id) && !environment.claims.has_claim(*child_id);
             if !is_new || !start.is_valid_boundary() || start <= previous_start {
-                return Err(format!("missed_splits has shard {child_id} twice, out of order or with a replica here"));
+                return Err(format!(
+                    "missed_splits has shard {child_id} twice, out of order or with a replica here"
+                ));
             }
             previous_start = start;
         }
@@ -116,7 +129,8 @@ impl Replica {
     pub fn apply_whole_log(&mut self, environment: &mut Environment) -> StorageResult<()> {
         let raft = &mut self.node.raft;
         raft.become_follower(raft.term, raft::INVALID_ID);
-        raft.raft_log.commit_to(raft.raft_log.last_index());
+        let log = &mut raft.raft_log;
+        log.commit_to(log.last_index());
         self.update_role(environment);
         self.advance(environment).map(drop)
     }
@@ -160,7 +174,10 @@ impl Replica {
             ranges.insert(header.descriptor.id, header.descriptor.range.clone());
         }
         environment.engine.write(&[builder.take_batch()])?;
-        Ok(headers.into_iter().map(|header| ChildReplica::new(header, applied.clone(), order.shard_id)).collect())
+        Ok(headers
+            .into_iter()
+            .map(|header| ChildReplica::new(header, applied.clone(), order.shard_id))
+            .collect())
     }
 
     fn replace_membership(&mut self, environment: &Environment, order: &RecoveryOrder, era_start: u64) {
@@ -177,7 +194,12 @@ impl Replica {
             extra_copy: None,
             ..self.header.descriptor.clone()
         };
-        self.header =
-            ReplicaHeader { replica_id, descriptor, membership, split_entries: Vec::new(), is_installing: false };
+        self.header = ReplicaHeader {
+            replica_id,
+            descriptor,
+            membership,
+            split_entries: Vec::new(),
+            is_installing: false,
+        };
     }
 }

@@ -67,6 +67,14 @@ impl Replica {
         }
     }
 
+    /// Call with each campaign, whose requests reach only voters. If the shard was recovered from a learner, the
+    /// answer arrives before the election ends.
+    pub(super) fn check_membership_with_learners(&self, environment: &mut Environment) {
+        for learner in self.header.membership.iter_learners() {
+            self.send_body(environment, learner.id, Body::CheckMembership);
+        }
+    }
+
     /// Iterates over the nodes that this replica sends to. It may repeat nodes, and includes the local one.
     pub fn iter_peer_nodes<'a>(&'a self, environment: &'a Environment) -> impl Iterator<Item = NodeId> {
         let members = self.header.membership.members.iter().map(|member| member.id.get_node_id());

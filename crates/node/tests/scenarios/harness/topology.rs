@@ -47,6 +47,6 @@ impl Cluster {
 
 pub(super) fn update_map(machine: &Machine, delta: &MapDelta) {
     if let Some(node) = machine.get_node().filter(|node| node.map.get_map().version < delta.version) {
-        node.map.apply_delta(delta.clone());
+        node.map.update_map(|map| map.apply_delta(delta.clone()));
     }
 }

@@ -1,0 +1,86 @@
+//! Spreads the registry and the controller's descriptor from node to node.
+//!
+//! The map normally comes from the controller. A node that was down while nodes were added or the controller moved
+//! may know none of its voters, or lack the address of the candidate that needs its vote.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::time::Duration;
+
+use zonemeta_protocol::{
+    ClusterMap, MAX_NODE_COUNT, MonotonicTime, NodeId, NodeInfo, Operation, Position, Rejection, Reply,
+    RequestBody, ShardId,
+};
+
+use super::Worker;
+use crate::Effect;
+use crate::redirect::build_map_page;
+
+/// The controller answers a report every second.
+const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Discovery {
+    pub controller_heard_at: MonotonicTime,
+    exchange_count: usize,
+}
+
+impl Worker {
+    /// Call on worker 0, about once a second.
+    pub(super) fn tick_discovery(&mut self) {
+        let registry = self.build_registry();
+        if let Some(node_id) = self.choose_exchange_target() {
+            let body = Box::new(RequestBody::ExchangeRegistry(registry.clone()));
+            self.outbox.effects.push(Effect::RunOperation(Operation::CallNode { node_id, body }));
+        }
+        self.merge_registry(registry);
+    }
+
+    /// Returns any node while the controller is silent, and otherwise a silent peer, which may not know this node.
+    fn choose_exchange_target(&mut self) -> Option<NodeId> {
+        let (map, local_id) = (&self.environment.map, self.environment.node_id);
+        let is_controller_silent =
+            self.environment.now.monotonic - self.discovery.controller_heard_at >= CONTROLLER_TIMEOUT;
+        let node_ids: Vec<NodeId> = if is_controller_silent {
+            map.nodes.iter().map(|node| node.id).filter(|&node_id| node_id != local_id).collect()
+        } else {
+            let silent_peers = self.environment.view.peers.iter().filter(|peer| peer.granted_epoch.is_none());
+            silent_peers.map(|peer| peer.node_id).collect()
+        };
+        self.discovery.exchange_count += 1;
+        // Nodes choose independently, so news reaches all of them in a logarithmic number of rounds.
+        let hash = rustc_hash::FxBuildHasher.hash_one((local_id, self.discovery.exchange_count));
+        node_ids.get(hash as usize % node_ids.len().max(1)).copied()
+    }
+
+    /// A local replica of the controller may be ahead of the map.
+    fn build_registry(&self) -> Arc<ClusterMap> {
+        let mut registry = build_map_page(&self.environment.map, &Position::default(), 0);
+        if let Some(shard) = self.shards.get(&ShardId::CONTROLLER) {
+            registry.merge_descriptor(shard.replica.get_descriptor().clone());
+        }
+        Arc::new(registry)
+    }
+
+    pub(super) fn exchange_registry(&mut self, registry: Arc<ClusterMap>) -> Result<Reply, Rejection> {
+        let (nodes, controller) = (&registry.nodes, &registry.controller);
+        let is_valid = registry.cluster_id == self.environment.map.cluster_id
+            && nodes.len() <= MAX_NODE_COUNT
+            && nodes.iter().try_for_each(NodeInfo::validate).is_ok()
+            && (controller.id, controller.nodes.len())
+                == (ShardId::CONTROLLER, self.environment.map.controller.nodes.len());
+        if !is_valid {
+            return Err(Rejection::InvalidArgument(format!(
+                "the registry is malformed; expected this cluster's ID and controller, and at most {MAX_NODE_COUNT} valid nodes"
+            )));
+        }
+        self.merge_registry(registry);
+        Ok(Reply::Map(self.build_registry()))
+    }
+
+    pub(super) fn merge_registry(&mut self, registry: Arc<ClusterMap>) {
+        if self.environment.map.lacks_part_of(&registry) {
+            self.update_map(move |map| map.merge_registry(&registry));
+        }
+    }
+}
