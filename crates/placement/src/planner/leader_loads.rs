@@ -25,7 +25,7 @@ const TAKEOVER_WEIGHT: f64 = 0.25;
 /// With fewer takeovers per node, a single shard would exceed the tolerance.
 const MIN_MEAN_TAKEOVER_COUNT: f64 = 6.0;
 /// A reordering must narrow a difference of at least this much, plus this share of the shard's own work.
-const MIN_DIFFERENCE: f64 = 0.02;
+const MIN_DIFFERENCE: f64 = 0.03;
 const MIN_DIFFERENCE_PER_SHARD_WORK: f64 = 0.25;
 
 pub struct LeaderLoads<'a> {

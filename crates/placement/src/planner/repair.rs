@@ -27,19 +27,18 @@ pub fn cancel_moves(cluster: &Cluster, plan: &mut Plan) {
     }
 }
 
-/// Starts copies, for the shards with the fewest live ones first. Returns whether a copy that is possible
-/// still waits for its turn.
+/// Starts copies, for the shards with the fewest live ones first. Returns whether a repair move was possible,
+/// in which case no other move may start.
 pub fn plan_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan) -> bool {
-    let mut repairs: Vec<(usize, usize, usize)> = Vec::new();
+    // By live copies, then with lost voters before those that are being decommissioned.
+    let mut repairs: Vec<(usize, bool, usize, usize)> = Vec::new();
     for (shard_index, shard) in cluster.shards.iter().enumerate() {
-        let leaving_voters = shard.voters.into_iter().filter(|&node| cluster.nodes[node].is_leaving);
-        if let Some(source) = leaving_voters.min_by_key(|&node| cluster.nodes[node].is_live())
-            && shard.descriptor.pending_move.is_none()
-            && cluster.has_quorum(shard)
-        {
-            let copy_count =
-                cluster.count_live_voters(shard) + usize::from(shard.descriptor.extra_copy.is_some());
-            repairs.push((copy_count, shard_index, source));
+        for source in shard.voters.into_iter().filter(|&node| cluster.nodes[node].is_leaving) {
+            if shard.descriptor.pending_move.is_none() && cluster.has_quorum(shard) {
+                let copy_count =
+                    cluster.count_live_voters(shard) + usize::from(shard.descriptor.extra_copy.is_some());
+                repairs.push((copy_count, cluster.nodes[source].is_live(), shard_index, source));
+            }
         }
     }
     if repairs.is_empty() {
@@ -47,25 +46,26 @@ pub fn plan_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan)
     }
     repairs.sort_unstable();
     let mut extra_copies = ExtraCopies::new(cluster);
-    let mut is_waiting = false;
-    for (_, shard_index, source) in repairs {
+    let mut is_repairing = false;
+    for (_, _, shard_index, source) in repairs {
         let (shard, node) = (&cluster.shards[shard_index], &cluster.nodes[source]);
-        if !iter_zone_targets(cluster, replicas, shard, source).any(|_| true) {
+        if iter_zone_targets(cluster, replicas, shard, source).next().is_none() {
             if node.is_down_for(cluster.settings.zone_repair_delay) {
                 extra_copies.add_extra_copy(shard_index, replicas, plan);
             }
-        } else if plan.can_send(shard_index)
+            continue;
+        }
+        is_repairing = true;
+        if plan.can_send(shard_index)
             && let Some(target) = choose_target(cluster, replicas, shard, source)
             && plan.can_receive(target)
         {
             let is_lost = node.state.mode == NodeMode::Active;
             let reason = if is_lost { ChangeReason::NodeDown } else { ChangeReason::Decommission };
             replicas.start_move(Move { shard_index, source, target }, reason, plan);
-        } else {
-            is_waiting = true;
         }
     }
-    is_waiting
+    is_repairing
 }
 
 /// The first node of a zone to return must not receive the replicas of those that are still starting.

@@ -1,0 +1,103 @@
+//! Re-replication after the loss of a node or a zone.
+
+use std::time::Duration;
+
+use zonemeta_placement::NodeHealth;
+use zonemeta_protocol::*;
+
+use crate::model::Model;
+
+#[test]
+fn rebuild_a_lost_node_after_the_delay() {
+    let mut model = Model::new([6; 3], 16, 0);
+    model.stop_nodes(&[NodeId(1)]);
+    assert_eq!(model.run_rounds(299), 0);
+    model.run_until_still(60);
+    assert_eq!(model.iter_replicas(NodeId(1)).count(), 0);
+    assert_eq!(model.change_counts[&ChangeReason::NodeDown], 49);
+    model.assert_few_peers();
+}
+
+#[test]
+fn keep_peers_bounded_while_nodes_are_replaced() {
+    let mut model = Model::new([20; 3], 16, 1);
+    model.set_skewed_load();
+    model.input.settings.node_repair_delay = Duration::from_secs(5);
+    for index in 0..60 {
+        model.stop_nodes(&[NodeId(index + 1)]);
+        model.run_rounds(20);
+        model.add_node(usize::from(index / 20));
+        model.run_rounds(20);
+    }
+    let round_count = model.run_until_still(200);
+    model.print_figures("60 nodes replaced", round_count);
+    model.assert_few_peers();
+    assert!(model.measure_balance().work_ratio <= 1.15);
+}
+
+#[test]
+fn add_extra_copies_while_a_zone_is_down() {
+    for zone_size in [2, 3, 20] {
+        let mut model = Model::new([zone_size; 3], 16, 2);
+        let (zone, initial_map) = (model.list_zone(1), model.input.map.clone());
+        model.stop_nodes(&zone);
+        assert_eq!(model.run_rounds(899), 0);
+        let round_count = model.run_until_still(100);
+        model.print_figures(&format!("zone of {zone_size} lost"), round_count);
+        assert!(model.input.map.iter_groups().all(|shard| shard.extra_copy.is_some()));
+        assert!(model.count_replicas().1 <= 2 * 48 && model.count_peers().1 <= 20);
+
+        // The first node to return must not receive the replicas of the others.
+        model.start_nodes(&zone[..1]);
+        model.run_rounds(60);
+        model.start_nodes(&zone[1..]);
+        assert_eq!(model.run_rounds(4), 0, "the zone has not caught up");
+        model.run_until_still(20);
+        for (shard, initial_shard) in model.input.map.iter_groups().zip(initial_map.iter_groups()) {
+            assert_eq!((&shard.nodes, shard.extra_copy), (&initial_shard.nodes, None));
+        }
+    }
+}
+
+#[test]
+fn replace_a_lost_extra_copy() {
+    let mut model = Model::new([4; 3], 16, 3);
+    model.stop_nodes(&model.list_zone(0));
+    model.run_rounds(1_000);
+    model.set_modes(&[NodeId(5)], NodeMode::Decommissioning);
+    model.run_until_still(100);
+    assert_eq!(model.iter_replicas(NodeId(5)).count(), 0);
+    assert!(model.input.map.iter_groups().all(|shard| shard.extra_copy.is_some()));
+}
+
+#[test]
+fn repair_shards_with_the_fewest_copies_first() {
+    let mut model = Model::new([6; 3], 16, 4);
+    model.set_modes(&[NodeId(2), NodeId(3)], NodeMode::Decommissioning);
+    model.get_node(NodeId(10)).health = NodeHealth::Down(Duration::from_secs(300));
+    let plan = model.run_round();
+    let is_urgent = |change: &PlannedChange| change.reason == ChangeReason::NodeDown;
+    assert!(is_urgent(&plan[0]) && plan.is_sorted_by_key(|change| !is_urgent(change)), "{plan:?}");
+}
+
+#[test]
+fn cancel_moves_to_a_lost_target() {
+    let mut model = Model::new([3; 3], 16, 5);
+    model.max_copy_rounds = 1_000;
+    let node_id = model.add_node(0);
+    model.run_rounds(3);
+    assert!(model.iter_replicas(node_id).count() > 0);
+    model.stop_nodes(&[node_id]);
+    model.run_rounds(20);
+    assert_eq!(model.iter_replicas(node_id).count(), 0);
+}
+
+#[test]
+fn start_no_copy_while_repair_is_paused() {
+    let mut model = Model::new([3; 3], 16, 6);
+    model.input.settings.max_copies_per_node = 0;
+    model.stop_nodes(&[NodeId(1)]);
+    let node_id = model.add_node(1);
+    model.run_rounds(1_000);
+    assert_eq!((model.iter_replicas(NodeId(1)).count(), model.iter_replicas(node_id).count()), (49, 0));
+}
