@@ -41,7 +41,7 @@ pub fn find_blockers(input: &PlannerInput, node_ids: &[NodeId]) -> Vec<Blocker> 
 fn find_drain_blocker(cluster: &Cluster, shard: &Shard, node: usize) -> Option<BlockerCause> {
     let mut others =
         shard.voters.into_iter().filter(|&voter| voter != node).map(|voter| &cluster.nodes[voter]);
-    if !cluster.has_quorum(shard) {
+    if !shard.has_quorum() {
         Some(BlockerCause::NoQuorum)
     } else if others.clone().all(|other| other.is_drained() || !other.is_live()) {
         Some(BlockerCause::NoOtherLeader)
@@ -59,7 +59,7 @@ fn find_move_blocker(
 ) -> Option<BlockerCause> {
     let zone = cluster.zones[cluster.nodes[node].zone].iter().map(|&member| &cluster.nodes[member]);
     let mut active_nodes = zone.filter(|member| member.state.mode == NodeMode::Active).peekable();
-    if !cluster.has_quorum(shard) {
+    if !shard.has_quorum() {
         return Some(BlockerCause::NoQuorum);
     } else if !shard.future_voters.contains(&node) {
         return None;

@@ -66,11 +66,21 @@ pub struct Shard<'a> {
     /// The work that the leader does on top of `replica_work`.
     pub leader_work: f64,
     pub replica_work: f64,
+    /// The presumed leader, which sends the shard's snapshots. `None` without a quorum.
+    pub sender: Option<usize>,
+    /// Whether a change that is not a repair may touch the shard.
+    pub is_stable: bool,
+    /// Whether, in addition, the loads of its nodes are known.
+    pub can_rebalance: bool,
 }
 
 impl Shard<'_> {
     pub fn is_controller(&self) -> bool {
         self.descriptor.id == ShardId::CONTROLLER
+    }
+
+    pub fn has_quorum(&self) -> bool {
+        self.sender.is_some()
     }
 
     pub fn get_size_bytes(&self) -> u64 {
@@ -121,6 +131,10 @@ impl<'a> Cluster<'a> {
             let load = input.loads.get(&descriptor.id).copied().filter(|_| descriptor.generation > 0);
             cluster.add_shard(descriptor, load);
         }
+        for shard in &mut cluster.shards {
+            shard.can_rebalance =
+                shard.is_stable && shard.voters.iter().all(|&node| cluster.nodes[node].is_measured);
+        }
         cluster.pad_work();
         Some(cluster)
     }
@@ -155,11 +169,27 @@ impl<'a> Cluster<'a> {
         future_voters.iter().for_each(|&node| self.nodes[node].shards.push(self.shards.len()));
         let rates = load.unwrap_or_default();
         let (leader_work, replica_work) = (compute_leader_work(&rates), compute_replica_work(&rates));
-        let shard = Shard { descriptor, load, voters, future_voters, leader_work, replica_work };
-        if load.is_none() && !shard.is_controller() && self.has_quorum(&shard) {
+        let mut live_voters = voters.into_iter().filter(|&node| self.nodes[node].is_live());
+        let sender = live_voters.next().filter(|_| live_voters.next().is_some());
+        let is_controller = descriptor.id == ShardId::CONTROLLER;
+        let is_stable = load.is_some()
+            && !is_controller
+            && descriptor.pending_move.is_none()
+            && voters.iter().all(|&node| self.nodes[node].is_live() && !self.nodes[node].is_leaving);
+        if load.is_none() && !is_controller && sender.is_some() {
             future_voters.iter().for_each(|&node| self.nodes[node].is_measured = false);
         }
-        self.shards.push(shard);
+        self.shards.push(Shard {
+            descriptor,
+            load,
+            voters,
+            future_voters,
+            leader_work,
+            replica_work,
+            sender,
+            is_stable,
+            can_rebalance: false,
+        });
     }
 
     fn pad_work(&mut self) {
@@ -178,28 +208,6 @@ impl<'a> Cluster<'a> {
 
     pub fn count_live_voters(&self, shard: &Shard) -> usize {
         shard.voters.iter().filter(|&&node| self.nodes[node].is_live()).count()
-    }
-
-    pub fn has_quorum(&self, shard: &Shard) -> bool {
-        self.count_live_voters(shard) > ZONE_COUNT / 2
-    }
-
-    /// Returns the presumed leader, which sends the shard's snapshots.
-    pub fn find_sender(&self, shard: &Shard) -> Option<usize> {
-        shard.voters.into_iter().find(|&node| self.nodes[node].is_live()).filter(|_| self.has_quorum(shard))
-    }
-
-    /// Whether a change that is not a repair may touch `shard`.
-    pub fn is_stable(&self, shard: &Shard) -> bool {
-        shard.load.is_some()
-            && !shard.is_controller()
-            && shard.descriptor.pending_move.is_none()
-            && shard.voters.iter().all(|&node| self.nodes[node].is_live() && !self.nodes[node].is_leaving)
-    }
-
-    /// Whether, in addition, the loads of its nodes are known.
-    pub fn can_rebalance_shard(&self, shard: &Shard) -> bool {
-        self.is_stable(shard) && shard.voters.iter().all(|&node| self.nodes[node].is_measured)
     }
 
     /// Whether the measurements describe a lasting state.

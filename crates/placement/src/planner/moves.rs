@@ -107,7 +107,7 @@ impl<'a> Search<'a> {
 
     fn list_candidates(&self) -> Vec<Candidate> {
         let mut candidates = Vec::new();
-        for zone in &self.cluster.zones {
+        for zone in self.cluster.zones.iter().filter(|_| self.plan.get_remaining_count() > 0) {
             let has_target_reason = zone.iter().any(|&node| self.target_reasons[node].is_some());
             for &source in zone {
                 if self.cluster.nodes[source].is_available()
@@ -126,10 +126,7 @@ impl<'a> Search<'a> {
 
     fn find_best_move(&self, shard_index: usize, source: usize) -> Option<Candidate> {
         let (shard, replicas) = (&self.cluster.shards[shard_index], self.replicas);
-        if !self.plan.can_send(shard_index)
-            || !self.cluster.can_rebalance_shard(shard)
-            || shard.descriptor.extra_copy.is_some()
-        {
+        if !self.plan.can_send(shard_index) || !shard.can_rebalance || shard.descriptor.extra_copy.is_some() {
             return None;
         }
         let is_reason_valid = |reason: &ChangeReason| {

@@ -7,7 +7,8 @@ use super::cluster::{Cluster, Shard};
 pub struct Plan<'a> {
     cluster: &'a Cluster<'a>,
     changes: Vec<PlannedChange>,
-    is_changed: Vec<bool>,
+    /// By shard: whether it has a change, or a descriptor that is not known yet.
+    is_closed: Vec<bool>,
     /// Copies in progress or planned, by node.
     send_counts: Vec<u32>,
     receive_counts: Vec<u32>,
@@ -18,7 +19,7 @@ impl<'a> Plan<'a> {
         let mut plan = Plan {
             cluster,
             changes: Vec::new(),
-            is_changed: vec![false; cluster.shards.len()],
+            is_closed: cluster.shards.iter().map(|shard| shard.descriptor.generation == 0).collect(),
             send_counts: vec![0; cluster.nodes.len()],
             receive_counts: vec![0; cluster.nodes.len()],
         };
@@ -36,7 +37,7 @@ impl<'a> Plan<'a> {
 
     /// A copy of a shard without a quorum makes no progress, and must not keep others from starting.
     fn count_copy(&mut self, shard: &Shard, target: usize) {
-        if let Some(sender) = self.cluster.find_sender(shard) {
+        if let Some(sender) = shard.sender {
             self.send_counts[sender] += 1;
             self.receive_counts[target] += 1;
         }
@@ -47,12 +48,11 @@ impl<'a> Plan<'a> {
     }
 
     pub fn can_change(&self, shard_index: usize) -> bool {
-        let generation = self.cluster.shards[shard_index].descriptor.generation;
-        !self.is_changed[shard_index] && generation > 0 && self.get_remaining_count() > 0
+        !self.is_closed[shard_index] && self.get_remaining_count() > 0
     }
 
     pub fn can_send(&self, shard_index: usize) -> bool {
-        let sender = self.cluster.find_sender(&self.cluster.shards[shard_index]);
+        let sender = self.cluster.shards[shard_index].sender;
         self.can_change(shard_index)
             && sender.is_some_and(|node| self.send_counts[node] < self.cluster.settings.max_copies_per_node)
     }
@@ -64,7 +64,7 @@ impl<'a> Plan<'a> {
     /// Does nothing unless `can_change`.
     pub fn add_action(&mut self, shard_index: usize, action: PlannedAction, reason: ChangeReason) {
         if self.can_change(shard_index) {
-            self.is_changed[shard_index] = true;
+            self.is_closed[shard_index] = true;
             let descriptor = self.cluster.shards[shard_index].descriptor;
             let (shard_id, generation) = (descriptor.id, descriptor.generation);
             self.changes.push(PlannedChange { shard_id, generation, action, reason });

@@ -11,13 +11,15 @@ use crate::Voters;
 
 /// Bounds the time of one search, which may reorder a shard several times.
 const MAX_STEPS_PER_CHANGE: usize = 2;
+/// One pass over the shards of a node yields one step for this many of them.
+const SHARDS_PER_STEP: usize = 32;
 
 /// Moves drained nodes to the end of every order.
 pub fn demote_drained_nodes(cluster: &Cluster, loads: &mut LeaderLoads, plan: &mut Plan) {
     for (shard_index, shard) in cluster.shards.iter().enumerate() {
         if !is_order_allowed(cluster, shard.voters)
             && shard.descriptor.pending_move.is_none()
-            && cluster.has_quorum(shard)
+            && shard.has_quorum()
             && plan.can_change(shard_index)
             && let Some((_, order)) = find_best_order(cluster, loads, shard, shard.voters)
         {
@@ -43,13 +45,20 @@ pub fn balance_leaders(cluster: &Cluster, loads: &mut LeaderLoads, plan: &mut Pl
         && remaining_step_count > 0
     {
         is_queued[node] = false;
-        let Some((shard_index, order)) = find_best_step(cluster, loads, plan, &orders, node) else {
-            continue;
-        };
-        let shard = &cluster.shards[shard_index];
-        loads.replace_voters(shard, orders.insert(shard_index, order).unwrap_or(shard.voters), order);
-        remaining_step_count -= 1;
-        queue.extend(order.into_iter().filter(|&voter| !std::mem::replace(&mut is_queued[voter], true)));
+        for shard_index in list_promising_shards(cluster, loads, plan, &orders, node) {
+            let shard = &cluster.shards[shard_index];
+            let old_order = orders.get(&shard_index).copied().unwrap_or(shard.voters);
+            if let Some((gain, order)) = find_best_order(cluster, loads, shard, old_order)
+                && gain > 0.0
+            {
+                loads.replace_voters(shard, old_order, order);
+                orders.insert(shard_index, order);
+                remaining_step_count = remaining_step_count.saturating_sub(1);
+                queue.extend(
+                    order.into_iter().filter(|&voter| !std::mem::replace(&mut is_queued[voter], true)),
+                );
+            }
+        }
     }
     for (shard_index, order) in orders {
         if order != cluster.shards[shard_index].voters {
@@ -58,26 +67,29 @@ pub fn balance_leaders(cluster: &Cluster, loads: &mut LeaderLoads, plan: &mut Pl
     }
 }
 
-/// Returns the shard of `node` and the order with the highest gain. `orders` holds the search's changes.
-fn find_best_step(
+/// Returns the shards of `node` that gain most from another order. `orders` holds the search's changes.
+fn list_promising_shards(
     cluster: &Cluster,
     loads: &LeaderLoads,
     plan: &Plan,
     orders: &BTreeMap<usize, Voters>,
     node: usize,
-) -> Option<(usize, Voters)> {
-    let (mut best_gain, mut best_step) = (0.0, None);
-    for &shard_index in &cluster.nodes[node].shards {
-        let shard = &cluster.shards[shard_index];
-        if plan.can_change(shard_index) && cluster.can_rebalance_shard(shard) {
-            let old_order = orders.get(&shard_index).copied().unwrap_or(shard.voters);
-            let best = find_best_order(cluster, loads, shard, old_order);
-            if let Some((gain, order)) = best.filter(|&(gain, _)| gain > best_gain) {
-                (best_gain, best_step) = (gain, Some((shard_index, order)));
-            }
-        }
-    }
-    best_step
+) -> Vec<usize> {
+    let compute_gain = |&shard_index: &usize| {
+        let shard = Some(&cluster.shards[shard_index])
+            .filter(|shard| shard.can_rebalance && plan.can_change(shard_index))?;
+        let old_order = orders.get(&shard_index).copied().unwrap_or(shard.voters);
+        let (gain, _) = find_best_order(cluster, loads, shard, old_order)?;
+        (gain > 0.0).then_some((gain, shard_index))
+    };
+    let shards = &cluster.nodes[node].shards;
+    let mut gains: Vec<_> = shards.iter().filter_map(compute_gain).collect();
+    gains.sort_by(|a, b| b.0.total_cmp(&a.0));
+    gains
+        .into_iter()
+        .take(shards.len().div_ceil(SHARDS_PER_STEP))
+        .map(|(_, shard_index)| shard_index)
+        .collect()
 }
 
 /// Returns the best allowed order other than `old_order`, and its gain.

@@ -34,7 +34,7 @@ pub fn plan_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan)
     let mut repairs: Vec<(usize, bool, usize, usize)> = Vec::new();
     for (shard_index, shard) in cluster.shards.iter().enumerate() {
         for source in shard.voters.into_iter().filter(|&node| cluster.nodes[node].is_leaving) {
-            if shard.descriptor.pending_move.is_none() && cluster.has_quorum(shard) {
+            if shard.descriptor.pending_move.is_none() && shard.has_quorum() {
                 let copy_count =
                     cluster.count_live_voters(shard) + usize::from(shard.descriptor.extra_copy.is_some());
                 repairs.push((copy_count, cluster.nodes[source].is_live(), shard_index, source));

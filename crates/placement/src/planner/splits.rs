@@ -23,7 +23,7 @@ pub fn split_by_size(cluster: &Cluster, plan: &mut Plan) {
         if size_bytes > max_size_bytes
             && !shard.is_controller()
             && shard.descriptor.pending_move.is_none()
-            && (cluster.is_stable(shard) || size_bytes / 2 > max_size_bytes && cluster.has_quorum(shard))
+            && (shard.is_stable || size_bytes / 2 > max_size_bytes && shard.has_quorum())
         {
             plan.add_action(
                 shard_index,
@@ -90,7 +90,7 @@ impl<'a> Splitter<'a> {
             let shard = &cluster.shards[shard_index];
             if shard.compute_measured_work() > max_share * cluster.mean_node_work
                 && shard.load.is_some_and(|load| load.is_load_divisible)
-                && cluster.is_stable(shard)
+                && shard.is_stable
                 && shard.voters.iter().all(|&voter| self.has_room[voter])
             {
                 is_found = true;
