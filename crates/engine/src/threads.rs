@@ -90,9 +90,12 @@ impl BackgroundThread {
         }
     }
 
-    /// A chunk takes well under a millisecond of CPU, and the thread leaves the core after each.
+    /// A chunk takes well under a millisecond of CPU, and a merge leaves the core after each. A flush that
+    /// did so would not keep up with the writes of a worker that saturates the core.
     fn wait_for_budget(&self, size_bytes: usize) -> StorageResult<()> {
-        std::thread::yield_now();
+        if self.class == WriteClass::Compaction {
+            std::thread::yield_now();
+        }
         if size_bytes == 0 {
             return self.store.coordinator.check_failure();
         }
