@@ -89,7 +89,11 @@ impl<T> FairQueue<T> {
     pub fn iter_flows(&self) -> impl Iterator<Item = (Flow, &T, usize)> {
         self.buckets.iter().flat_map(move |(&bucket_id, bucket)| {
             bucket.shards.iter().map(move |shard| {
-                (Flow { shard_id: shard.shard_id, bucket_id }, &self.links[shard.first].item, shard.item_count)
+                (
+                    Flow { shard_id: shard.shard_id, bucket_id },
+                    &self.links[shard.first].item,
+                    shard.item_count,
+                )
             })
         })
     }

@@ -134,9 +134,8 @@ fn cast_no_vote_before_the_created_voter_is_flushed() {
     cluster[third].conditions.background_latency = Duration::MAX;
     cluster.network.remove_rule(child_rule);
     cluster.wait_until("the voter exists", |cluster| cluster.find_replica(third, CHILD).is_some());
-    cluster.assert_throughout(2 * SECOND, "the child has no leader", |cluster| {
-        cluster.find_leader(CHILD).is_none()
-    });
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.list_packets(STEP, |header| header.is_message(CHILD, Kind::VoteResponse)).is_empty());
     cluster[third].conditions.background_latency = STEP;
     cluster.wait_for_leader(CHILD);
     cluster[successor].power_on();
