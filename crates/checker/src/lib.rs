@@ -3,6 +3,8 @@
 //! Record every call with [`Event::from_operation`], including bucket creation and preloading: a key
 //! is absent until a recorded put. Then pass the events to [`check_events`], or write them with one
 //! [`HistoryWriter`] per thread and call [`check_directory`].
+//!
+//! [`check_object_model`] covers versions, relocation, import, uploads and garbage, for smaller histories.
 
 mod bucket;
 mod check;
@@ -12,6 +14,7 @@ mod history_file;
 mod interval;
 mod key;
 mod key_range;
+mod object_model;
 mod page;
 mod parallel;
 mod partition;
@@ -20,4 +23,5 @@ mod report;
 pub use check::*;
 pub use event::*;
 pub use history_file::*;
+pub use object_model::*;
 pub use report::*;

@@ -32,7 +32,8 @@ impl World {
         let result = self
             .run_zone_outage()
             .and_then(|()| self.wait_for_recovery())
-            .and_then(|()| self.run_final_operations());
+            .and_then(|()| self.run_final_operations())
+            .and_then(|()| self.check_model_buckets());
         // A wrong answer is reported in preference to the unavailability that may follow from it. The
         // checker needs the result of every write.
         if self.workload.outstanding_count == 0 {

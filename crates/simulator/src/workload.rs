@@ -1,14 +1,17 @@
 //! Open-loop application traffic on few keys, and its history.
 
+mod object_model;
+
 use std::time::Duration;
 
-use zonemeta_checker::Event as HistoryEvent;
+use zonemeta_checker::{Event as HistoryEvent, RecordedCall};
 use zonemeta_client::{Options, RetryPolicy};
 use zonemeta_protocol::{
     Condition, DeleteObject, Error, ListObjects, Location, MonotonicTime, ObjectContent, Operation, Output,
     PutObject, RequestId, build_uuid,
 };
 
+pub use self::object_model::ModelWorkload;
 use crate::clients::Caller;
 use crate::time::{MILLISECOND, Nanos, ORIGIN_WALL_MS};
 use crate::world::{Event, World};
@@ -68,6 +71,11 @@ impl World {
                 let (operation, options) = (self.generate_operation(), self.generate_options());
                 self.submit_application_operation(operation, options);
             }
+            if self.model.is_enabled() && self.workload.outstanding_count < MAX_OUTSTANDING_COUNT {
+                let (wall_ms, options) = (self.get_wall_ms(), self.generate_options());
+                let operation = self.model.generate_operation(&mut self.random, wall_ms);
+                self.submit_application_operation(operation, options);
+            }
         }
         let delay = self.random.draw_uniform(0..=2 * self.scenario.operation_interval);
         self.queue.schedule_after(delay, Event::SubmitOperations);
@@ -88,11 +96,23 @@ impl World {
         let (invoked_at, completed_at) = (MonotonicTime(invoked_at), MonotonicTime(self.get_time()));
         let workload = &mut self.workload;
         workload.outstanding_count -= 1;
-        workload.history.extend(HistoryEvent::from_operation(&operation, &result, invoked_at, completed_at));
-        workload.learn_from_result(&operation, &result);
         if let Some(results) = &mut workload.results {
-            results.push((operation, result));
+            results.push((operation.clone(), result.clone()));
         }
+        let call = self.model.record_call(RecordedCall { operation, result, invoked_at, completed_at });
+        if let Some(RecordedCall { operation, result, .. }) = call {
+            workload.history.extend(HistoryEvent::from_operation(
+                &operation,
+                &result,
+                invoked_at,
+                completed_at,
+            ));
+            workload.learn_from_result(&operation, &result);
+        }
+    }
+
+    fn get_wall_ms(&self) -> u64 {
+        ORIGIN_WALL_MS + self.get_time() / MILLISECOND
     }
 
     fn generate_options(&mut self) -> Options {
@@ -160,7 +180,7 @@ impl World {
             return write;
         }
         let random_bytes = std::array::from_fn(|_| self.random.draw_seed() as u8);
-        let uuid = build_uuid(ORIGIN_WALL_MS + self.get_time() / MILLISECOND, random_bytes);
+        let uuid = build_uuid(self.get_wall_ms(), random_bytes);
         let request_id = RequestId { uuid, bucket: bucket.into(), key: key.into() };
         *get_request_id(&mut write) = Some(request_id.clone());
         self.workload.writes.push(write.clone());

@@ -16,7 +16,7 @@ use crate::report::{Counters, RunReport};
 use crate::scenario::Scenario;
 use crate::threads::{Message, ThreadEvent};
 use crate::time::{EventQueue, Nanos, SECOND};
-use crate::workload::Workload;
+use crate::workload::{ModelWorkload, Workload};
 
 /// Far above any healthy run, so that a busy loop fails its seed.
 const MAX_EVENT_COUNT: u64 = 5_000_000;
@@ -57,6 +57,7 @@ pub struct World {
     pub machines: Vec<Machine>,
     pub clients: Clients,
     pub workload: Workload,
+    pub model: ModelWorkload,
     pub damage: Damage,
     pub invariants: Invariants,
     /// Every fault ends by this time, and so does the random workload.
@@ -85,6 +86,7 @@ impl World {
             machines: (0..scenario.node_count).map(|_| Machine::new(&mut random)).collect(),
             clients: Clients::default(),
             workload: Workload::default(),
+            model: ModelWorkload::generate(&mut random),
             damage: Damage::default(),
             invariants: Invariants::default(),
             faults_end_time: scenario.faults_start_time + scenario.faults_duration,

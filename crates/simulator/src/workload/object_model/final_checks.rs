@@ -1,0 +1,186 @@
+//! After recovery: resolves every write, lists the model's buckets and checks their histories.
+
+use std::time::Duration;
+
+use zonemeta_checker::{BucketContents, check_object_model, get_request_id};
+use zonemeta_client::Options;
+use zonemeta_protocol::{
+    Error, ErrorCode, GarbageEntry, ListGarbage, ListObjects, ListParts, ListUploads, ListVersions, Mutation,
+    Operation, Output, WriteTarget,
+};
+
+use super::RECREATED_BUCKET;
+use super::operations::build_write;
+use crate::time::{Nanos, SECOND};
+use crate::world::{CheckResult, World};
+
+const OPERATION_TIMEOUT: Nanos = 15 * SECOND;
+/// Exceeds the number of clients, each of which may hold a connection to a stopped process.
+const MAX_ATTEMPT_COUNT: usize = 7;
+/// Only runs with at most this outcome retention wait for the purge of a deleted bucket.
+const MAX_PURGED_RETENTION: Duration = Duration::from_secs(10);
+/// Covers the retention, the sweep of the outcomes and the controller's doubling delay.
+const PURGE_TIMEOUT: Nanos = 150 * SECOND;
+
+impl World {
+    pub fn check_model_buckets(&mut self) -> CheckResult {
+        for index in 0..self.model.buckets.len() {
+            let creation = self.model.buckets[index].build_creation(&mut self.random);
+            let _exists = self.execute_operation(creation)?;
+        }
+        for write in self.model.unresolved_writes.clone() {
+            let request_id = get_request_id(&write).expect("every write has a request ID").clone();
+            self.fetch_output(Operation::GetOutcome { request_id })?;
+        }
+        for index in 0..self.model.buckets.len() {
+            let name = self.model.buckets[index].name;
+            let contents = self.fetch_contents(name)?;
+            let history = &mut self.model.buckets[index].history;
+            history.final_contents = contents.clone();
+            let report =
+                check_object_model(history).map_err(|violation| format!("bucket {name}: {violation}"))?;
+            self.activity.add_count("model_keys_linearized", report.linearized_key_count);
+            self.activity.add_count("model_keys_unresolved", report.unresolved_key_count);
+            if name == RECREATED_BUCKET && self.scenario.outcome_retention <= MAX_PURGED_RETENTION {
+                self.check_purge(name, contents)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats `operation` while its outcome is unknown.
+    fn execute_operation(&mut self, operation: Operation) -> Result<Result<Output, Error>, String> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            self.workload.results = Some(Vec::new());
+            let options = Options::with_timeout(Duration::from_nanos(OPERATION_TIMEOUT));
+            self.submit_application_operation(operation.clone(), options);
+            self.run_until(self.get_time() + 2 * OPERATION_TIMEOUT, |world| {
+                world.workload.outstanding_count == 0
+            })?;
+            match self.workload.results.take().unwrap_or_default().pop() {
+                Some((_, Err(error))) if error.code == ErrorCode::OutcomeUnknown => {}
+                Some((_, result)) => return Ok(result),
+                None => break,
+            }
+        }
+        Err(format!("no service after the faults: {operation:?} has no definitive result"))
+    }
+
+    fn fetch_output(&mut self, operation: Operation) -> Result<Output, String> {
+        let result = self.execute_operation(operation.clone())?;
+        result.map_err(|error| format!("no service after the faults: {operation:?} returned {error}"))
+    }
+
+    /// Follows the tokens of a listing with a random page size.
+    fn fetch_pages(
+        &mut self,
+        bucket: &str,
+        build_operation: fn(ListObjects) -> Operation,
+    ) -> Result<Vec<Output>, String> {
+        let max_keys = self.random.choose_item(&[None, Some(1), Some(4)]);
+        let mut listing = ListObjects { bucket: bucket.into(), max_keys, ..ListObjects::default() };
+        let mut pages = Vec::new();
+        loop {
+            let page = self.fetch_output(build_operation(listing.clone()))?;
+            listing.continuation_token = match &page {
+                Output::Versions(page) => page.next_continuation_token.clone(),
+                Output::Uploads(page) => page.next_continuation_token.clone(),
+                Output::Garbage(page) => page.next_continuation_token.clone(),
+                _ => None,
+            };
+            pages.push(page);
+            if listing.continuation_token.is_none() {
+                return Ok(pages);
+            }
+        }
+    }
+
+    fn fetch_contents(&mut self, bucket: &str) -> Result<BucketContents, String> {
+        let mut pages = self.fetch_pages(bucket, |listing| {
+            Operation::ListVersions(Box::new(ListVersions {
+                listing,
+                start_after_version: None,
+                include_content: true,
+            }))
+        })?;
+        pages.extend(self.fetch_pages(bucket, |listing| {
+            Operation::ListUploads(Box::new(ListUploads { listing, start_after_upload_id: None }))
+        })?);
+        let mut contents =
+            BucketContents { garbage: self.fetch_garbage(bucket)?, ..BucketContents::default() };
+        for page in pages {
+            match page {
+                Output::Versions(page) => contents.versions.extend(page.versions),
+                Output::Uploads(page) => {
+                    contents.uploads.extend(page.uploads.into_iter().map(|upload| (upload, Vec::new())))
+                }
+                _ => {}
+            }
+        }
+        for (upload, parts) in &mut contents.uploads {
+            let (bucket, key) = (bucket.into(), upload.key.clone());
+            let request = ListParts { bucket, key, upload_id: upload.upload_id, ..ListParts::default() };
+            if let Output::Parts(page) = self.fetch_output(Operation::ListParts(request))? {
+                *parts = page.parts;
+            }
+        }
+        Ok(contents)
+    }
+
+    fn fetch_garbage(&mut self, bucket: &str) -> Result<Vec<GarbageEntry>, String> {
+        let pages =
+            self.fetch_pages(bucket, |ListObjects { bucket, max_keys, continuation_token, .. }| {
+                Operation::ListGarbage(ListGarbage {
+                    bucket,
+                    min_age_ms: Some(0),
+                    max_entries: max_keys,
+                    continuation_token,
+                })
+            })?;
+        let entries = pages
+            .into_iter()
+            .flat_map(|page| if let Output::Garbage(page) = page { page.entries } else { Vec::new() });
+        Ok(entries.collect())
+    }
+
+    /// Empties and deletes the bucket. Its garbage must outlive it, and then it must leave the catalog.
+    fn check_purge(&mut self, bucket: &str, contents: BucketContents) -> CheckResult {
+        let versions = contents
+            .versions
+            .iter()
+            .map(|entry| (&entry.key, Mutation::DeleteVersion { version: entry.record.version }));
+        let uploads = contents
+            .uploads
+            .iter()
+            .map(|(upload, _)| (&upload.key, Mutation::AbortUpload { upload_id: upload.upload_id }));
+        for (key, mutation) in versions.chain(uploads) {
+            let wall_ms = self.get_wall_ms();
+            let write = build_write(&mut self.random, wall_ms, WriteTarget::new(bucket, key), mutation);
+            self.fetch_output(write)?;
+        }
+        let garbage = self.fetch_garbage(bucket)?;
+        let deletion = self.execute_operation(Operation::DeleteBucket { bucket: bucket.into() })?;
+        if deletion.as_ref().is_err_and(|error| error.code != ErrorCode::NoSuchBucket) {
+            return Err(format!("deleting the emptied bucket {bucket} returned {deletion:?}"));
+        }
+        self.run_until(self.get_time() + 20 * SECOND, |_| false)?;
+        if !garbage.is_empty() && self.fetch_garbage(bucket)? != garbage {
+            return Err(format!("the garbage of bucket {bucket} changed after its deletion"));
+        }
+        let garbage_ids = garbage.into_iter().map(|entry| entry.garbage_id).collect();
+        self.fetch_output(Operation::AcknowledgeGarbage { bucket: bucket.into(), garbage_ids })?;
+        let deadline = self.get_time() + PURGE_TIMEOUT;
+        let listing = Operation::ListGarbage(ListGarbage { bucket: bucket.into(), ..ListGarbage::default() });
+        while !self
+            .execute_operation(listing.clone())?
+            .is_err_and(|error| error.code == ErrorCode::NoSuchBucket)
+        {
+            if self.get_time() > deadline {
+                return Err(format!("the deleted bucket {bucket} is still in the catalog"));
+            }
+            self.run_until(self.get_time() + SECOND, |_| false)?;
+        }
+        self.activity.add_count("model_buckets_purged", 1);
+        Ok(())
+    }
+}

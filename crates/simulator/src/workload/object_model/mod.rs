@@ -1,0 +1,169 @@
+//! Traffic for versions, relocation, import, uploads and garbage. It has buckets of its own, whose histories
+//! are checked against the reference model.
+
+mod final_checks;
+mod operations;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use zonemeta_checker::{BucketHistory, RecordedCall, get_request_id};
+use zonemeta_protocol::{
+    BucketOptions, ErrorCode, Location, Mutation, Operation, Output, PartReference, RequestId, Timestamp,
+};
+
+use crate::random::Random;
+use crate::time::ORIGIN_WALL_MS;
+
+/// Has one key, and is deleted and recreated.
+const RECREATED_BUCKET: &str = "model-recreated";
+const BUCKET_NAMES: [&str; 3] = ["model-versioned", "model-unversioned", RECREATED_BUCKET];
+const KEYS: [&str; 3] = ["a", "a/1", "b"];
+
+/// What results have revealed about a key. Much of it is stale, so that writes also fail.
+#[derive(Default)]
+struct KnownKey {
+    /// Versions and their revisions.
+    versions: Vec<(u64, u64)>,
+    uploads: Vec<(u64, BTreeMap<u32, PartReference>)>,
+    locations: Vec<Location>,
+}
+
+struct ModelBucket {
+    name: &'static str,
+    history: BucketHistory,
+    is_created: bool,
+    keys: BTreeMap<String, KnownKey>,
+    garbage_ids: Vec<String>,
+}
+
+/// Without buckets, the run has no such traffic.
+#[derive(Default)]
+pub struct ModelWorkload {
+    buckets: Vec<ModelBucket>,
+    writes: Vec<Operation>,
+    /// The writes whose outcome is unknown.
+    unresolved_writes: VecDeque<Operation>,
+    location_count: u64,
+}
+
+impl ModelBucket {
+    fn build_creation(&self, random: &mut Random) -> Operation {
+        let options = BucketOptions { versioning: self.history.is_versioned, ..BucketOptions::default() };
+        Operation::CreateBucket {
+            bucket: self.name.into(),
+            stripe_count: Some(random.choose_item(&[1, 2, 5])),
+            options,
+        }
+    }
+
+    fn learn_from_call(&mut self, call: &RecordedCall) {
+        let key = get_request_id(&call.operation).map(|request_id| request_id.key.clone());
+        let known = self.keys.entry(key.unwrap_or_default()).or_default();
+        match (&call.operation, &call.result) {
+            (_, Err(error)) if error.code == ErrorCode::NoSuchBucket => self.is_created = false,
+            (_, Err(error)) => self.is_created |= error.code == ErrorCode::BucketExists,
+            (Operation::CreateBucket { .. }, _) => self.is_created = true,
+            (Operation::Write { mutation, .. }, Ok(output)) => known.learn_from_write(mutation, output),
+            (_, Ok(Output::Written(written))) => known.versions.push((written.version, written.version)),
+            (_, Ok(Output::Garbage(page))) => {
+                self.garbage_ids.extend(page.entries.iter().map(|entry| entry.garbage_id.clone()))
+            }
+            (_, Ok(Output::Versions(page))) => {
+                for version in &page.versions {
+                    let known = self.keys.entry(version.key.clone()).or_default();
+                    known.versions.push((version.record.version, version.record.revision));
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl KnownKey {
+    fn learn_from_write(&mut self, mutation: &Mutation, output: &Output) {
+        match (mutation, output) {
+            (Mutation::DeleteVersion { version }, _) => self.versions.retain(|(known, _)| known != version),
+            (Mutation::Import(import), _) => {
+                self.versions.push((import.record.version, import.record.revision))
+            }
+            (_, Output::Written(written)) => self.versions.push((written.version, written.version)),
+            (_, Output::Relocated(relocated)) => self.versions.push((relocated.version, relocated.revision)),
+            (Mutation::CreateUpload { .. }, Output::UploadWritten(written)) => {
+                self.uploads.push((written.upload_id, BTreeMap::new()))
+            }
+            (Mutation::PutPart { upload_id, part }, _) => {
+                for (_, parts) in self.uploads.iter_mut().filter(|(known, _)| known == upload_id) {
+                    parts.insert(
+                        part.part_number,
+                        PartReference { part_number: part.part_number, checksum: part.checksum.clone() },
+                    );
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl ModelWorkload {
+    /// Chooses any subset of the buckets, so that some runs concentrate on one.
+    pub fn generate(random: &mut Random) -> ModelWorkload {
+        let mut buckets = Vec::new();
+        for (name, is_versioned) in BUCKET_NAMES.into_iter().zip([true, false, random.draw_bool(0.5)]) {
+            let start_time = Timestamp(ORIGIN_WALL_MS / 2);
+            let history = BucketHistory { is_versioned, start_time, ..BucketHistory::default() };
+            let bucket = ModelBucket {
+                name,
+                history,
+                is_created: false,
+                keys: BTreeMap::new(),
+                garbage_ids: Vec::new(),
+            };
+            buckets.extend(random.draw_bool(0.4).then_some(bucket));
+        }
+        ModelWorkload { buckets, ..ModelWorkload::default() }
+    }
+
+    pub fn is_enabled(&self) -> bool {
+        !self.buckets.is_empty()
+    }
+
+    /// Takes a call on one of the model's buckets. Returns any other call, without those buckets in its output.
+    pub fn record_call(&mut self, mut call: RecordedCall) -> Option<RecordedCall> {
+        if let Ok(Output::Buckets(buckets)) = &mut call.result {
+            buckets.retain(|bucket| !BUCKET_NAMES.contains(&&bucket.name[..]));
+        }
+        let name = get_bucket_name(&call.operation);
+        let Some(index) = self.buckets.iter().position(|bucket| Some(bucket.name) == name) else {
+            return Some(call);
+        };
+        self.buckets[index].learn_from_call(&call);
+        match (get_request_id(&call.operation), &call.result) {
+            (Some(_), Err(error)) if error.code == ErrorCode::OutcomeUnknown => {
+                self.unresolved_writes.push_back(call.operation.clone())
+            }
+            (Some(request_id), Ok(_)) => self.resolve_write(request_id),
+            _ => {}
+        }
+        self.buckets[index].history.calls.push(call);
+        None
+    }
+
+    fn resolve_write(&mut self, request_id: &RequestId) {
+        self.unresolved_writes.retain(|write| get_request_id(write) != Some(request_id));
+    }
+}
+
+fn get_bucket_name(operation: &Operation) -> Option<&str> {
+    Some(match operation {
+        Operation::CreateBucket { bucket, .. }
+        | Operation::DeleteBucket { bucket }
+        | Operation::GetObject { bucket, .. }
+        | Operation::GetVersion { bucket, .. }
+        | Operation::AcknowledgeGarbage { bucket, .. } => bucket,
+        Operation::ListVersions(request) => &request.listing.bucket,
+        Operation::ListUploads(request) => &request.listing.bucket,
+        Operation::ListParts(request) => &request.bucket,
+        Operation::ListGarbage(request) => &request.bucket,
+        _ => &get_request_id(operation)?.bucket,
+    })
+}
