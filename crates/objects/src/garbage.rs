@@ -30,18 +30,28 @@ pub(crate) struct GarbageScan {
 
 /// Tells whether a garbage row is old enough to be listed.
 #[derive(Clone, Copy)]
-struct AgeFilter {
+pub(crate) struct AgeFilter {
     now_ms: u64,
     min_age_ms: u64,
 }
 
 impl AgeFilter {
+    pub fn with_min_age(self, min_age_ms: Option<u64>) -> AgeFilter {
+        AgeFilter { min_age_ms: min_age_ms.unwrap_or(self.min_age_ms), ..self }
+    }
+
     fn is_listed(self, garbage: &rows::Garbage) -> bool {
         self.now_ms.saturating_sub(garbage.superseded_at_ms) >= self.min_age_ms
     }
 }
 
 impl ObjectMachine {
+    /// Returns the filter of the grace period.
+    pub(crate) fn build_age_filter(&mut self, context: &MachineContext<'_>) -> AgeFilter {
+        self.clock.advance_time(context.now.monotonic, context.median_clock);
+        AgeFilter { now_ms: self.clock.time.now_ms, min_age_ms: self.garbage_grace_period_ms }
+    }
+
     pub(crate) fn start_garbage_scan(
         &mut self,
         context: &mut MachineContext<'_>,
@@ -49,9 +59,7 @@ impl ObjectMachine {
         scan: ScanRequest,
         min_age_ms: Option<u64>,
     ) {
-        self.clock.advance_time(context.now.monotonic, context.median_clock);
-        let min_age_ms = min_age_ms.unwrap_or(self.garbage_grace_period_ms);
-        let filter = AgeFilter { now_ms: self.clock.time.now_ms, min_age_ms };
+        let filter = self.build_age_filter(context).with_min_age(min_age_ms);
         let shard_end = self.range.end.clone();
         start_snapshot_read(context, move |reader| {
             let (response, empty_rows) = scan_garbage(reader, &scan, &shard_end, filter)?;
@@ -143,7 +151,7 @@ fn get_locations(entry: &ListEntry) -> &[Location] {
 }
 
 /// Reads every row of the key, and keeps only the locations that overlap `candidates`.
-fn find_excluded_bytes(
+pub(crate) fn find_excluded_bytes(
     reader: &dyn RowReader,
     position: &Position,
     candidates: &ExtentSet,

@@ -23,9 +23,7 @@ use crate::pipeline::{Pipeline, Waiter};
 use crate::rows::{self, RECORD_FAMILY, StoredOutcome};
 use crate::shard_time::{ShardClock, ShardTime};
 use crate::sweep::{Sweep, SweepStep};
-use crate::upload_reads::read_parts;
 use crate::validation::{get_bucket_id, validate_request};
-use crate::version_reads::read_version;
 
 /// An idle shard replicates its time at this interval. A leader change loses the unreplicated part.
 const IDLE_PROPOSAL_INTERVAL_MS: u64 = 60_000;
@@ -192,7 +190,7 @@ impl ObjectMachine {
     ) -> StorageResult<()> {
         match request {
             ShardRequest::Get { position }
-            | ShardRequest::Query { position, .. }
+            | ShardRequest::Query { position, query: KeyQuery::Version(_) | KeyQuery::Parts { .. } }
             | ShardRequest::Scan(ScanRequest {
                 range: PositionRange { start: position, .. },
                 kind: ScanKind::Objects | ScanKind::Versions { .. } | ScanKind::Uploads,
@@ -201,7 +199,7 @@ impl ObjectMachine {
                 context.effects.responses.push((ticket, Err(Rejection::BucketDeleted)));
             }
             ShardRequest::Get { position } => serve_get(context, ticket, &position)?,
-            ShardRequest::Query { position, query } => start_query(context, ticket, position, query),
+            ShardRequest::Query { position, query } => self.start_query(context, ticket, position, query),
             ShardRequest::Scan(scan) => self.start_scan(context, ticket, scan),
             ShardRequest::Write(WriteRequest {
                 position,
@@ -245,19 +243,6 @@ fn serve_get(context: &mut MachineContext<'_>, ticket: Ticket, position: &Positi
         }
     }
     Ok(())
-}
-
-fn start_query(context: &mut MachineContext<'_>, ticket: Ticket, position: Position, query: KeyQuery) {
-    start_snapshot_read(context, move |reader| {
-        let reply =
-            match query {
-                KeyQuery::Version(version) => Reply::Record(read_version(reader, &position, version)?),
-                KeyQuery::Parts { upload_id, start_after_part_number, max_parts } => Reply::Parts(
-                    read_parts(reader, &position, upload_id, start_after_part_number, max_parts as usize)?,
-                ),
-            };
-        Ok(ReadResult::Reply(ticket, reply))
-    });
 }
 
 impl StateMachine for ObjectMachine {

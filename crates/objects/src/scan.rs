@@ -1,17 +1,18 @@
-//! One bounded scan of a stripe (safety rule 12). It runs on the read pool.
+//! Starts scans and queries on the read pool. A scan of a stripe is bounded (safety rule 12).
 
 use bytes::Bytes;
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{
-    ListEntry, ObjectSummary, Position, Reply, ScanKind, ScanRequest, ScanResponse, decode_key,
+    KeyQuery, ListEntry, ObjectSummary, Position, Reply, ScanKind, ScanRequest, ScanResponse, decode_key,
 };
 use zonemeta_replication::{MachineContext, Ticket};
 use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageError, StorageResult};
 
+use crate::garbage::find_excluded_bytes;
 use crate::machine::{ObjectMachine, ReadResult, start_read, start_snapshot_read};
 use crate::rows::{RECORD_FAMILY, RecordRow, encode_position_key};
-use crate::upload_reads::scan_uploads;
-use crate::version_reads::scan_versions;
+use crate::upload_reads::{read_parts, scan_uploads};
+use crate::version_reads::{read_version, scan_versions};
 
 /// Counts whole rows, because a listing reads the locations that it does not return.
 const MAX_SCANNED_BYTES: usize = 1 << 20;
@@ -37,6 +38,32 @@ impl ObjectMachine {
             ScanKind::Garbage { min_age_ms } => self.start_garbage_scan(context, ticket, scan, min_age_ms),
             ScanKind::Remnants => self.start_remnant_scan(context, ticket, scan),
         }
+    }
+
+    pub(crate) fn start_query(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        ticket: Ticket,
+        position: Position,
+        query: KeyQuery,
+    ) {
+        let age_filter = self.build_age_filter(context);
+        start_snapshot_read(context, move |reader| {
+            let reply = match query {
+                KeyQuery::Version(version) => Reply::Record(read_version(reader, &position, version)?),
+                KeyQuery::Parts { upload_id, start_after_part_number, max_parts } => Reply::Parts(
+                    read_parts(reader, &position, upload_id, start_after_part_number, max_parts as usize)?,
+                ),
+                KeyQuery::FilterGarbage { mut locations, min_age_ms } => {
+                    let (candidates, filter) =
+                        (locations.iter().collect(), age_filter.with_min_age(min_age_ms));
+                    find_excluded_bytes(reader, &position, &candidates, filter)?
+                        .subtract_from(&mut locations);
+                    Reply::Locations(locations)
+                }
+            };
+            Ok(ReadResult::Reply(ticket, reply))
+        });
     }
 }
 

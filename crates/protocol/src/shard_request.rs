@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BucketLayout, BucketState, ControlRequest, ListEntry, Mutation, PlacementRequest, Position,
+    BucketLayout, BucketState, ControlRequest, ListEntry, Location, Mutation, PlacementRequest, Position,
     PositionRange, Reconfiguration, ScanKind, Uuid, WriteFailure,
 };
 
@@ -58,12 +58,15 @@ pub struct ScanRequest {
 }
 
 /// A read of one key, other than of its current record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum KeyQuery {
     /// Returns `Record`, which is absent for a delete marker.
     Version(u64),
     /// Returns `Parts`.
     Parts { upload_id: u64, start_after_part_number: u32, max_parts: u32 },
+    /// Returns `Locations`: the bytes of `locations` that the key neither references nor has released within
+    /// `min_age_ms`, which defaults to the grace period. Also served for a deleted bucket.
+    FilterGarbage { locations: Vec<Location>, min_age_ms: Option<u64> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

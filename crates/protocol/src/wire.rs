@@ -8,9 +8,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BucketState, CatalogEntry, ClusterId, ClusterMap, ControlResponse, EncodedRecord, NodeId, NodeInspection,
-    PartPage, Position, RecoveryOrder, ReplicaStatus, ScanResponse, ShardDescriptor, ShardId, ShardRequest,
-    WriteOutcome,
+    BucketState, CatalogEntry, ClusterId, ClusterMap, ControlResponse, EncodedRecord, Location, NodeId,
+    NodeInspection, PartPage, Position, RecoveryOrder, ReplicaStatus, ScanResponse, ShardDescriptor, ShardId,
+    ShardRequest, WriteOutcome,
 };
 
 /// Covers client messages, peer messages and heartbeats.
@@ -111,6 +111,7 @@ pub enum Reply {
         /// Every request ID below this time is expired, those of all purged outcomes included.
         horizon_ms: u64,
     },
+    Locations(Vec<Location>),
     Done,
     Pong,
     Map(Arc<ClusterMap>),

@@ -39,6 +39,32 @@ pub(super) fn check_locations(history: &BucketHistory, key: &str, steps: &[Step<
     Ok(())
 }
 
+/// Removes the minimum age of each entry with a location that another entry has had deleted. That one may hold
+/// the location's latest release, of which its acknowledgement leaves no trace.
+pub(super) fn exempt_deleted_locations(history: &BucketHistory, steps: &mut [Step<'_>]) {
+    let acknowledged_ids = collect_acknowledged_ids(history);
+    let deleted: Vec<_> = steps
+        .iter()
+        .filter_map(|step| match step.observation {
+            Observation::Garbage { entry, .. } if acknowledged_ids.contains(&entry.garbage_id) => {
+                Some((entry, step.completed_at))
+            }
+            _ => None,
+        })
+        .collect();
+    for step in steps {
+        if let Observation::Garbage { entry, min_age_ms } = &mut step.observation
+            && deleted.iter().any(|(other, listed_at)| {
+                other.garbage_id != entry.garbage_id
+                    && *listed_at < step.completed_at
+                    && other.locations.iter().any(|location| entry.locations.contains(location))
+            })
+        {
+            *min_age_ms = 0;
+        }
+    }
+}
+
 /// Includes failed acknowledgements, because a collector deletes the bytes first.
 fn collect_acknowledged_ids(history: &BucketHistory) -> BTreeSet<&String> {
     let ids = history.calls.iter().flat_map(|call| match &call.operation {

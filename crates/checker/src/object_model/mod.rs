@@ -70,6 +70,7 @@ pub fn check_object_model(history: &BucketHistory) -> Result<ModelReport, String
             report.unresolved_key_count += 1;
             continue;
         }
+        garbage::exempt_deleted_locations(history, &mut key_history.steps);
         let end = MonotonicTime(u64::MAX);
         let final_garbage = contents.garbage.iter().filter(|entry| entry.key == key);
         let observations = final_garbage.map(|entry| Observation::Garbage { entry, min_age_ms: 0 });

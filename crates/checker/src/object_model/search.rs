@@ -8,7 +8,7 @@ use super::observation::Step;
 use super::state::KeyState;
 
 /// Far above what a correct history needs, so that a wrong one fails in bounded time.
-const MAX_STATE_COUNT: usize = 1_000_000;
+const MAX_STATE_COUNT: usize = 200_000;
 
 /// A state, and the indexes of the steps that it has not taken, in order of invocation.
 type Candidate = (KeyState, Vec<usize>);
@@ -35,7 +35,10 @@ pub(super) fn find_linearization(state: KeyState, mut steps: Vec<Step<'_>>) -> R
         }
         for index in iter_enabled(&steps, &pending).collect::<Vec<_>>().into_iter().rev() {
             let remainder = || pending.iter().copied().filter(|&other| other != index).collect();
-            stack.extend(state.apply_write(&steps[index]).map(|state| (state, remainder())));
+            let candidate = state.apply_write(&steps[index]).map(|state| (state, remainder()));
+            stack.extend(candidate.filter(|(state, pending): &Candidate| {
+                !pending.iter().any(|&index| state.precludes_write(&steps[index]))
+            }));
         }
         if pending.len() < deepest.1.len() {
             deepest = (state, pending);
@@ -44,7 +47,7 @@ pub(super) fn find_linearization(state: KeyState, mut steps: Vec<Step<'_>>) -> R
     let (state, pending) = deepest;
     let blocked: Vec<_> = iter_enabled(&steps, &pending).map(|index| &steps[index]).collect();
     Err(format!(
-        "no linearization among {} states; the longest ends in {state:?} before {blocked:?}",
+        "no linearization among {} states; the longest stops before {blocked:?} in {state:?}",
         visited.len()
     ))
 }

@@ -99,6 +99,20 @@ impl KeyState {
         Some(next)
     }
 
+    /// Whether `step` is a write that needs a new number, and the key is past that number.
+    pub fn precludes_write(&self, step: &Step<'_>) -> bool {
+        let Observation::Write { ref mutation, result: WriteResult::Committed { version, revision }, .. } =
+            step.observation
+        else {
+            return false;
+        };
+        match mutation {
+            Mutation::Import(_) | Mutation::PutPart { .. } | Mutation::AbortUpload { .. } => false,
+            Mutation::CompleteUpload(_) if self.versions.contains_key(&version) => false,
+            _ => version.max(revision) <= self.max_number,
+        }
+    }
+
     fn change_key(
         &mut self,
         condition: Condition,

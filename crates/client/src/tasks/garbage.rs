@@ -1,9 +1,12 @@
 //! Lists and acknowledges garbage, in a name's deleted buckets and then in its current one.
+//!
+//! A recreated bucket can reference the garbage of a deleted one, as it does after a restore. Each entry of a
+//! deleted bucket is therefore filtered by its key's shard in every later bucket of the name.
 
 use zonemeta_protocol::limits::{MAX_BATCH_ITEMS, MAX_PAGE_ENTRIES, validate_bucket_name, validate_range};
 use zonemeta_protocol::{
-    BucketId, BucketLayout, CatalogEntry, Error, ErrorCode, GarbageEntry, GarbagePage, ListEntry,
-    ListGarbage, ListObjects, Output, Position, Reply, ScanKind, ShardRequest, Uuid,
+    BucketId, BucketLayout, CatalogEntry, Error, ErrorCode, GarbageEntry, GarbagePage, KeyQuery, ListEntry,
+    ListGarbage, ListObjects, Location, Output, Position, Reply, ScanKind, ShardRequest, Uuid,
 };
 
 use super::list::{expect_scan, start_scans};
@@ -12,6 +15,11 @@ use crate::ListingMerge;
 use crate::buckets::Source;
 use crate::listing::token::{decode_checked, describe_invalid_token, encode_checked, encode_token};
 use crate::routing::{CallRequest, Failure};
+
+/// Shortens the pages of a name with many deleted buckets.
+const MAX_FILTER_CALL_COUNT: u32 = 4000;
+/// The result of such a call is ignored: a later listing repeats it.
+const ACKNOWLEDGEMENT_TAG: u32 = u32::MAX;
 
 /// Where a page starts.
 #[derive(Default)]
@@ -59,73 +67,140 @@ pub(crate) fn validate_garbage_listing(request: &ListGarbage) -> Result<(), Erro
 
 pub(crate) struct ListGarbageTask {
     request: ListGarbage,
-    page: Option<BucketPage>,
+    /// The bucket of this page, and then the later ones.
+    layouts: Vec<BucketLayout>,
+    phase: Phase,
 }
 
-/// A page holds the entries of one bucket ID.
-struct BucketPage {
-    layout: BucketLayout,
-    merge: ListingMerge,
-    next_bucket_id: Option<BucketId>,
+enum Phase {
+    ReadingCatalog,
+    Scanning(ListingMerge),
+    /// The tag of a call is the index of its entry.
+    Filtering {
+        entries: Vec<FilteredEntry>,
+        unanswered_count: usize,
+        next_cursor: Option<Cursor>,
+    },
+}
+
+struct FilteredEntry {
+    key: String,
+    uuid: Uuid,
+    locations: Vec<Location>,
+    /// The index of the last layout that the entry was sent to.
+    layout_index: usize,
 }
 
 impl ListGarbageTask {
     pub fn new(request: ListGarbage) -> ListGarbageTask {
-        ListGarbageTask { request, page: None }
+        ListGarbageTask { request, layouts: Vec::new(), phase: Phase::ReadingCatalog }
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
-        match (event, &mut self.page) {
-            (Event::Catalog { entry, .. }, _) => self.page = self.plan_page(&entry)?,
-            (Event::CallFinished { tag, result }, Some(page)) => {
-                page.merge.handle_scan(tag as u16, expect_scan(result)?)
+        match (event, &mut self.phase) {
+            (Event::Catalog { entry, .. }, _) => self.phase = self.plan_page(&entry)?,
+            (Event::CallFinished { tag, result }, Phase::Scanning(merge)) => {
+                merge.handle_scan(tag as u16, expect_scan(result)?)
             }
-            _ => {
-                // A deleted bucket's shards still answer, so nothing would reveal a stale cached entry.
-                context.read_catalog(&self.request.bucket, Source::Controller);
-                return Ok(None);
+            (Event::CallFinished { tag, result }, Phase::Filtering { entries, unanswered_count, .. }) => {
+                *unanswered_count -= 1;
+                if tag != ACKNOWLEDGEMENT_TAG {
+                    let Reply::Locations(locations) = result.reply.map_err(Failure::into_error)? else {
+                        return Err(build_protocol_error("Locations"));
+                    };
+                    entries[tag as usize].locations = locations;
+                    self.advance_entry(context, tag as usize);
+                }
             }
+            // A deleted bucket's shards still answer, so nothing would reveal a stale cached entry.
+            _ => context.read_catalog(&self.request.bucket, Source::Controller),
         }
-        let Some(page) = &mut self.page else { return Ok(Some(Output::Garbage(GarbagePage::default()))) };
-        start_scans(context, &mut page.merge);
-        Ok(page.take_output(&self.request.bucket))
+        self.advance_scans(context);
+        Ok(self.take_page().map(Output::Garbage))
     }
 
-    /// Returns `None` if the remaining buckets were purged since the previous page.
-    fn plan_page(&self, entry: &CatalogEntry) -> Result<Option<BucketPage>, Error> {
+    fn plan_page(&mut self, entry: &CatalogEntry) -> Result<Phase, Error> {
         let ListGarbage { bucket, min_age_ms, max_entries, continuation_token } = &self.request;
         let cursor = Cursor::decode(continuation_token.as_deref())?;
         let layouts = entry.deleted.iter().chain(&entry.current).map(|bucket| bucket.layout);
-        let mut layouts = layouts.filter(|layout| layout.bucket_id >= cursor.bucket_id);
-        let Some(layout) = layouts.next() else {
-            return continuation_token.as_ref().map(|_| None).ok_or_else(|| build_no_such_bucket(bucket));
+        self.layouts = layouts.filter(|layout| layout.bucket_id >= cursor.bucket_id).collect();
+        let Some(&layout) = self.layouts.first() else {
+            // With a token, the remaining buckets were purged since the previous page.
+            let empty_page = Phase::Filtering { entries: Vec::new(), unanswered_count: 0, next_cursor: None };
+            return continuation_token
+                .as_ref()
+                .map(|_| empty_page)
+                .ok_or_else(|| build_no_such_bucket(bucket));
         };
         let start = if layout.bucket_id == cursor.bucket_id { cursor.start } else { Vec::new() };
+        let entry_limit = (MAX_FILTER_CALL_COUNT / self.layouts.len() as u32).clamp(1, MAX_PAGE_ENTRIES);
         let listing = ListObjects {
-            max_keys: *max_entries,
+            max_keys: Some(max_entries.unwrap_or(MAX_PAGE_ENTRIES).min(entry_limit)),
             continuation_token: Some(encode_token(&start)),
             ..ListObjects::default()
         };
-        let merge =
-            ListingMerge::with_kind(layout, &listing, ScanKind::Garbage { min_age_ms: *min_age_ms }, None)?;
-        Ok(Some(BucketPage { layout, merge, next_bucket_id: layouts.next().map(|layout| layout.bucket_id) }))
+        let kind = ScanKind::Garbage { min_age_ms: *min_age_ms };
+        ListingMerge::with_kind(layout, &listing, kind, None).map(Phase::Scanning)
     }
-}
 
-impl BucketPage {
-    fn take_output(&mut self, bucket: &str) -> Option<Output> {
-        let (entries, next_start) = self.merge.take_entries()?;
-        let entries = entries.into_iter().filter_map(|entry| {
-            let ListEntry::Garbage { key, uuid, locations } = entry else { return None };
-            let garbage_id = encode_garbage_id(bucket, &self.layout.locate_key(&key), uuid);
-            Some(GarbageEntry { garbage_id, key, locations })
-        });
-        let cursor = match next_start {
-            Some(start) => Some(Cursor { bucket_id: self.layout.bucket_id, start }),
-            None => self.next_bucket_id.map(|bucket_id| Cursor { bucket_id, start: Vec::new() }),
+    fn advance_scans(&mut self, context: &mut Context) {
+        let Phase::Scanning(merge) = &mut self.phase else { return };
+        start_scans(context, merge);
+        let Some((entries, next_start)) = merge.take_entries() else { return };
+        let entries: Vec<_> = entries
+            .into_iter()
+            .filter_map(|entry| {
+                let ListEntry::Garbage { key, uuid, locations } = entry else { return None };
+                Some(FilteredEntry { key, uuid, locations, layout_index: 0 })
+            })
+            .collect();
+        let next_cursor = match next_start {
+            Some(start) => Some(Cursor { bucket_id: self.layouts[0].bucket_id, start }),
+            None => {
+                self.layouts.get(1).map(|layout| Cursor { bucket_id: layout.bucket_id, start: Vec::new() })
+            }
         };
-        let next_continuation_token = cursor.as_ref().map(Cursor::encode);
-        Some(Output::Garbage(GarbagePage { entries: entries.collect(), next_continuation_token }))
+        let entry_count = entries.len();
+        self.phase = Phase::Filtering { entries, unanswered_count: 0, next_cursor };
+        (0..entry_count).for_each(|index| self.advance_entry(context, index));
+    }
+
+    /// Sends an entry to the next bucket. No collector sees an empty entry, so this task acknowledges it.
+    fn advance_entry(&mut self, context: &mut Context, index: usize) {
+        let Phase::Filtering { entries, unanswered_count, .. } = &mut self.phase else { return };
+        let FilteredEntry { key, uuid, locations, layout_index } = &mut entries[index];
+        *layout_index += 1;
+        let (tag, request) = if locations.is_empty() {
+            (
+                ACKNOWLEDGEMENT_TAG,
+                ShardRequest::AcknowledgeGarbage { position: self.layouts[0].locate_key(key), uuid: *uuid },
+            )
+        } else if let Some(layout) = self.layouts.get(*layout_index) {
+            let query = KeyQuery::FilterGarbage {
+                locations: std::mem::take(locations),
+                min_age_ms: self.request.min_age_ms,
+            };
+            (index as u32, ShardRequest::Query { position: layout.locate_key(key), query })
+        } else {
+            return;
+        };
+        *unanswered_count += 1;
+        context.start_call(tag, CallRequest::Positioned(request));
+    }
+
+    fn take_page(&mut self) -> Option<GarbagePage> {
+        let Phase::Filtering { entries, unanswered_count: 0, next_cursor } = &mut self.phase else {
+            return None;
+        };
+        let entries = entries.drain(..).filter(|entry| !entry.locations.is_empty()).map(|entry| {
+            let position = self.layouts[0].locate_key(&entry.key);
+            let garbage_id = encode_garbage_id(&self.request.bucket, &position, entry.uuid);
+            GarbageEntry { garbage_id, key: entry.key, locations: entry.locations }
+        });
+        Some(GarbagePage {
+            entries: entries.collect(),
+            next_continuation_token: next_cursor.as_ref().map(Cursor::encode),
+        })
     }
 }
 

@@ -90,7 +90,7 @@ impl ObjectTask {
         let (position, uuid) = (bucket.layout.locate_key(&self.key), self.uuid);
         match &self.action {
             Action::Get => ShardRequest::Get { position },
-            Action::Query(query) => ShardRequest::Query { position, query: *query },
+            Action::Query(query) => ShardRequest::Query { position, query: query.clone() },
             Action::GetOutcome => ShardRequest::GetOutcome { position, uuid },
             Action::Write(condition, mutation) => ShardRequest::Write(WriteRequest {
                 position,

@@ -25,6 +25,11 @@ const PURGE_TIMEOUT: Nanos = 150 * SECOND;
 impl World {
     pub fn check_model_buckets(&mut self) -> CheckResult {
         for index in 0..self.model.buckets.len() {
+            // An unfinished deletion would otherwise remove the bucket after its creation has failed.
+            if self.model.buckets[index].name == RECREATED_BUCKET {
+                let _is_deleted =
+                    self.execute_operation(Operation::DeleteBucket { bucket: RECREATED_BUCKET.into() })?;
+            }
             let creation = self.model.buckets[index].build_creation(&mut self.random);
             let _exists = self.execute_operation(creation)?;
         }
