@@ -1,7 +1,7 @@
 //! `zonemeta bucket`.
 
 use anyhow::Result;
-use zonemeta_protocol::Output;
+use zonemeta_protocol::{BucketOptions, BucketSummary, Output};
 
 use crate::output::format_table_with_header;
 use crate::session::Session;
@@ -15,6 +15,17 @@ pub enum BucketCommand {
         /// The number of ranges that keys are hashed over, from 1 to 1024 [default: 16]
         #[arg(long, value_name = "COUNT")]
         stripe_count: Option<u16>,
+        /// Keep the previous versions of each key
+        #[arg(long)]
+        versioning: bool,
+        /// Assign only versions above this one, to restore a backup
+        #[arg(long, value_name = "VERSION", default_value_t = 0)]
+        version_floor: u64,
+    },
+    /// Print the properties of a bucket
+    Get {
+        /// The bucket name
+        bucket: String,
     },
     /// List all buckets
     List,
@@ -27,8 +38,9 @@ pub enum BucketCommand {
 
 pub async fn run_bucket_command(session: &Session, command: BucketCommand) -> Result<()> {
     match command {
-        BucketCommand::Create { bucket, stripe_count } => {
-            session.client.create_bucket(&bucket, stripe_count).await?;
+        BucketCommand::Create { bucket, stripe_count, versioning, version_floor } => {
+            let options = BucketOptions { versioning, version_floor };
+            session.client.create_bucket_with_options(&bucket, stripe_count, options).await?;
             session.print_result(Output::Done, &format!("created bucket {bucket}"))
         }
         BucketCommand::Delete { bucket } => {
@@ -37,11 +49,20 @@ pub async fn run_bucket_command(session: &Session, command: BucketCommand) -> Re
         }
         BucketCommand::List => {
             let buckets = session.client.list_buckets().await?;
-            let rows = buckets.iter().map(|bucket| {
-                [bucket.name.clone(), bucket.stripe_count.to_string(), bucket.created_at.to_string()]
-            });
-            let table = format_table_with_header(["NAME", "STRIPES", "CREATED"], rows);
+            let table = format_buckets(&buckets);
             session.print_result(Output::Buckets(buckets), &table)
         }
+        BucketCommand::Get { bucket } => {
+            let bucket = session.client.get_bucket(&bucket).await?;
+            let table = format_buckets(std::slice::from_ref(&bucket));
+            session.print_result(Output::Bucket(bucket), &table)
+        }
     }
+}
+
+fn format_buckets(buckets: &[BucketSummary]) -> String {
+    let rows = buckets.iter().map(|BucketSummary { name, stripe_count, versioning, created_at }| {
+        [name.clone(), stripe_count.to_string(), created_at.to_string(), versioning.to_string()]
+    });
+    format_table_with_header(["NAME", "STRIPES", "CREATED", "VERSIONING"], rows)
 }

@@ -8,7 +8,7 @@ use crate::output::{escape_value, print_line, print_notice, print_text};
 use crate::session::Session;
 
 #[derive(clap::Args)]
-pub struct ListArguments {
+pub struct PrefixArguments {
     /// The bucket name
     bucket: String,
     /// List only keys that start with this string
@@ -20,6 +20,24 @@ pub struct ListArguments {
     /// List only keys after this one
     #[arg(long, value_name = "KEY")]
     start_after: Option<String>,
+}
+
+impl From<PrefixArguments> for ListObjects {
+    fn from(arguments: PrefixArguments) -> ListObjects {
+        ListObjects {
+            bucket: arguments.bucket,
+            prefix: arguments.prefix.unwrap_or_default(),
+            delimiter: arguments.delimiter.unwrap_or_default(),
+            start_after: arguments.start_after.unwrap_or_default(),
+            ..ListObjects::default()
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ListArguments {
+    #[command(flatten)]
+    listing: PrefixArguments,
     /// Stop after this many objects and common prefixes [default: no limit]
     #[arg(long, value_name = "COUNT")]
     max_keys: Option<u64>,
@@ -29,14 +47,8 @@ pub struct ListArguments {
 }
 
 pub async fn list_objects(session: &Session, arguments: ListArguments) -> Result<()> {
-    let mut request = ListObjects {
-        bucket: arguments.bucket,
-        prefix: arguments.prefix.unwrap_or_default(),
-        delimiter: arguments.delimiter.unwrap_or_default(),
-        start_after: arguments.start_after.unwrap_or_default(),
-        max_keys: None,
-        continuation_token: arguments.continuation_token,
-    };
+    let mut request =
+        ListObjects { continuation_token: arguments.continuation_token, ..arguments.listing.into() };
     let mut remaining_count = arguments.max_keys.unwrap_or(u64::MAX);
     let mut json_printer = session.is_json.then(JsonPrinter::default);
     loop {
@@ -60,15 +72,22 @@ pub async fn list_objects(session: &Session, arguments: ListArguments) -> Result
     Ok(())
 }
 
-/// Merges objects and common prefixes in key order. Column widths are fixed, so that pages align.
 fn format_page(page: &Page) -> String {
     let objects = page.objects.iter().map(|object| {
         let version = format!("v{}", object.version);
         (&object.key, format!("{}  {:>13}  {version:>10}", object.modified_at, object.size))
     });
-    let prefixes = page.common_prefixes.iter().map(|prefix| (prefix, "PREFIX".to_owned()));
-    let mut entries: Vec<(&String, String)> = objects.chain(prefixes).collect();
-    entries.sort();
+    format_entries(objects, &page.common_prefixes)
+}
+
+/// Merges keys with their columns and common prefixes in key order. Column widths are fixed, so that pages align.
+pub fn format_entries<'a>(
+    keys: impl Iterator<Item = (&'a String, String)>,
+    common_prefixes: &'a [String],
+) -> String {
+    let prefixes = common_prefixes.iter().map(|prefix| (prefix, "PREFIX".to_owned()));
+    let mut entries: Vec<(&String, String)> = keys.chain(prefixes).collect();
+    entries.sort_by_key(|(key, _)| *key);
     entries.iter().map(|(key, columns)| format!("{columns:>51}  {}\n", escape_value(key))).collect()
 }
 

@@ -8,12 +8,14 @@ mod init;
 mod listing;
 mod membership;
 mod node;
+mod object_model;
 mod objects;
 mod output;
 mod placement;
 mod recover;
 mod session;
 mod status;
+mod uploads;
 mod verify;
 
 use std::process::ExitCode;
@@ -50,11 +52,13 @@ enum Command {
     /// Create or replace the record of an object
     Put(objects::PutArguments),
     /// Print the record of an object
-    Get(objects::ObjectName),
+    Get(objects::GetArguments),
     /// Delete the record of an object
     Delete(objects::DeleteArguments),
     /// List the objects of a bucket in key order
     List(listing::ListArguments),
+    #[command(flatten)]
+    ObjectModel(object_model::ObjectModelCommand),
     /// Look up whether a write committed, and abort it if it has not
     Outcome(objects::OutcomeArguments),
     /// Print the ID of the shard that holds a key
@@ -118,9 +122,10 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
         Command::Dev(arguments) => dev::run_cluster(&arguments).await,
         Command::Bucket(command) => buckets::run_bucket_command(&session.await?, command).await,
         Command::Put(arguments) => objects::put_object(&session.await?, arguments).await,
-        Command::Get(name) => objects::get_object(&session.await?, name).await,
+        Command::Get(arguments) => objects::get_object(&session.await?, arguments).await,
         Command::Delete(arguments) => objects::delete_object(&session.await?, arguments).await,
         Command::List(arguments) => listing::list_objects(&session.await?, arguments).await,
+        Command::ObjectModel(command) => object_model::run_command(&session.await?, command).await,
         Command::Outcome(arguments) => objects::get_outcome(&session.await?, arguments).await,
         Command::Locate(name) => objects::locate_key(&session.await?, name).await,
         Command::Status(arguments) => status::print_status(&session.await?, &arguments).await,

@@ -6,7 +6,7 @@ use anyhow::Result;
 use zonemeta_http::SuccessBody;
 use zonemeta_protocol::{
     Condition, DeleteObject, Error, HexBytes, Location, ObjectContent, Outcome, Output, PutObject, Record,
-    RequestId, Written,
+    RequestId, WriteTarget, Written,
 };
 
 use crate::output::{escape_value, format_table, print_json, print_line};
@@ -20,73 +20,138 @@ pub struct ObjectName {
     pub key: String,
 }
 
+pub const LOCATION_SYNTAX: &str = "VOLUME_ID:BLOB_ID[:OFFSET[:LENGTH]]";
+
 #[derive(clap::Args)]
-struct WriteArguments {
+pub struct TargetArguments {
     #[command(flatten)]
     name: ObjectName,
-    /// Fail unless the key exists with this version
-    #[arg(long, value_name = "VERSION")]
-    if_version: Option<u64>,
     /// Repeating a write with the same ID returns the first result [default: a new ID]
     #[arg(long, value_name = "UUIDV7:BUCKET/KEY")]
     request_id: Option<RequestId>,
 }
 
+impl TargetArguments {
+    pub fn into_target(self, condition: Condition) -> WriteTarget {
+        WriteTarget { bucket: self.name.bucket, key: self.name.key, condition, request_id: self.request_id }
+    }
+}
+
 #[derive(clap::Args)]
-pub struct PutArguments {
-    /// The size of the object in bytes
-    #[arg(long, value_name = "BYTES")]
-    size: u64,
-    /// The checksum of the object, up to 64 bytes in hexadecimal
-    #[arg(long, value_name = "HEX")]
-    checksum: HexBytes,
-    /// Where the bytes are stored; BLOB_ID is hexadecimal. Repeatable
-    #[arg(long = "location", value_name = "VOLUME_ID:BLOB_ID[:OFFSET[:LENGTH]]", value_parser = parse_location)]
-    locations: Vec<Location>,
-    /// A metadata entry. Repeatable
-    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_metadata_entry)]
-    metadata: Vec<(String, String)>,
+pub struct ConditionArguments {
+    /// Fail unless the key exists with this version
+    #[arg(long, value_name = "VERSION")]
+    if_version: Option<u64>,
     /// Fail if the key exists
     #[arg(long, conflicts_with = "if_version")]
     if_absent: bool,
+}
+
+impl From<ConditionArguments> for Condition {
+    fn from(arguments: ConditionArguments) -> Condition {
+        let default = if arguments.if_absent { Condition::IfAbsent } else { Condition::None };
+        arguments.if_version.map_or(default, Condition::IfVersion)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct BytesArguments {
+    /// The size in bytes
+    #[arg(long, value_name = "BYTES")]
+    pub size: u64,
+    /// The checksum, up to 64 bytes in hexadecimal
+    #[arg(long, value_name = "HEX")]
+    pub checksum: HexBytes,
+    /// Where the bytes are stored; BLOB_ID is hexadecimal. Repeatable
+    #[arg(long = "location", value_name = LOCATION_SYNTAX, value_parser = parse_location)]
+    pub locations: Vec<Location>,
+}
+
+#[derive(clap::Args)]
+pub struct MetadataArguments {
+    /// A metadata entry. Repeatable
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_metadata_entry)]
+    metadata: Vec<(String, String)>,
+}
+
+impl MetadataArguments {
+    pub fn into_map(self) -> Result<BTreeMap<String, String>, Error> {
+        let mut metadata = BTreeMap::new();
+        for (name, value) in self.metadata {
+            if metadata.contains_key(&name) {
+                return Err(Error::invalid_argument(format!("--metadata repeats the name {name:?}")));
+            }
+            metadata.insert(name, value);
+        }
+        Ok(metadata)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct PutArguments {
     #[command(flatten)]
-    write: WriteArguments,
+    target: TargetArguments,
+    #[command(flatten)]
+    bytes: BytesArguments,
+    #[command(flatten)]
+    metadata: MetadataArguments,
+    #[command(flatten)]
+    condition: ConditionArguments,
+}
+
+#[derive(clap::Args)]
+pub struct GetArguments {
+    #[command(flatten)]
+    name: ObjectName,
+    /// The version to print [default: the current one]
+    #[arg(long)]
+    version: Option<u64>,
 }
 
 #[derive(clap::Args)]
 pub struct DeleteArguments {
     #[command(flatten)]
-    write: WriteArguments,
+    target: TargetArguments,
+    /// Fail unless the key exists with this version
+    #[arg(long, value_name = "VERSION")]
+    if_version: Option<u64>,
+    /// Remove this version or delete marker permanently
+    #[arg(long)]
+    version: Option<u64>,
 }
 
 #[derive(clap::Args)]
 pub struct OutcomeArguments {
-    /// The request ID of a put or delete: UUIDV7:BUCKET/KEY
+    /// The request ID of a write: UUIDV7:BUCKET/KEY
     request_id: RequestId,
 }
 
 pub async fn put_object(session: &Session, arguments: PutArguments) -> Result<()> {
-    let PutArguments { size, checksum, locations, metadata, if_absent, write } = arguments;
-    let WriteArguments { name: ObjectName { bucket, key }, if_version, request_id } = write;
-    let content = ObjectContent { size, checksum, locations, metadata: collect_metadata(metadata)? };
-    let condition = if if_absent {
-        Condition::IfAbsent
-    } else {
-        if_version.map_or(Condition::None, Condition::IfVersion)
-    };
+    let BytesArguments { size, checksum, locations } = arguments.bytes;
+    let content = ObjectContent { size, checksum, locations, metadata: arguments.metadata.into_map()? };
+    let WriteTarget { bucket, key, condition, request_id } =
+        arguments.target.into_target(arguments.condition.into());
     let request = PutObject { bucket, key, content, condition, request_id };
     print_written(session, session.client.put_object(request).await?)
 }
 
 pub async fn delete_object(session: &Session, arguments: DeleteArguments) -> Result<()> {
-    let WriteArguments { name: ObjectName { bucket, key }, if_version, request_id } = arguments.write;
-    let condition = if_version.map_or(Condition::None, Condition::IfVersion);
-    let request = DeleteObject { bucket, key, condition, request_id };
-    print_written(session, session.client.delete_object(request).await?)
+    let target =
+        arguments.target.into_target(arguments.if_version.map_or(Condition::None, Condition::IfVersion));
+    let written = match (arguments.version, target) {
+        (Some(version), target) => session.client.delete_version(target, version).await?,
+        (None, WriteTarget { bucket, key, condition, request_id }) => {
+            session.client.delete_object(DeleteObject { bucket, key, condition, request_id }).await?
+        }
+    };
+    print_written(session, written)
 }
 
-pub async fn get_object(session: &Session, name: ObjectName) -> Result<()> {
-    let record = session.client.get_object(&name.bucket, &name.key).await?;
+pub async fn get_object(session: &Session, GetArguments { name, version }: GetArguments) -> Result<()> {
+    let record = match version {
+        Some(version) => session.client.get_version(&name.bucket, &name.key, version).await?,
+        None => session.client.get_object(&name.bucket, &name.key).await?,
+    };
     if session.is_json {
         print_json(&SuccessBody::from_output(Output::Record(record), name.key))
     } else {
@@ -111,7 +176,7 @@ pub async fn locate_key(session: &Session, name: ObjectName) -> Result<()> {
     session.print_result(Output::Shard(shard_id), &format!("shard {shard_id}"))
 }
 
-fn print_written(session: &Session, written: Written) -> Result<()> {
+pub fn print_written(session: &Session, written: Written) -> Result<()> {
     let fields = [("version", written.version.to_string()), ("request_id", written.request_id.to_string())];
     session.print_result(Output::Written(written), &format_fields(fields))
 }
@@ -131,12 +196,12 @@ fn format_record(key: &str, record: &Record) -> String {
     format_fields(fields)
 }
 
-fn format_fields(fields: impl IntoIterator<Item = (&'static str, String)>) -> String {
+pub fn format_fields(fields: impl IntoIterator<Item = (&'static str, String)>) -> String {
     format_table(fields.into_iter().map(|(name, value)| [name.to_owned(), escape_value(&value).into_owned()]))
 }
 
 /// The inverse of [`parse_location`].
-fn format_location(Location { volume_id, blob_id, offset, length }: &Location) -> String {
+pub fn format_location(Location { volume_id, blob_id, offset, length }: &Location) -> String {
     match (offset, length) {
         (None, None) => format!("{volume_id}:{blob_id}"),
         (Some(offset), None) => format!("{volume_id}:{blob_id}:{offset}"),
@@ -145,10 +210,10 @@ fn format_location(Location { volume_id, blob_id, offset, length }: &Location) -
     }
 }
 
-fn parse_location(text: &str) -> Result<Location, String> {
+pub fn parse_location(text: &str) -> Result<Location, String> {
     let fields: Vec<&str> = text.split(':').collect();
     if !(2..=4).contains(&fields.len()) {
-        return Err("expected VOLUME_ID:BLOB_ID[:OFFSET[:LENGTH]]".to_owned());
+        return Err(format!("expected {LOCATION_SYNTAX}"));
     }
     let parse_integer = |name: &str, field: &str| {
         field.parse::<u64>().map_err(|_| format!("{name} is {field:?}; expected a non-negative integer"))
@@ -171,17 +236,6 @@ fn parse_location(text: &str) -> Result<Location, String> {
 fn parse_metadata_entry(text: &str) -> Result<(String, String), String> {
     let (name, value) = text.split_once('=').ok_or("expected NAME=VALUE")?;
     Ok((name.to_owned(), value.to_owned()))
-}
-
-fn collect_metadata(entries: Vec<(String, String)>) -> Result<BTreeMap<String, String>, Error> {
-    let mut metadata = BTreeMap::new();
-    for (name, value) in entries {
-        if metadata.contains_key(&name) {
-            return Err(Error::invalid_argument(format!("--metadata repeats the name {name:?}")));
-        }
-        metadata.insert(name, value);
-    }
-    Ok(metadata)
 }
 
 #[cfg(test)]

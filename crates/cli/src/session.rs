@@ -12,7 +12,7 @@ use zonemeta_protocol::{Error, ErrorCode, Output};
 use zonemeta_transport::TlsFiles;
 
 use crate::dev;
-use crate::output::{print_json, print_line};
+use crate::output::{print_json, print_line, print_text};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Client options")]
@@ -66,6 +66,11 @@ impl Session {
         } else {
             print_line(text)
         }
+    }
+
+    /// Like [`Session::print_result`], for a page whose `lines` each end with a newline.
+    pub fn print_page(&self, output: Output, lines: &str) -> Result<()> {
+        if self.is_json { self.print_result(output, lines) } else { print_text(lines) }
     }
 }
 

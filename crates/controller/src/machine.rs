@@ -11,7 +11,7 @@ use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_rang
 use zonemeta_protocol::{
     BucketId, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, Error,
     MonotonicTime, Operation, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange, Rejection,
-    Reply, ShardId, ShardRequest, Timestamp, codec,
+    Reply, ShardId, ShardRequest, codec,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, StateMachine, Ticket};
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
@@ -166,7 +166,7 @@ impl ControlMachine {
             ControlRequest::GetBucket { name } => (name, None),
             ControlRequest::CreateBucket { name, stripe_count, creation_token, options } => {
                 validate_bucket_name(name)?;
-                let created_at = Timestamp(context.now.wall_ms);
+                let created_at = context.get_timestamp();
                 (name, catalog.create_bucket(name, *stripe_count, *creation_token, *options, created_at)?)
             }
             ControlRequest::BeginDeletion { name, bucket_id, last_attempt } => {

@@ -1,7 +1,7 @@
 //! The row changes of puts and deletes, which every other write of a record builds on.
 
 use bytes::Bytes;
-use zonemeta_protocol::{Location, Position, Timestamp, Uuid, WriteOutcome, codec};
+use zonemeta_protocol::{Location, Position, Uuid, WriteOutcome, codec};
 use zonemeta_storage::StorageResult;
 
 use crate::extents::exclude_retained;
@@ -19,7 +19,7 @@ impl ObjectMachine {
 
     fn assign_stamp(&mut self, evaluation: &Evaluation<'_>) -> RecordStamp {
         let version = self.assign_version(evaluation);
-        RecordStamp { version, revision: version, modified_at: Timestamp(evaluation.now_ms) }
+        RecordStamp { version, revision: version, modified_at: evaluation.now }
     }
 
     /// Makes `self.encoded_content`, which holds `locations`, the key's record. The record holds the outcome.

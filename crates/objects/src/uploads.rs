@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use zonemeta_protocol::limits::{MAX_INTEGER, MAX_LOCATION_COUNT};
 use zonemeta_protocol::{
-    Location, ObjectContent, Part, Position, Timestamp, UploadCompletion, WriteFailure, WriteOutcome, codec,
+    Location, ObjectContent, Part, Position, UploadCompletion, WriteFailure, WriteOutcome, codec,
 };
 use zonemeta_storage::StorageResult;
 
@@ -32,7 +32,7 @@ impl ObjectMachine {
         evaluation: &Evaluation<'_>,
         metadata: &BTreeMap<String, String>,
     ) -> WriteOutcome {
-        let (upload_id, created_at) = (self.assign_version(evaluation), Timestamp(evaluation.now_ms));
+        let (upload_id, created_at) = (self.assign_version(evaluation), evaluation.now);
         let upload =
             UploadRow { upload_id, created_at, metadata: metadata.clone(), location_count: 0, size: 0 };
         self.write_upload_row(evaluation.position, &upload);

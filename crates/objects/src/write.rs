@@ -3,8 +3,8 @@
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use zonemeta_protocol::limits::{MAX_INTEGER, MAX_REQUEST_ID_SKEW_MS};
 use zonemeta_protocol::{
-    BucketState, Condition, Mutation, Position, Rejection, Reply, Uuid, WriteFailure, WriteOutcome, codec,
-    get_uuid_time_ms,
+    BucketState, Condition, Mutation, Position, Rejection, Reply, Timestamp, Uuid, WriteFailure,
+    WriteOutcome, codec, get_uuid_time_ms,
 };
 use zonemeta_replication::MachineContext;
 use zonemeta_storage::StorageResult;
@@ -25,8 +25,7 @@ pub(crate) struct Evaluation<'a> {
     pub write: &'a KeyWrite,
     /// The key's current record.
     pub record: Option<RecordRow<'a>>,
-    /// The leader's wall clock, limited to the voters' median so that one wrong clock dates no object.
-    pub now_ms: u64,
+    pub now: Timestamp,
 }
 
 impl ObjectMachine {
@@ -73,9 +72,8 @@ impl ObjectMachine {
         let outcome = match request.get_write().zip(digest) {
             None => self.record_fence(request),
             Some((write, digest)) => {
-                let median = context.median_clock;
-                let now_ms = context.now.wall_ms.max(median.earliest_ms).min(median.latest_ms);
-                self.execute_write(&Evaluation { position, uuid, digest, write, record, now_ms }, rows)?
+                let now = context.get_timestamp();
+                self.execute_write(&Evaluation { position, uuid, digest, write, record, now }, rows)?
             }
         };
         Ok(Sequenced { value: Ok(outcome), sequence: self.pipeline.get_last_sequence() })

@@ -8,7 +8,7 @@ use std::any::Any;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zonemeta_protocol::{Now, Operation, Position, Rejection, Reply, ShardRequest};
+use zonemeta_protocol::{Now, Operation, Position, Rejection, Reply, ShardRequest, Timestamp};
 use zonemeta_storage::{Engine, RowReader, StorageResult, WriteBatch};
 
 /// Names one request until it is answered.
@@ -56,6 +56,13 @@ pub struct MachineContext<'a> {
     /// Holds every applied entry. Only [`Engine::get_cached`] and [`Engine::create_snapshot`] may be called.
     pub engine: &'a Arc<dyn Engine>,
     pub effects: &'a mut MachineEffects,
+}
+
+impl MachineContext<'_> {
+    /// Returns the leader's wall clock, limited to the voters' median so that one wrong clock dates nothing.
+    pub fn get_timestamp(&self) -> Timestamp {
+        Timestamp(self.now.wall_ms.max(self.median_clock.earliest_ms).min(self.median_clock.latest_ms))
+    }
 }
 
 /// An error from any method stops the node.

@@ -28,6 +28,8 @@ pub(crate) fn build_node_settings(config: &NodeConfig) -> NodeSettings {
         config.worker_count.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     settings.shards_per_node = config.shards_per_node.unwrap_or(settings.shards_per_node);
     settings.min_free_bytes = config.min_free_mib.map(|min_free_mib| min_free_mib << 20);
+    settings.garbage_grace_period =
+        config.garbage_grace_period_s.map_or(settings.garbage_grace_period, Duration::from_secs);
     settings.outcome_retention =
         config.outcome_retention_s.map_or(settings.outcome_retention, Duration::from_secs);
     limit_memory(&mut settings, read_memory_limit() as usize);

@@ -9,6 +9,7 @@ mod http_buckets;
 mod http_limits;
 mod http_objects;
 mod membership;
+mod object_model;
 mod process;
 mod recovery;
 mod tls;

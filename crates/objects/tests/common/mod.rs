@@ -34,6 +34,7 @@ pub struct Shard {
     pub read_outputs: Vec<ReadOutput>,
     pub proposals: VecDeque<Proposal>,
     pub responses: BTreeMap<Ticket, Answer>,
+    pub operations: Vec<Operation>,
     pub commit_count: usize,
     machine: ObjectMachine,
     machine_state: Bytes,
@@ -68,6 +69,7 @@ impl Shard {
             read_outputs: Vec::new(),
             proposals: VecDeque::new(),
             responses: BTreeMap::new(),
+            operations: Vec::new(),
             commit_count: 0,
             machine_state: Bytes::new(),
             last_ticket: 0,
@@ -87,6 +89,7 @@ impl Shard {
         };
         let result = call(&mut self.machine, &mut context);
         self.read_jobs.extend(effects.reads);
+        self.operations.extend(effects.operations);
         for (ticket, answer) in effects.responses {
             assert!(self.responses.insert(ticket, answer).is_none(), "{ticket:?} was answered twice");
         }

@@ -1,0 +1,143 @@
+//! The grace period, exclusion of live locations, acknowledgement, and the remnants of a deleted bucket.
+
+mod common;
+
+use common::*;
+use zonemeta_objects::rows::{GARBAGE_FAMILY, OUTCOME_FAMILY};
+use zonemeta_protocol::*;
+
+const KEY: &str = "key";
+
+fn build_scan(kind: ScanKind) -> ShardRequest {
+    let range = LAYOUT.iter_stripe_ranges().find(|range| range.contains(&LAYOUT.locate_key(KEY))).unwrap();
+    ShardRequest::Scan(ScanRequest {
+        range,
+        prefix_length: 0,
+        delimiter: String::new(),
+        max_entries: 1000,
+        kind,
+    })
+}
+
+/// Returns each entry's UUID and volume IDs.
+fn list_entries(shard: &mut Shard, min_age_ms: Option<u64>) -> Vec<(Uuid, Vec<u64>)> {
+    let Ok(Reply::Scan(response)) = shard.execute_request(build_scan(ScanKind::Garbage { min_age_ms }))
+    else {
+        panic!("the scan failed")
+    };
+    let entries = response.entries.into_iter().map(|entry| match entry {
+        ListEntry::Garbage { uuid, locations, .. } => {
+            (uuid, locations.iter().map(|location| location.volume_id).collect())
+        }
+        entry => panic!("entry is {entry:?}; expected garbage"),
+    });
+    entries.collect()
+}
+
+fn list_volume_ids(shard: &mut Shard, min_age_ms: Option<u64>) -> Vec<u64> {
+    list_entries(shard, min_age_ms).into_iter().flat_map(|(_, volume_ids)| volume_ids).collect()
+}
+
+fn put_volumes(shard: &mut Shard, volume_ids: &[u64]) -> (Uuid, u64) {
+    shard.put_object(KEY, &volume_ids.iter().copied().map(build_location).collect::<Vec<_>>())
+}
+
+fn acknowledge_entry(shard: &mut Shard, uuid: Uuid) {
+    let request = ShardRequest::AcknowledgeGarbage { position: LAYOUT.locate_key(KEY), uuid };
+    assert_eq!(shard.execute_request(request), Ok(Reply::Done));
+}
+
+fn has_remnants(shard: &mut Shard) -> bool {
+    let answer = shard.execute_request(build_scan(ScanKind::Remnants));
+    let Ok(Reply::Remnants { has_rows, .. }) = answer else {
+        panic!("answer is {answer:?}; expected remnants")
+    };
+    has_rows
+}
+
+#[test]
+fn list_garbage_only_after_the_grace_period() {
+    let mut shard = Shard::new();
+    put_volumes(&mut shard, &[1]);
+    put_volumes(&mut shard, &[2]);
+    assert_eq!(list_volume_ids(&mut shard, Some(0)), [1]);
+    shard.advance_time(GRACE_PERIOD_MS - 1);
+    assert_eq!(list_volume_ids(&mut shard, None), []);
+    shard.advance_time(1);
+    assert_eq!(list_volume_ids(&mut shard, None), [1]);
+}
+
+#[test]
+fn rule_10_neither_wall_clocks_nor_downtime_shorten_the_grace_period() {
+    let mut shard = Shard::new();
+    put_volumes(&mut shard, &[1]);
+    put_volumes(&mut shard, &[2]);
+    shard.advance_time(10 * GRACE_PERIOD_MS);
+    shard.change_leader();
+    assert_eq!(list_volume_ids(&mut shard, None), []);
+    shard.set_wall_clocks(shard.now.wall_ms + 10 * GRACE_PERIOD_MS);
+    assert_eq!(list_volume_ids(&mut shard, None), []);
+
+    // The shard's time is now behind for good, which does not delay new garbage.
+    put_volumes(&mut shard, &[3]);
+    shard.advance_time(GRACE_PERIOD_MS);
+    assert_eq!(list_volume_ids(&mut shard, None), [1, 2]);
+}
+
+#[test]
+fn rule_13_restarts_the_grace_period_of_a_location_that_is_referenced_again() {
+    let mut shard = Shard::new();
+    put_volumes(&mut shard, &[1, 2]);
+    put_volumes(&mut shard, &[]);
+    shard.advance_time(GRACE_PERIOD_MS);
+    put_volumes(&mut shard, &[1]);
+    assert_eq!(list_volume_ids(&mut shard, Some(0)), [2]);
+    put_volumes(&mut shard, &[]);
+    let [(uuid, volume_ids)] = &list_entries(&mut shard, None)[..] else { panic!("expected one entry") };
+    assert_eq!(volume_ids, &[2]);
+    acknowledge_entry(&mut shard, *uuid);
+    shard.advance_time(GRACE_PERIOD_MS);
+    assert_eq!(list_volume_ids(&mut shard, None), [1]);
+}
+
+#[test]
+fn acknowledge_an_entry_without_garbage_on_behalf_of_the_collector() {
+    let mut shard = Shard::new();
+    let (uuid, _) = put_volumes(&mut shard, &[1]);
+    put_volumes(&mut shard, &[]);
+    put_volumes(&mut shard, &[1]);
+    assert_eq!(list_entries(&mut shard, Some(0)), []);
+    let request = Box::new(ShardRequest::AcknowledgeGarbage { position: LAYOUT.locate_key(KEY), uuid });
+    assert_eq!(shard.operations, [Operation::CallShard { shard_id: shard.descriptor.id, request }]);
+}
+
+#[test]
+fn keep_the_outcome_of_acknowledged_garbage_until_it_expires() {
+    let mut shard = Shard::new();
+    let (uuid, version) = put_volumes(&mut shard, &[1]);
+    put_volumes(&mut shard, &[2]);
+    acknowledge_entry(&mut shard, uuid);
+    acknowledge_entry(&mut shard, uuid);
+    shard.change_leader();
+    assert_eq!(get_version(shard.execute_request(build_put(KEY, uuid, &[build_location(1)]))), version);
+    assert_eq!(list_entries(&mut shard, Some(0)), []);
+    shard.advance_time(2 * RETENTION_MS);
+    shard.run_ticks(3);
+    assert_eq!([OUTCOME_FAMILY, GARBAGE_FAMILY].map(|family| shard.list_rows(family).len()), [0, 0]);
+}
+
+#[test]
+fn rule_11_reports_remnants_until_outcomes_expire_and_garbage_is_acknowledged() {
+    let mut shard = Shard::new();
+    assert!(has_remnants(&mut shard), "a bucket that is not deleted can still get rows");
+    let (uuid, _) = put_volumes(&mut shard, &[1]);
+    let delete_uuid = shard.generate_uuid();
+    get_version(shard.execute_request(build_delete(KEY, delete_uuid)));
+    shard.execute_request(build_state_change(1, BucketState::Deleted)).unwrap();
+    shard.advance_time(2 * RETENTION_MS);
+    shard.run_ticks(3);
+    assert!(has_remnants(&mut shard));
+    assert_eq!(list_volume_ids(&mut shard, None), [1]);
+    acknowledge_entry(&mut shard, uuid);
+    assert!(!has_remnants(&mut shard));
+}
