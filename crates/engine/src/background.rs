@@ -10,7 +10,7 @@ use parking_lot::{Condvar, Mutex};
 use zonemeta_storage::{StorageError, StorageResult};
 
 use crate::Pace;
-use crate::compaction::{Merge, compute_merge_pressure, plan_merge, plan_range_merge};
+use crate::compaction::{Merge, TombstoneRange, compute_merge_pressure, plan_merge, plan_range_merge};
 use crate::flush::flush_buffer;
 use crate::keys::KeyRange;
 use crate::store::Store;
@@ -28,8 +28,7 @@ pub struct Coordinator {
     requested_buffer_id: AtomicU64,
     durable_buffer_id: AtomicU64,
     flush_lock: Mutex<()>,
-    /// Key ranges with many tombstones.
-    requested_merges: Mutex<VecDeque<KeyRange>>,
+    requested_merges: Mutex<VecDeque<TombstoneRange>>,
     merges: Mutex<MergeState>,
     /// The first background error, and whether it is corruption. It ends all background work.
     failure: OnceLock<(String, bool)>,
@@ -61,13 +60,12 @@ impl Coordinator {
         self.event.wait_while_for(&mut self.event_count.lock(), |count| *count == seen_count, timeout);
     }
 
-    pub fn request_merge(&self, range: KeyRange) {
-        let mut ranges = self.requested_merges.lock();
-        let is_new =
-            !ranges.iter().any(|other| other.get_bounds().contains(&range.start) && other.end == range.end);
-        if is_new && ranges.len() < MAX_REQUESTED_MERGE_COUNT && !range.get_bounds().is_empty() {
-            ranges.push_back(range);
-            drop(ranges);
+    pub fn request_merge(&self, request: TombstoneRange) {
+        let mut requests = self.requested_merges.lock();
+        let is_new = request.source.is_some() || requests.iter().all(|other| other.range != request.range);
+        if is_new && requests.len() < MAX_REQUESTED_MERGE_COUNT && !request.range.get_bounds().is_empty() {
+            requests.push_back(request);
+            drop(requests);
             self.wake_threads();
         }
     }
@@ -164,14 +162,14 @@ impl Store {
         let layout = self.get_layout();
         let busy_ranges = &state.busy_ranges;
         let plan_request = || {
-            let is_available = |range: &KeyRange| {
-                !busy_ranges.iter().any(|busy| busy.get_bounds().overlaps(range.get_bounds()))
+            let is_available = |request: &TombstoneRange| {
+                !busy_ranges.iter().any(|busy| busy.get_bounds().overlaps(request.range.get_bounds()))
             };
-            let mut ranges = self.coordinator.requested_merges.lock();
-            let range = ranges.iter().position(is_available).and_then(|index| ranges.remove(index))?;
-            drop(ranges);
-            let (merge, remainder) = plan_range_merge(&layout, range.get_bounds());
-            remainder.into_iter().for_each(|range| self.coordinator.request_merge(range));
+            let mut requests = self.coordinator.requested_merges.lock();
+            let request = requests.iter().position(is_available).and_then(|index| requests.remove(index))?;
+            drop(requests);
+            let (merge, remainder) = plan_range_merge(&layout, request);
+            remainder.into_iter().for_each(|request| self.coordinator.request_merge(request));
             Some(merge)
         };
         let plan_other = || plan_merge(&layout, &self.options, busy_ranges);

@@ -6,7 +6,7 @@ use zonemeta_storage::StorageResult;
 
 use crate::Pace;
 use crate::buffer::{BufferCursor, WriteBuffer};
-use crate::compaction::TombstoneSpan;
+use crate::compaction::{TombstoneRange, TombstoneSpan};
 use crate::cursor::Cursor;
 use crate::keys::{Bounds, KeyRange};
 use crate::layout::{Layout, Run};
@@ -43,7 +43,9 @@ pub fn flush_buffer(store: &Store, buffer: &WriteBuffer, pace: &mut Pace<'_>) ->
         table.iter().for_each(|table| layout.add_newest_table(table));
         flush.garbage.iter().for_each(|&(start, size_bytes)| layout.add_garbage(start, size_bytes));
     });
-    flush.tombstone_ranges.into_iter().for_each(|range| store.coordinator.request_merge(range));
+    for range in flush.tombstone_ranges {
+        store.coordinator.request_merge(TombstoneRange { range, source: table.clone() });
+    }
     store.save_manifest()
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use zonemeta_storage::{CachedRead, RowReader, RowVisitor, ScanEnd, ScanStep, StorageResult};
 
 use crate::buffer::BufferCursor;
-use crate::compaction::TombstoneSpan;
+use crate::compaction::{TombstoneRange, TombstoneSpan};
 use crate::cursor::MergeCursor;
 use crate::keys::Bounds;
 use crate::store::{Store, Version};
@@ -160,7 +160,7 @@ impl Scan<'_> {
     fn report_span(&self, span: &mut TombstoneSpan, end: Option<&[u8]>) {
         let store = self.reader.store;
         if let Some(range) = span.finish_span(end, &store.options) {
-            store.coordinator.request_merge(range);
+            store.coordinator.request_merge(TombstoneRange { range, source: None });
         }
     }
 }

@@ -11,13 +11,13 @@ use zonemeta_storage::StorageResult;
 
 use self::pacer::MergePacer;
 pub use self::policy::{compute_merge_pressure, plan_merge, plan_range_merge};
-pub use self::tombstones::TombstoneSpan;
+pub use self::tombstones::{TombstoneRange, TombstoneSpan};
 use crate::Pace;
 use crate::cursor::MergeCursor;
 use crate::keys::{Bounds, KeyRange};
 use crate::layout::{Run, sum_run_bytes};
 use crate::store::Store;
-use crate::table::{Access, TableCursor, TableWriter};
+use crate::table::{Access, Table, TableCursor, TableWriter};
 
 /// The part of a merge within one partition.
 pub struct MergePart {
@@ -34,7 +34,7 @@ pub enum Merge {
     /// Adjacent parts, in key order.
     Parts(Vec<MergePart>),
     /// All runs of a range, as far as most of its keys turn out to be deleted.
-    Tombstones(MergePart),
+    Tombstones(MergePart, Option<Arc<Table>>),
 }
 
 impl Merge {
@@ -43,7 +43,7 @@ impl Merge {
             Merge::Parts(parts) => {
                 Bounds { start: &parts[0].range.start, ..parts[parts.len() - 1].range.get_bounds() }
             }
-            Merge::Tombstones(part) => part.range.get_bounds(),
+            Merge::Tombstones(part, _) => part.range.get_bounds(),
         }
     }
 
@@ -53,11 +53,13 @@ impl Merge {
         let pacer = &mut MergePacer::new(&missed_bytes, pace);
         let parts = match self {
             Merge::Parts(parts) => parts,
-            Merge::Tombstones(part) => match part.narrow_to_deleted_keys(&store.options, pacer)? {
-                Some(part) => vec![part],
-                None => return Ok(()),
-            },
+            Merge::Tombstones(part, source) => {
+                part.find_deleted_parts(source.as_deref(), &store.options, pacer)?
+            }
         };
+        if parts.is_empty() {
+            return Ok(());
+        }
         let mut writer = TableWriter::new(store);
         for part in &parts {
             part.write_rows(store, &mut writer, pacer)?;

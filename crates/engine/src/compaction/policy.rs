@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::{Merge, MergePart};
+use super::{Merge, MergePart, TombstoneRange};
 use crate::EngineOptions;
 use crate::keys::{Bounds, KeyRange};
 use crate::layout::{Layout, Run, sum_run_bytes};
@@ -42,15 +42,19 @@ pub fn plan_merge(layout: &Layout, options: &EngineOptions, busy_ranges: &[KeyRa
         .or_else(|| planner.plan_partition_merge())
 }
 
-/// Returns a merge of all runs in the first partition of `bounds`, and the remainder of `bounds`.
-pub fn plan_range_merge(layout: &Layout, bounds: Bounds<'_>) -> (Merge, Option<KeyRange>) {
+/// Returns a merge within the first partition of `request`, and the remainder of `request`.
+pub fn plan_range_merge(layout: &Layout, request: TombstoneRange) -> (Merge, Option<TombstoneRange>) {
+    let bounds = request.range.get_bounds();
     let index = layout.find_partition(bounds.start);
     let part_bounds = layout.get_bounds(index).intersect(bounds);
     let inputs = layout.clip_runs(index, part_bounds);
     let part =
         MergePart { range: part_bounds.to_range(), inputs, older_runs: Vec::new(), garbage_bytes: None };
-    let remainder = part_bounds.end.map(|start| Bounds { start, end: bounds.end });
-    (Merge::Tombstones(part), remainder.filter(|bounds| !bounds.is_empty()).map(Bounds::to_range))
+    let remainder = part_bounds.end.map(|start| TombstoneRange {
+        range: Bounds { start, end: bounds.end }.to_range(),
+        source: request.source.clone(),
+    });
+    (Merge::Tombstones(part, request.source), remainder)
 }
 
 pub fn compute_merge_pressure(layout: &Layout) -> f64 {

@@ -1,12 +1,26 @@
 //! Finds the key ranges in which tombstones make scans slow. Flushes and scans report candidates, and the merge
 //! reads each to see how much of it is worth rewriting.
 
+use std::sync::Arc;
+
 use zonemeta_storage::StorageResult;
 
 use super::{MergePacer, MergePart};
 use crate::EngineOptions;
+use crate::cursor::{Cursor, MergeCursor};
 use crate::keys::{Bounds, KeyRange};
 use crate::layout::Run;
+use crate::table::{Access, Table, TableCursor};
+
+/// Each part adds up to two partitions.
+const MAX_PART_COUNT: usize = 64;
+
+/// A key range in which a flush or a scan met only tombstones.
+pub struct TombstoneRange {
+    pub range: KeyRange,
+    /// The table of that flush. Older tables may have many live rows between its tombstones.
+    pub source: Option<Arc<Table>>,
+}
 
 /// Counts consecutive tombstones.
 #[derive(Default)]
@@ -32,29 +46,62 @@ impl TombstoneSpan {
 }
 
 impl MergePart {
-    /// Ends the range where deleted keys most outnumber the others. The merge therefore rewrites fewer rows than it
-    /// removes. Returns `None` if the surplus is too small anywhere.
-    pub(super) fn narrow_to_deleted_keys(
-        self,
+    /// Returns the parts of the range in which most keys are deleted, so that their merge rewrites fewer rows than
+    /// it removes. Reading starts at the range's start, and after live rows at the next tombstone of `source`.
+    pub(super) fn find_deleted_parts(
+        &self,
+        source: Option<&Table>,
         options: &EngineOptions,
         pacer: &mut MergePacer<'_, '_>,
-    ) -> StorageResult<Option<MergePart>> {
-        let min_surplus = options.min_tombstone_span_count as isize;
-        let (mut surplus, mut max_surplus, mut end) = (0, 0, Vec::new());
+    ) -> StorageResult<Vec<MergePart>> {
+        let (mut parts, mut start, mut skip_count) = (Vec::new(), self.range.start.clone(), 0);
         let mut merge = self.merge_inputs(pacer.missed_bytes)?;
-        while let Some((key, value, _)) = merge.get_row().filter(|_| surplus + min_surplus >= max_surplus) {
-            surplus += if value.is_none() { 1 } else { -1 };
-            if surplus > max_surplus {
-                max_surplus = surplus;
-                key.clone_into(&mut end);
+        let access = Access::Merge { missed_bytes: pacer.missed_bytes };
+        let mut source = source.map(|table| TableCursor::new(table, self.range.end.as_deref(), access));
+        while parts.len() < MAX_PART_COUNT {
+            let end = find_deleted_prefix(&mut merge, options, pacer)?;
+            // Sparse tombstones cost a logarithmic number of attempts.
+            skip_count = if end.is_some() { 0 } else { 2 * skip_count + 1 };
+            parts.extend(end.map(|end| self.clip_part(Bounds::new(&start, &end))));
+            let (Some(source), Some((key, ..))) = (&mut source, merge.get_row()) else { break };
+            let mut is_on_row = source.seek(key)?;
+            for _ in 1..skip_count {
+                is_on_row = is_on_row && source.advance()?;
+                pacer.count_row()?;
             }
-            merge.advance()?;
-            pacer.count_row()?;
+            if !is_on_row {
+                break;
+            }
+            start = source.get_key().to_vec();
+            merge.seek(&start)?;
         }
-        drop(merge);
-        end.push(0);
-        let range = KeyRange { start: self.range.start, end: Some(end) };
-        let inputs = self.inputs.iter().filter_map(|run| Run::new(&run.table, range.get_bounds())).collect();
-        Ok((max_surplus >= min_surplus).then_some(MergePart { range, inputs, ..self }))
+        Ok(parts)
     }
+
+    fn clip_part(&self, bounds: Bounds<'_>) -> MergePart {
+        let inputs = self.inputs.iter().filter_map(|run| Run::new(&run.table, bounds)).collect();
+        MergePart { range: bounds.to_range(), inputs, older_runs: Vec::new(), garbage_bytes: None }
+    }
+}
+
+/// Advances until live keys prevail. Returns the bound up to which deleted keys most outnumber them, unless that
+/// surplus is small.
+fn find_deleted_prefix(
+    merge: &mut MergeCursor<'_>,
+    options: &EngineOptions,
+    pacer: &mut MergePacer<'_, '_>,
+) -> StorageResult<Option<Vec<u8>>> {
+    let min_surplus = options.min_tombstone_span_count as isize;
+    let (mut surplus, mut max_surplus, mut end) = (0, 0, Vec::new());
+    while let Some((key, value, _)) = merge.get_row().filter(|_| surplus + min_surplus >= max_surplus) {
+        surplus += if value.is_none() { 1 } else { -1 };
+        if surplus > max_surplus {
+            max_surplus = surplus;
+            key.clone_into(&mut end);
+        }
+        merge.advance()?;
+        pacer.count_row()?;
+    }
+    end.push(0);
+    Ok((max_surplus >= min_surplus).then_some(end))
 }

@@ -107,9 +107,11 @@ fn bound_the_partitions_that_range_deletions_add() {
 #[test]
 fn merge_dense_tombstones_without_a_scan() {
     let engine = create_engine();
-    change_rows(&engine, shuffle_keys(5_000..6_000), false);
+    let keys = shuffle_keys(5_000..6_000).flat_map(|key| [key, key + 1_300]);
+    change_rows(&engine, keys, false);
     // All 1,000 tombstones would take 250 calls. Those outside the last flush's spans remain.
     assert!(count_scan_calls(&engine, 5_000) < 10);
+    assert!(count_scan_calls(&engine, 6_300) < 10);
 }
 
 #[test]
