@@ -163,7 +163,8 @@ impl Store {
         let busy_ranges = &state.busy_ranges;
         let plan_request = || {
             let is_available = |request: &TombstoneRange| {
-                !busy_ranges.iter().any(|busy| busy.get_bounds().overlaps(request.range.get_bounds()))
+                let bounds = layout.get_bounds(layout.find_partition(&request.range.start));
+                !busy_ranges.iter().any(|busy| busy.get_bounds().overlaps(bounds))
             };
             let mut requests = self.coordinator.requested_merges.lock();
             let request = requests.iter().position(is_available).and_then(|index| requests.remove(index))?;

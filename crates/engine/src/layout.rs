@@ -112,7 +112,7 @@ impl Layout {
     }
 
     /// Returns the runs of partition `index` that overlap `bounds`, which is inside it.
-    pub fn clip_runs(&self, index: usize, bounds: Bounds<'_>) -> Vec<Run> {
+    fn clip_runs(&self, index: usize, bounds: Bounds<'_>) -> Vec<Run> {
         self.partitions[index].runs.iter().filter_map(|run| Run::new(&run.table, bounds)).collect()
     }
 

@@ -17,7 +17,7 @@ use crate::cursor::MergeCursor;
 use crate::keys::{Bounds, KeyRange};
 use crate::layout::{Run, sum_run_bytes};
 use crate::store::Store;
-use crate::table::{Access, Table, TableCursor, TableWriter};
+use crate::table::{Access, TableCursor, TableWriter};
 
 /// The part of a merge within one partition.
 pub struct MergePart {
@@ -31,10 +31,10 @@ pub struct MergePart {
 }
 
 pub enum Merge {
-    /// Adjacent parts, in key order.
+    /// Adjacent partitions, in key order.
     Parts(Vec<MergePart>),
-    /// All runs of a range, as far as most of its keys turn out to be deleted.
-    Tombstones(MergePart, Option<Arc<Table>>),
+    /// All runs of a partition, as far as most keys of the range turn out to be deleted.
+    Tombstones(MergePart, TombstoneRange),
 }
 
 impl Merge {
@@ -53,9 +53,7 @@ impl Merge {
         let pacer = &mut MergePacer::new(&missed_bytes, pace);
         let parts = match self {
             Merge::Parts(parts) => parts,
-            Merge::Tombstones(part, source) => {
-                part.find_deleted_parts(source.as_deref(), &store.options, pacer)?
-            }
+            Merge::Tombstones(part, request) => part.find_deleted_parts(&request, &store.options, pacer)?,
         };
         if parts.is_empty() {
             return Ok(());

@@ -46,15 +46,13 @@ pub fn plan_merge(layout: &Layout, options: &EngineOptions, busy_ranges: &[KeyRa
 pub fn plan_range_merge(layout: &Layout, request: TombstoneRange) -> (Merge, Option<TombstoneRange>) {
     let bounds = request.range.get_bounds();
     let index = layout.find_partition(bounds.start);
-    let part_bounds = layout.get_bounds(index).intersect(bounds);
-    let inputs = layout.clip_runs(index, part_bounds);
-    let part =
-        MergePart { range: part_bounds.to_range(), inputs, older_runs: Vec::new(), garbage_bytes: None };
-    let remainder = part_bounds.end.map(|start| TombstoneRange {
+    let (range, inputs) = (layout.get_bounds(index).to_range(), layout.get_partitions()[index].runs.clone());
+    let remainder = range.end.as_ref().map(|start| TombstoneRange {
         range: Bounds { start, end: bounds.end }.to_range(),
         source: request.source.clone(),
     });
-    (Merge::Tombstones(part, request.source), remainder)
+    let part = MergePart { range, inputs, older_runs: Vec::new(), garbage_bytes: None };
+    (Merge::Tombstones(part, request), remainder)
 }
 
 pub fn compute_merge_pressure(layout: &Layout) -> f64 {

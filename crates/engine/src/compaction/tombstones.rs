@@ -9,7 +9,7 @@ use super::{MergePacer, MergePart};
 use crate::EngineOptions;
 use crate::cursor::{Cursor, MergeCursor};
 use crate::keys::{Bounds, KeyRange};
-use crate::layout::Run;
+use crate::layout::{Run, sum_run_bytes};
 use crate::table::{Access, Table, TableCursor};
 
 /// Each part adds up to two partitions.
@@ -46,23 +46,55 @@ impl TombstoneSpan {
 }
 
 impl MergePart {
-    /// Returns the parts of the range in which most keys are deleted, so that their merge rewrites fewer rows than
-    /// it removes. Reading starts at the range's start, and after live rows at the next tombstone of `source`.
+    /// Returns the parts of this partition to merge for `request`, which starts inside it.
     pub(super) fn find_deleted_parts(
+        &self,
+        request: &TombstoneRange,
+        options: &EngineOptions,
+        pacer: &mut MergePacer<'_, '_>,
+    ) -> StorageResult<Vec<MergePart>> {
+        let candidate = self.clip_part(self.range.get_bounds().intersect(request.range.get_bounds()));
+        let mut ranges = Vec::<KeyRange>::new();
+        for range in candidate.find_deleted_ranges(request.source.as_deref(), options, pacer)? {
+            // Leaving a few live rows in a partition of their own would cost every scan a seek in each run.
+            let estimate_bytes = |bounds: Bounds<'_>| sum_run_bytes(&self.clip_part(bounds).inputs);
+            let max_gap_bytes =
+                estimate_bytes(range.get_bounds()) / 4 + (2 * self.inputs.len() * options.block_bytes) as u64;
+            let gap_start =
+                ranges.last().and_then(|previous| previous.end.as_ref()).unwrap_or(&self.range.start);
+            let is_last = range.end.as_ref().is_some_and(|end| {
+                estimate_bytes(Bounds { start: end, ..self.range.get_bounds() }) <= max_gap_bytes
+            });
+            let start = if estimate_bytes(Bounds::new(gap_start, &range.start)) <= max_gap_bytes {
+                ranges.pop().map_or(self.range.start.clone(), |previous| previous.start)
+            } else {
+                range.start
+            };
+            ranges.push(KeyRange { start, end: if is_last { self.range.end.clone() } else { range.end } });
+            if is_last {
+                break;
+            }
+        }
+        Ok(ranges.iter().map(|range| self.clip_part(range.get_bounds())).collect())
+    }
+
+    /// Returns the ranges in which most keys are deleted, so that their merge rewrites fewer rows than it removes.
+    /// Reading starts at this part's start, and after live rows at the next tombstone of `source`.
+    fn find_deleted_ranges(
         &self,
         source: Option<&Table>,
         options: &EngineOptions,
         pacer: &mut MergePacer<'_, '_>,
-    ) -> StorageResult<Vec<MergePart>> {
-        let (mut parts, mut start, mut skip_count) = (Vec::new(), self.range.start.clone(), 0);
+    ) -> StorageResult<Vec<KeyRange>> {
+        let (mut ranges, mut start, mut skip_count) = (Vec::new(), self.range.start.clone(), 0);
         let mut merge = self.merge_inputs(pacer.missed_bytes)?;
         let access = Access::Merge { missed_bytes: pacer.missed_bytes };
         let mut source = source.map(|table| TableCursor::new(table, self.range.end.as_deref(), access));
-        while parts.len() < MAX_PART_COUNT {
+        while ranges.len() < MAX_PART_COUNT {
             let end = find_deleted_prefix(&mut merge, options, pacer)?;
             // Sparse tombstones cost a logarithmic number of attempts.
             skip_count = if end.is_some() { 0 } else { 2 * skip_count + 1 };
-            parts.extend(end.map(|end| self.clip_part(Bounds::new(&start, &end))));
+            ranges.extend(end.map(|end| Bounds::new(&start, &end).to_range()));
             let (Some(source), Some((key, ..))) = (&mut source, merge.get_row()) else { break };
             let mut is_on_row = source.seek(key)?;
             for _ in 1..skip_count {
@@ -75,7 +107,7 @@ impl MergePart {
             start = source.get_key().to_vec();
             merge.seek(&start)?;
         }
-        Ok(parts)
+        Ok(ranges)
     }
 
     fn clip_part(&self, bounds: Bounds<'_>) -> MergePart {
