@@ -12,6 +12,8 @@ use zonemeta_protocol::{
 const REPORT_TIMEOUT: Duration = Duration::from_secs(4);
 /// The time constant of the average rates.
 const SMOOTHING_TIME: Duration = Duration::from_secs(4);
+/// A controller's first samples include the failover that elected it, and have this long to fade.
+const WARM_UP_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct NodeMeasurement {
@@ -32,21 +34,33 @@ struct ShardMeasurement {
 #[derive(Clone, Copy)]
 struct SmoothedLoad {
     measured_at: MonotonicTime,
+    /// The reporter of `latest`.
+    leader: NodeId,
+    sample_count: u32,
     latest: ShardLoad,
     read_rate: f64,
     write_rate: f64,
 }
 
 impl SmoothedLoad {
-    /// Weighs `sample` by the time that it covers. The first sample is taken as it is.
-    fn new(now: MonotonicTime, previous: Option<SmoothedLoad>, sample: ShardLoad) -> SmoothedLoad {
+    /// Weighs `sample` by the time that it covers, and the first few samples equally. A new leader's first
+    /// sample gets no weight, because it counts the requests that waited for the election.
+    fn new(
+        now: MonotonicTime,
+        previous: Option<SmoothedLoad>,
+        leader: NodeId,
+        sample: ShardLoad,
+    ) -> SmoothedLoad {
         let (mut read_rate, mut write_rate) = (f64::from(sample.read_rate), f64::from(sample.write_rate));
+        let sample_count = previous.map_or(1, |previous| previous.sample_count.saturating_add(1));
         if let Some(previous) = previous {
-            let retained = 1.0 - (now - previous.measured_at).div_duration_f64(SMOOTHING_TIME).min(1.0);
+            let weight = (now - previous.measured_at).div_duration_f64(SMOOTHING_TIME);
+            let weight = weight.clamp(1.0 / f64::from(sample_count), 1.0);
+            let retained = if leader == previous.leader { 1.0 - weight } else { 1.0 };
             read_rate += (previous.read_rate - read_rate) * retained;
             write_rate += (previous.write_rate - write_rate) * retained;
         }
-        SmoothedLoad { measured_at: now, latest: sample, read_rate, write_rate }
+        SmoothedLoad { measured_at: now, leader, sample_count, latest: sample, read_rate, write_rate }
     }
 
     fn to_load(self) -> ShardLoad {
@@ -64,6 +78,7 @@ pub(crate) struct Measurements {
     /// Since when each node without a report has been expected to send one.
     expected_since: FxHashMap<NodeId, MonotonicTime>,
     shards: FxHashMap<ShardId, ShardMeasurement>,
+    first_report_at: Option<MonotonicTime>,
 }
 
 impl Measurements {
@@ -72,6 +87,7 @@ impl Measurements {
     }
 
     pub fn record_report(&mut self, now: MonotonicTime, report: &LoadReport) {
+        self.first_report_at.get_or_insert(now);
         let was_down = matches!(self.get_health(now, report.node_id), NodeHealth::Down(_));
         let node = self.nodes.entry(report.node_id).or_default();
         node.reported_at = now;
@@ -100,8 +116,12 @@ impl Measurements {
             || (Position(descriptor.range.end.0.to_vec().into()), None),
             |known| (known.end, known.load),
         );
-        let load = sample.map(|sample| SmoothedLoad::new(now, previous, sample)).or(previous);
+        let load = sample.map(|sample| SmoothedLoad::new(now, previous, leader, sample)).or(previous);
         self.shards.insert(descriptor.id, ShardMeasurement { leader, reported_at: now, end, load });
+    }
+
+    pub fn is_warming_up(&self, now: MonotonicTime) -> bool {
+        self.first_report_at.is_none_or(|time| now - time < WARM_UP_TIME)
     }
 
     fn get_health(&self, now: MonotonicTime, node_id: NodeId) -> NodeHealth {

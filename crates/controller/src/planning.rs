@@ -146,6 +146,7 @@ impl ControlMachine {
         PlannerInput {
             nodes: map.nodes.iter().map(|node| get_state(node.id)).collect(),
             loads: self.measurements.iter_shards(now).filter_map(|(id, _, load)| Some((id, load?))).collect(),
+            is_warming_up: self.measurements.is_warming_up(now),
             settings: build_planner_settings(self.settings),
             map,
         }

@@ -13,6 +13,8 @@ pub struct PlannerInput {
     pub nodes: FxHashMap<NodeId, NodeState>,
     /// Smoothed measurements. A shard must have no entry until it has been measured over its current range.
     pub loads: FxHashMap<ShardId, ShardLoad>,
+    /// True while the rates rest on too few samples to rebalance by, as after a controller failover.
+    pub is_warming_up: bool,
     pub settings: PlannerSettings,
 }
 

@@ -216,7 +216,9 @@ impl<'a> Cluster<'a> {
             |zone: &Vec<usize>| self.is_majority(zone, |node| !node.is_live_for(ZONE_SETTLING_DELAY));
         let all_nodes = self.zones.concat();
         let unmeasured_count = self.nodes.iter().filter(|node| !node.is_measured).count();
+        let is_lagging = |shard: &&Shard| shard.load.is_some_and(|load| !load.are_voters_caught_up);
         !self.zones.iter().any(is_zone_down)
+            && 2 * self.shards.iter().filter(is_lagging).count() <= self.shards.len()
             && !self.is_majority(&all_nodes, |node| node.state.is_overloaded)
             && unmeasured_count as f64 <= MAX_UNMEASURED_NODE_SHARE * self.nodes.len() as f64
     }

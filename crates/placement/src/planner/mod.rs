@@ -37,7 +37,7 @@ pub fn plan_changes(input: &PlannerInput) -> Vec<PlannedChange> {
     let is_repairing = repair::plan_repairs(&cluster, &mut replicas, &mut plan);
     preferences::demote_drained_nodes(&cluster, &mut loads, &mut plan);
     splits::split_by_size(&cluster, &mut plan);
-    if cluster.can_rebalance() {
+    if !input.is_warming_up && cluster.can_rebalance() {
         splits::split_dominant_shards(&cluster, &loads, &mut plan);
         if !is_repairing {
             loads.move_replicas(&moves::relieve_hotspots(&cluster, &mut replicas, &mut plan));

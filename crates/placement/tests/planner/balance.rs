@@ -142,6 +142,10 @@ fn wait_while_measurements_mislead() {
     };
     check_model("no measurements", |model| model.input.loads.clear());
     check_model("no node states", |model| model.input.nodes.clear());
+    check_model("warming up", |model| model.input.is_warming_up = true);
+    check_model("catching up", |model| {
+        model.input.loads.values_mut().for_each(|load| load.are_voters_caught_up = false)
+    });
     check_model("zone down", |model| model.stop_nodes(&model.list_zone(0)));
     check_model("zone just returned", |model| model.start_nodes(&model.list_zone(0)));
     check_model("overload", |model| {

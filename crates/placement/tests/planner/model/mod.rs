@@ -71,6 +71,7 @@ impl Model {
                 map: Arc::new(map),
                 nodes: nodes.iter().map(|node| (node.id, LIVE_NODE)).collect(),
                 loads: Default::default(),
+                is_warming_up: false,
                 settings: PlannerSettings::default(),
             },
             write_share: WRITE_SHARE,
