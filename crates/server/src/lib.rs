@@ -35,6 +35,7 @@ mod read_monitor;
 mod resources;
 mod startup;
 mod termination;
+mod time_slice;
 mod work_queue;
 mod worker_thread;
 

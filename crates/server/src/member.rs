@@ -17,6 +17,7 @@ use crate::liveness_thread::run_liveness;
 use crate::log_thread::run_log;
 use crate::process::{build_runtime, spawn_thread};
 use crate::termination::Terminator;
+use crate::time_slice::{LOG_TIME_SLICE, WORKER_TIME_SLICE, set_time_slice};
 use crate::work_queue::WorkQueue;
 use crate::worker_thread::{WorkerDriver, WorkerServices};
 
@@ -50,7 +51,10 @@ pub(crate) fn run_member(
 
     let log_queue = Arc::new(WorkQueue::new());
     let (commands, log_host, log_terminator) = (log_queue.clone(), host.clone(), terminator.clone());
-    spawn_thread("log".into(), move || run_log(log, &commands, &log_host, &log_terminator))?;
+    spawn_thread("log".into(), move || {
+        set_time_slice(LOG_TIME_SLICE);
+        run_log(log, &commands, &log_host, &log_terminator)
+    })?;
 
     let (report_sender, reports) = crossbeam_channel::bounded(QUEUED_REPORTS_PER_WORKER * worker_count);
     let socket = HeartbeatSocket::new(sockets.heartbeat_socket, sockets.heartbeat_codec, environment)?;
@@ -86,7 +90,10 @@ fn start_workers(workers: Vec<Worker>, services: &WorkerServices) -> anyhow::Res
         let handle = runtime.handle().clone();
         // A spawned task queues behind the readers that were woken before it; a `block_on` future would not.
         let task = runtime.spawn(WorkerDriver::new(worker, worker_index, services.clone()).run_worker());
-        spawn_thread(format!("worker-{worker_index}"), move || Ok(runtime.block_on(task)?))?;
+        spawn_thread(format!("worker-{worker_index}"), move || {
+            set_time_slice(WORKER_TIME_SLICE);
+            Ok(runtime.block_on(task)?)
+        })?;
         Ok(handle)
     };
     workers.into_iter().enumerate().map(start_worker).collect()
