@@ -12,8 +12,10 @@ const KEY_COUNT: usize = 200;
 
 impl DevCluster {
     fn run_admin(&self, line: &str) -> CommandOutput {
-        let arguments = ["--timeout", "100s", "--json", "admin"].into_iter().chain(line.split(' '));
-        self.run_cli(&arguments.collect::<Vec<_>>())
+        // Commands that print progress wait without a limit.
+        let mut command = self.build_client_command("timeout");
+        command.arg(TIMEOUT.as_secs().to_string()).args([PROGRAM, "--timeout", "100s", "--json", "admin"]);
+        run_command(command.args(line.split(' ')))
     }
 
     fn call_with_long_timeout(&self, index: usize, operation: &str, mut body: Value) -> Value {
