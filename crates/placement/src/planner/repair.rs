@@ -30,10 +30,16 @@ pub fn cancel_moves(cluster: &Cluster, plan: &mut Plan) {
 /// Starts copies, for the shards with the fewest live ones first. Returns whether a repair move was possible,
 /// in which case no other move may start.
 pub fn plan_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan) -> bool {
+    let needs_extra_copy = |node: usize| {
+        !cluster.nodes[node].is_drained()
+            && cluster.nodes[node].is_down_for(cluster.settings.zone_repair_delay)
+    };
     // By live copies, then with lost voters before those that are being decommissioned.
     let mut repairs: Vec<(usize, bool, usize, usize)> = Vec::new();
     for (shard_index, shard) in cluster.shards.iter().enumerate() {
-        for source in shard.voters.into_iter().filter(|&node| cluster.nodes[node].is_leaving) {
+        for source in
+            shard.voters.into_iter().filter(|&node| cluster.nodes[node].is_leaving || needs_extra_copy(node))
+        {
             if shard.descriptor.pending_move.is_none() && shard.has_quorum() {
                 let copy_count =
                     cluster.count_live_voters(shard) + usize::from(shard.descriptor.extra_copy.is_some());
@@ -50,9 +56,11 @@ pub fn plan_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan)
     for (_, _, shard_index, source) in repairs {
         let (shard, node) = (&cluster.shards[shard_index], &cluster.nodes[source]);
         if iter_zone_targets(cluster, replicas, shard, source).next().is_none() {
-            if node.is_down_for(cluster.settings.zone_repair_delay) {
+            if needs_extra_copy(source) {
                 extra_copies.add_extra_copy(shard_index, replicas, plan);
             }
+            continue;
+        } else if !node.is_leaving {
             continue;
         }
         is_repairing = true;

@@ -60,6 +60,17 @@ fn add_extra_copies_while_a_zone_is_down() {
 }
 
 #[test]
+fn apply_a_zone_delay_that_is_below_the_node_delay() {
+    let mut model = Model::new([3; 3], 16, 7);
+    model.input.settings.zone_repair_delay = Duration::from_secs(10);
+    model.stop_nodes(&[NodeId(1)]);
+    assert_eq!(model.run_rounds(60), 0);
+    model.stop_nodes(&model.list_zone(0));
+    model.run_rounds(60);
+    assert!(model.input.map.iter_groups().all(|shard| shard.extra_copy.is_some()));
+}
+
+#[test]
 fn replace_a_lost_extra_copy() {
     let mut model = Model::new([4; 3], 16, 3);
     model.stop_nodes(&model.list_zone(0));
