@@ -26,6 +26,7 @@ None of these was built twice; the comparison is by reasoning about failures.
 - **Reports carry whole descriptors.** The first design sent only those that were newer than the node's own map. After a forced recovery of the controller, the nodes' maps are ahead of it, and it would never have learned the missing ones. A descriptor is about 50 bytes.
 - **A worker reports early when its shards change.** With reports only once a second, one step of a plan takes up to three: deliver, report, plan.
 - **The next plan waits for the last**, for at most 3 s. A directed move is not in the map until its leader reports it, so a second plan would exceed the copy limits.
+- **A large idle cluster reports rarely.** With 600 idle nodes and one request per node and second, the controller's leader used 8.4% of a core, against 1.1% for the median node. The controller now stretches the interval to 25 ms per node while no shard has load. It decides, and not each worker, because it must know how long a silence is normal.
 - **Down time is not replicated.** A new controller leader counts from 0. That can only delay a repair.
 - **Settings are replicated, not per node.** A repair delay in each node's file would depend on which node leads the controller.
 - **Pausing repair does not pause catch-up.** A returning follower that may not catch up leaves its shard one failure from an outage. The rate limit covers both.

@@ -82,15 +82,16 @@ pub(crate) struct Measurements {
 }
 
 impl Measurements {
-    pub fn expect_node(&mut self, now: MonotonicTime, node_id: NodeId) {
-        self.expected_since.entry(node_id).or_insert(now);
+    pub fn expect_node(&mut self, since: MonotonicTime, node_id: NodeId) {
+        self.expected_since.entry(node_id).or_insert(since);
     }
 
-    pub fn record_report(&mut self, now: MonotonicTime, report: &LoadReport) {
+    /// The report counts as received `delay` later, which is when the worker resumes its usual interval.
+    pub fn record_report(&mut self, now: MonotonicTime, delay: Duration, report: &LoadReport) {
         self.first_report_at.get_or_insert(now);
         let was_down = matches!(self.get_health(now, report.node_id), NodeHealth::Down(_));
         let node = self.nodes.entry(report.node_id).or_default();
-        node.reported_at = now;
+        node.reported_at = now + delay;
         node.report = report.node.unwrap_or(node.report);
         if was_down {
             node.recovered_at = Some(now);
@@ -99,13 +100,14 @@ impl Measurements {
             node.overloaded_until = now + SMOOTHING_TIME;
         }
         for (descriptor, load) in &report.shards {
-            self.record_shard(now, report.node_id, descriptor, *load);
+            self.record_shard(now, delay, report.node_id, descriptor, *load);
         }
     }
 
     fn record_shard(
         &mut self,
         now: MonotonicTime,
+        delay: Duration,
         leader: NodeId,
         descriptor: &ShardDescriptor,
         sample: Option<ShardLoad>,
@@ -117,7 +119,7 @@ impl Measurements {
             |known| (known.end, known.load),
         );
         let load = sample.map(|sample| SmoothedLoad::new(now, previous, leader, sample)).or(previous);
-        self.shards.insert(descriptor.id, ShardMeasurement { leader, reported_at: now, end, load });
+        self.shards.insert(descriptor.id, ShardMeasurement { leader, reported_at: now + delay, end, load });
     }
 
     pub fn is_warming_up(&self, now: MonotonicTime) -> bool {

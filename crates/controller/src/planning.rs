@@ -10,7 +10,8 @@ use zonemeta_placement::{PlannerInput, PlannerSettings, plan_changes};
 use zonemeta_protocol::limits::{validate_bucket_name, validate_key};
 use zonemeta_protocol::{
     ClusterSettings, Directives, Error, LoadReport, MonotonicTime, NodeId, NodeMode, PlannedAction,
-    PlannedChange, Reconfiguration, ShardChange, ShardDescriptor, ShardId, SplitPoint, SplitProgress,
+    PlannedChange, Reconfiguration, ShardChange, ShardDescriptor, ShardId, ShardLoad, SplitPoint,
+    SplitProgress,
 };
 use zonemeta_replication::MachineContext;
 
@@ -22,9 +23,16 @@ const DIRECTIVE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A decommissioned node stays registered for this long without a replica, so that a move to it that was
 /// directed earlier is reported first.
 const REMOVAL_DELAY: Duration = Duration::from_secs(5);
+/// A cluster without requests or changes for this long is idle.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// An idle cluster reports and plans at this interval per node, if that is longer than a second, so that the
+/// controller's idle cost does not grow with the cluster.
+const IDLE_INTERVAL_PER_NODE: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(crate) struct Planning {
+    active_at: Option<MonotonicTime>,
+    planned_at: MonotonicTime,
     is_running: bool,
     /// Whether the operator has acted since the running plan's input was taken.
     is_superseded: bool,
@@ -43,8 +51,12 @@ impl ControlMachine {
         report: LoadReport,
     ) -> Result<Directives, Error> {
         report.shards.iter().try_for_each(|(descriptor, _)| validate_descriptor(descriptor))?;
+        if report.shards.iter().any(|(descriptor, load)| is_shard_active(descriptor, *load)) {
+            self.planning.active_at = Some(now);
+        }
+        let report_delay = self.get_idle_delay(now);
         if self.topology.get_map().find_node(report.node_id).is_some() {
-            self.measurements.record_report(now, &report);
+            self.measurements.record_report(now, report_delay, &report);
         }
         let (mut changes, mut reconfigurations) = (Vec::new(), Vec::new());
         for (descriptor, _) in report.shards {
@@ -65,8 +77,19 @@ impl ControlMachine {
             map_version: self.topology.get_map().version,
             catalog_version: self.catalog.counters.catalog_version,
             reconfigurations,
+            report_delay_ms: report_delay.as_millis() as u32,
             max_repair_bytes_per_second: self.settings.max_repair_mib_s.map(|rate| u64::from(rate) << 20),
         })
+    }
+
+    fn get_max_idle_delay(&self) -> Duration {
+        (IDLE_INTERVAL_PER_NODE * self.topology.get_map().nodes.len() as u32)
+            .saturating_sub(Duration::from_secs(1))
+    }
+
+    fn get_idle_delay(&mut self, now: MonotonicTime) -> Duration {
+        let is_idle = now - *self.planning.active_at.get_or_insert(now) >= IDLE_TIMEOUT;
+        if is_idle { self.get_max_idle_delay() } else { Duration::ZERO }
     }
 
     /// Directs the split, unless a shard starts at the key already.
@@ -106,11 +129,22 @@ impl ControlMachine {
         };
         self.planning.directives.insert(id, Reconfiguration { generation, change });
         self.planning.directives_expire_at = now + DIRECTIVE_TIMEOUT;
+        self.planning.active_at = Some(now);
     }
 
     pub(crate) fn tick_planning(&mut self, context: &mut MachineContext<'_>) {
         let now = context.now.monotonic;
-        self.topology.get_map().nodes.iter().for_each(|node| self.measurements.expect_node(now, node.id));
+        // The previous leader may have granted a delay.
+        let expected_since = now + self.get_max_idle_delay();
+        self.topology
+            .get_map()
+            .nodes
+            .iter()
+            .for_each(|node| self.measurements.expect_node(expected_since, node.id));
+        if now < self.planning.planned_at + self.get_idle_delay(now) {
+            return;
+        }
+        self.planning.planned_at = now;
         self.remove_decommissioned_nodes(now);
         if now >= self.planning.directives_expire_at {
             self.planning.directives.clear();
@@ -135,6 +169,7 @@ impl ControlMachine {
 
     /// Call when the operator has changed the planner's input.
     pub(crate) fn discard_directives(&mut self) {
+        self.planning.active_at = None;
         self.planning.directives.clear();
         self.planning.latest_plan.clear();
         self.planning.is_superseded = true;
@@ -168,6 +203,12 @@ impl ControlMachine {
         self.change_map(changes);
         self.planning.empty_since = empty_since;
     }
+}
+
+/// The reports themselves are the controller's load.
+fn is_shard_active(descriptor: &ShardDescriptor, load: Option<ShardLoad>) -> bool {
+    let has_load = load.is_some_and(|load| load.read_rate > 0 || load.write_rate > 0);
+    descriptor.pending_move.is_some() || (has_load && descriptor.id != ShardId::CONTROLLER)
 }
 
 fn validate_descriptor(descriptor: &ShardDescriptor) -> Result<(), Error> {

@@ -62,6 +62,8 @@ pub struct Directives {
     pub catalog_version: u64,
     /// For shards in the report.
     pub reconfigurations: Vec<(ShardId, Reconfiguration)>,
+    /// How much later than usual the next measurement is due, because the cluster is large and idle.
+    pub report_delay_ms: u32,
     /// For the whole node.
     pub max_repair_bytes_per_second: Option<u64>,
 }

@@ -229,3 +229,22 @@ fn count_down_time_from_the_last_report() {
     let states: Vec<_> = nodes.iter().map(|node| (node.is_live, node.down_for_s)).collect();
     assert_eq!(states, [(true, 0), (false, 5), (false, 15)]);
 }
+
+#[test]
+fn report_rarely_only_while_a_large_cluster_is_idle() {
+    let mut controller = Controller::new(120);
+    let mut delay_ms = 0;
+    for _ in 0..20 {
+        controller.run_ticks(1);
+        delay_ms = controller.send_report(1, 1, &[]).report_delay_ms;
+    }
+    assert_eq!(delay_ms, 2000);
+    controller.run_ticks(5);
+    assert!(controller.fetch_status(PlacementRequest::GetStatus { change: None }).nodes[0].is_live);
+    let load = ShardLoad { read_rate: 1, ..ShardLoad::default() };
+    let shards = vec![(build_map(120).shards[0].clone(), Some(load))];
+    controller
+        .execute_placement(PlacementRequest::Report(LoadReport { shards, ..LoadReport::default() }))
+        .unwrap();
+    assert_eq!(controller.send_report(1, 1, &[]).report_delay_ms, 0);
+}

@@ -25,6 +25,7 @@ const MAP_WRITE_INTERVAL: Duration = Duration::from_secs(30);
 pub(super) struct ControlLink {
     pub disk_space: Option<DiskSpace>,
     report_at: MonotonicTime,
+    report_delay: Duration,
     is_awaiting_directives: bool,
     /// The sum of the generations of the shards in the last report. It changes with them and with leadership.
     reported_generations: u64,
@@ -45,14 +46,14 @@ impl Worker {
         let generations =
             leaders.map(|shard| shard.replica.get_descriptor().generation).fold(0, u64::wrapping_add);
         let control = &mut self.control;
-        let is_measuring = now >= control.report_at;
+        let is_measuring = now >= control.report_at + control.report_delay;
         let has_news = generations != control.reported_generations
             || control.next_page_after.is_some_and(|version| version <= self.environment.map.version);
         if !is_measuring && (!has_news || control.is_awaiting_directives) {
             return;
         }
         if is_measuring {
-            control.report_at = now + REPORT_INTERVAL;
+            (control.report_at, control.report_delay) = (now + REPORT_INTERVAL, Duration::ZERO);
         }
         (control.reported_generations, control.next_page_after) = (generations, None);
         control.is_awaiting_directives = true;
@@ -109,7 +110,9 @@ impl Worker {
     fn handle_directives(&mut self, directives: Directives) -> StorageResult<()> {
         let now = self.environment.now.monotonic;
         self.control.is_awaiting_directives = false;
-        self.discovery.controller_heard_at = now;
+        let report_delay = Duration::from_millis(directives.report_delay_ms.into());
+        self.control.report_delay = report_delay;
+        self.discovery.controller_silent_since = now + report_delay;
         self.limit_repair_rate(directives.max_repair_bytes_per_second);
         if self.index == 0
             && directives.catalog_version > self.catalog.get_version()

@@ -21,7 +21,7 @@ const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Discovery {
-    pub controller_heard_at: MonotonicTime,
+    pub controller_silent_since: MonotonicTime,
     exchange_count: usize,
 }
 
@@ -40,7 +40,7 @@ impl Worker {
     fn choose_exchange_target(&mut self) -> Option<NodeId> {
         let (map, local_id) = (&self.environment.map, self.environment.node_id);
         let is_controller_silent =
-            self.environment.now.monotonic - self.discovery.controller_heard_at >= CONTROLLER_TIMEOUT;
+            self.environment.now.monotonic - self.discovery.controller_silent_since >= CONTROLLER_TIMEOUT;
         let node_ids: Vec<NodeId> = if is_controller_silent {
             map.nodes.iter().map(|node| node.id).filter(|&node_id| node_id != local_id).collect()
         } else {
