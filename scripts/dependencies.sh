@@ -47,11 +47,11 @@ install_rust() {
     has_cargo_version "$minimum_version" || rustup toolchain install --profile minimal "$minimum_version"
 }
 
-# RocksDB needs a C++ compiler, and its bindings need libclang with the Clang headers.
+# The allocator and the TLS library need a C compiler.
 install_build_dependencies() {
     local packages=()
-    has_command c++ || packages+=(g++)
-    has_file '/usr/lib/llvm-*/lib/libclang.so' || [[ -n ${LIBCLANG_PATH:-} ]] || packages+=(libclang-dev)
+    has_command cc || packages+=(gcc)
+    has_file /usr/include/stdlib.h || packages+=(libc6-dev)
     has_file /etc/ssl/certs/ca-certificates.crt || ! has_command apt-get || packages+=(ca-certificates)
     install_packages "${packages[@]}"
     install_rust

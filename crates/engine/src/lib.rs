@@ -12,7 +12,6 @@ mod manifest;
 mod options;
 mod pacing;
 mod reader;
-pub mod rocks;
 mod shared_slice;
 mod store;
 mod table;

@@ -93,7 +93,7 @@ pub(crate) fn exit_with_error(error: anyhow::Error) -> ! {
     exit_process(1)
 }
 
-/// Skips the C++ static destructors, which RocksDB's running threads depend on.
+/// Skips the exit handlers, which would free state that the running threads use.
 fn exit_process(status: i32) -> ! {
     // SAFETY: `_exit` has no preconditions.
     unsafe { libc::_exit(status) }

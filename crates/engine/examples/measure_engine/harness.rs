@@ -1,6 +1,5 @@
 //! Drives an engine as a node does, and reads the process's resource usage.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -39,22 +38,12 @@ pub struct Harness {
 }
 
 impl Harness {
-    pub fn open(arguments: &Arguments, directory: &Path) -> anyhow::Result<Harness> {
+    pub fn open(arguments: &Arguments) -> anyhow::Result<Harness> {
         let (scheduler, cache_bytes) = (Arc::<SharedScheduler>::default(), arguments.cache_mib << 20);
-        let engine: Arc<dyn Engine> = if let Some(overrides) = arguments.rocksdb.clone() {
-            use zonemeta_engine::rocks::{EngineOptions, RocksEngine};
-            let options =
-                EngineOptions { cache_bytes, scheduler: scheduler.clone(), overrides, ..Default::default() };
-            Arc::new(RocksEngine::open(directory, &options)?)
-        } else {
-            let options = EngineOptions { cache_bytes, ..EngineOptions::default() };
-            Arc::new(
-                TieredEngine::open(Arc::new(OsFileSystem), directory, options)?
-                    .start_threads(&scheduler, 2)?,
-            )
-        };
+        let options = EngineOptions { cache_bytes, ..EngineOptions::default() };
+        let engine = TieredEngine::open(Arc::new(OsFileSystem), &arguments.directory, options)?;
         Ok(Harness {
-            engine,
+            engine: Arc::new(engine.start_threads(&scheduler, 2)?),
             builder: WriteBatchBuilder::default(),
             key: Vec::new(),
             logical_bytes: 0,

@@ -28,9 +28,6 @@ struct Arguments {
     cache_mib: usize,
     #[arg(long, default_value = "record")]
     values: ValueShape,
-    /// Use RocksDB, with these options.
-    #[arg(long)]
-    rocksdb: Option<String>,
     #[command(subcommand)]
     command: Command,
 }
@@ -200,7 +197,7 @@ fn run_deletes(harness: &mut Harness, delete_count: u64) -> anyhow::Result<()> {
 
 fn main() -> anyhow::Result<()> {
     let (arguments, start) = (Arguments::parse(), Instant::now());
-    let harness = &mut Harness::open(&arguments, &arguments.directory)?;
+    let harness = &mut Harness::open(&arguments)?;
     match arguments.command {
         Command::Mix { operation_count } => run_mix(harness, operation_count),
         Command::Load { record_count } => run_load(harness, record_count),

@@ -5,5 +5,4 @@ mod corruption;
 mod crashes;
 mod differential;
 mod maintenance;
-mod rocks;
 mod support;

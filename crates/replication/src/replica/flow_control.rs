@@ -6,7 +6,7 @@ use super::Replica;
 use crate::Environment;
 
 /// A node admits no writes from a pressure of 1, but other leaders do. From this pressure it drops their
-/// entries, which bounds its memtables and its replay. It catches up later.
+/// entries, which bounds its write buffers and its replay. It catches up later.
 pub(super) const MAX_FOLLOWER_WRITE_PRESSURE: f64 = 1.25;
 /// A follower slows its leader no further than this, so one whose flushes hang cannot stop a shard's writes.
 const MAX_FLOW_CONTROL_PRESSURE: f64 = 0.75;
