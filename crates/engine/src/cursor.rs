@@ -53,6 +53,9 @@ impl Cursor for MaskedCursor<'_> {
     }
 }
 
+/// A key, its value, and the index of its source.
+pub type MergedRow<'a> = (&'a [u8], Option<&'a [u8]>, usize);
+
 /// Yields each key once, with the value or tombstone of the first source that has it.
 #[derive(Default)]
 pub struct MergeCursor<'a> {
@@ -93,9 +96,8 @@ impl<'a> MergeCursor<'a> {
         self.order.insert(position, (head, index));
     }
 
-    /// Returns the current key, its value, and the index of its source.
     #[inline]
-    pub fn get_row(&self) -> Option<(&[u8], Option<&[u8]>, usize)> {
+    pub fn get_row(&self) -> Option<MergedRow<'_>> {
         let &(_, index) = self.order.last()?;
         Some((self.sources[index].get_key(), self.sources[index].get_value(), index))
     }
