@@ -37,7 +37,7 @@ impl Model {
             PlannedAction::Change(ShardChange::SetExtraCopy(node_id)) => (*node_id)?,
             PlannedAction::Change(_) => return None,
         };
-        assert!(shard.iter_replica_nodes().all(|id| id != target), "{change:?} on {shard:?}");
+        assert!(!shard.nodes.contains(&target), "{change:?} on {shard:?}");
         assert!(self.is_live(target) && self.input.nodes[&target].mode == NodeMode::Active, "{change:?}");
         assert!(self.count_live_voters(shard) >= 2, "{change:?} has no quorum");
         Some(target)

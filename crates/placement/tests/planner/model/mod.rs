@@ -240,6 +240,7 @@ impl Model {
             {
                 let descriptor = self.update_descriptor(shard_id);
                 descriptor.pending_move = None;
+                descriptor.extra_copy.take_if(|id| *id == to);
                 descriptor.nodes.iter_mut().filter(|id| **id == from).for_each(|id| *id = to);
             }
         }
