@@ -1,4 +1,5 @@
-//! Measures the time that `ClientCore` spends per operation, with canned replies and no I/O.
+//! Measures the time that `ClientCore` spends per operation, with canned replies and no I/O. The optional
+//! arguments are the number of shards and the bucket's number of stripes.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,7 +11,10 @@ use zonemeta_protocol::*;
 const OPERATION_COUNT: u64 = 2_000_000;
 const OUTSTANDING_COUNT: usize = 64;
 const NODE_COUNT: u16 = 9;
-const SHARD_COUNT: u32 = 144;
+
+fn parse_argument(index: usize, default: u16) -> u16 {
+    std::env::args().nth(index).map_or(default, |text| text.parse().expect("expected an integer up to 65535"))
+}
 
 fn main() {
     let location = Location { volume_id: 1, blob_id: [1; 16][..].into(), ..Default::default() };
@@ -106,7 +110,7 @@ fn build_reply(body: RequestBody, shard_reply: &Reply) -> Reply {
         RequestBody::Shard(..) => shard_reply.clone(),
         RequestBody::GetMap { .. } => Reply::Map(Arc::new(build_map())),
         RequestBody::GetCachedBucket { name } => {
-            let layout = BucketLayout { bucket_id: BucketId(1), stripe_count: 16 };
+            let layout = BucketLayout { bucket_id: BucketId(1), stripe_count: parse_argument(2, 16) };
             let bucket = BucketInfo::new(layout, Timestamp(0), 0);
             Reply::CachedBucket(Some(Box::new(CatalogEntry {
                 name,
@@ -119,11 +123,12 @@ fn build_reply(body: RequestBody, shard_reply: &Reply) -> Reply {
 }
 
 fn build_map() -> ClusterMap {
-    let build_bound = |index| Position::from_slot(index * SLOT_COUNT / SHARD_COUNT);
+    let shard_count = u32::from(parse_argument(1, 144));
+    let build_bound = |index| Position::from_slot(index * SLOT_COUNT / shard_count);
     let build_shard = |index: u32| ShardDescriptor {
         id: ShardId(u64::from(index) + 1),
         range: PositionRange { start: build_bound(index), end: build_bound(index + 1) },
-        nodes: (0..3).map(|offset| NodeId((index as u16 + offset) % NODE_COUNT + 1)).collect(),
+        nodes: (0..3).map(|offset| NodeId((index as u16 % NODE_COUNT + offset) % NODE_COUNT + 1)).collect(),
         ..ShardDescriptor::default()
     };
     let build_node =
@@ -133,6 +138,6 @@ fn build_map() -> ClusterMap {
         version: 1,
         nodes: (1..=NODE_COUNT).map(build_node).collect(),
         controller: ShardDescriptor { id: ShardId::CONTROLLER, ..build_shard(0) },
-        shards: (0..SHARD_COUNT).map(build_shard).collect(),
+        shards: (0..shard_count).map(build_shard).collect(),
     }
 }

@@ -93,8 +93,7 @@ impl LoadMeter {
         }
         let older_count = self.samples.len() / 2;
         let totals = [older_count, self.samples.len() - older_count];
-        let mut sorted: Vec<_> =
-            self.samples.iter().zip(0..).map(|(position, index)| (position, index)).collect();
+        let mut sorted: Vec<_> = self.samples.iter().zip(0..).collect();
         sorted.sort_unstable();
         let mut lower_counts = [0; 2];
         let mut best = None;

@@ -116,12 +116,10 @@ impl Routes {
                 || known.generation < descriptor.generation
                 || descriptor.range.end < known.range.end
         });
-        match descriptors.len() {
-            0 => return false,
-            1..MIN_BATCH_LENGTH => descriptors.iter().for_each(|descriptor| {
-                Arc::make_mut(map).merge_descriptor(descriptor.clone());
-            }),
-            _ => Arc::make_mut(map).merge_descriptors(descriptors.clone()),
+        if descriptors.len() >= MIN_BATCH_LENGTH {
+            Arc::make_mut(map).merge_descriptors(descriptors.clone());
+        } else {
+            descriptors.retain(|descriptor| Arc::make_mut(map).merge_descriptor(descriptor.clone()));
         }
         let map = Arc::clone(map);
         for descriptor in &descriptors {
@@ -134,7 +132,7 @@ impl Routes {
                 self.update_route(next).into_iter().for_each(|route| route.presume_leader(leader));
             }
         }
-        true
+        !descriptors.is_empty()
     }
 
     /// A shard without a known node has no route, and any node redirects its requests.

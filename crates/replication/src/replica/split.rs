@@ -117,7 +117,8 @@ impl Replica {
         let claims = environment.claims.clone();
         let mut ranges = claims.lock_ranges();
         ranges.insert(parent_id, self.header.descriptor.range.clone());
-        if ranges.contains_key(&child_id) {
+        let is_id_taken = ranges.contains_key(&child_id);
+        if is_id_taken {
             tracing::error!(
                 shard_id = parent_id.0,
                 child_id = child_id.0,
