@@ -26,7 +26,7 @@ pub struct ShardDescriptor {
     pub nodes: Vec<NodeId>,
     /// The leader completes it by itself: `to` then takes the index of `from` in `nodes`.
     pub pending_move: Option<ReplicaMove>,
-    /// The node of a learner that is never promoted: the third copy while a zone is down.
+    /// The node of a learner that only a move to it promotes: the third copy while a zone is down.
     pub extra_copy: Option<NodeId>,
 }
 
@@ -51,6 +51,7 @@ pub enum ShardChange {
     },
     /// A permutation of `nodes`.
     SetPreference(Vec<NodeId>),
+    /// If `to` has the extra copy, that learner becomes the target.
     StartMove(ReplicaMove),
     /// Has no effect once the new replica votes.
     CancelMove,

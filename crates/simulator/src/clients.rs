@@ -26,6 +26,9 @@ pub enum ClientEvent {
 pub enum Caller {
     Application(Box<Submission>),
     Worker(usize),
+    Operator,
+    /// Ignores the result.
+    Reconfiguration,
 }
 
 /// A connection, open or closed. Nodes know it by its index.
@@ -153,6 +156,8 @@ impl World {
                 let node = state.host;
                 match state.callers.remove(&operation).expect("an operation finishes once") {
                     Caller::Application(submission) => self.record_result(*submission, result),
+                    Caller::Operator => self.operator.handle_result(result),
+                    Caller::Reconfiguration => {}
                     Caller::Worker(worker) => {
                         self.send_to_worker(node, worker, Input::OperationResult(result))
                     }

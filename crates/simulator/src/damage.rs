@@ -1,19 +1,19 @@
 //! Faults that destroy synced data, within the limits of the guarantees:
 //!
-//! - One disk is damaged at a time, until all its replicas vote again.
+//! - One disk is damaged at a time, or lost with its node, until every shard has three voters on other disks.
 //! - A log silently loses synced batches only if a running peer has witnessed one of them. That peer and its
 //!   heartbeats to the node are then exempt from faults until the node has abandoned the disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use zonemeta_protocol::DiskId;
+use zonemeta_protocol::{DiskId, NodeId, ReplicaInspection, ReplicaStatus, ShardId};
 use zonemeta_storage::memory::{EngineFailure, MemoryFileSystem};
 use zonemeta_storage::{BLOCK_BYTES, FileSystem};
 
 use crate::disk::VirtualDisk;
 use crate::process::StopKind;
 use crate::time::{MILLISECOND, SECOND};
-use crate::world::{CheckResult, World, get_node_id};
+use crate::world::{CheckResult, World, get_node_id, get_node_index};
 
 struct DamagedDisk {
     node: usize,
@@ -22,6 +22,8 @@ struct DamagedDisk {
     /// False if the damage may be harmless, such as a flipped bit in padding.
     must_be_abandoned: bool,
     witness: Option<usize>,
+    /// The shards that have had a leader with three intact voters since the damage was dealt with.
+    repaired_shards: BTreeSet<ShardId>,
 }
 
 #[derive(Default)]
@@ -40,6 +42,15 @@ impl Damage {
 
     pub fn is_repaired(&self) -> bool {
         self.current.is_none()
+    }
+
+    pub fn record_switch_off(&mut self, node: usize) {
+        self.disk_ids.remove(&node);
+    }
+
+    fn is_intact(&self, replica: &ReplicaInspection) -> bool {
+        let mut voters = replica.voter_halves.iter().flatten();
+        voters.all(|voter| self.disk_ids.get(&get_node_index(voter.node_id)) == Some(&voter.disk_id))
     }
 
     pub fn is_witness(&self, node: usize) -> bool {
@@ -64,16 +75,32 @@ impl World {
         Ok(())
     }
 
-    pub fn update_repair_state(&mut self) {
-        if let Some(damaged) = &self.damage.current
-            && !damaged.must_be_abandoned
-            && self.machines[damaged.node].process_number > damaged.process_number
-            && let node = damaged.node
-            && !self.machines[node].disk.has_damaged_block()
-            && self.is_voter_in_all_shards(node)
-        {
-            tracing::info!("node {} is repaired", get_node_id(node));
-            self.damage.current = None;
+    pub fn update_repair_state(
+        &mut self,
+        leases: &[&(NodeId, ReplicaStatus)],
+        replicas: &[ReplicaInspection],
+    ) {
+        let Some(mut damaged) = self.damage.current.take() else { return };
+        let machine = &self.machines[damaged.node];
+        let has_restarted = !damaged.must_be_abandoned
+            && machine.process_number > damaged.process_number
+            && machine.get_member().is_some()
+            && !machine.disk.has_damaged_block();
+        if has_restarted || machine.conditions.is_switched_off {
+            for (_, status) in leases.iter().filter(|(_, status)| status.voters.len() == 3) {
+                let mut leaders = replicas.iter().filter(|replica| replica.is_serving);
+                if leaders
+                    .any(|leader| leader.descriptor.id == status.shard_id && self.damage.is_intact(leader))
+                {
+                    damaged.repaired_shards.insert(status.shard_id);
+                }
+            }
+        }
+        if self.invariants.list_shard_ids().all(|shard_id| damaged.repaired_shards.contains(&shard_id)) {
+            tracing::info!("the damage to node {} is repaired", get_node_id(damaged.node));
+            self.network.protected_hosts = None;
+        } else {
+            self.damage.current = Some(damaged);
         }
     }
 
@@ -89,10 +116,10 @@ impl World {
 
     pub fn choose_damage_target(&mut self) -> Option<usize> {
         let node = self.random.draw_index(self.machines.len());
-        // Until every node has started once, some shards have fewer than three copies.
-        let is_bootstrapped = self.invariants.healthy_at > 0;
-        (is_bootstrapped && self.damage.is_repaired() && self.machines[node].get_member().is_some())
-            .then_some(node)
+        (self.invariants.is_bootstrapped
+            && self.damage.is_repaired()
+            && self.machines[node].get_member().is_some())
+        .then_some(node)
     }
 
     fn record_damage(
@@ -103,7 +130,13 @@ impl World {
         witness: Option<usize>,
     ) {
         self.network.protected_hosts = witness.map(|witness| [node, witness]);
-        self.damage.current = Some(DamagedDisk { node, process_number, must_be_abandoned, witness });
+        self.damage.current = Some(DamagedDisk {
+            node,
+            process_number,
+            must_be_abandoned,
+            witness,
+            repaired_shards: BTreeSet::new(),
+        });
     }
 
     /// Returns the number of the process that it stopped.
@@ -118,6 +151,16 @@ impl World {
         self.machines[node].disk = VirtualDisk::new(self.random.draw_seed());
         self.record_damage(node, process_number, true, None);
         true
+    }
+
+    /// The operator decommissions the node, so that the planner moves its replicas.
+    pub fn lose_node(&mut self, node: usize) -> bool {
+        let is_allowed = self.decommission_node(node);
+        if is_allowed {
+            self.record_damage(node, self.machines[node].process_number, true, None);
+            self.switch_off_node(node);
+        }
+        is_allowed
     }
 
     pub fn corrupt_engine(&mut self, node: usize) -> bool {
@@ -205,6 +248,11 @@ impl World {
             let Some(member) = machine.get_member().filter(|_| is_running) else {
                 return false;
             };
+            // A peer that shares no shard with the node is about to forget it.
+            let mut replicas = member.workers.iter().flat_map(|thread| thread.worker.inspect_replicas());
+            if !replicas.any(|replica| replica.descriptor.nodes.contains(&get_node_id(node))) {
+                return false;
+            }
             let view = member.liveness.liveness.get_view();
             let mut witnesses =
                 view.find_peer(get_node_id(node)).into_iter().flat_map(|peer| peer.witnesses.iter());

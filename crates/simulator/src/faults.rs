@@ -24,6 +24,8 @@ enum Injection {
     Nodes(fn(&mut World, usize, Nanos)),
     /// Returns whether the rules for damage allowed it.
     Damage(fn(&mut World, usize) -> bool),
+    /// Returns whether the cluster's nodes allowed it.
+    Operation(fn(&mut World) -> bool),
 }
 
 pub struct Fault {
@@ -41,7 +43,7 @@ const fn define_fault(name: &'static str, injection: Injection) -> Fault {
     Fault { name, injection }
 }
 
-use Injection::{Damage, Network, Nodes};
+use Injection::{Damage, Network, Nodes, Operation};
 
 #[rustfmt::skip]
 pub static FAULTS: &[Fault] = &[
@@ -72,6 +74,13 @@ pub static FAULTS: &[Fault] = &[
     define_fault("engine_rollback", Damage(World::roll_back_engine)),
     define_fault("file_corruption", Damage(World::corrupt_file)),
     define_fault("engine_corruption", Damage(World::corrupt_engine)),
+    define_fault("node_loss", Damage(World::lose_node)),
+];
+
+/// Every run injects these, beside its subset of [`FAULTS`].
+static OPERATIONS: &[Fault] = &[
+    define_fault("node_addition", Operation(World::add_node)),
+    define_fault("decommission", Operation(World::decommission_random_node)),
 ];
 
 #[derive(Debug)]
@@ -114,7 +123,10 @@ impl World {
             return;
         }
         self.save_disk_image();
-        let fault = self.random.choose_item(&self.scenario.faults);
+        let fault = match self.random.draw_bool(0.15) {
+            true => &OPERATIONS[self.random.draw_index(OPERATIONS.len())],
+            false => self.random.choose_item(&self.scenario.faults),
+        };
         let (low, high) =
             self.random.choose_item(&[(20 * MILLISECOND, SECOND), (500 * MILLISECOND, 5 * SECOND)]);
         let end_time = self.faults_end_time.min(self.get_time() + self.random.draw_log_uniform(low..=high));
@@ -145,6 +157,7 @@ impl World {
                 }
                 !nodes.is_empty()
             }
+            Operation(inject) => inject(self),
             Damage(inject) => self.choose_damage_target().is_some_and(|node| {
                 let is_injected = inject(self, node);
                 tracing::info!(is_injected, "FAULT {fault:?} on node {}", get_node_id(node));

@@ -39,6 +39,8 @@ pub struct Conditions {
     /// A process that starts before this time may see an I/O error, and report it later.
     pub disk_failing_until: Nanos,
     pub powered_off_until: Nanos,
+    /// For the rest of the run.
+    pub is_switched_off: bool,
 }
 
 pub enum Process {

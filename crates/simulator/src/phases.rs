@@ -51,12 +51,13 @@ impl World {
         self.workload.clients = hosts.map(|host| self.add_client(host)).collect();
         self.queue.schedule_at(500 * MILLISECOND, Event::SubmitOperations);
         self.queue.schedule_at(self.scenario.faults_start_time, Event::Fault(FaultEvent::InjectNext));
+        self.queue.schedule_at(SECOND, Event::Reconfigure);
         self.queue.schedule_at(0, Event::CheckInvariants);
     }
 
     /// Two zones must serve every shard, whatever state the earlier faults left them in.
     fn run_zone_outage(&mut self) -> CheckResult {
-        let is_applicable = self.damage.is_repaired() && self.invariants.healthy_at > 0;
+        let is_applicable = self.damage.is_repaired() && self.invariants.is_bootstrapped;
         let Some(zone) = self.scenario.final_outage_zone.filter(|_| is_applicable) else { return Ok(()) };
         tracing::info!("FAULT final outage of zone {zone}");
         self.faults.add_count("final_zone_outage", 1);

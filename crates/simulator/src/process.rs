@@ -25,6 +25,9 @@ pub enum StopKind {
 impl World {
     pub fn start_process(&mut self, node: usize) -> CheckResult {
         let _span = tracing::info_span!("node", id = get_node_id(node).0).entered();
+        if self.machines[node].conditions.is_switched_off {
+            return Ok(());
+        }
         let powered_off_until = self.machines[node].conditions.powered_off_until;
         if self.get_time() < powered_off_until {
             self.queue.schedule_after(100 * MILLISECOND, Event::StartProcess { node });
@@ -65,7 +68,8 @@ impl World {
     }
 
     fn open_disk(&mut self, node: usize) -> StorageResult<Opened> {
-        let settings = self.scenario.generate_settings(node, &mut self.random);
+        let settings =
+            self.scenario.generate_settings(node, self.invariants.is_bootstrapped, &mut self.random);
         let (node_seed, engine_seed) = (self.random.draw_seed(), Cell::new(self.random.draw_seed()));
         let fs = Arc::new(self.machines[node].disk.fs.clone());
         let disk = RefCell::new(&mut self.machines[node].disk);

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use zonemeta_node::NodeSettings;
-use zonemeta_protocol::NodeInfo;
+use zonemeta_protocol::{ClusterSettings, NodeInfo};
 use zonemeta_storage::memory::EngineFaults;
 
 use crate::disk::DATA_DIRECTORY;
@@ -15,10 +15,13 @@ use crate::workload::KEYS;
 use crate::world::get_node_id;
 
 pub const ZONE_COUNT: usize = 3;
+const MAX_NODE_COUNT: usize = 9;
 
 #[derive(Debug)]
 pub struct Scenario {
+    /// Includes the nodes that the operator may add.
     pub node_count: usize,
+    pub initial_node_count: usize,
     pub client_count: usize,
     pub shards_per_node: usize,
     pub outcome_retention: Duration,
@@ -31,6 +34,9 @@ pub struct Scenario {
     pub faults_start_time: Nanos,
     pub faults_duration: Nanos,
     pub fault_interval: Nanos,
+    /// Between two random changes to shards.
+    pub reconfiguration_interval: Option<Nanos>,
+    pub cluster_settings: ClusterSettings,
     /// A random subset, because one kind of fault can mask the bugs that another would expose.
     pub faults: Vec<&'static Fault>,
     /// Only this zone's wall clocks are arbitrarily wrong, so the median of a shard's voters is not.
@@ -47,6 +53,14 @@ pub fn format_address(node: usize) -> String {
     format!("node-{node}:1")
 }
 
+pub fn describe_node(node: usize) -> NodeInfo {
+    NodeInfo {
+        id: get_node_id(node),
+        zone: format!("zone-{}", get_zone(node)),
+        address: format_address(node),
+    }
+}
+
 pub fn parse_address(address: &str) -> usize {
     let node = address.strip_prefix("node-").and_then(|text| text.strip_suffix(":1")?.parse().ok());
     node.expect("clients use only the addresses of nodes")
@@ -55,13 +69,16 @@ pub fn parse_address(address: &str) -> usize {
 impl Scenario {
     pub fn generate(random: &mut Random) -> Scenario {
         let node_count = random.choose_item(&[3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 5, 6, 7, 9]);
+        let initial_node_count = node_count;
+        let node_count = (node_count + random.choose_item(&[0, 0, 1, 2, 3])).min(MAX_NODE_COUNT);
         let fault_probability = random.choose_item(&[0.2, 0.5, 1.0]);
         let mut faults: Vec<_> = FAULTS.iter().filter(|_| random.draw_bool(fault_probability)).collect();
         faults.push(&FAULTS[random.draw_index(FAULTS.len())]);
         Scenario {
             node_count,
+            initial_node_count,
             client_count: 2 + random.draw_index(3),
-            shards_per_node: if node_count == 3 { 1 + random.draw_index(2) } else { 1 },
+            shards_per_node: if initial_node_count == 3 { 1 + random.draw_index(2) } else { 1 },
             outcome_retention: Duration::from_secs(random.choose_item(&[8, 3_600])),
             engine_faults: EngineFaults {
                 would_block_probability: random.choose_item(&[0.0, 0.2, 0.9]),
@@ -77,20 +94,25 @@ impl Scenario {
             faults_start_time: random.choose_item(&[0, 1, 1, 1]) * 1_500 * MILLISECOND,
             faults_duration: random.draw_uniform(8 * SECOND..=20 * SECOND),
             fault_interval: random.draw_log_uniform(250 * MILLISECOND..=2 * SECOND),
+            reconfiguration_interval: random
+                .draw_bool(0.7)
+                .then(|| random.draw_log_uniform(50 * MILLISECOND..=2 * SECOND)),
+            cluster_settings: ClusterSettings {
+                node_repair_delay_s: Some(random.choose_item(&[1, 300])),
+                zone_repair_delay_s: Some(random.choose_item(&[1, 900])),
+                max_copies_per_node: Some(random.choose_item(&[2, 16])),
+                ..ClusterSettings::default()
+            },
             faults,
             wrong_clock_zone: random.draw_index(ZONE_COUNT),
             final_outage_zone: random.draw_bool(0.3).then(|| random.draw_index(ZONE_COUNT)),
         }
     }
 
-    /// Tunables differ between the starts of a node.
-    pub fn generate_settings(&self, node: usize, random: &mut Random) -> NodeSettings {
-        let describe_node = |node| NodeInfo {
-            id: get_node_id(node),
-            zone: format!("zone-{}", get_zone(node)),
-            address: format_address(node),
-        };
-        let nodes = (0..self.node_count).map(describe_node).collect();
+    /// Tunables differ between the starts of a node. After bootstrap, its configuration lists every machine.
+    pub fn generate_settings(&self, node: usize, is_bootstrapped: bool, random: &mut Random) -> NodeSettings {
+        let is_listed = |other: &usize| is_bootstrapped || *other < self.initial_node_count || *other == node;
+        let nodes = (0..self.node_count).filter(is_listed).map(describe_node).collect();
         let mut settings = NodeSettings::new(get_node_id(node), nodes, DATA_DIRECTORY.into());
         settings.worker_count = 1 + random.draw_index(2);
         settings.shards_per_node = self.shards_per_node;

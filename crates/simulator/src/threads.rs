@@ -8,7 +8,7 @@ use zonemeta_liveness::Heartbeat;
 use zonemeta_node::{
     ConnectionId, Effect, Input, JOIN_INTERVAL, Job, MAX_PEER_FRAME_BYTES, PeerFrame, get_worker_index,
 };
-use zonemeta_protocol::{NodeId, Now, Request, codec};
+use zonemeta_protocol::{NodeId, Now, Request, RequestBody, ShardRequest, codec};
 use zonemeta_storage::{StorageError, StorageResult};
 
 use crate::clients::Caller;
@@ -101,6 +101,11 @@ impl World {
     }
 
     fn send_message(&mut self, from: usize, to: NodeId, channel: Channel, message: Message) {
+        // A member takes addresses from its map.
+        if self.machines[from].get_member().is_some_and(|member| member.map.get_map().find_node(to).is_none())
+        {
+            return;
+        }
         let node = get_node_index(to);
         let link = Link { channel, from, to: node };
         let Some(time) = self.network.draw_delivery_time(link, self.get_time(), &mut self.random) else {
@@ -143,6 +148,9 @@ impl World {
             Message::Request { connection_index, request } => {
                 if let (true, Some(worker_count)) = (self.accept_request(connection_index), worker_count) {
                     let worker = get_worker_index(&request.body, worker_count);
+                    if let RequestBody::Shard(_, ShardRequest::Write(write)) = &request.body {
+                        self.workload.stripes.extend(write.position.split().map(|(slot, id, _)| (slot, id)));
+                    }
                     let connection = ConnectionId(connection_index as u64);
                     let received_at = self.read_node_time(node).monotonic;
                     tracing::trace!("node {} receives {request:?} on {connection:?}", get_node_id(node));

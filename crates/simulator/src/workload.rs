@@ -2,13 +2,14 @@
 
 mod object_model;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zonemeta_checker::{Event as HistoryEvent, RecordedCall};
 use zonemeta_client::{Options, RetryPolicy};
 use zonemeta_protocol::{
-    Condition, DeleteObject, Error, ListObjects, Location, MonotonicTime, ObjectContent, Operation, Output,
-    PutObject, RequestId, build_uuid,
+    BucketId, Condition, DeleteObject, Error, ListObjects, Location, MonotonicTime, ObjectContent, Operation,
+    Output, PutObject, RequestId, build_uuid,
 };
 
 pub use self::object_model::ModelWorkload;
@@ -37,6 +38,8 @@ pub struct Workload {
     pub clients: Vec<usize>,
     pub outstanding_count: usize,
     pub has_stable_bucket: bool,
+    /// The slot and bucket of each write that has reached a node.
+    pub stripes: BTreeSet<(u16, BucketId)>,
     /// If set, collects the results of operations.
     pub results: Option<Vec<(Operation, Result<Output, Error>)>>,
     /// The request IDs of writes whose outcome is unknown.

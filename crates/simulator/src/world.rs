@@ -11,6 +11,7 @@ use crate::faults::FaultEvent;
 use crate::invariants::Invariants;
 use crate::machine::Machine;
 use crate::network::Network;
+use crate::operator::Operator;
 use crate::random::Random;
 use crate::report::{Counters, RunReport};
 use crate::scenario::Scenario;
@@ -44,6 +45,7 @@ pub enum Event {
         event: ClientEvent,
     },
     SubmitOperations,
+    Reconfigure,
     Fault(FaultEvent),
     CheckInvariants,
 }
@@ -58,6 +60,7 @@ pub struct World {
     pub clients: Clients,
     pub workload: Workload,
     pub model: ModelWorkload,
+    pub operator: Operator,
     pub damage: Damage,
     pub invariants: Invariants,
     /// Every fault ends by this time, and so does the random workload.
@@ -87,6 +90,7 @@ impl World {
             clients: Clients::default(),
             workload: Workload::default(),
             model: ModelWorkload::generate(&mut random),
+            operator: Operator::new(&scenario),
             damage: Damage::default(),
             invariants: Invariants::default(),
             faults_end_time: scenario.faults_start_time + scenario.faults_duration,
@@ -142,6 +146,7 @@ impl World {
             }
             Event::Client { client, event } => self.handle_client_event(client, event),
             Event::SubmitOperations => self.submit_random_operations(),
+            Event::Reconfigure => self.submit_random_reconfiguration(),
             Event::Fault(event) => self.handle_fault_event(event),
             Event::CheckInvariants => return self.check_invariants_periodically(),
         }

@@ -11,7 +11,17 @@ fn check_seeds(seeds: Range<u64>) {
         assert_eq!(report.failure, None, "reproduce with zonemeta-simulator --seeds {seed} --trace");
         activity.add_counters(&report.activity);
     }
-    for name in ["succeeded", "outcome_unknown", "elections", "log_releases", "disks_replaced"] {
+    for name in [
+        "succeeded",
+        "outcome_unknown",
+        "elections",
+        "log_releases",
+        "disks_replaced",
+        "splits",
+        "moves",
+        "extra_copies",
+        "nodes_decommissioned",
+    ] {
         assert!(activity.0.get(name) > Some(&0), "the seeds never exercised {name}");
     }
 }

@@ -92,6 +92,36 @@ fn rule_3_leaves_joint_configuration_after_outgoing_voter_is_elected() {
 }
 
 #[test]
+fn rule_3_steps_down_when_elected_with_own_removal_in_log() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    let to = cluster.add_node(successor);
+    run_move_partly(&mut cluster, leader, [successor, to], 1);
+    let responses = cluster.network.hold_messages(SHARD, Kind::AppendResponse);
+    cluster.run_for(300 * MILLISECOND);
+    let requests = cluster.network.hold_packets(move |h| h.kind == Kind::PreVote && h.from != successor);
+    cluster[leader].power_off();
+    cluster.network.remove_rule(responses);
+    cluster.wait_until("the outgoing voter has applied its removal", |cluster| {
+        !cluster.find_replica(successor, SHARD).unwrap().voters.contains(&successor)
+    });
+    cluster.network.remove_rule(requests);
+    wait_for_move(&mut cluster, SHARD, successor, to);
+    assert_eq!(cluster.read_descriptor(SHARD).nodes, [leader, to, third]);
+}
+
+#[test]
+fn promote_extra_copy_without_second_snapshot() {
+    let (mut cluster, [leader, _, third]) = Cluster::start();
+    let extra = cluster.add_node(third);
+    cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(Some(extra)));
+    cluster.wait_until("the copy is current", |c| c.get_applied_index(extra) == c.get_applied_index(leader));
+    cluster.network.hold_messages(SHARD, Kind::SnapshotOffer);
+    start_move(&mut cluster, SHARD, third, extra);
+    wait_for_move(&mut cluster, SHARD, third, extra);
+    assert_eq!(cluster.read_descriptor(SHARD).extra_copy, None);
+}
+
+#[test]
 fn move_voter_from_dead_node_and_survive_next_failure() {
     let (mut cluster, [leader, successor, _]) = Cluster::start();
     cluster.put_values(SHARD, 10, 1);
@@ -202,7 +232,7 @@ fn keep_extra_copy_current_without_counting_it_and_drop_it() {
 }
 
 #[test]
-fn reject_move_to_other_zone_or_to_node_with_replica() {
+fn reject_move_to_other_zone_or_to_node_with_voter() {
     let (mut cluster, [first, second, _]) = Cluster::start();
     let added = cluster.add_node(first);
     let build_move = |from, to| ShardChange::StartMove(ReplicaMove { from, to });

@@ -203,8 +203,7 @@ impl<'a> Replicas<'a> {
     }
 
     pub fn can_hold(&self, shard: &Shard, target: usize) -> bool {
-        let node = &self.cluster.nodes[target];
-        node.is_available() && self.has_space(shard, target) && shard.descriptor.extra_copy != Some(node.id)
+        self.cluster.nodes[target].is_available() && self.has_space(shard, target)
     }
 
     /// Returns the decrease in the node's penalty when it gains (`sign` 1) or loses (-1) a replica.

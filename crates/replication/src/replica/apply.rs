@@ -91,6 +91,7 @@ impl Replica {
         if let Some(id) = removed_id.filter(|_| self.leadership.is_some()) {
             self.announce_removal(environment, id);
         }
+        self.step_down_if_removed(environment);
         self.update_followers(environment);
         self.persist_commit_index(environment);
         self.publish_header(environment)

@@ -253,6 +253,12 @@ impl Replica {
         self.update_role(environment);
     }
 
+    fn step_down(&mut self, environment: &mut Environment) {
+        let term = self.node.raft.term;
+        self.node.raft.become_follower(term, raft::INVALID_ID);
+        self.update_role(environment);
+    }
+
     /// Keeps `leadership` consistent with the state of raft-rs.
     fn update_role(&mut self, environment: &mut Environment) {
         let (shard_id, term) = (self.get_shard_id().0, self.node.raft.term);

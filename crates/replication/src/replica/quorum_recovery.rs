@@ -127,11 +127,9 @@ impl Replica {
     /// Applies the whole log, because a lost leader may have acknowledged any entry in it. Requires that no log
     /// write is unsynced.
     pub fn apply_whole_log(&mut self, environment: &mut Environment) -> StorageResult<()> {
-        let raft = &mut self.node.raft;
-        raft.become_follower(raft.term, raft::INVALID_ID);
-        let log = &mut raft.raft_log;
+        self.step_down(environment);
+        let log = &mut self.node.raft.raft_log;
         log.commit_to(log.last_index());
-        self.update_role(environment);
         self.advance(environment).map(drop)
     }
 

@@ -58,8 +58,8 @@ impl Replica {
         if descriptor.pending_move.is_some() {
             return Ok(None);
         }
-        if descriptor.has_replica_on(to) {
-            return Err(format!("to is {to}, which has a replica of shard {} already", descriptor.id));
+        if descriptor.nodes.contains(&to) {
+            return Err(format!("to is {to}, which has a voter of shard {} already", descriptor.id));
         }
         let [Some(from_zone), Some(to_zone)] =
             [from, to].map(|node_id| environment.map.find_node(node_id).map(|node| &node.zone))
@@ -69,7 +69,10 @@ impl Replica {
         if from_zone != to_zone {
             return Err(format!("to is {to}, in zone {to_zone:?}; expected a node in zone {from_zone:?}"));
         }
-        Ok(self.plan_descriptor(|descriptor| descriptor.pending_move = Some(ReplicaMove { from, to })))
+        Ok(self.plan_descriptor(|descriptor| {
+            descriptor.pending_move = Some(ReplicaMove { from, to });
+            descriptor.extra_copy.take_if(|&mut node_id| node_id == to);
+        }))
     }
 
     fn plan_cancellation(&self) -> Option<Command<'static>> {

@@ -4,6 +4,7 @@
 //! it in answer to any message from the removed one. An idle replica sends nothing, so it asks once its own
 //! membership or the node's copy of the map no longer lists it.
 
+use raft::StateRole;
 use zonemeta_protocol::{NodeId, ShardDescriptor};
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
@@ -56,13 +57,26 @@ impl Replica {
             .then_some(mapped)
     }
 
+    fn is_member(&self) -> bool {
+        self.header.membership.find_member(self.header.replica_id).is_some()
+    }
+
+    /// No leader proposes its own removal, but an outgoing voter can be elected with it in its log.
+    pub(super) fn step_down_if_removed(&mut self, environment: &mut Environment) {
+        if !self.is_member() && self.node.raft.state != StateRole::Follower {
+            self.step_down(environment);
+            self.check_membership(environment);
+        }
+    }
+
     /// Call periodically.
     pub fn check_membership(&self, environment: &mut Environment) {
-        let is_member = self.header.membership.find_member(self.header.replica_id).is_some();
-        let local = (!is_member).then_some(&self.header.descriptor);
-        let Some(descriptor) = self.find_excluding_descriptor(environment).or(local) else { return };
-        let local_id = environment.node_id;
-        for node_id in descriptor.nodes.clone().into_iter().filter(|&node_id| node_id != local_id) {
+        // A former leader that cannot campaign has no other way to make its followers ask for their release.
+        for member in self.header.membership.members.iter().filter(|_| !self.is_member()) {
+            self.send_body(environment, member.id, Body::Release { term: self.node.raft.term });
+        }
+        let Some(mapped) = self.find_excluding_descriptor(environment) else { return };
+        for node_id in mapped.nodes.clone() {
             self.send_body(environment, ReplicaId::address_any(node_id), Body::CheckMembership);
         }
     }

@@ -62,9 +62,7 @@ impl Replica {
         environment.transfer_pacer.reserve_time(now, FAILURE_BACKOFF);
         if transfer.is_ordered {
             // The order may still arrive, so this term can have no lease again.
-            let term = self.node.raft.term;
-            self.node.raft.become_follower(term, raft::INVALID_ID);
-            self.update_role(environment);
+            self.step_down(environment);
         }
     }
 
