@@ -87,7 +87,13 @@ impl World {
             && machine.get_member().is_some()
             && !machine.disk.has_damaged_block();
         if has_restarted || machine.conditions.is_switched_off {
-            for (_, status) in leases.iter().filter(|(_, status)| status.voters.len() == 3) {
+            // A leader can promote a learner until it notices the damage.
+            let node_id = get_node_id(damaged.node);
+            let is_settled = |ReplicaStatus { descriptor, voters, learners, .. }: &ReplicaStatus| {
+                let has_learner = descriptor.has_replica_on(node_id) && !descriptor.nodes.contains(&node_id);
+                voters.len() == 3 && !has_learner && !learners.contains(&node_id)
+            };
+            for (_, status) in leases.iter().filter(|(_, status)| is_settled(status)) {
                 let mut leaders = replicas.iter().filter(|replica| replica.is_serving);
                 if leaders
                     .any(|leader| leader.descriptor.id == status.shard_id && self.damage.is_intact(leader))
