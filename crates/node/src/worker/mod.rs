@@ -230,9 +230,14 @@ impl Worker {
         self.batching.handle_log_synced();
         self.release_children(number);
         for shard_id in std::mem::take(&mut self.unsynced_shards) {
-            self.update_shard(shard_id, |shard, environment, _| {
-                shard.replica.handle_log_synced(environment, number)
+            let is_unsynced = self.update_shard(shard_id, |shard, environment, _| {
+                shard.replica.handle_log_synced(environment, number);
+                shard.replica.has_unsynced_writes()
             });
+            // The next sync may be reported before the shard advances.
+            if is_unsynced == Some(true) {
+                self.unsynced_shards.insert(shard_id);
+            }
         }
     }
 

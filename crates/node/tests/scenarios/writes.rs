@@ -172,3 +172,21 @@ fn rule_10_judges_request_ids_by_median_clock_of_voters() {
         assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "got {result:?}");
     }
 }
+
+#[test]
+fn commit_without_another_log_write_when_two_syncs_end_in_one_round() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    cluster.put_value(SHARD, "key", 1);
+    cluster.run_for(10 * STEP);
+    cluster[leader].conditions.sync_latency = 5 * STEP;
+    let writes = [2, 3].map(|value| {
+        let write = cluster.submit_put(leader, SHARD, "key", value);
+        cluster.run_step();
+        write
+    });
+    cluster[leader].conditions.are_workers_paused = true;
+    cluster.run_for(20 * STEP);
+    cluster[leader].conditions.are_workers_paused = false;
+    cluster.run_step();
+    assert!(writes.iter().all(|&write| cluster.has_response(write)));
+}
