@@ -6,6 +6,7 @@ mod files;
 mod history;
 mod keys;
 mod listings;
+mod object_model;
 mod random_histories;
 mod reference_store;
 mod requests;

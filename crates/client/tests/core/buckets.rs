@@ -202,3 +202,16 @@ fn restart_listing_in_recreated_bucket() {
     }
     assert_eq!(harness.take_output(), Output::Page(Page::default()));
 }
+
+#[test]
+fn rule_11_sends_no_request_id_that_a_purged_bucket_may_have_executed() {
+    let request_id = build_request_id();
+    let purged = PurgedBuckets { max_version: 0, horizon_ms: get_uuid_time_ms(request_id.uuid) + 1 };
+    let mut harness =
+        Harness::new_warm(build_settings(), CatalogEntry { purged, ..build_entry(&[], Some(3)) });
+    harness.submit(build_put(Some(request_id.clone())));
+    assert_eq!(harness.take_error().code, ErrorCode::RequestExpired);
+    harness.submit(Operation::GetOutcome { request_id });
+    assert_eq!(harness.take_output(), Output::Outcome(Outcome::Expired));
+    harness.assert_idle();
+}

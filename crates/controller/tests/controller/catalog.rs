@@ -238,3 +238,28 @@ fn invalid_requests_are_rejected() {
     }
     assert_eq!(controller.fetch_page(ListChanges { after_version: 0 }), []);
 }
+
+#[test]
+fn rule_11_keeps_the_versions_and_the_horizon_of_a_purged_bucket() {
+    let mut controller = Controller::new(3);
+    controller.now.wall_ms = 1000;
+    let bucket_id = controller.create_bucket("photos", 1);
+    controller.run_deletion("photos", bucket_id, true);
+    controller.change_leader(3);
+    assert!(matches!(controller.run_ticks(4)[..], [Operation::PurgeBucket { .. }]));
+    controller.now.wall_ms = 5000;
+    let build_purge = |horizon_ms| PurgeBucket { name: "photos".to_owned(), bucket_id, horizon_ms };
+    assert!(controller.execute_request(build_purge(5001)).is_err());
+    assert_eq!(
+        controller.fetch_entry(build_purge(1000)).deleted.len(),
+        1,
+        "its creation can still be repeated"
+    );
+    let entry = controller.fetch_entry(build_purge(1001));
+    assert_eq!((entry.deleted.len(), entry.purged.horizon_ms), (0, 1001));
+    assert_eq!(controller.run_ticks(20), []);
+    assert_eq!(
+        controller.fetch_entry(build_create("photos", 2)).current.unwrap().version_base,
+        VERSION_COUNTER
+    );
+}

@@ -54,7 +54,7 @@ impl Controller {
     ) -> T {
         let mut context = MachineContext {
             now: self.now,
-            median_clock: MedianClock::default(),
+            median_clock: MedianClock { earliest_ms: self.now.wall_ms, latest_ms: self.now.wall_ms },
             is_disk_full: false,
             engine: &self.engine,
             effects: &mut self.effects,

@@ -132,7 +132,7 @@ impl Outbox {
         let is_mutation = arrival.request.is_mutation();
         let response_bytes = match &arrival.request {
             ShardRequest::Scan(scan) => scan.max_entries.min(1000) as usize * SCAN_ENTRY_BYTES,
-            ShardRequest::Get { .. } => self.record_bytes,
+            ShardRequest::Get { .. } | ShardRequest::Query { .. } => self.record_bytes,
             _ => 0,
         };
         let charge = Charge { flow, amount: arrival.size_bytes + response_bytes + REQUEST_OVERHEAD_BYTES };

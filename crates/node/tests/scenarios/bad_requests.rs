@@ -4,11 +4,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use zonemeta_protocol::limits::{MAX_INTEGER, MAX_KEY_BYTES, MAX_REQUEST_BYTES, MAX_STRIPE_COUNT};
-use zonemeta_protocol::{
-    BucketId, BucketLayout, BucketState, Condition, ControlRequest, Location, Mutation, ObjectContent,
-    Position, PositionRange, ScanRequest, ShardId, ShardRequest, Uuid, WriteRequest, build_uuid, codec,
-    encode_key,
-};
+use zonemeta_protocol::*;
 
 use crate::harness::*;
 
@@ -79,6 +75,42 @@ impl Generator {
         }
     }
 
+    fn draw_mutation(&mut self) -> Mutation {
+        let (content, upload_id, version) = (self.draw_content(), self.draw_integer(), self.draw_integer());
+        let ObjectContent { size, checksum, locations, metadata } = content.clone();
+        let (part_number, revision) = (self.choose_value(&[0, 1, 1, 10_000, u32::MAX]), self.draw_integer());
+        match self.random.random_range(0..12) {
+            0 => Mutation::Delete,
+            1 => Mutation::DeleteVersion { version },
+            2 => Mutation::Relocate(Relocation { version: Some(version), if_revision: revision, locations }),
+            3 => {
+                let record = Record { version, revision, modified_at: Timestamp(size), content };
+                Mutation::Import(Box::new(ImportedVersion { record, is_delete_marker: self.random.random() }))
+            }
+            4 => Mutation::CreateUpload { metadata },
+            5 => Mutation::PutPart {
+                upload_id,
+                part: Box::new(Part { part_number, size, checksum, locations }),
+            },
+            6 => {
+                let parts = vec![PartReference { part_number, checksum: checksum.clone() }];
+                Mutation::CompleteUpload(Box::new(UploadCompletion { upload_id, parts, checksum }))
+            }
+            7 => Mutation::AbortUpload { upload_id },
+            _ => Mutation::Put(content),
+        }
+    }
+
+    fn draw_query(&mut self) -> KeyQuery {
+        let (integer, locations) = (self.draw_integer(), self.draw_content().locations);
+        let (start_after_part_number, max_parts) = (integer as u32, self.choose_value(&[0, 1, u32::MAX]));
+        self.choose_value(&[
+            KeyQuery::Version(integer),
+            KeyQuery::Parts { upload_id: integer, start_after_part_number, max_parts },
+            KeyQuery::FilterGarbage { locations, min_age_ms: Some(integer) },
+        ])
+    }
+
     fn draw_object_request(&mut self) -> ShardRequest {
         let bucket_id = self.draw_bucket_id();
         let (position, uuid, integer) =
@@ -91,16 +123,24 @@ impl Generator {
                 state: self.choose_value(&[BucketState::Fenced, BucketState::Open, BucketState::Deleted]),
             },
             1 => ShardRequest::StartVerification,
-            2..20 => ShardRequest::Get { position },
+            2..10 => ShardRequest::Get { position },
+            10..17 => ShardRequest::Query { position, query: self.draw_query() },
+            17..20 => ShardRequest::AcknowledgeGarbage { position, uuid },
             20..40 => ShardRequest::GetOutcome { position, uuid },
             40..100 => ShardRequest::Scan(ScanRequest {
                 range: PositionRange { start: position, end: self.draw_position(bucket_id) },
                 prefix_length: self.choose_value(&[0, 1, 2, u16::MAX]),
                 delimiter: self.draw_text(),
                 max_entries: self.choose_value(&[0, 1, u32::MAX]),
-                kind: Default::default(),
+                kind: self.choose_value(&[
+                    ScanKind::Objects,
+                    ScanKind::Versions { include_content: true },
+                    ScanKind::Uploads,
+                    ScanKind::Garbage { min_age_ms: Some(integer) },
+                    ScanKind::Remnants,
+                ]),
             }),
-            kind => ShardRequest::Write(WriteRequest {
+            _ => ShardRequest::Write(WriteRequest {
                 position,
                 uuid,
                 condition: self.choose_value(&[
@@ -108,22 +148,25 @@ impl Generator {
                     Condition::IfAbsent,
                     Condition::IfVersion(integer),
                 ]),
-                mutation: if kind < 120 { Mutation::Delete } else { Mutation::Put(self.draw_content()) },
+                mutation: self.draw_mutation(),
                 version_base: self.draw_integer(),
-                is_versioned: false,
+                is_versioned: self.random.random(),
             }),
         }
     }
 
     fn draw_control_request(&mut self) -> ShardRequest {
         let (name, bucket_id, attempt) = (self.draw_text(), self.draw_bucket_id(), self.draw_integer());
-        ShardRequest::Control(match self.random.random_range(0..8) {
+        ShardRequest::Control(match self.random.random_range(0..9) {
             0 => ControlRequest::GetBucket { name },
             1 => ControlRequest::CreateBucket {
                 name,
                 stripe_count: self.draw_stripe_count(),
                 creation_token: attempt,
-                options: Default::default(),
+                options: BucketOptions {
+                    versioning: self.random.random(),
+                    version_floor: self.draw_integer(),
+                },
             },
             2 => ControlRequest::ListBuckets { start_after: name },
             3 => ControlRequest::ListChanges { after_version: attempt },
@@ -136,6 +179,7 @@ impl Generator {
                 max_version_counter: self.draw_integer(),
             },
             6 => ControlRequest::FinishDeletion { name, bucket_id, attempt },
+            7 => ControlRequest::PurgeBucket { name, bucket_id, horizon_ms: attempt },
             _ => ControlRequest::GetMap,
         })
     }

@@ -36,6 +36,9 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
         version_base: 0,
         is_versioned: false,
     };
+    let record = Record { version: 1, revision: 1, ..Record::default() };
+    let mutation = Mutation::Import(Box::new(ImportedVersion { record, is_delete_marker: false }));
+    let import = WriteRequest { mutation, ..write.clone() };
     let scan = ScanRequest {
         range,
         prefix_length: 0,
@@ -55,6 +58,16 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
         (Role::ReadOnly, to_controller(ControlRequest::ListChanges { after_version: 0 })),
         (Role::ReadOnly, to_controller(ControlRequest::GetMap)),
         (Role::ReadWrite, to_shard(ShardRequest::Write(write))),
+        (Role::Administrator, to_shard(ShardRequest::Write(import))),
+        (
+            Role::ReadOnly,
+            to_shard(ShardRequest::Query { position: position.clone(), query: KeyQuery::Version(1) }),
+        ),
+        (Role::ReadWrite, to_shard(ShardRequest::AcknowledgeGarbage { position: position.clone(), uuid })),
+        (
+            Role::Administrator,
+            to_controller(ControlRequest::PurgeBucket { name: name(), bucket_id, horizon_ms: 0 }),
+        ),
         (Role::ReadWrite, to_shard(ShardRequest::GetOutcome { position, uuid })),
         (
             Role::Administrator,
@@ -109,7 +122,7 @@ async fn enforce_roles_on_the_native_protocol() {
     }
     assert_eq!(
         cluster.fetch_metric(0, r#"zonemeta_rejections_total{reason="permission_denied"}"#).await,
-        8 + 6
+        11 + 8
     );
 }
 
@@ -119,7 +132,18 @@ async fn enforce_roles_on_http() {
     let object = r#"{"bucket":"photos","key":"k"}"#;
     let put = r#"{"bucket":"photos","key":"k","size":1,"checksum":"00","locations":[]}"#;
     let outcome = format!(r#"{{"request_id":"{}"}}"#, generate_request_id(BUCKET, "k"));
+    let import = r#"{"bucket":"photos","key":"i","version":1,"modified_at":"2027-01-01T00:00:00Z","size":1,
+        "checksum":"00","locations":[]}"#;
+    let batch = format!(r#"{{"requests":[{object}]}}"#);
     let operations = [
+        (Role::ReadOnly, "get_bucket", r#"{"bucket":"photos"}"#, 200),
+        (Role::ReadOnly, "list_versions", r#"{"bucket":"photos"}"#, 200),
+        (Role::ReadOnly, "list_garbage", r#"{"bucket":"photos"}"#, 200),
+        (Role::ReadOnly, "batch_get_objects", &batch, 200),
+        (Role::ReadWrite, "batch_delete_objects", &batch, 200),
+        (Role::ReadWrite, "create_upload", object, 200),
+        (Role::ReadWrite, "acknowledge_garbage", r#"{"bucket":"photos","garbage_ids":[]}"#, 200),
+        (Role::Administrator, "import_object", import, 200),
         (Role::ReadOnly, "list_buckets", "{}", 200),
         (Role::ReadOnly, "get_status", "{}", 200),
         (Role::ReadOnly, "list_objects", r#"{"bucket":"photos"}"#, 200),
