@@ -6,7 +6,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::BucketId;
 
 pub const SLOT_COUNT: u32 = 1 << 16;
-const STRIPE_PREFIX_BYTES: usize = 6;
+/// The slot and the bucket ID.
+pub const STRIPE_PREFIX_BYTES: usize = 6;
 
 /// A point in the order of `(slot, bucket_id, key)`, encoded so that bytewise comparison gives that order.
 ///

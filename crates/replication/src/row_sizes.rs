@@ -1,6 +1,6 @@
 //! Estimates the stored size of a range of positions, and finds the position that divides it.
 
-use zonemeta_protocol::{Position, PositionRange};
+use zonemeta_protocol::{Position, PositionRange, STRIPE_PREFIX_BYTES};
 use zonemeta_storage::Engine;
 
 use crate::row_keys::iter_position_spans;
@@ -39,6 +39,10 @@ pub fn find_size_median(engine: &dyn Engine, range: &PositionRange) -> Option<Po
             }
         }
         prefix.push(byte);
+        // No key continues with either byte.
+        if matches!(byte, 0 | u8::MAX) && prefix.len() > STRIPE_PREFIX_BYTES {
+            break;
+        }
         let is_stripe_start = best.as_ref().is_some_and(Position::is_stripe_start);
         if best_percent >= if is_stripe_start { STRIPE_BOUNDARY_PERCENT } else { BALANCED_PERCENT } {
             break;

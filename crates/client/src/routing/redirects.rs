@@ -7,6 +7,9 @@ use zonemeta_protocol::{Error, NodeId, ShardDescriptor};
 use super::routes::RouteKey;
 use super::{CallRequest, RequestCopy, Router};
 
+/// With backoff, these attempts take about two seconds, in which a new shard reaches the maps of the nodes.
+const UNKNOWN_SHARD_ATTEMPT_COUNT: u32 = 8;
+
 impl Router {
     pub(super) fn handle_redirect(&mut self, copy: RequestCopy, leader: Option<NodeId>) {
         let leader_peer = leader.and_then(|node_id| self.routes.find_node_peer(node_id));
@@ -56,6 +59,7 @@ impl Router {
                 _ => return self.handle_redirect(copy, None),
             };
             // The node's map may only be stale.
+            call.options.max_attempts = call.options.max_attempts.min(UNKNOWN_SHARD_ATTEMPT_COUNT);
             self.routes.draw_any_node(&mut self.environment);
             return self.fail_attempt(copy.call, error, false, Duration::ZERO);
         }

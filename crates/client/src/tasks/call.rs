@@ -11,11 +11,11 @@ pub(crate) struct CallTask {
 }
 
 impl CallTask {
-    pub fn new(shard_id: ShardId, request: Box<ShardRequest>) -> CallTask {
+    pub fn new(shard_id: ShardId, request: ShardRequest) -> CallTask {
         // The shard may have split since the caller chose it.
         let request = match request.get_position() {
-            Some(_) => CallRequest::Positioned(*request),
-            None => CallRequest::Shard(shard_id, *request),
+            Some(_) => CallRequest::Positioned(request),
+            None => CallRequest::Shard(shard_id, request),
         };
         CallTask { request: Some(Box::new(request)) }
     }

@@ -137,7 +137,7 @@ impl Task {
             }
             Operation::ListBuckets => Task::Catalog(CatalogTask::ListBuckets(Vec::new())),
             Operation::CallNode { node_id, body } => Task::Call(CallTask::new_node_call(node_id, *body)),
-            Operation::CallShard { shard_id, request } => Task::Call(CallTask::new(shard_id, request)),
+            Operation::CallShard { shard_id, request } => Task::Call(CallTask::new(shard_id, *request)),
             Operation::LocateKey { bucket, key } => Task::Locate(LocateTask::new(bucket, key)),
             Operation::DeleteBucket { bucket } => Task::Deletion(DeletionTask::new(bucket, None)),
             Operation::ResumeBucketDeletion { bucket, bucket_id } => {
