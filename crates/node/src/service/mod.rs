@@ -9,10 +9,10 @@ use rustc_hash::FxHashMap;
 use zonemeta_controller::ControlMachine;
 use zonemeta_objects::{ObjectMachine, ObjectSettings};
 use zonemeta_protocol::{
-    Flow, MonotonicTime, Reconfiguration, Rejection, Reply, ShardChange, ShardId, ShardRequest,
+    Flow, MonotonicTime, Now, Reconfiguration, Rejection, Reply, ShardChange, ShardId, ShardRequest,
 };
 use zonemeta_replication::{
-    Environment, MachineContext, MachineEffects, ReadOutput, Replica, StateMachine, Ticket,
+    Environment, MachineContext, MachineEffects, MedianClock, ReadOutput, Replica, StateMachine, Ticket,
 };
 use zonemeta_storage::StorageResult;
 
@@ -47,6 +47,9 @@ pub(crate) struct Service {
     replica_requests: Vec<(u64, Ticket, BuildReply)>,
     split_requests: VecDeque<SplitRequest>,
     proposed_split: Option<ProposedSplit>,
+    /// The median clock, and whether a voter's disk is full. A round's requests share one time, and one lookup
+    /// of these in the liveness view.
+    voter_summary: Option<(Now, MedianClock, bool)>,
 }
 
 impl Service {
@@ -79,6 +82,7 @@ impl Service {
             replica_requests: Vec::new(),
             split_requests: VecDeque::new(),
             proposed_split: None,
+            voter_summary: None,
         })
     }
 
@@ -175,10 +179,14 @@ impl Service {
         outbox: &mut Outbox,
         call: impl FnOnce(&mut dyn StateMachine, &mut MachineContext<'_>) -> T,
     ) -> T {
+        self.voter_summary.take_if(|(time, ..)| *time != environment.now);
+        let &mut (now, median_clock, is_disk_full) = self.voter_summary.get_or_insert_with(|| {
+            (environment.now, replica.get_median_clock(environment), replica.is_disk_full(environment))
+        });
         let mut context = MachineContext {
-            now: environment.now,
-            median_clock: replica.get_median_clock(environment),
-            is_disk_full: replica.is_disk_full(environment),
+            now,
+            median_clock,
+            is_disk_full,
             engine: &environment.engine,
             effects: &mut self.machine_effects,
         };
