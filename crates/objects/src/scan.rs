@@ -1,4 +1,7 @@
-//! Starts scans and queries on the read pool. A scan of a stripe is bounded (safety rule 12).
+//! Starts scans and queries on the read pool, except short scans of cached objects, which run on the worker. A
+//! scan of a stripe is bounded (safety rule 12).
+
+use std::io;
 
 use bytes::Bytes;
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
@@ -6,7 +9,7 @@ use zonemeta_protocol::{
     KeyQuery, ListEntry, ObjectSummary, Position, Reply, ScanKind, ScanRequest, ScanResponse, decode_key,
 };
 use zonemeta_replication::{MachineContext, Ticket};
-use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageError, StorageResult};
+use zonemeta_storage::{Engine, RowReader, RowVisitor, ScanEnd, ScanStep, StorageError, StorageResult};
 
 use crate::garbage::find_excluded_bytes;
 use crate::machine::{ObjectMachine, ReadResult, start_read, start_snapshot_read};
@@ -20,6 +23,24 @@ const MAX_SCANNED_BYTES: usize = 1 << 20;
 const MAX_SEEK_COUNT: usize = 256;
 /// The family, slot and bucket ID.
 const ROW_KEY_PREFIX_BYTES: usize = 7;
+/// Bounds the time for which one scan keeps the worker from other requests. A delimiter adds a seek per entry,
+/// so a scan with one never runs on the worker.
+const MAX_INLINE_ENTRY_COUNT: u32 = 128;
+
+/// Fails instead of waiting for the disk.
+struct CachedReader<'a>(&'a dyn Engine);
+
+impl RowReader for CachedReader<'_> {
+    fn get(&self, _key: &[u8]) -> StorageResult<Option<Bytes>> {
+        Err(io::Error::from(io::ErrorKind::WouldBlock).into())
+    }
+
+    fn scan(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<ScanEnd> {
+        self.0
+            .scan_cached(start, end, visitor)?
+            .ok_or_else(|| io::Error::from(io::ErrorKind::WouldBlock).into())
+    }
+}
 
 impl ObjectMachine {
     pub(crate) fn start_scan(&mut self, context: &mut MachineContext<'_>, ticket: Ticket, scan: ScanRequest) {
@@ -27,6 +48,13 @@ impl ObjectMachine {
         let build_result = move |response| ReadResult::Reply(ticket, Reply::Scan(response));
         match scan.kind {
             ScanKind::Objects => {
+                // An error other than a cache miss recurs on the read pool, which reports it.
+                if scan.max_entries <= MAX_INLINE_ENTRY_COUNT
+                    && scan.delimiter.is_empty()
+                    && let Ok(response) = scan_objects(&CachedReader(&**context.engine), &scan, &shard_end)
+                {
+                    return context.effects.responses.push((ticket, Ok(Reply::Scan(response))));
+                }
                 start_read(context, move |reader| scan_objects(reader, &scan, &shard_end).map(build_result));
             }
             ScanKind::Uploads => {
