@@ -6,12 +6,13 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
-use zonemeta_protocol::{Error, ErrorCode, Hello, MonotonicTime, Request, Response};
+use zonemeta_protocol::{Error, ErrorCode, Hello, MonotonicTime, Request, RequestBody, Response};
 use zonemeta_transport::{
     DialOptions, FrameReader, FrameSender, FrameWriter, SendError, TransportError, create_frame_queue, dial,
 };
 
 use crate::request_pacing::RequestPacer;
+use crate::routing::PING_REQUEST_ID;
 use crate::{ClientTls, ConnectionId, Disconnect};
 
 type EventSender = mpsc::Sender<(ConnectionId, ConnectionEvent)>;
@@ -64,6 +65,12 @@ impl ConnectionHandle {
         let interval_ms = self.pacer.record_request(now, request, is_concurrent);
         if std::mem::replace(&mut self.write_interval_ms, interval_ms) != interval_ms {
             self.sender.set_write_interval(Duration::from_millis(interval_ms.into()));
+            let body = RequestBody::SetWriteInterval { interval_ms };
+            self.sender.send_message(&Request {
+                id: PING_REQUEST_ID,
+                timeout_ms: request.timeout_ms,
+                body,
+            })?;
         }
         self.sender.send_message(request)
     }

@@ -54,6 +54,10 @@ pub enum RequestBody {
     GetReplicas {
         worker_index: u32,
     },
+    /// Returns `Pong`. The client spaces its writes by this interval, and lets the node space its own too.
+    SetWriteInterval {
+        interval_ms: u8,
+    },
     /// Returns `Inspection`.
     InspectReplica {
         shard_id: ShardId,

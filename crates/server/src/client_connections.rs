@@ -4,10 +4,13 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, RwLock};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zonemeta_node::{ConnectionId, Gate, Input, find_shard_worker, get_worker_index};
-use zonemeta_protocol::{ControlResponse, Rejection, Reply, Request, RequestHeader, Response, codec};
+use zonemeta_protocol::{
+    ControlResponse, Rejection, Reply, Request, RequestBody, RequestHeader, Response, codec,
+};
 use zonemeta_transport::{
     Connection, FrameReader, FrameSender, Role, SendError, TransportError, create_frame_queue,
     read_monotonic_clock,
@@ -82,6 +85,8 @@ struct ClientSession<'a> {
     id: u64,
     role: Role,
     sender: FrameSender,
+    /// From the latest [`RequestBody::SetWriteInterval`].
+    client_interval: Duration,
     /// Requests that are about to enter each worker's inbox.
     batches: Vec<VecDeque<Input>>,
     /// By worker index.
@@ -118,7 +123,16 @@ impl<'a> ClientSession<'a> {
         senders.insert(id, sender.clone());
         host.get_metrics().client_connections.inc();
         let batches = host.inboxes.iter().map(|_| VecDeque::new()).collect();
-        Some(ClientSession { host, id, role, sender, batches, gates: Vec::new(), refused_ids: Vec::new() })
+        Some(ClientSession {
+            host,
+            client_interval: Duration::ZERO,
+            id,
+            role,
+            sender,
+            batches,
+            gates: Vec::new(),
+            refused_ids: Vec::new(),
+        })
     }
 
     async fn read_requests(&mut self, mut reader: FrameReader) -> Result<Infallible, TransportError> {
@@ -126,9 +140,8 @@ impl<'a> ClientSession<'a> {
         loop {
             reader.wait_for_frame().await?;
             self.sender.wait_for_capacity().await.map_err(|_| TransportError::Closed)?;
-            let batch_request_count = self.decode_requests(&mut reader)?;
-            request_count += batch_request_count;
-            self.sender.set_write_interval(get_response_interval(batch_request_count));
+            request_count += self.decode_requests(&mut reader)?;
+            self.sender.set_write_interval(get_response_interval(self.client_interval));
             self.submit_batches();
             if request_count >= MAX_BATCH_REQUEST_COUNT {
                 request_count = 0;
@@ -170,6 +183,9 @@ impl<'a> ClientSession<'a> {
             if let Err(error) = self.role.authorize_request(&request.body) {
                 self.reject_request(request.id, Rejection::PermissionDenied(error.message));
                 continue;
+            }
+            if let RequestBody::SetWriteInterval { interval_ms } = request.body {
+                self.client_interval = Duration::from_millis(interval_ms.into());
             }
             let worker_index = get_worker_index(&request.body, self.batches.len());
             self.batches[worker_index].push_back(Input::Request {

@@ -29,11 +29,14 @@ pub(crate) fn set_response_interval(interval: Duration) {
     RESPONSE_INTERVAL.set(interval);
 }
 
-/// Returns the interval between the writes of a connection on the calling thread whose latest read held
-/// `request_count` requests. Without a backlog, a client that sends one request at a time never waits.
-pub(crate) fn get_response_interval(request_count: usize) -> Duration {
-    let load_interval = if request_count > 1 { RESPONSE_INTERVAL.get() } else { Duration::ZERO };
-    load_interval.max(get_pause().unwrap_or_default())
+/// Returns the interval between the writes of a connection on the calling thread, whose client spaces its own
+/// by `client_interval`. Without a backlog, a client that does not space its writes never waits.
+pub(crate) fn get_response_interval(client_interval: Duration) -> Duration {
+    let interval = match client_interval {
+        Duration::ZERO => Duration::ZERO,
+        _ => client_interval.max(RESPONSE_INTERVAL.get()).min(MAX_PAUSE),
+    };
+    interval.max(get_pause().unwrap_or_default())
 }
 
 /// Returns the pause of the connections on the calling thread.

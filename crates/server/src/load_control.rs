@@ -20,7 +20,8 @@ const HIGH_LOAD: f64 = 0.8;
 /// The time constant of the load's moving average.
 const SMOOTHING_TIME: Duration = Duration::from_millis(400);
 const MAX_CYCLE_INTERVAL: Duration = Duration::from_millis(5);
-const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(5);
+/// Sending a packet costs several times more than receiving one.
 const MAX_RESPONSE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The intervals of one level.

@@ -11,7 +11,7 @@ use crate::{ConnectionId, CoreSettings, Disconnect, Effect};
 /// The minimum time between dials of a node that has not answered on its latest connection.
 const REDIAL_INTERVAL: Duration = Duration::from_millis(25);
 /// No copy of a call has this request ID.
-const PING_REQUEST_ID: u64 = 0;
+pub(crate) const PING_REQUEST_ID: u64 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct PeerIndex(u32);

@@ -22,6 +22,7 @@ pub fn get_worker_index(body: &RequestBody, worker_count: usize) -> usize {
         RequestBody::RecoverReplica(order) => find_shard_worker(order.shard_id, worker_count),
         RequestBody::GetReplicas { worker_index } => *worker_index as usize % worker_count,
         RequestBody::Ping
+        | RequestBody::SetWriteInterval { .. }
         | RequestBody::ExchangeRegistry(_)
         | RequestBody::GetMap { .. }
         | RequestBody::GetCachedBucket { .. } => 0,
@@ -67,7 +68,7 @@ impl Worker {
             RequestBody::RecoverReplica(order) => self.recover_replica(&order)?,
             RequestBody::ExchangeRegistry(registry) => self.exchange_registry(registry),
             RequestBody::InspectReplica { shard_id } => Ok(self.inspect_replica(shard_id)),
-            RequestBody::Ping => Ok(Reply::Pong),
+            RequestBody::Ping | RequestBody::SetWriteInterval { .. } => Ok(Reply::Pong),
             RequestBody::GetMap { start, max_shard_count } => {
                 Ok(Reply::Map(Arc::new(build_map_page(&self.environment.map, &start, max_shard_count))))
             }
