@@ -137,13 +137,13 @@ impl Joiner {
     }
 
     fn bootstrap_cluster(&mut self) -> StorageResult<()> {
-        let NodeSettings { initial_nodes, shards_per_node, .. } = &self.settings;
-        let map = zonemeta_placement::plan_initial_map(
-            ClusterId(self.rng.random()),
-            initial_nodes,
-            *shards_per_node,
-        )
-        .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error.message))?;
+        let NodeSettings { initial_nodes, shards_per_node, initial_map, .. } = &self.settings;
+        let cluster_id = ClusterId(self.rng.random());
+        let map = match initial_map {
+            Some(map) => ClusterMap { cluster_id, ..ClusterMap::clone(map) },
+            None => zonemeta_placement::plan_initial_map(cluster_id, initial_nodes, *shards_per_node)
+                .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error.message))?,
+        };
         self.join_cluster(Arc::new(Genesis { map: map.clone(), disk_ids: self.consents.clone() }), &map)
     }
 

@@ -1,9 +1,10 @@
 //! The settings of a node.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
-use zonemeta_protocol::{NodeId, NodeInfo};
+use zonemeta_protocol::{ClusterMap, NodeId, NodeInfo};
 use zonemeta_replication::ReplicationSettings;
 use zonemeta_storage::LogOptions;
 
@@ -16,6 +17,8 @@ pub struct NodeSettings {
     pub worker_count: usize,
     /// Used only at bootstrap.
     pub shards_per_node: usize,
+    /// Replaces the map that bootstrap would plan, so that a simulation can start from any placement.
+    pub initial_map: Option<Arc<ClusterMap>>,
     pub outcome_retention: Duration,
     pub garbage_grace_period: Duration,
     /// Log bytes between two checkpoints. It bounds the replay at a restart, whatever one shard does.
@@ -42,6 +45,7 @@ impl NodeSettings {
             data_directory,
             worker_count: 1,
             shards_per_node: 16,
+            initial_map: None,
             outcome_retention: Duration::from_secs(3600),
             garbage_grace_period: Duration::from_secs(3600),
             checkpoint_bytes: 48 << 20,

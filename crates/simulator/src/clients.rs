@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 
 use zonemeta_client::{ClientCore, ConnectionId, CoreSettings, Disconnect, Effect, OperationId, Options};
 use zonemeta_node::Input;
-use zonemeta_protocol::{Now, Operation, Request, Response};
+use zonemeta_protocol::{Error, Now, Operation, Output, Request, Response};
 
 use crate::network::{Channel, Link};
 use crate::scenario::{format_address, parse_address};
 use crate::threads::Message;
-use crate::time::{Clock, MILLISECOND, Wakeups};
+use crate::time::{Clock, MILLISECOND, Nanos, Wakeups};
 use crate::workload::Submission;
 use crate::world::{Event, World};
 
@@ -29,6 +29,10 @@ pub enum Caller {
     Operator,
     /// Ignores the result.
     Reconfiguration,
+    /// The result goes to `Clients::probe_results`.
+    Probe,
+    /// The result is dropped.
+    Traffic,
 }
 
 /// A connection, open or closed. Nodes know it by its index.
@@ -55,6 +59,8 @@ pub struct Clients {
     /// `None` once the client's process has stopped.
     clients: Vec<Option<Client>>,
     connections: Vec<Connection>,
+    /// With their finish times.
+    pub probe_results: Vec<(Nanos, Result<Output, Error>)>,
 }
 
 impl Clients {
@@ -158,6 +164,8 @@ impl World {
                     Caller::Application(submission) => self.record_result(*submission, result),
                     Caller::Operator => self.operator.handle_result(result),
                     Caller::Reconfiguration => {}
+                    Caller::Probe => self.clients.probe_results.push((self.queue.get_time(), result)),
+                    Caller::Traffic => {}
                     Caller::Worker(worker) => {
                         self.send_to_worker(node, worker, Input::OperationResult(result))
                     }

@@ -5,6 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use zonemeta_engine::EngineOptions;
 use zonemeta_storage::memory::{EngineFaults, MemoryFileSystem};
 use zonemeta_storage::{Engine, FileSystem, LogOptions, SharedLog, StorageResult};
 
@@ -28,12 +29,12 @@ impl VirtualDisk {
         &mut self,
         path: &Path,
         faults: EngineFaults,
-        seed: u64,
+        options: EngineOptions,
     ) -> StorageResult<Arc<dyn Engine>> {
         self.engines.retain(|other_path, _| other_path == path);
         let create_condition = || Arc::new(Mutex::new(EngineCondition { faults, has_damaged_block: false }));
         let condition = self.engines.entry(path.into()).or_insert_with(create_condition);
-        Ok(Arc::new(open_engine(&self.fs, path, condition.clone(), seed)?))
+        Ok(Arc::new(open_engine(&self.fs, path, condition.clone(), options)?))
     }
 
     /// Returns the disk as a power loss would leave it now.

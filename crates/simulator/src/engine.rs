@@ -41,10 +41,10 @@ pub fn open_engine(
     fs: &MemoryFileSystem,
     path: &Path,
     condition: SharedCondition,
-    seed: u64,
+    options: EngineOptions,
 ) -> StorageResult<FaultyReader<TieredEngine>> {
-    let reader =
-        Arc::new(TieredEngine::open(Arc::new(fs.clone()), path, EngineOptions::create_miniature(seed))?);
+    let seed = options.hash_seed;
+    let reader = Arc::new(TieredEngine::open(Arc::new(fs.clone()), path, options)?);
     let result = reader.scan_fully(&[], &[u8::MAX], &mut |_, _| ScanStep::Continue);
     lock_mutex(&condition).has_damaged_block = match result {
         Err(StorageError::Corruption(_)) => true,

@@ -9,6 +9,7 @@ mod engine;
 mod faults;
 mod health;
 mod invariants;
+mod large_cluster;
 mod machine;
 mod network;
 mod operator;
@@ -26,6 +27,9 @@ mod world;
 
 use std::panic::{self, AssertUnwindSafe};
 
+pub use large_cluster::{
+    FailoverReport, LargeClusterEvent, LargeClusterOptions, LoadBalance, run_large_cluster,
+};
 pub use report::{Counters, RunReport};
 
 /// Runs one seed. Each step is logged through `tracing`.

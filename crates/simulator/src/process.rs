@@ -75,7 +75,11 @@ impl World {
         let disk = RefCell::new(&mut self.machines[node].disk);
         let open_engine = |path: &Path| -> StorageResult<Arc<dyn Engine>> {
             let seed = engine_seed.replace(engine_seed.get().wrapping_add(1));
-            disk.borrow_mut().open_engine(path, self.scenario.engine_faults, seed)
+            disk.borrow_mut().open_engine(
+                path,
+                self.scenario.engine_faults,
+                self.scenario.build_engine_options(seed),
+            )
         };
         open_node(&settings, fs, &open_engine, node_seed)
     }

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use rand::distr::Distribution;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -19,6 +20,10 @@ impl Random {
 
     pub fn draw_bool(&mut self, probability: f64) -> bool {
         probability > 0.0 && self.0.random_bool(probability)
+    }
+
+    pub fn draw_sample(&mut self, distribution: impl Distribution<f64>) -> f64 {
+        self.0.sample(distribution)
     }
 
     pub fn draw_index(&mut self, count: usize) -> usize {

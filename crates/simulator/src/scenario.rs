@@ -1,10 +1,12 @@
 //! The parameters that each seed draws. Tunables are tiny, so that checkpoints, log truncation and snapshots
 //! are frequent.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use zonemeta_engine::EngineOptions;
 use zonemeta_node::NodeSettings;
-use zonemeta_protocol::{ClusterSettings, NodeInfo};
+use zonemeta_protocol::{ClusterMap, ClusterSettings, NodeInfo};
 use zonemeta_storage::memory::EngineFaults;
 
 use crate::disk::DATA_DIRECTORY;
@@ -24,6 +26,9 @@ pub struct Scenario {
     pub initial_node_count: usize,
     pub client_count: usize,
     pub shards_per_node: usize,
+    /// Whether nodes keep the default settings instead of tiny ones.
+    pub has_default_tunables: bool,
+    pub initial_map: Option<Arc<ClusterMap>>,
     pub outcome_retention: Duration,
     pub engine_faults: EngineFaults,
     pub network_latency: Nanos,
@@ -79,6 +84,8 @@ impl Scenario {
             initial_node_count,
             client_count: 2 + random.draw_index(3),
             shards_per_node: if initial_node_count == 3 { 1 + random.draw_index(2) } else { 1 },
+            has_default_tunables: false,
+            initial_map: None,
             outcome_retention: Duration::from_secs(random.choose_item(&[8, 3_600])),
             engine_faults: EngineFaults {
                 would_block_probability: random.choose_item(&[0.0, 0.2, 0.9]),
@@ -109,13 +116,27 @@ impl Scenario {
         }
     }
 
+    pub fn build_engine_options(&self, hash_seed: u64) -> EngineOptions {
+        if !self.has_default_tunables {
+            return EngineOptions::create_miniature(hash_seed);
+        }
+        // A thousand engines must fit in memory.
+        EngineOptions { cache_bytes: 1 << 20, buffer_bytes: 2 << 20, hash_seed, ..EngineOptions::default() }
+    }
+
     /// Tunables differ between the starts of a node. After bootstrap, its configuration lists every machine.
     pub fn generate_settings(&self, node: usize, is_bootstrapped: bool, random: &mut Random) -> NodeSettings {
         let is_listed = |other: &usize| is_bootstrapped || *other < self.initial_node_count || *other == node;
         let nodes = (0..self.node_count).filter(is_listed).map(describe_node).collect();
         let mut settings = NodeSettings::new(get_node_id(node), nodes, DATA_DIRECTORY.into());
-        settings.worker_count = 1 + random.draw_index(2);
         settings.shards_per_node = self.shards_per_node;
+        settings.initial_map = self.initial_map.clone();
+        if self.has_default_tunables {
+            // Segments are preallocated, which takes memory here.
+            settings.log.segment_bytes = 256 << 10;
+            return settings;
+        }
+        settings.worker_count = 1 + random.draw_index(2);
         settings.outcome_retention = self.outcome_retention;
         settings.checkpoint_bytes = random.draw_log_uniform(16 << 10..=1 << 20);
         settings.retained_log_bytes = random.choose_item(&[0, 2 << 10, 16 << 10, 1 << 20]);

@@ -83,6 +83,10 @@ impl World {
     pub fn new(seed: u64) -> World {
         let mut random = Random::new(seed);
         let scenario = Scenario::generate(&mut random);
+        World::from_scenario(scenario, random)
+    }
+
+    pub fn from_scenario(scenario: Scenario, mut random: Random) -> World {
         World {
             queue: EventQueue::new(),
             network: Network::new(scenario.node_count + scenario.client_count, scenario.network_latency),
@@ -135,7 +139,7 @@ impl World {
         Ok(true)
     }
 
-    fn handle_event(&mut self, event: Event) -> CheckResult {
+    pub fn handle_event(&mut self, event: Event) -> CheckResult {
         match event {
             Event::StartProcess { node } => return self.start_process(node),
             Event::Message { node, message } => self.receive_message(node, message),

@@ -18,8 +18,6 @@ const TOLERATED_RANGE: (f64, f64) = (-0.25, 0.10);
 const TARGET_RANGE: (f64, f64) = (-0.10, 0.02);
 /// Widens the tolerated range of an idle cluster, so that a pause in traffic does not undo its placement.
 const IDLE_TOLERANCE: f64 = 0.3;
-/// Leader work is kept even by itself too, so that the balance does not depend on the exact cost of a write.
-const LEADER_WORK_WEIGHT: f64 = 0.8;
 /// A takeover count 40% above the mean is as bad as work 10% above it.
 const TAKEOVER_WEIGHT: f64 = 0.25;
 /// With fewer takeovers per node, a single shard would exceed the tolerance.
@@ -32,7 +30,8 @@ pub struct LeaderLoads<'a> {
     cluster: &'a Cluster<'a>,
     metrics: Vec<Metrics>,
     replica_work: Vec<f64>,
-    /// By node and metric. Work has two criteria: with and without the node's work as a replica.
+    /// By node and metric. Work has two criteria: with and without the node's work as a replica. The
+    /// second keeps the balance from depending on the exact cost of a write.
     criteria: Vec<[[Criterion; 2]; METRIC_COUNT]>,
 }
 
@@ -122,7 +121,7 @@ impl<'a> LeaderLoads<'a> {
                     (fraction * total, fraction * (total + sum_survivors(replica_work)));
                 let even_replica_work = replica_work[node.zone] * node.cores / cores[node.zone];
                 self.criteria[index][metric] = if metric <= CURRENT_WORK {
-                    let leader_scale = divide_or_zero(LEADER_WORK_WEIGHT, share);
+                    let leader_scale = divide_or_zero(1.0, share);
                     [
                         Criterion {
                             even_value: work_share - self.replica_work[index],

@@ -1,0 +1,202 @@
+//! Measures failover in a cluster of hundreds of nodes. The controller first balances skewed traffic, and
+//! zones then lose power in turn, with the controller reachable or not.
+
+mod failover;
+mod precompute;
+mod traffic;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use zonemeta_client::Options;
+use zonemeta_placement::plan_initial_map;
+use zonemeta_protocol::*;
+use zonemeta_storage::memory::EngineFaults;
+
+pub use failover::{FailoverReport, LoadBalance};
+
+use crate::clients::Caller;
+use crate::random::Random;
+use crate::scenario::{Scenario, describe_node};
+use crate::threads::Message;
+use crate::time::{MILLISECOND, Nanos, SECOND};
+use crate::world::{CheckResult, Event, World};
+use traffic::Traffic;
+
+const CLIENT_COUNT: usize = 4;
+const SHARDS_PER_NODE: usize = 16;
+const TRAFFIC_INTERVAL: Nanos = 10 * MILLISECOND;
+const MAP_UPDATE_INTERVAL: Nanos = 20 * SECOND;
+/// For the bootstrap, for a request during setup, and for the return of a zone.
+const STEP_TIMEOUT: Nanos = 60 * SECOND;
+
+#[derive(Clone, Debug)]
+pub struct LargeClusterOptions {
+    pub node_count: usize,
+    pub seed: u64,
+    /// The mean operations per second of an initial shard.
+    pub shard_rate: u32,
+    /// How long the controller balances before the first zone loss.
+    pub balancing_time: Duration,
+    /// Bootstraps from the map that the planner reaches with exact loads, which saves most of that time.
+    pub is_precomputed: bool,
+    /// In order: the zone to lose, and whether the controller is reachable meanwhile.
+    pub failovers: Vec<(usize, bool)>,
+}
+
+/// What a run reports as it proceeds.
+#[derive(Clone, Debug)]
+pub enum LargeClusterEvent {
+    Balancing { elapsed: Duration, shard_count: usize, balance: LoadBalance },
+    Failover(FailoverReport),
+}
+
+struct LargeCluster {
+    world: World,
+    /// Merged from the replicas' own descriptors by `find_leaders`.
+    map: ClusterMap,
+    traffic: Traffic,
+    key_rates: Vec<(Position, f64)>,
+    is_controller_reachable: bool,
+}
+
+/// Returns an error if a step times out or a node fails.
+pub fn run_large_cluster(
+    options: LargeClusterOptions,
+    report: &mut dyn FnMut(LargeClusterEvent),
+) -> CheckResult {
+    let mut cluster = LargeCluster::start_nodes(&options)?;
+    cluster.start_traffic()?;
+    for elapsed_s in 0..=options.balancing_time.as_secs() {
+        if elapsed_s % 5 == 0 {
+            let leaders = cluster.find_leaders();
+            let balance = cluster.measure_balance(&leaders, None);
+            let (elapsed, shard_count) = (Duration::from_secs(elapsed_s), cluster.map.shards.len());
+            report(LargeClusterEvent::Balancing { elapsed, shard_count, balance });
+        }
+        cluster.run_for(SECOND)?;
+    }
+    let mut lost_zone = None;
+    for (zone, is_controller_reachable) in options.failovers {
+        if let Some(zone) = lost_zone.replace(zone) {
+            cluster.restore_zone(zone)?;
+        }
+        report(LargeClusterEvent::Failover(cluster.measure_failover(zone, is_controller_reachable)?));
+    }
+    Ok(())
+}
+
+impl LargeCluster {
+    fn start_nodes(options: &LargeClusterOptions) -> Result<LargeCluster, String> {
+        let mut random = Random::new(options.seed);
+        let nodes: Vec<_> = (0..options.node_count).map(describe_node).collect();
+        let mut map =
+            plan_initial_map(ClusterId(0), &nodes, SHARDS_PER_NODE).map_err(|error| error.message)?;
+        let traffic = Traffic::generate(&map, options.shard_rate, &mut random);
+        let key_rates = traffic.list_key_rates();
+        if options.is_precomputed {
+            map = precompute::balance_map(map, &key_rates)?;
+        }
+        let scenario = Scenario {
+            initial_node_count: options.node_count,
+            initial_map: options.is_precomputed.then(|| Arc::new(map.clone())),
+            node_count: options.node_count,
+            client_count: CLIENT_COUNT,
+            shards_per_node: SHARDS_PER_NODE,
+            has_default_tunables: true,
+            engine_faults: EngineFaults::default(),
+            network_latency: 2 * MILLISECOND,
+            sync_latency: 4 * MILLISECOND,
+            faults_start_time: 0,
+            faults_duration: 0,
+            ..Scenario::generate(&mut random)
+        };
+        let mut world = World::from_scenario(scenario, random);
+        for node in 0..options.node_count {
+            world
+                .queue
+                .schedule_at(world.random.draw_uniform(0..=200 * MILLISECOND), Event::StartProcess { node });
+        }
+        let hosts = options.node_count..world.network.get_host_count();
+        world.workload.clients = hosts.map(|host| world.add_client(host)).collect();
+        let mut cluster = LargeCluster { world, map, traffic, key_rates, is_controller_reachable: true };
+        cluster.wait_for_preferred_leaders()?;
+        Ok(cluster)
+    }
+
+    /// Runs the world's events, with this module's traffic in place of the random workload.
+    fn run_for(&mut self, duration: Nanos) -> CheckResult {
+        self.world.queue.schedule_after(duration, Event::CheckInvariants);
+        loop {
+            match self.world.queue.pop_event().expect("the end of the interval is scheduled") {
+                Event::CheckInvariants => return Ok(()),
+                Event::SubmitOperations => {
+                    self.submit_traffic(TRAFFIC_INTERVAL);
+                    self.world.queue.schedule_after(TRAFFIC_INTERVAL, Event::SubmitOperations);
+                }
+                Event::Message { node, message: Message::Request { connection_index, mut request } } => {
+                    let is_for_controller =
+                        matches!(request.body, RequestBody::Shard(ShardId::CONTROLLER, _));
+                    if self.is_controller_reachable || !is_for_controller {
+                        self.adjust_report(&mut request);
+                        self.world.receive_message(node, Message::Request { connection_index, request });
+                    }
+                }
+                event => self.world.handle_event(event)?,
+            }
+        }
+    }
+
+    /// Makes the two concessions to running every node on one thread.
+    fn adjust_report(&self, request: &mut Request) {
+        let RequestBody::Shard(_, ShardRequest::Control(ControlRequest::Placement(request))) =
+            &mut request.body
+        else {
+            return;
+        };
+        let PlacementRequest::Report(report) = &mut **request else { return };
+        // Each simulated operation stands for many, so that the controller sees a real node's rates.
+        for load in report.shards.iter_mut().filter_map(|(_, load)| load.as_mut()) {
+            load.read_rate *= self.traffic.report_factor;
+            load.write_rate *= self.traffic.report_factor;
+        }
+        // Each delta makes a node copy its map, so a node gets deltas in only one second of each interval.
+        if let Some(node) = &mut report.node
+            && (self.world.get_time() + u64::from(report.node_id.0) * SECOND) % MAP_UPDATE_INTERVAL >= SECOND
+        {
+            node.map_version = u64::MAX;
+        }
+    }
+
+    fn submit_operation(&mut self, operation: Operation, timeout: Nanos, caller: Caller) {
+        let client = self.world.random.choose_item(&self.world.workload.clients);
+        self.world.submit_operation(
+            client,
+            operation,
+            Options::with_timeout(Duration::from_nanos(timeout)),
+            caller,
+        );
+    }
+
+    fn start_operations(&mut self, operations: impl IntoIterator<Item = Operation>) {
+        operations
+            .into_iter()
+            .for_each(|operation| self.submit_operation(operation, STEP_TIMEOUT, Caller::Probe));
+    }
+
+    /// Waits for `count` operations from `start_operations`, and returns each one's finish time and output.
+    fn finish_operations(&mut self, count: usize) -> Result<Vec<(Nanos, Output)>, String> {
+        while self.world.clients.probe_results.len() < count {
+            self.run_for(TRAFFIC_INTERVAL)?;
+        }
+        let results = std::mem::take(&mut self.world.clients.probe_results).into_iter();
+        let outputs: Result<_, Error> = results.map(|(time, result)| Ok((time, result?))).collect();
+        outputs.map_err(|error| format!("an operation failed: {error}"))
+    }
+
+    fn run_operations(&mut self, operations: Vec<Operation>) -> Result<Vec<(Nanos, Output)>, String> {
+        let count = operations.len();
+        self.start_operations(operations);
+        self.finish_operations(count)
+    }
+}
