@@ -225,3 +225,18 @@ fn lower_the_budget_until_reads_are_fast() {
     let summary = model.run_seconds(20);
     assert!((5.0..9.0).contains(&summary.compaction_rate), "{summary:?}");
 }
+
+#[test]
+fn react_to_stalls_that_are_shorter_than_an_outdated_baseline() {
+    let mut model = Model { sync_delay: Duration::from_millis(200), ..Model::new(32, &[]) };
+    model.run_seconds(20);
+    let (mut scheduler, mut now) = (model.scheduler, model.now);
+    let initial_rate = scheduler.get_bytes_per_second();
+    // A throttle lets syncs pass until the period's allowance is used, and then holds one until the next.
+    for latency_ms in [[1; 40].as_slice(), &[60]].concat().repeat(5) {
+        now = now + Duration::from_millis(latency_ms);
+        scheduler.record_log_sync(now, Duration::from_millis(latency_ms), 4096);
+        _ = scheduler.request_write(now, WriteClass::Compaction, CHUNK_BYTES);
+    }
+    assert!(scheduler.get_bytes_per_second() < initial_rate * 3 / 4);
+}

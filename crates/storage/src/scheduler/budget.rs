@@ -41,11 +41,14 @@ const MAX_PAUSE_DURATION: Duration = Duration::from_millis(1500);
 const MIN_INTERVALS_BETWEEN_PAUSES: u32 = 30;
 /// A baseline above [`LATENCY_MARGIN`] could hide a saturated disk, so a pause measures it again this often.
 const BASELINE_CHECK_INTERVAL_COUNT: u32 = 100;
+/// One sync that is this many times faster than the baseline disproves it.
+const STALE_BASELINE_FACTOR: u32 = 16;
 
 /// What happened in one control interval.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Interval {
     pub max_latency: Option<Duration>,
+    pub min_sync_latency: Option<Duration>,
     pub background_bytes: u64,
     /// Whether background work waited for the budget.
     pub is_limited: bool,
@@ -123,6 +126,10 @@ impl BudgetController {
             return;
         }
         self.advance_counters();
+        // A baseline that was measured while the log saturated the disk would hide stalls long afterwards.
+        if interval.min_sync_latency.is_some_and(|latency| latency * STALE_BASELINE_FACTOR < self.baseline) {
+            self.baseline = self.baseline.min(LATENCY_MARGIN);
+        }
         if interval.is_pacing_writes
             && interval.max_latency.is_none_or(|latency| latency <= PACED_SYNC_LATENCY)
         {

@@ -75,6 +75,7 @@ impl IoScheduler {
     pub fn record_log_sync(&mut self, now: MonotonicTime, latency: Duration, size_bytes: u64) {
         self.flush_debt.record_log_write(now, size_bytes);
         self.interval_log_bytes += size_bytes;
+        self.interval.min_sync_latency = self.interval.min_sync_latency.into_iter().chain([latency]).min();
         self.record_latency(now, latency);
     }
 
