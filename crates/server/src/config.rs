@@ -23,6 +23,8 @@ pub struct NodeConfig {
     pub worker_count: Option<usize>,
     /// Used only when the cluster bootstraps.
     pub shards_per_node: Option<usize>,
+    /// Applies if it is below the physical memory and the cgroup's limit.
+    pub memory_mib: Option<usize>,
     pub cache_mib: Option<usize>,
     /// Puts are refused when less disk space is free.
     pub min_free_mib: Option<u64>,
@@ -73,6 +75,7 @@ impl NodeConfig {
             http_address,
             worker_count: None,
             shards_per_node: None,
+            memory_mib: None,
             cache_mib: None,
             min_free_mib: None,
             outcome_retention_s: None,
@@ -106,6 +109,7 @@ impl NodeConfig {
         split_address("http_address", &self.http_address)?;
         validate_option("worker_count", self.worker_count, 1, 256)?;
         validate_option("shards_per_node", self.shards_per_node, 1, 1024)?;
+        validate_option("memory_mib", self.memory_mib, 128, 1 << 26)?;
         validate_option("cache_mib", self.cache_mib, 8, 1 << 24)?;
         validate_option("min_free_mib", self.min_free_mib, 0, 1 << 30)?;
         validate_option("outcome_retention_s", self.outcome_retention_s, 1, 366 * 86_400)?;

@@ -12,8 +12,12 @@ use zonemeta_storage::{FileSystem, OsFileSystem};
 
 use crate::NodeConfig;
 
-/// Shares of the memory limit. At worst five write buffers and twice the retained log exist at once, which leaves
-/// 3/16 for indexes, queues and the page cache.
+/// Code, threads, queues and the allocator's free memory.
+const RESERVED_MEMORY_BYTES: usize = 64 << 20;
+/// Below this limit the node uses no huge pages, whose unused parts add up to 100 MiB.
+const MIN_HUGE_PAGE_MEMORY_BYTES: usize = 1 << 30;
+/// Shares of the remaining memory. At worst five write buffers and twice the retained log exist at once, which
+/// leaves 3/16 for the page cache.
 const CACHE_MEMORY_DIVISOR: usize = 4;
 const BUFFER_MEMORY_DIVISOR: usize = 16;
 const RETAINED_LOG_MEMORY_DIVISOR: usize = 8;
@@ -32,7 +36,7 @@ pub(crate) fn build_node_settings(config: &NodeConfig) -> NodeSettings {
         config.garbage_grace_period_s.map_or(settings.garbage_grace_period, Duration::from_secs);
     settings.outcome_retention =
         config.outcome_retention_s.map_or(settings.outcome_retention, Duration::from_secs);
-    limit_memory(&mut settings, read_memory_limit() as usize);
+    limit_memory(&mut settings, compute_usable_memory(config));
     settings
 }
 
@@ -48,7 +52,7 @@ pub(crate) fn build_engine_options(
     settings: &NodeSettings,
     hash_seed: u64,
 ) -> EngineOptions {
-    let default_cache_bytes = || read_memory_limit() as usize / CACHE_MEMORY_DIVISOR;
+    let default_cache_bytes = || compute_usable_memory(config) / CACHE_MEMORY_DIVISOR;
     EngineOptions {
         cache_bytes: config.cache_mib.map_or_else(default_cache_bytes, |cache_mib| cache_mib << 20),
         buffer_bytes: settings.checkpoint_bytes as usize * 3 / 2,
@@ -57,12 +61,29 @@ pub(crate) fn build_engine_options(
     }
 }
 
-/// Returns the physical memory or the lowest cgroup limit, in bytes.
-fn read_memory_limit() -> u64 {
+/// Affects the whole process.
+pub(crate) fn configure_huge_pages(config: &NodeConfig) {
+    if read_memory_limit(config) < MIN_HUGE_PAGE_MEMORY_BYTES
+        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
+    {
+        tracing::warn!("cannot disable transparent huge pages: {error}");
+    }
+}
+
+/// Returns the bytes that caches, write buffers and retained entries share.
+fn compute_usable_memory(config: &NodeConfig) -> usize {
+    let limit_bytes = read_memory_limit(config);
+    limit_bytes.saturating_sub(RESERVED_MEMORY_BYTES).max(limit_bytes / 2)
+}
+
+/// Returns the lowest of `memory_mib`, the physical memory and the cgroup limits, in bytes.
+fn read_memory_limit(config: &NodeConfig) -> usize {
     let system = rustix::system::sysinfo();
     let physical_bytes = system.totalram as u64 * u64::from(system.mem_unit);
     let memberships = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    read_cgroup_limit(Path::new("/sys/fs/cgroup"), &memberships).unwrap_or(u64::MAX).min(physical_bytes)
+    let cgroup_bytes = read_cgroup_limit(Path::new("/sys/fs/cgroup"), &memberships).unwrap_or(u64::MAX);
+    let configured_bytes = config.memory_mib.map_or(usize::MAX, |memory_mib| memory_mib << 20);
+    configured_bytes.min(cgroup_bytes.min(physical_bytes) as usize)
 }
 
 /// `memberships` has lines of `hierarchy:controllers:path`. The controllers are empty for cgroup v2.
@@ -117,6 +138,20 @@ pub(crate) fn lock_data_directory(path: &Path) -> anyhow::Result<File> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn fit_the_largest_use_of_each_share_in_memory_mib() {
+        for memory_mib in [128, 256, 4096] {
+            let config =
+                NodeConfig::new(zonemeta_protocol::NodeId(1), "data".into(), String::new(), Vec::new());
+            let config = NodeConfig { memory_mib: Some(memory_mib), ..config };
+            let settings = build_node_settings(&config);
+            let options = build_engine_options(&config, &settings, 0);
+            let total_bytes =
+                options.cache_bytes + 5 * options.buffer_bytes + 2 * settings.retained_log_bytes;
+            assert!(total_bytes + RESERVED_MEMORY_BYTES < memory_mib << 20, "memory_mib={memory_mib}");
+        }
+    }
 
     #[test]
     fn read_the_lowest_limit_among_a_cgroup_and_its_ancestors() {

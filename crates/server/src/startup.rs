@@ -23,7 +23,8 @@ use crate::member::{NodeSockets, run_member};
 use crate::metrics::Metrics;
 use crate::process::{exit_with_error, install_handlers};
 use crate::resources::{
-    build_engine_options, build_node_settings, lock_data_directory, raise_descriptor_limit,
+    build_engine_options, build_node_settings, configure_huge_pages, lock_data_directory,
+    raise_descriptor_limit,
 };
 
 /// Runs a node in this process, and returns only if the configuration, the data directory's lock or a socket
@@ -46,6 +47,7 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     };
 
     tracing::info!(node_id = %config.id, %listen_address, %http_address, has_tls, "starting");
+    configure_huge_pages(&config);
     let environment = Arc::new(Environment {
         config,
         tls,

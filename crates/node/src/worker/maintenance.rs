@@ -155,7 +155,7 @@ impl Worker {
         if size_bytes <= max_bytes {
             return;
         }
-        let is_forced = size_bytes > max_bytes.saturating_mul(2).max(64 << 20);
+        let is_forced = size_bytes > max_bytes.saturating_mul(2).max(16 << 20);
         let mut replicas: Vec<_> = self.shards.values_mut().map(|shard| &mut shard.replica).collect();
         replicas.sort_by_key(|replica| replica.get_log_size_bytes());
         while let Some(replica) = replicas.pop().filter(|_| size_bytes > max_bytes) {
