@@ -101,7 +101,7 @@ pub(crate) enum JobResult {
     Read { shard_id: ShardId, service_id: u64, output: ReadOutput, permit: Option<ReadPermit> },
     Replica { shard_id: ShardId, replica_id: ReplicaId, output: JobOutput },
     CheckpointFlushed,
-    SnapshotsFlushed { started_at: MonotonicTime, replicas: Vec<(ShardId, ReplicaId)> },
+    SnapshotsFlushed { replicas: Vec<(ShardId, ReplicaId)> },
     RecoveryFlushed(Vec<ChildReplica>),
     DiskSpace(DiskSpace),
     Done,

@@ -89,6 +89,8 @@ pub struct Environment {
 
     pub(crate) rng: SmallRng,
     pub(crate) transfer_pacer: Pacer,
+    /// Until then, leadership moves only to leave a slow disk or a stopping node.
+    pub(crate) congested_until: MonotonicTime,
     /// Each snapshot being sent holds a clone, so the reference count limits their number.
     pub(crate) snapshot_permit: Arc<()>,
 }
@@ -126,6 +128,7 @@ impl Environment {
             transfer_count: 0,
             rng: SmallRng::seed_from_u64(seed),
             transfer_pacer: Pacer::default(),
+            congested_until: MonotonicTime::default(),
             snapshot_permit: Arc::new(()),
         }
     }

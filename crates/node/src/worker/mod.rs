@@ -86,8 +86,7 @@ pub struct Worker {
     control: ControlLink,
     discovery: Discovery,
     maintenance: Maintenance,
-    /// When received snapshots may next be flushed, or `None` while they are.
-    snapshot_flush_at: Option<MonotonicTime>,
+    is_flushing_snapshots: bool,
 }
 
 impl Worker {
@@ -124,7 +123,7 @@ impl Worker {
             frame_sent_at: BTreeMap::new(),
             catalog: CatalogCache::default(),
             control: ControlLink::default(),
-            snapshot_flush_at: Some(MonotonicTime::default()),
+            is_flushing_snapshots: false,
         };
         worker.update_all_shards(|_, _| ());
         worker
@@ -260,9 +259,7 @@ impl Worker {
                 });
             }
             JobResult::CheckpointFlushed => self.log.record_flush(),
-            JobResult::SnapshotsFlushed { started_at, replicas } => {
-                self.handle_snapshots_flushed(started_at, replicas)
-            }
+            JobResult::SnapshotsFlushed { replicas } => self.handle_snapshots_flushed(replicas),
             JobResult::DiskSpace(space) => self.handle_disk_space(space),
             JobResult::RecoveryFlushed(replicas) => {
                 replicas.into_iter().for_each(|child| self.forward_child(child))

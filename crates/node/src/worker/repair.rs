@@ -1,18 +1,12 @@
 //! A worker's part in repair: its exchange with the I/O scheduler, and the flushes that end snapshots.
 
-use std::time::Duration;
-
-use zonemeta_protocol::{MonotonicTime, ShardId};
+use zonemeta_protocol::ShardId;
 use zonemeta_replication::ReplicaId;
 use zonemeta_storage::{RepairUsage, StorageResult};
 
 use super::Worker;
 use crate::effect::JobResult;
 use crate::{Effect, Job};
-
-/// After a flush for snapshots, the next waits twice as long as it took, up to this. Snapshots that end meanwhile
-/// share a flush, because one each would add files faster than the engine compacts them.
-const MAX_SNAPSHOT_FLUSH_DELAY: Duration = Duration::from_secs(1);
 
 impl Worker {
     pub fn get_write_pressure(&self) -> f64 {
@@ -27,6 +21,7 @@ impl Worker {
     pub(super) fn update_write_pressure(&mut self) -> StorageResult<()> {
         let log_pressure = self.log.compute_replay_pressure().max(self.maintenance.flush_pressure);
         self.environment.write_pressure = self.environment.engine.get_write_pressure()?.max(log_pressure);
+        self.environment.update_congestion();
         Ok(())
     }
 
@@ -48,27 +43,21 @@ impl Worker {
             share.min(self.environment.settings.repair_bytes_per_second);
     }
 
+    /// Snapshots that end during a flush share the next one.
     pub(super) fn flush_snapshots(&mut self) {
-        let now = self.environment.now.monotonic;
         if self.environment.flush_requests.is_empty()
-            || self.snapshot_flush_at.take_if(|time| *time <= now).is_none()
+            || std::mem::replace(&mut self.is_flushing_snapshots, true)
         {
             return;
         }
         let replicas = std::mem::take(&mut self.environment.flush_requests);
-        let job = Job::new(false, move |engine| {
-            engine.flush().map(|()| JobResult::SnapshotsFlushed { started_at: now, replicas })
-        });
+        let job =
+            Job::new(false, move |engine| engine.flush().map(|()| JobResult::SnapshotsFlushed { replicas }));
         self.outbox.effects.push(Effect::Run(job));
     }
 
-    pub(super) fn handle_snapshots_flushed(
-        &mut self,
-        started_at: MonotonicTime,
-        replicas: Vec<(ShardId, ReplicaId)>,
-    ) {
-        let now = self.environment.now.monotonic;
-        self.snapshot_flush_at = Some(now + ((now - started_at) * 2).min(MAX_SNAPSHOT_FLUSH_DELAY));
+    pub(super) fn handle_snapshots_flushed(&mut self, replicas: Vec<(ShardId, ReplicaId)>) {
+        self.is_flushing_snapshots = false;
         for (shard_id, replica_id) in replicas {
             self.update_shard(shard_id, |shard, environment, _| {
                 if shard.replica.get_replica_id() == replica_id {

@@ -135,3 +135,17 @@ fn reject_no_write_when_every_sync_becomes_slow() {
     }
     writes.into_iter().for_each(|write| cluster.wait_for_commit(write));
 }
+
+#[test]
+fn return_no_leader_while_syncs_are_congested() {
+    let (mut cluster, [returning, successor, _]) = Cluster::start();
+    cluster[returning].power_off();
+    cluster.wait_for_failover(SHARD, returning);
+    // Too fast to count as a slow disk.
+    NODE_IDS.into_iter().for_each(|node_id| cluster[node_id].conditions.sync_latency = 120 * MILLISECOND);
+    cluster[returning].power_on();
+    cluster.write_for(50 * MILLISECOND, 8 * SECOND);
+    assert_eq!(cluster.find_leader(SHARD), Some(successor));
+    NODE_IDS.into_iter().for_each(|node_id| cluster[node_id].conditions.sync_latency = STEP);
+    cluster.wait_until("the leader returns", |cluster| cluster.find_leader(SHARD) == Some(returning));
+}

@@ -13,6 +13,19 @@ const MAX_FLOW_CONTROL_PRESSURE: f64 = 0.75;
 /// A saturated disk can delay a small batch until the next period of its throttle, which inflates the base.
 const THROTTLE_PERIOD: Duration = Duration::from_millis(100);
 
+/// A transfer pauses a shard's writes for three syncs in sequence. Above this latency, attempts would time out.
+const CONGESTED_SYNC_LATENCY: Duration = Duration::from_millis(100);
+const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(2);
+
+impl Environment {
+    /// Call at each tick. Every replica writes every entry, so moving leaders does not relieve a saturated disk.
+    pub fn update_congestion(&mut self) {
+        if self.view.disk.sync_latency > CONGESTED_SYNC_LATENCY {
+            self.congested_until = self.now.monotonic + CONGESTION_HOLD_TIME;
+        }
+    }
+}
+
 impl Replica {
     /// Returns the pressure by which this shard's writes are paced. Two thirds of a node's entries come from other
     /// leaders, so its own admission cannot relieve it. A follower that has fallen behind no longer counts.

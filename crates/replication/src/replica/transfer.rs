@@ -85,7 +85,8 @@ impl Replica {
         let peer = environment.view.find_live_peer(target.get_node_id());
         let is_stable = peer.is_some_and(|peer| {
             now - peer.granted_since >= environment.settings.leader_return_delay
-                && (!peer.disk.is_repairing || environment.view.disk.is_slow)
+                && ((!peer.disk.is_repairing && now >= environment.congested_until)
+                    || environment.view.disk.is_slow)
         });
         is_bound
             && (is_stable || self.must_transfer(environment))
