@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use zonemeta_protocol::{ClusterMap, NodeId, ReplicaInspection, ReplicaStatus, ShardDescriptor, ShardId};
 
+use crate::ranges::{check_bounds, check_disjoint_ranges};
 use crate::scenario::{ZONE_COUNT, get_zone};
 use crate::time::{MILLISECOND, Nanos};
 use crate::world::{CheckResult, Event, World, get_node_index};
@@ -76,6 +77,7 @@ impl World {
             self.record_descriptor(&replica.descriptor)?;
         }
         let replicas = self.list_replicas();
+        check_disjoint_ranges(&replicas)?;
         let mut leases: Vec<_> =
             replicas.values().flatten().filter(|(_, status)| status.is_serving).collect();
         leases.sort_by_key(|(_, status)| std::cmp::Reverse(status.term));
@@ -111,6 +113,7 @@ impl World {
         let shard_count = map.shards.len();
         let previous = map.find_current_descriptor(descriptor).cloned();
         map.merge_descriptor(descriptor.clone());
+        check_bounds(map, descriptor)?;
         self.activity.add_count("splits", (map.shards.len() - shard_count) as u64);
         if let Some(previous) =
             previous.filter(|previous| (1..descriptor.generation).contains(&previous.generation))

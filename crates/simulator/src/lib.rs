@@ -17,6 +17,7 @@ mod partitions;
 mod phases;
 mod process;
 mod random;
+mod ranges;
 mod reconfiguration;
 mod report;
 mod scenario;

@@ -32,6 +32,7 @@ impl World {
         let result = self
             .run_zone_outage()
             .and_then(|()| self.wait_for_recovery())
+            .and_then(|()| self.check_orphaned_rows())
             .and_then(|()| self.run_final_operations())
             .and_then(|()| self.check_model_buckets());
         // A wrong answer is reported in preference to the unavailability that may follow from it. The
