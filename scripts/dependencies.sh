@@ -58,7 +58,7 @@ install_build_dependencies() {
 }
 
 # The fault tests create network namespaces, firewall rules and ext4 file systems. Other tests call the
-# HTTP API with curl.
+# HTTP API with curl, and load the dashboard in Chromium.
 install_test_dependencies() {
     export PATH="$PATH:/usr/sbin:/sbin"
     local packages=()
@@ -67,5 +67,6 @@ install_test_dependencies() {
     has_command mkfs.ext4 || packages+=(e2fsprogs)
     has_command setpriv || packages+=(util-linux)
     has_command curl || packages+=(curl)
+    has_command chromium || packages+=(chromium)
     install_packages "${packages[@]}"
 }

@@ -61,7 +61,7 @@ pub async fn run_bucket_command(session: &Session, command: BucketCommand) -> Re
 }
 
 fn format_buckets(buckets: &[BucketSummary]) -> String {
-    let rows = buckets.iter().map(|BucketSummary { name, stripe_count, versioning, created_at }| {
+    let rows = buckets.iter().map(|BucketSummary { name, stripe_count, versioning, created_at, .. }| {
         [name.clone(), stripe_count.to_string(), created_at.to_string(), versioning.to_string()]
     });
     format_table_with_header(["NAME", "STRIPES", "CREATED", "VERSIONING"], rows)

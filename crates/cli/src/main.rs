@@ -1,5 +1,6 @@
 //! The `zonemeta` binary: a node, a local cluster and the command-line client.
 
+mod backup;
 mod buckets;
 mod configure;
 mod dev;
@@ -21,7 +22,7 @@ mod verify;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 use zonemeta_protocol::NodeMode;
 
@@ -63,9 +64,15 @@ enum Command {
     Outcome(objects::OutcomeArguments),
     /// Print the ID of the shard that holds a key
     Locate(objects::ObjectName),
+    /// Write buckets and their objects as JSON Lines
+    Export(backup::ExportArguments),
+    /// Create the buckets and objects of a JSON Lines file
+    Import(backup::ImportArguments),
     /// Print the state of the nodes and shards
     Status(status::StatusArguments),
-    /// Set up and check a cluster
+    /// Print a script that completes commands in a shell
+    Completions { shell: clap_complete::Shell },
+    /// Set up, change and check a cluster
     #[command(subcommand)]
     Admin(AdminCommand),
 }
@@ -107,6 +114,12 @@ fn main() -> ExitCode {
     result.map_or_else(|error| failure::report_failure(&error, is_json), |()| ExitCode::SUCCESS)
 }
 
+fn print_completions(shell: clap_complete::Shell) -> Result<()> {
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Arguments::command(), "zonemeta", &mut script);
+    output::print_text(&String::from_utf8(script)?)
+}
+
 fn run_on_main_thread(task: impl Future<Output = Result<()>>) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(task);
@@ -119,6 +132,7 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
     let session = Session::connect(client);
     match command {
         Command::Node(_) => unreachable!("main runs a node without a runtime"),
+        Command::Completions { shell } => print_completions(shell),
         Command::Dev(arguments) => dev::run_cluster(&arguments).await,
         Command::Bucket(command) => buckets::run_bucket_command(&session.await?, command).await,
         Command::Put(arguments) => objects::put_object(&session.await?, arguments).await,
@@ -128,6 +142,8 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
         Command::ObjectModel(command) => object_model::run_command(&session.await?, command).await,
         Command::Outcome(arguments) => objects::get_outcome(&session.await?, arguments).await,
         Command::Locate(name) => objects::locate_key(&session.await?, name).await,
+        Command::Export(arguments) => backup::export_objects(&session.await?, arguments).await,
+        Command::Import(arguments) => backup::import_objects(&session.await?, arguments).await,
         Command::Status(arguments) => status::print_status(&session.await?, &arguments).await,
         Command::Admin(AdminCommand::Init(arguments)) => init::initialize_cluster(&arguments, client.json),
         Command::Admin(AdminCommand::Renew(arguments)) => init::renew_certificates(&arguments, client.json),
@@ -161,8 +177,6 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use clap::CommandFactory;
-
     use super::*;
 
     #[test]

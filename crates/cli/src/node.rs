@@ -13,19 +13,32 @@ pub struct NodeArguments {
     /// The node's TOML configuration
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// The format of the log on standard error
+    #[arg(long, value_enum, default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    /// One object per line
+    Json,
 }
 
 /// Logs to standard error, filtered by `RUST_LOG`.
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let config = NodeConfig::load(&arguments.config)?;
-    tracing_subscriber::fmt()
+    let subscriber = tracing_subscriber::fmt()
         .with_env_filter(
             EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy(),
         )
         .with_ansi(stderr().is_terminal())
         .with_writer(stderr)
         // The subscriber reports a failed write with `eprintln!`, which panics when the log's disk is full.
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    match arguments.log_format {
+        LogFormat::Text => subscriber.init(),
+        LogFormat::Json => subscriber.json().flatten_event(true).init(),
+    }
     zonemeta_server::run_node(config)
 }

@@ -84,6 +84,11 @@ impl Client {
         Ok(Client { submissions, options })
     }
 
+    /// Returns a clone whose typed methods have another timeout.
+    pub fn with_timeout(&self, timeout: Duration) -> Client {
+        Client { options: Options { timeout, ..self.options }, ..self.clone() }
+    }
+
     pub async fn execute(&self, operation: Operation, options: Options) -> Result<Output, Error> {
         let (sender, receiver) = oneshot::channel();
         self.send_submission(Submission { operation, options, recipient: Recipient::Future(sender) });

@@ -8,7 +8,7 @@ use zonemeta_placement::{NodeHealth, NodeState, PlannerInput, find_blockers, pla
 use zonemeta_protocol::limits::validate_range;
 use zonemeta_protocol::{
     ClusterChange, ClusterSettings, Error, MAX_NODE_COUNT, MapDelta, NodeId, NodeInfo, NodeMode,
-    NodePlacement, PlacementStatus, ShardId,
+    NodePlacement, PlacementStatus, ShardId, Traffic,
 };
 use zonemeta_replication::{MachineContext, Ticket};
 
@@ -16,6 +16,8 @@ use crate::machine::{ControlMachine, ReadResult, start_read};
 use crate::planning::{build_planner_settings, get_default_settings};
 use crate::rows;
 use crate::topology::MapChange;
+
+const MAX_NAMED_SHARDS: usize = 8;
 
 impl ControlMachine {
     /// Answers `ticket` from a job, because the status takes time in proportion to the map.
@@ -37,6 +39,7 @@ impl ControlMachine {
         let now = context.now.monotonic;
         let mut input = self.build_planner_input(now);
         let leaders = self.measurements.iter_shards(now).map(|(id, leader, _)| (id, leader)).collect();
+        let traffic = self.measurements.iter_traffic(now).collect();
         let mut status = PlacementStatus {
             last_node_id: self.topology.get_last_node_id(),
             settings: settings.fill_from(get_default_settings()),
@@ -49,6 +52,7 @@ impl ControlMachine {
                 status.planned_changes = plan_changes(&input);
             }
             summarize_placement(&input, &leaders, &mut status);
+            summarize_traffic(&traffic, &mut status);
             Ok(ReadResult::Status(ticket, status))
         });
         Ok(())
@@ -153,6 +157,9 @@ fn summarize_placement(
         }
         let Some(index) = leaders.get(&shard.id).and_then(|&id| find_index(id)) else {
             status.unreported_count += 1;
+            status
+                .unreported_shards
+                .extend((status.unreported_count <= MAX_NAMED_SHARDS).then_some(shard.id));
             continue;
         };
         nodes[index].leader_count += 1;
@@ -164,6 +171,16 @@ fn summarize_placement(
     status.blockers = find_blockers(input, &leaving);
     status.shard_count = input.map.shards.len();
     status.nodes = nodes;
+}
+
+fn summarize_traffic(traffic: &FxHashMap<NodeId, Traffic>, status: &mut PlacementStatus) {
+    let mut total = Traffic::default();
+    for node in &mut status.nodes {
+        let traffic = traffic.get(&node.id).copied().unwrap_or_default();
+        node.traffic = traffic.summarize_second();
+        total = total.combine_counts(traffic, u64::saturating_add);
+    }
+    status.traffic = total.summarize_second();
 }
 
 fn describe_node(info: &NodeInfo, state: NodeState) -> NodePlacement {

@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 use zonemeta_placement::{DiskSpace, NodeHealth, NodeState};
 use zonemeta_protocol::{
     LoadReport, MonotonicTime, NodeId, NodeMode, NodeReport, Position, ShardDescriptor, ShardId, ShardLoad,
+    Traffic,
 };
 
 /// A node or a shard without a report for this long counts as down. Reports are due every second.
@@ -18,6 +19,7 @@ const WARM_UP_TIME: Duration = Duration::from_secs(10);
 #[derive(Default)]
 struct NodeMeasurement {
     report: NodeReport,
+    traffic: Traffic,
     reported_at: MonotonicTime,
     recovered_at: Option<MonotonicTime>,
     overloaded_until: MonotonicTime,
@@ -93,6 +95,7 @@ impl Measurements {
         let node = self.nodes.entry(report.node_id).or_default();
         node.reported_at = now + delay;
         node.report = report.node.unwrap_or(node.report);
+        node.traffic = node.report.traffic.unwrap_or(node.traffic);
         if was_down {
             node.recovered_at = Some(now);
         }
@@ -150,6 +153,12 @@ impl Measurements {
             disk: (disk_total_bytes > 0).then_some(disk),
             is_overloaded: node.is_some_and(|node| now < node.overloaded_until),
         }
+    }
+
+    /// Iterates over the live nodes.
+    pub fn iter_traffic(&self, now: MonotonicTime) -> impl Iterator<Item = (NodeId, Traffic)> {
+        let live = self.nodes.iter().filter(move |(_, node)| now - node.reported_at < REPORT_TIMEOUT);
+        live.map(|(&id, node)| (id, node.traffic))
     }
 
     /// Iterates over the shards with a recent report, with their leaders and loads.

@@ -5,6 +5,7 @@
 
 mod body;
 mod call;
+mod dashboard;
 mod failure;
 mod origin;
 mod request;
@@ -42,6 +43,7 @@ pub fn build_router(client: Client, is_loopback: bool) -> Router {
     let service = Arc::new(Service { client, body_reader: BodyReader::default() });
     Router::new()
         .route("/v1/{operation}", any(handle_operation))
+        .merge(dashboard::build_router())
         .fallback(reject_unknown_path)
         .layer(middleware::from_fn_with_state(is_loopback, reject_foreign_origin))
         .with_state(service)

@@ -7,8 +7,8 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use zonemeta_protocol::{
     BucketSummary, ClusterStatus, Error, ErrorCode, GarbagePage, HexBytes, Imported, Location, ObjectContent,
-    ObjectVersion, Outcome, Output, Page, PartPage, Relocated, Reply, RequestId, ShardId, ShardVerification,
-    Timestamp, UploadPage, UploadWritten, Written,
+    ObjectVersion, Outcome, Output, Page, PartPage, PlacementStatus, Relocated, Reply, RequestId, ShardId,
+    ShardVerification, Timestamp, UploadPage, UploadWritten, Written,
 };
 
 /// Suggested with a `retry_later` error that carries no delay of its own.
@@ -37,6 +37,7 @@ pub enum SuccessBody {
     },
     Status(ClusterStatus),
     Verification(ShardVerification),
+    Placement(Box<PlacementStatus>),
     Reply(Box<Reply>),
     Bucket(BucketSummary),
     Relocated(Relocated),
@@ -141,7 +142,10 @@ impl SuccessBody {
             Output::Shard(shard_id) => SuccessBody::Shard { shard_id },
             Output::Status(status) => SuccessBody::Status(status),
             Output::Verification(verification) => SuccessBody::Verification(verification),
-            Output::Reply(reply) => SuccessBody::Reply(reply),
+            Output::Reply(reply) => match reply.get_placement_status() {
+                Some(status) => SuccessBody::Placement(Box::new(status.clone())),
+                None => SuccessBody::Reply(reply),
+            },
         }
     }
 }

@@ -4,12 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::validate_range;
 use crate::{
-    Blocker, ControlRequest, Directives, Error, LoadReport, NodeId, NodeInfo, NodeMode, Operation,
-    PlannedChange, ShardDescriptor,
+    Blocker, ControlRequest, ControlResponse, Directives, Error, LoadReport, NodeId, NodeInfo, NodeMode,
+    Operation, PlannedChange, Reply, ShardDescriptor, ShardId, TrafficSummary,
 };
 
 /// The controller's requests about nodes and shards. Each is idempotent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "`ControlRequest` boxes it")]
 pub enum PlacementRequest {
     /// Returns `Status`, as it would be after `change`. Changes nothing.
     GetStatus { change: Option<ClusterChange> },
@@ -38,6 +39,14 @@ pub enum PlacementResponse {
     Status(PlacementStatus),
     Split(SplitProgress),
     Directives(Directives),
+}
+
+impl Reply {
+    pub fn get_placement_status(&self) -> Option<&PlacementStatus> {
+        let Reply::Control(response) = self else { return None };
+        let ControlResponse::Placement(PlacementResponse::Status(status)) = &**response else { return None };
+        Some(status)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +127,8 @@ pub struct NodePlacement {
     /// Of the shards that it leads, per second.
     pub read_rate: u64,
     pub write_rate: u64,
+    /// In the node's latest report. It counts requests, so a listing is one read for each shard that it scans.
+    pub traffic: TrafficSummary,
 }
 
 impl NodePlacement {
@@ -132,9 +143,12 @@ pub struct PlacementStatus {
     /// The highest ID that was ever registered.
     pub last_node_id: NodeId,
     pub settings: ClusterSettings,
+    pub traffic: TrafficSummary,
     pub shard_count: usize,
     /// Shards whose leader has not reported in the last few seconds.
     pub unreported_count: usize,
+    /// The first few of them.
+    pub unreported_shards: Vec<ShardId>,
     /// Shards with a voter that is down or behind.
     pub under_replicated_count: usize,
     pub move_count: usize,

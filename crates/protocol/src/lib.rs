@@ -25,6 +25,7 @@ mod shard_request;
 mod status;
 mod time;
 mod topology;
+mod traffic;
 mod wire;
 
 pub use administration::*;
@@ -47,4 +48,5 @@ pub use shard_request::*;
 pub use status::*;
 pub use time::*;
 pub use topology::*;
+pub use traffic::*;
 pub use wire::*;

@@ -116,6 +116,8 @@ pub struct BucketSummary {
     pub name: String,
     pub stripe_count: u16,
     pub versioning: bool,
+    /// Every version that the bucket assigns is above this.
+    pub version_floor: u64,
     pub created_at: Timestamp,
 }
 

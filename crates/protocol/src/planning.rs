@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{MapDelta, NodeId, Reconfiguration, ShardDescriptor, ShardId};
+use crate::{MapDelta, NodeId, Reconfiguration, ShardDescriptor, ShardId, Traffic};
 
 /// What the leader of a shard has measured.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +51,8 @@ pub struct NodeReport {
     /// 0 until it is measured.
     pub disk_total_bytes: u64,
     pub disk_available_bytes: u64,
+    /// Of all workers, per second. `None` between two measurements.
+    pub traffic: Option<Traffic>,
 }
 
 /// The controller's answer to a [`LoadReport`].

@@ -102,6 +102,10 @@ impl HttpServer {
 }
 
 async fn get_metrics(State(environment): State<Arc<Environment>>) -> impl IntoResponse {
+    environment
+        .tls
+        .iter()
+        .for_each(|tls| environment.metrics.set_certificate_expiry(tls.get_expiry_time_s()));
     ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], environment.metrics.encode_text())
 }
 

@@ -1,7 +1,9 @@
 //! The node's Prometheus metrics and readiness. No label names a shard, a bucket or a client.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -9,7 +11,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 use zonemeta_liveness::STALL_TIMEOUT;
 use zonemeta_node::WorkerStatistics;
-use zonemeta_protocol::{MonotonicTime, Rejection};
+use zonemeta_protocol::{LatencyHistogram, MonotonicTime, Rejection, Traffic};
 use zonemeta_transport::read_monotonic_clock;
 
 pub(crate) struct Metrics {
@@ -32,10 +34,40 @@ pub(crate) struct Metrics {
     transfers: Counter,
     leaders: Gauge,
     replicas: Gauge,
+    leaderless_replicas: Gauge,
+    under_replicated_shards: Gauge,
+    disk_total_bytes: Gauge,
+    disk_available_bytes: Gauge,
     ready: Gauge,
+    /// Has a value only with TLS.
+    certificate_expiry: Family<[(&'static str, &'static str); 0], Gauge>,
+    traffic: Arc<Mutex<Traffic>>,
     /// Each worker's latest statistics and their time.
     workers: Mutex<Vec<Option<(MonotonicTime, WorkerStatistics)>>>,
     registry: Registry,
+}
+
+/// Exposes one of the histograms that the workers fill, which need no atomic operation per request.
+#[derive(Debug)]
+struct TrafficHistogram(Arc<Mutex<Traffic>>, fn(&Traffic) -> LatencyHistogram);
+
+impl EncodeMetric for TrafficHistogram {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        let histogram = (self.1)(&self.0.lock().unwrap());
+        let get_bound = |index| LatencyHistogram::get_upper_bound_us(index) as f64 / 1e6;
+        let bounds = (0..histogram.counts.len() - 1).map(get_bound).chain([f64::MAX]);
+        let buckets: Vec<_> = bounds.zip(histogram.counts).collect();
+        encoder.encode_histogram::<NoLabelSet>(
+            histogram.sum_us as f64 / 1e6,
+            histogram.get_count(),
+            &buckets,
+            None,
+        )
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
 }
 
 fn register_metric<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
@@ -50,6 +82,23 @@ impl Metrics {
         let log_sync_seconds = Histogram::new(exponential_buckets(0.000_125, 2.0, 16));
         registry.register("log_sync_seconds", "Duration of one log write and sync", log_sync_seconds.clone());
         let rejections = register_metric(&mut registry, "rejections", "Native requests that were not served");
+        let traffic = Arc::<Mutex<Traffic>>::default();
+        let reads = TrafficHistogram(traffic.clone(), |traffic| traffic.reads);
+        registry.register("read_seconds", "Time from the arrival of a lookup or scan to its answer", reads);
+        let writes = TrafficHistogram(traffic.clone(), |traffic| traffic.writes);
+        registry.register("write_seconds", "Time from the arrival of a write to its answer", writes);
+        let certificate_expiry = register_metric(
+            &mut registry,
+            "certificate_expiry_timestamp_seconds",
+            "When the node's certificate expires",
+        );
+        let [leaderless_replicas, under_replicated_shards, disk_total_bytes, disk_available_bytes] = [
+            ("leaderless_replicas", "Voters that neither lead nor hear from a leader"),
+            ("under_replicated_shards", "Shards that this node leads, with a voter that is down or behind"),
+            ("disk_total_bytes", "Size of the data directory's file system"),
+            ("disk_available_bytes", "Free space of the data directory's file system"),
+        ]
+        .map(|(name, help)| register_metric(&mut registry, name, help));
         let [background_budget, client_connections, leaders, replicas, ready] = [
             ("background_budget_bytes_per_second", "The learned limit on flush, compaction and repair"),
             ("client_connections", "Open native connections from clients"),
@@ -82,6 +131,12 @@ impl Metrics {
             client_connections,
             leaders,
             replicas,
+            leaderless_replicas,
+            under_replicated_shards,
+            disk_total_bytes,
+            disk_available_bytes,
+            certificate_expiry,
+            traffic,
             ready,
             workers: Mutex::default(),
             registry,
@@ -114,7 +169,28 @@ impl Metrics {
         self.transfers.inc_by(statistics.transfer_count - previous.transfer_count);
         self.leaders.inc_by(statistics.leader_count as i64 - previous.leader_count as i64);
         self.replicas.inc_by(statistics.replica_count as i64 - previous.replica_count as i64);
+        self.leaderless_replicas
+            .inc_by(statistics.leaderless_count as i64 - previous.leaderless_count as i64);
+        self.under_replicated_shards
+            .inc_by(statistics.under_replicated_count as i64 - previous.under_replicated_count as i64);
+        if let Some(space) = statistics.disk_space {
+            self.disk_total_bytes.set(space.total_bytes as i64);
+            self.disk_available_bytes.set(space.available_bytes as i64);
+        }
+        let increase = statistics.traffic.combine_counts(previous.traffic, u64::saturating_sub);
+        let mut traffic = self.traffic.lock().unwrap();
+        *traffic = traffic.combine_counts(increase, u64::saturating_add);
         workers[worker_index] = Some((read_monotonic_clock(), statistics));
+    }
+
+    pub fn get_traffic(&self) -> Traffic {
+        let count_rejections = |reason| self.rejections.get_or_create(&[("reason", reason)]).get();
+        let rejection_count = count_rejections("overloaded") + count_rejections("insufficient_storage");
+        Traffic { rejection_count, ..*self.traffic.lock().unwrap() }
+    }
+
+    pub fn set_certificate_expiry(&self, unix_time_s: i64) {
+        self.certificate_expiry.get_or_create(&[]).set(unix_time_s);
     }
 
     /// Whether every worker has recently reported that it is ready.

@@ -142,7 +142,11 @@ impl WorkerDriver {
             Effect::Report(report) => {
                 // The queue is full only while the liveness thread is stalled; later reports supersede this one.
                 _ = services.reports.try_send(report);
-                services.host.get_metrics().record_worker(worker_index, self.worker.get_statistics());
+                let metrics = services.host.get_metrics();
+                metrics.record_worker(worker_index, self.worker.get_statistics());
+                if worker_index == 0 {
+                    self.worker.set_node_traffic(metrics.get_traffic());
+                }
                 self.update_repair_budget();
                 self.update_batch_intervals();
             }

@@ -57,6 +57,7 @@ struct PemContents {
 
 struct Credentials {
     identity: Identity,
+    expiry_time_s: i64,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -81,6 +82,11 @@ impl TlsContext {
     /// Returns the identity in this side's certificate.
     pub fn get_identity(&self) -> Identity {
         self.0.read().unwrap().identity
+    }
+
+    /// Returns the Unix time at which this side's certificate expires.
+    pub fn get_expiry_time_s(&self) -> i64 {
+        self.0.read().unwrap().expiry_time_s
     }
 
     pub fn get_connector(&self) -> TlsConnector {
@@ -138,6 +144,7 @@ fn build_credentials(
     chain: Vec<CertificateDer<'static>>,
     key: PrivateKeyDer<'static>,
 ) -> Result<Credentials, Box<dyn std::error::Error>> {
+    let expiry_time_s = x509_parser::parse_x509_certificate(&chain[0])?.1.validity().not_after.timestamp();
     #[allow(deprecated, reason = "ring lacks post-quantum key exchange, which docs/security.md states")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
@@ -150,7 +157,12 @@ fn build_credentials(
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(roots)
         .with_client_auth_cert(chain, key)?;
-    Ok(Credentials { identity, connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+    Ok(Credentials {
+        identity,
+        expiry_time_s,
+        connector: Arc::new(client).into(),
+        acceptor: Arc::new(server).into(),
+    })
 }
 
 /// Returns at least one certificate.

@@ -1,5 +1,6 @@
 //! Tests of the `zonemeta` binary on real `zonemeta dev` clusters.
 
+mod backup;
 mod cluster;
 mod command_line;
 mod dev;
@@ -9,6 +10,7 @@ mod http_buckets;
 mod http_limits;
 mod http_objects;
 mod membership;
+mod monitoring;
 mod object_model;
 mod process;
 mod recovery;

@@ -5,6 +5,8 @@ use std::path::Path;
 use crate::http::{get_array, get_string};
 use crate::process::*;
 
+const CURL_CREDENTIALS: [&str; 6] = ["--cacert", "ca.pem", "--cert", "certificate.pem", "--key", "key.pem"];
+
 /// Returns the paths of the node configurations.
 fn generate_cluster(directory: &Path, ports: &PortRange) -> Vec<String> {
     let hosts = ["a", "b", "c"].into_iter().zip((ports.base_port..).step_by(2));
@@ -43,7 +45,7 @@ fn enforce_roles_of_generated_credentials() {
             "--data",
             body,
         ]);
-        command.args(["--cacert", "ca.pem", "--cert", "certificate.pem", "--key", "key.pem"]);
+        command.args(CURL_CREDENTIALS);
         run_command(command.arg(format!("https://127.0.0.1:{}/v1/{operation}", ports.base_port + 1)))
             .expect_json()
     };
@@ -60,6 +62,20 @@ fn enforce_roles_of_generated_credentials() {
     run_cli("own/read-write", "admin verify").expect_failure(7, "permission_denied");
     run_cli("foreign/administrator", "status").expect_failure(7, "unauthenticated");
     run_cli("absent", "status").expect_failure(1, "--credentials");
+
+    let mut command = build_command("curl");
+    command
+        .current_dir(directory.path().join("own/read-only"))
+        .args(["--silent", "--noproxy", "*"])
+        .args(CURL_CREDENTIALS);
+    let metrics = run_command(command.arg(format!("https://127.0.0.1:{}/metrics", ports.base_port + 1)))
+        .expect_success();
+    let line = metrics
+        .lines()
+        .find(|line| line.starts_with("zonemeta_certificate_expiry_timestamp_seconds"))
+        .unwrap();
+    let expiry_time_s: i64 = line.rsplit(' ').next().unwrap().parse().unwrap();
+    assert!((818..=820).contains(&((expiry_time_s - jiff::Timestamp::now().as_second()) / 86_400)), "{line}");
 
     let name = r#"{"bucket": "photos", "key": "key", "timeout_ms": 60000}"#;
     assert_eq!(run_curl("own/read-only", "delete_object", name)["error"]["code"], "permission_denied");

@@ -106,6 +106,7 @@ fn summarize_bucket(entry: CatalogEntry) -> Option<BucketSummary> {
         name: entry.name,
         stripe_count: info.layout.stripe_count,
         versioning: info.is_versioned,
+        version_floor: info.version_base,
         created_at: info.created_at,
     })
 }

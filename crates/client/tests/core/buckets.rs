@@ -154,8 +154,13 @@ fn list_buckets_over_several_pages() {
         let expected = ControlRequest::ListBuckets { start_after: start_after.into() };
         assert_eq!(sent.get_shard_request(), &ShardRequest::Control(expected));
     }
-    let expected =
-        BucketSummary { name: BUCKET.into(), stripe_count: 2, created_at: Timestamp(0), versioning: false };
+    let expected = BucketSummary {
+        name: BUCKET.into(),
+        stripe_count: 2,
+        created_at: Timestamp(0),
+        versioning: false,
+        version_floor: 0,
+    };
     assert_eq!(harness.take_output(), Output::Buckets(vec![expected]));
 }
 

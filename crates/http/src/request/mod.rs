@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use zonemeta_protocol::limits::{MAX_STRIPE_COUNT, validate_range};
-use zonemeta_protocol::{BucketOptions, Error, Operation, RequestId};
+use zonemeta_protocol::{BucketOptions, Error, Operation, PlacementRequest, RequestId};
 
 use crate::Call;
 use crate::failure::truncate_text;
@@ -45,6 +45,7 @@ const PARSERS: &[(&str, Parser)] = &[
     ("locate_key", parse_body::<LocateKeyRequest>),
     ("split_shard", parse_body::<SplitShardRequest>),
     ("get_status", parse_body::<GetStatusRequest>),
+    ("get_placement", parse_body::<GetPlacementRequest>),
 ];
 
 /// Parses the JSON body of the operation called `name`. Returns the call and its timeout.
@@ -150,6 +151,8 @@ define_request! { GetOutcomeRequest { request_id: RequestId } => Operation::GetO
 define_request! { SplitShardRequest { bucket: String, key: String } => Operation::SplitShard { bucket, key } }
 
 define_request! { LocateKeyRequest { bucket: String, key: String } => Operation::LocateKey { bucket, key } }
+
+define_request! { GetPlacementRequest {} => Operation::from(PlacementRequest::GetStatus { change: None }) }
 
 define_request! { GetStatusRequest {} => Operation::GetStatus }
 

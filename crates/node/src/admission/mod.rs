@@ -15,7 +15,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
-use zonemeta_protocol::{Flow, MonotonicTime, Rejection, Reply, Response, ShardRequest};
+use zonemeta_protocol::{BucketId, Flow, MonotonicTime, Rejection, Reply, Response, ShardRequest, Traffic};
 use zonemeta_storage::PACING_PRESSURE;
 
 use self::budget::{Budget, Charge};
@@ -62,6 +62,7 @@ pub(crate) struct Caller {
     request_id: u64,
     pub charge: Charge,
     pub is_mutation: bool,
+    received_at: MonotonicTime,
     /// Whether the charge is in the mutation budget, and not in the read budget.
     is_new_mutation: bool,
     /// The caller's entry in [`Outbox::write_hashes`].
@@ -74,6 +75,10 @@ pub(crate) struct ReadPermit(Charge, Sample);
 /// Collects a worker's effects, and returns a request's budget with its response.
 pub(crate) struct Outbox {
     pub effects: Vec<Effect>,
+    /// The time of the worker's current input.
+    pub now: MonotonicTime,
+    /// The latencies of the object requests served since the start.
+    pub traffic: Traffic,
     read_jobs: Window,
     /// Its samples are proposals, because a retry can be answered without waiting for a commit.
     pub mutation_bytes: Window,
@@ -94,6 +99,8 @@ impl Outbox {
     pub fn new() -> Outbox {
         Outbox {
             effects: Vec::new(),
+            now: MonotonicTime::default(),
+            traffic: Traffic::default(),
             read_jobs: Window::new(READ_JOB_COUNTS, TARGET_READ_DELAY),
             mutation_bytes: Window::new(MIN_MUTATION_BYTES..=MAX_MUTATION_BYTES, TARGET_COMMIT_DELAY),
             read_bytes: Budget::default(),
@@ -154,7 +161,15 @@ impl Outbox {
         }
         self.get_budget(is_new_mutation).add_charge(charge);
         let write_hash = write_hash.filter(|&hash| self.write_hashes.insert(hash));
-        Some(Caller { connection, request_id, charge, is_mutation, is_new_mutation, write_hash })
+        Some(Caller {
+            connection,
+            request_id,
+            received_at: arrival.received_at,
+            charge,
+            is_mutation,
+            is_new_mutation,
+            write_hash,
+        })
     }
 
     /// Returns whether compaction debt allows the mutation. The allowed rate falls geometrically as the
@@ -185,6 +200,11 @@ impl Outbox {
 
     pub fn answer_caller(&mut self, caller: Caller, result: Result<Reply, Rejection>) {
         self.get_budget(caller.is_new_mutation).release_charge(caller.charge);
+        if result.is_ok() && caller.charge.flow.bucket_id != BucketId(0) {
+            let histogram =
+                if caller.is_mutation { &mut self.traffic.writes } else { &mut self.traffic.reads };
+            histogram.record_latency(self.now - caller.received_at);
+        }
         if let Some(hash) = caller.write_hash {
             self.write_hashes.remove(&hash);
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::{
     ClusterMap, ControlRequest, ControlResponse, Directives, Error, LoadReport, MonotonicTime, NodeReport,
-    Output, PlacementRequest, PlacementResponse, Reply, Request, RequestBody, ShardRequest,
+    Output, PlacementRequest, PlacementResponse, Reply, Request, RequestBody, ShardRequest, Traffic,
 };
 use zonemeta_storage::{DiskSpace, StorageResult};
 
@@ -24,6 +24,9 @@ const MAP_WRITE_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(super) struct ControlLink {
     pub disk_space: Option<DiskSpace>,
+    /// The node's totals: the latest, and those of the previous measurement.
+    traffic: Traffic,
+    measured_traffic: (MonotonicTime, Traffic),
     report_at: MonotonicTime,
     report_delay: Duration,
     is_awaiting_directives: bool,
@@ -38,6 +41,17 @@ pub(super) struct ControlLink {
 }
 
 impl Worker {
+    /// Gives worker 0 the totals of all workers, for its reports.
+    pub fn set_node_traffic(&mut self, traffic: Traffic) {
+        self.control.traffic = traffic;
+    }
+
+    fn measure_traffic(&mut self) -> Traffic {
+        let (now, total) = (self.environment.now.monotonic, self.control.traffic);
+        let (measured_at, previous) = std::mem::replace(&mut self.control.measured_traffic, (now, total));
+        total.combine_counts(previous, u64::saturating_sub).scale_to_second(now - measured_at)
+    }
+
     /// Reports at each interval, and in between when the planner is waiting for the news.
     pub(super) fn tick_control(&mut self) {
         let now = self.environment.now.monotonic;
@@ -62,6 +76,7 @@ impl Worker {
     }
 
     fn build_load_report(&mut self, is_measuring: bool) -> LoadReport {
+        let traffic = is_measuring.then(|| self.measure_traffic());
         let leaders = self.shards.values_mut().filter(|shard| shard.is_leader());
         let shards = leaders.map(|shard| {
             let load = is_measuring.then(|| shard.take_load(&self.environment)).flatten();
@@ -72,6 +87,7 @@ impl Worker {
             worker_count: self.node.settings.worker_count as u16,
             disk_total_bytes: self.control.disk_space.map_or(0, |space| space.total_bytes),
             disk_available_bytes: self.control.disk_space.map_or(0, |space| space.available_bytes),
+            traffic,
         };
         LoadReport {
             node_id: self.environment.node_id,

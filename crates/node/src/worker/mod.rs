@@ -9,6 +9,7 @@ mod peers;
 mod quorum_recovery;
 mod repair;
 mod requests;
+mod statistics;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use self::control::ControlLink;
 use self::discovery::Discovery;
 use self::maintenance::Maintenance;
 pub use self::requests::get_worker_index;
+pub use self::statistics::WorkerStatistics;
 use crate::admission::{Outbox, RequestQueue};
 use crate::batching::Batching;
 use crate::checkpoint::LogProgress;
@@ -43,20 +45,6 @@ pub(crate) struct NodeContext {
     pub incarnation: Incarnation,
     /// The workers that do not hold all of their voters yet.
     pub incomplete_worker_count: AtomicUsize,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct WorkerStatistics {
-    /// Whether the node has passed its startup checks and the worker holds all of its voters.
-    pub is_ready: bool,
-    /// Whether the node is draining, and the worker leads no shard that another node could take.
-    pub is_drained: bool,
-    /// Elections won since the start, including transfers.
-    pub election_count: u64,
-    /// Leadership transfers ordered since the start.
-    pub transfer_count: u64,
-    pub leader_count: u64,
-    pub replica_count: u64,
 }
 
 pub struct Worker {
@@ -132,7 +120,7 @@ impl Worker {
     /// `now` must be read after `input` arrived, because the lease is checked at `now`. After an error the
     /// node stops; after [`zonemeta_storage::StorageError::Corruption`] it also abandons its disk.
     pub fn handle_input(&mut self, now: Now, input: Input) -> StorageResult<()> {
-        self.environment.now = now;
+        (self.environment.now, self.outbox.now) = (now, now.monotonic);
         match input {
             Input::Request { connection, request, size_bytes, received_at } => {
                 self.handle_request(connection, request, size_bytes, received_at)?;
@@ -152,7 +140,7 @@ impl Worker {
     /// Call after each group of inputs, and at [`Worker::get_deadline`]. The larger the group, the fewer
     /// entries, frames and log writes its requests need.
     pub fn collect_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> StorageResult<()> {
-        self.environment.now = now;
+        (self.environment.now, self.outbox.now) = (now, now.monotonic);
         self.serve_queued_requests()?;
         let is_tick_due = now.monotonic >= self.maintenance.tick_at;
         if self.batching.take_frame_slot(now.monotonic) || is_tick_due {
@@ -177,20 +165,6 @@ impl Worker {
     /// Sets the lowest interval between log writes, and between frames to one peer.
     pub fn set_cycle_interval(&mut self, interval: Duration) {
         self.batching.requested_interval = interval;
-    }
-
-    pub fn get_statistics(&self) -> WorkerStatistics {
-        WorkerStatistics {
-            is_ready: self.environment.view.is_started
-                && !self.environment.view.is_draining
-                && self.maintenance.has_all_voters,
-            is_drained: self.environment.view.is_draining
-                && !self.shards.values().any(|shard| shard.replica.has_transfer_target(&self.environment)),
-            election_count: self.environment.election_count,
-            transfer_count: self.environment.transfer_count,
-            leader_count: self.shards.values().filter(|shard| shard.is_leader()).count() as u64,
-            replica_count: self.shards.len() as u64,
-        }
     }
 
     pub fn list_replicas(&self, now: Now) -> Vec<ReplicaStatus> {

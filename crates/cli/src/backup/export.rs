@@ -1,0 +1,176 @@
+//! Writes buckets and their versions in listing order, so the last line of a file says where to resume.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, BufReader, BufWriter, Seek, SeekFrom, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use tokio::sync::mpsc;
+use zonemeta_client::Client;
+use zonemeta_protocol::{ErrorCode, ListObjects, ListVersions, ObjectVersion, Timestamp};
+
+use super::DEFAULT_TIMEOUT;
+use super::format::{Bucket, FORMAT_VERSION, Header, Line, LineReader, Object};
+use super::progress::Progress;
+use crate::output::print_notice;
+use crate::session::Session;
+
+/// No shard's version counter reaches this: an import raises it to at most 2^44, and a forced recovery by 2^36.
+const MAX_VERSION_COUNTER: u64 = 1 << 45;
+/// Pages of up to 4 MiB between the listing and the writer.
+const QUEUED_PAGE_COUNT: usize = 4;
+const BUFFER_BYTES: usize = 1 << 20;
+
+#[derive(clap::Args)]
+pub struct ExportArguments {
+    /// The file to create, or - for standard output
+    file: PathBuf,
+    /// Export only this bucket. Repeatable
+    #[arg(long = "bucket", value_name = "BUCKET", conflicts_with = "resume")]
+    buckets: Vec<String>,
+    /// Continue an interrupted export in FILE
+    #[arg(long)]
+    resume: bool,
+}
+
+/// What a file holds already.
+#[derive(Default)]
+struct ResumePoint {
+    object_count: u64,
+    bucket: String,
+    /// The last key and version of `bucket`.
+    last_object: Option<(String, u64)>,
+}
+
+pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Result<()> {
+    let client = session.client.with_timeout(session.timeout.unwrap_or(DEFAULT_TIMEOUT));
+    for bucket in &arguments.buckets {
+        client.get_bucket(bucket).await?;
+    }
+    let (sender, receiver) = mpsc::channel(QUEUED_PAGE_COUNT);
+    let (file, header, start) = if arguments.resume {
+        let (file, header, start) =
+            reopen_file(&arguments.file).with_context(|| format!("cannot resume {:?}", arguments.file))?;
+        (Some(file), header, start)
+    } else {
+        let started_at = Timestamp(jiff::Timestamp::now().as_millisecond() as u64);
+        let header = Header { format_version: FORMAT_VERSION, started_at, buckets: arguments.buckets };
+        sender.send(vec![Line::Header(header.clone())]).await?;
+        (create_file(&arguments.file)?, header, ResumePoint::default())
+    };
+    let writer = tokio::task::spawn_blocking(move || write_lines(file, receiver));
+    let progress = Progress::new(start.object_count);
+    let result = Exporter { client, sender, progress, object_count: start.object_count }
+        .export_buckets(&header, start)
+        .await;
+    writer.await?.with_context(|| format!("cannot write {:?}", arguments.file))?;
+    let object_count =
+        result.inspect_err(|_| print_notice("The export is incomplete; continue it with --resume."))?;
+    print_notice(format_args!("Exported {object_count} objects"));
+    Ok(())
+}
+
+/// Returns `None` for standard output.
+fn create_file(path: &Path) -> Result<Option<File>> {
+    let open_file = || OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
+    let file = (path != Path::new("-")).then(open_file).transpose();
+    file.with_context(|| format!("cannot create {path:?}; to continue an export, pass --resume"))
+}
+
+/// Removes a partly written last line.
+fn reopen_file(path: &Path) -> Result<(File, Header, ResumePoint)> {
+    let mut file = OpenOptions::new().read(true).write(true).open(path)?;
+    let mut reader = LineReader::new(BufReader::with_capacity(BUFFER_BYTES, &file));
+    let (mut start, mut size_bytes) = (ResumePoint::default(), 0);
+    loop {
+        let line = reader.read_line();
+        if !reader.get_raw_line().ends_with(b"\n") && !reader.has_ended {
+            // Without a byte, the error is from the file system.
+            line.map(drop)
+                .or_else(|error| if reader.get_raw_line().is_empty() { Err(error) } else { Ok(()) })?;
+            break;
+        }
+        match line? {
+            Some(Line::Header(_)) => {}
+            Some(Line::Bucket(bucket)) => (start.bucket, start.last_object) = (bucket.name, None),
+            Some(Line::Object(object)) => start.last_object = Some((object.key, object.version)),
+            Some(Line::End { .. }) | None => bail!("the export is complete"),
+        }
+        (start.object_count, size_bytes) = (reader.object_count, reader.size_bytes);
+    }
+    ensure!(size_bytes > 0, "it has no complete line");
+    let header = reader.header.context("it has no header, so `zonemeta export` did not write it")?;
+    file.set_len(size_bytes)?;
+    file.seek(SeekFrom::End(0))?;
+    Ok((file, header, start))
+}
+
+fn write_lines(file: Option<File>, mut receiver: mpsc::Receiver<Vec<Line>>) -> io::Result<()> {
+    let (mut stdout, mut file_writer) = (io::stdout(), file.as_ref());
+    let output: &mut dyn Write = file_writer.as_mut().map_or(&mut stdout, |file| file);
+    let mut output = BufWriter::with_capacity(BUFFER_BYTES, output);
+    while let Some(lines) = receiver.blocking_recv() {
+        for line in lines {
+            serde_json::to_writer(&mut output, &line)?;
+            output.write_all(b"\n")?;
+        }
+        output.flush()?;
+    }
+    file.iter().try_for_each(File::sync_all)
+}
+
+struct Exporter {
+    client: Client,
+    sender: mpsc::Sender<Vec<Line>>,
+    progress: Progress,
+    object_count: u64,
+}
+
+impl Exporter {
+    async fn export_buckets(mut self, header: &Header, mut start: ResumePoint) -> Result<u64> {
+        for bucket in self.client.list_buckets().await? {
+            if bucket.name < start.bucket
+                || !(header.buckets.is_empty() || header.buckets.contains(&bucket.name))
+            {
+                continue;
+            }
+            let last_object = start.last_object.take().filter(|_| bucket.name == start.bucket);
+            if bucket.name != start.bucket {
+                let line = Bucket {
+                    name: bucket.name.clone(),
+                    stripe_count: Some(bucket.stripe_count),
+                    versioning: bucket.versioning,
+                    version_floor: bucket.version_floor + MAX_VERSION_COUNTER,
+                };
+                self.sender.send(vec![Line::Bucket(line)]).await?;
+            }
+            self.export_versions(bucket.name, last_object).await?;
+        }
+        self.sender.send(vec![Line::End { object_count: self.object_count }]).await?;
+        Ok(self.object_count)
+    }
+
+    async fn export_versions(&mut self, bucket: String, last_object: Option<(String, u64)>) -> Result<()> {
+        let (start_after, start_after_version) = last_object.unzip();
+        let listing = ListObjects {
+            bucket: bucket.clone(),
+            start_after: start_after.unwrap_or_default(),
+            ..ListObjects::default()
+        };
+        let mut request = ListVersions { listing, start_after_version, include_content: true };
+        loop {
+            let page = match self.client.list_versions(request.clone()).await {
+                // Only an empty bucket can be deleted.
+                Err(error) if error.code == ErrorCode::NoSuchBucket => return Ok(()),
+                result => result?,
+            };
+            self.object_count += page.versions.len() as u64;
+            let build_line = |version: ObjectVersion| Line::Object(Object::new(bucket.clone(), version));
+            self.sender.send(page.versions.into_iter().map(build_line).collect()).await?;
+            self.progress.print_if_due(self.object_count, format_args!("in bucket {bucket}"));
+            let Some(token) = page.next_continuation_token else { return Ok(()) };
+            request.listing.continuation_token = Some(token);
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The lines of an export file, and a reader that names the line of an error.
+
+use std::collections::BTreeMap;
+use std::io::{BufRead, Read};
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{
+    HexBytes, ImportedVersion, Location, ObjectContent, ObjectVersion, Record, Timestamp,
+};
+
+pub const FORMAT_VERSION: u32 = 1;
+/// Twice the JSON of the largest record.
+const MAX_LINE_BYTES: u64 = 8 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Line {
+    /// Optional. A file that has it must finish with `End`.
+    Header(Header),
+    Bucket(Bucket),
+    Object(Object),
+    End {
+        object_count: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Header {
+    pub format_version: u32,
+    pub started_at: Timestamp,
+    /// Empty for all.
+    pub buckets: Vec<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Bucket {
+    pub name: String,
+    pub stripe_count: Option<u16>,
+    #[serde(default)]
+    pub versioning: bool,
+    #[serde(default)]
+    pub version_floor: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Object {
+    pub bucket: String,
+    pub key: String,
+    pub version: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    revision: Option<u64>,
+    modified_at: Timestamp,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_delete_marker: bool,
+    size: u64,
+    checksum: HexBytes,
+    locations: Vec<Location>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    metadata: BTreeMap<String, String>,
+}
+
+impl Object {
+    pub fn new(bucket: String, ObjectVersion { key, is_delete_marker, record, .. }: ObjectVersion) -> Object {
+        let Record { version, revision, modified_at, content } = record;
+        let ObjectContent { size, checksum, locations, metadata } = content;
+        let revision = (revision != version).then_some(revision);
+        Object {
+            bucket,
+            key,
+            version,
+            revision,
+            modified_at,
+            is_delete_marker,
+            size,
+            checksum,
+            locations,
+            metadata,
+        }
+    }
+
+    /// Returns the bucket, the key and the version.
+    pub fn into_import(self) -> (String, String, ImportedVersion) {
+        let Object { version, modified_at, is_delete_marker, size, checksum, locations, metadata, .. } = self;
+        let content = ObjectContent { size, checksum, locations, metadata };
+        let record = Record { version, revision: self.revision.unwrap_or(version), modified_at, content };
+        (self.bucket, self.key, ImportedVersion { record, is_delete_marker })
+    }
+}
+
+/// Also checks the order of the lines, and the count in the last.
+pub struct LineReader<R> {
+    reader: R,
+    buffer: Vec<u8>,
+    /// Of the last line read, from 1.
+    pub line_number: u64,
+    /// Up to the end of that line.
+    pub size_bytes: u64,
+    pub object_count: u64,
+    pub header: Option<Header>,
+    pub has_ended: bool,
+}
+
+impl<R: BufRead> LineReader<R> {
+    pub fn new(reader: R) -> Self {
+        LineReader {
+            reader,
+            buffer: Vec::new(),
+            line_number: 0,
+            size_bytes: 0,
+            object_count: 0,
+            header: None,
+            has_ended: false,
+        }
+    }
+
+    /// Returns the bytes of the last line read, with its line end.
+    pub fn get_raw_line(&self) -> &[u8] {
+        &self.buffer
+    }
+
+    /// Skips blank lines.
+    pub fn read_line(&mut self) -> Result<Option<Line>> {
+        loop {
+            self.buffer.clear();
+            if self.reader.by_ref().take(MAX_LINE_BYTES + 1).read_until(b'\n', &mut self.buffer)? == 0 {
+                return Ok(None);
+            }
+            self.line_number += 1;
+            self.size_bytes += self.buffer.len() as u64;
+            if let Some(line) =
+                self.parse_line().with_context(|| format!("line {} is invalid", self.line_number))?
+            {
+                return Ok(Some(line));
+            }
+        }
+    }
+
+    fn parse_line(&mut self) -> Result<Option<Line>> {
+        ensure!(self.buffer.len() as u64 <= MAX_LINE_BYTES, "it is longer than {MAX_LINE_BYTES} bytes");
+        let text = std::str::from_utf8(&self.buffer).context("the file is not UTF-8, or is compressed")?;
+        let text = text.trim_start_matches('\u{feff}').trim_ascii();
+        if text.is_empty() {
+            return Ok(None);
+        }
+        ensure!(!self.has_ended, "it follows the `end` line");
+        // The parser counts lines within `text`, and may quote a whole value.
+        let line = serde_json::from_str(text).map_err(|error| {
+            anyhow::anyhow!("{:.300}", error.to_string().replace(" at line 1 column ", " at column "))
+        })?;
+        match &line {
+            Line::Header(Header { format_version, .. }) if *format_version != FORMAT_VERSION => {
+                bail!("format_version is {format_version}; this build reads {FORMAT_VERSION}")
+            }
+            Line::Header(_) if self.header.is_some() => bail!("it is a second header"),
+            Line::Header(header) => self.header = Some(header.clone()),
+            Line::Bucket(_) => {}
+            Line::Object(_) => self.object_count += 1,
+            Line::End { object_count } if *object_count != self.object_count => bail!(
+                "object_count is {object_count}, but the file has {} objects; after editing an export, remove its \
+                 `header` and `end` lines",
+                self.object_count
+            ),
+            Line::End { .. } => self.has_ended = true,
+        }
+        Ok(Some(line))
+    }
+}

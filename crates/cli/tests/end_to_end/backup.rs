@@ -1,0 +1,121 @@
+//! Export and import.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::{Value, json};
+
+use crate::cluster::{DevCluster, get_shared_cluster};
+use crate::process::CommandOutput;
+
+fn run_line(cluster: &DevCluster, line: &str) -> CommandOutput {
+    cluster.run_cli(&line.split(' ').chain(["--timeout", "100s", "--json"]).collect::<Vec<_>>())
+}
+
+fn import_text(cluster: &DevCluster, text: impl AsRef<[u8]>, options: &str) -> CommandOutput {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, text).unwrap();
+    run_line(cluster, format!("import {} {options}", file.path().display()).trim_end())
+}
+
+fn format_object(bucket: &str, key: &str, version: u64) -> String {
+    let object = json!({
+        "bucket": bucket, "key": key, "version": version, "modified_at": "2020-02-03T04:05:06.789Z", "size": version,
+        "checksum": "ab", "locations": [{"volume_id": version, "blob_id": "cd"}], "metadata": {"name": key},
+    });
+    format!("{}\n", json!({ "object": object }))
+}
+
+fn list_object_lines(text: &str) -> Vec<&str> {
+    text.lines().filter(|line| line.starts_with(r#"{"object""#)).collect()
+}
+
+fn export_file(cluster: &DevCluster, path: &Path, options: &str) -> String {
+    run_line(cluster, format!("export {} {options}", path.display()).trim_end()).expect_success();
+    fs::read_to_string(path).unwrap()
+}
+
+#[test]
+fn restore_every_version_and_keep_versions_increasing() {
+    let (source, target) = (DevCluster::start(3), DevCluster::start(3));
+    let mut text = r#"{"bucket": {"name": "history", "versioning": true, "stripe_count": 3}}
+        {"bucket": {"name": "photos"}}
+        {"bucket": {"name": "unused"}}
+        "#
+    .to_owned();
+    text.extend((0..1500).map(|number| format_object("photos", &format!("猫\n\"{number}"), number + 1)));
+    text.extend((0..1500).map(|number| format_object("history", &format!("key-{}", number % 2), number + 1)));
+    assert_eq!(
+        import_text(&source, text, "").expect_json(),
+        json!({"imported_count": 3000, "skipped_count": 0})
+    );
+    run_line(&source, "delete history key-0").expect_success();
+    let deleted_version = run_line(&source, "delete photos deleted").expect_json()["version"].as_u64();
+
+    let path = source.get_directory().join("export.jsonl");
+    let exported = export_file(&source, &path, "");
+    assert_eq!(list_object_lines(&exported).len(), 3001);
+    assert_eq!(exported.matches("2020-02-03T04:05:06.789Z").count(), 3000);
+    run_line(&source, &format!("export {}", path.display())).expect_failure(1, "--resume");
+    run_line(&source, &format!("export {} --resume", path.display())).expect_failure(1, "is complete");
+    let line_ends: Vec<_> = exported.match_indices('\n').map(|(index, _)| index + 1).collect();
+    for length in
+        [line_ends[0], line_ends[1], line_ends[700] - 1, line_ends[700] + 9, line_ends[1502], line_ends[3004]]
+    {
+        fs::write(&path, &exported.as_bytes()[..length]).unwrap();
+        assert!(export_file(&source, &path, "--resume") == exported, "length={length}");
+    }
+
+    import_text(&target, &exported[..line_ends[999]], "").expect_failure(1, "the export is incomplete");
+    assert_eq!(import_text(&target, &exported, "--start-line 1001").expect_json()["imported_count"], 2003);
+    assert_eq!(import_text(&target, &exported, "").expect_json()["skipped_count"], 3001);
+    let restored = run_line(&target, "export -").expect_success();
+    assert!(list_object_lines(&restored) == list_object_lines(&exported));
+    assert!(restored.contains(r#""name":"unused""#));
+    let written = run_line(&target, "put photos deleted --size 1 --checksum 00").expect_json();
+    assert!(written["version"].as_u64() > deleted_version);
+}
+
+#[test]
+fn keep_a_newer_write() {
+    let cluster = get_shared_cluster();
+    let bucket = cluster.connect_http(0).create_bucket();
+    run_line(&cluster, &format!("put {bucket} key --size 77 --checksum 00")).expect_success();
+    assert_eq!(
+        import_text(&cluster, format_object(&bucket, "key", 1 << 30), "").expect_json()["skipped_count"],
+        1
+    );
+    assert_eq!(run_line(&cluster, &format!("get {bucket} key")).expect_json()["size"], 77);
+}
+
+#[test]
+fn name_the_line_of_a_bad_record() {
+    let cluster = get_shared_cluster();
+    let bucket = cluster.connect_http(0).create_bucket();
+    let valid = format_object(&bucket, "key", 1);
+    for (line, exit_code, expected) in [
+        (valid.replace("\"size\"", "\"length\""), 1, "line 3 is invalid: unknown field `length`"),
+        (valid[..20].to_owned() + "\n", 1, "line 3 is invalid: EOF"),
+        (" ".repeat(9 << 20) + "\n", 1, "line 3 is invalid: it is longer"),
+        (format_object(&bucket, &"k".repeat(1025), 1), 2, "line 3: key length"),
+        (format_object("absent-bucket", "key", 1), 3, "line 3: bucket"),
+        (json!({"bucket": {"name": bucket, "versioning": true}}).to_string() + "\n", 1, "line 3: bucket"),
+    ] {
+        let output = import_text(&cluster, format!("{valid}\n{line}{valid}"), "");
+        output.expect_failure(exit_code, expected);
+        assert!(
+            ["--start-line 2.", "--start-line 3."].iter().any(|text| output.stderr.contains(text)),
+            "{output:?}"
+        );
+    }
+    import_text(&cluster, b"\xff\xfe{\0", "").expect_failure(1, "not UTF-8");
+}
+
+#[test]
+fn accept_a_byte_order_mark_and_windows_line_ends() {
+    let cluster = get_shared_cluster();
+    let bucket = cluster.connect_http(0).create_bucket();
+    let text = format!("\u{feff}{}\n{}", format_object(&bucket, "a", 1), format_object(&bucket, "b", 1));
+    let result: Value = import_text(&cluster, text.replace('\n', "\r\n").trim_end(), "").expect_json();
+    assert_eq!(result["imported_count"], 2);
+}

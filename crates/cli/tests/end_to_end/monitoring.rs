@@ -1,0 +1,113 @@
+//! The dashboard in a real browser, the metrics behind the alert rules, logs and completions.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+
+use crate::cluster::{DevCluster, get_shared_cluster};
+use crate::process::*;
+
+/// Returns the document after the dashboard's script has polled the node.
+fn render_dashboard(cluster: &DevCluster, index: usize) -> String {
+    let profile = tempfile::tempdir().unwrap();
+    let mut command = build_command("timeout");
+    command.args(["60", "chromium", "--headless", "--disable-gpu", "--no-first-run", "--no-proxy-server"]);
+    command.args(["--disable-background-networking", "--disable-component-update", "--disable-sync"]);
+    command.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
+    command.arg(format!("--user-data-dir={}", profile.path().display()));
+    command.args(["--virtual-time-budget=1000", "--dump-dom"]);
+    run_command(command.arg(format!("http://{}/", cluster.nodes[index].http_address))).stdout
+}
+
+fn wait_for_dashboard(cluster: &DevCluster, expected_texts: &[&str]) {
+    wait_until(|| {
+        let document = render_dashboard(cluster, 0);
+        if expected_texts.iter().all(|text| document.contains(text)) { Ok(()) } else { Err(document) }
+    });
+}
+
+fn fetch_metrics(cluster: &DevCluster) -> String {
+    let url = format!("http://{}/metrics", cluster.nodes[0].http_address);
+    run_command(build_command("curl").args(["--silent", "--noproxy", "*", &url])).expect_success()
+}
+
+fn wait_for_metric(cluster: &DevCluster, name: &str, is_expected: impl Fn(f64) -> bool) {
+    wait_until(|| {
+        let metrics = fetch_metrics(cluster);
+        let value = metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok());
+        if value.is_some_and(&is_expected) { Ok(()) } else { Err(metrics) }
+    });
+}
+
+#[test]
+fn show_the_loss_of_one_zone_and_of_two() {
+    let mut cluster = DevCluster::start(3);
+    wait_for_dashboard(&cluster, &[">Healthy<", "Zone c", &cluster.nodes[2].address]);
+    wait_for_metric(&cluster, "zonemeta_under_replicated_shards", |count| count == 0.0);
+    cluster.kill_node(2);
+    wait_for_dashboard(&cluster, &["Zone c is down", "49 shards are under-replicated", "0 of 1 nodes live"]);
+    wait_for_metric(&cluster, "zonemeta_under_replicated_shards", |count| count > 0.0);
+    wait_for_metric(&cluster, "zonemeta_leaderless_replicas", |count| count == 0.0);
+    cluster.kill_node(1);
+    wait_for_dashboard(&cluster, &["The controller does not answer", "48 of 48 shards have no leader"]);
+    wait_for_metric(&cluster, "zonemeta_leaderless_replicas", |count| count == 49.0);
+}
+
+#[test]
+fn report_traffic_in_the_placement_status_and_the_metrics() {
+    let cluster = get_shared_cluster();
+    let client = cluster.connect_http(0);
+    let bucket = client.create_bucket();
+    wait_until(|| {
+        for number in 0..50 {
+            client.call_operation("delete_object", json!({"bucket": bucket, "key": number.to_string()}));
+        }
+        let traffic = client.call_operation("get_placement", json!({})).check_success()?["traffic"].take();
+        let has_writes = traffic["write_rate"].as_u64() > Some(0) && traffic["write_p99_us"].is_u64();
+        if has_writes { Ok(()) } else { Err(traffic.to_string()) }
+    });
+    wait_for_metric(&cluster, "zonemeta_write_seconds_count", |count| count > 0.0);
+}
+
+#[test]
+fn expose_every_metric_of_the_alert_rules() {
+    let words =
+        include_str!("../../../../deploy/alerts.yml").split(|c: char| !c.is_alphanumeric() && c != '_');
+    let mut names: BTreeSet<_> = words.filter(|word| word.starts_with("zonemeta_")).collect();
+    // The test of TLS covers this one.
+    assert!(names.remove("zonemeta_certificate_expiry_timestamp_seconds"));
+    let cluster = get_shared_cluster();
+    wait_until(|| {
+        let metrics = fetch_metrics(&cluster);
+        let missing = names.iter().find(|name| !metrics.lines().any(|line| line.starts_with(**name)));
+        missing.map_or(Ok(()), |name| Err(format!("{name} is missing from {metrics}")))
+    });
+}
+
+#[test]
+fn log_one_json_object_per_line() {
+    let mut cluster = DevCluster::start(3);
+    cluster.kill_node(0);
+    let previous_length = cluster.read_node_log(0).len();
+    cluster.nodes[0].command.extend(["--log-format".into(), "json".into()]);
+    cluster.restart_node(0);
+    let line = wait_until(|| {
+        let log = cluster.read_node_log(0).split_off(previous_length);
+        log.split_once('\n').map(|(line, _)| line.to_owned()).ok_or("no complete line".to_owned())
+    });
+    let event: Value = serde_json::from_str(&line).unwrap();
+    assert_eq!(
+        (&event["message"], &event["level"], &event["node_id"]),
+        (&json!("starting"), &json!("INFO"), &json!("1"))
+    );
+}
+
+#[test]
+fn complete_subcommands_in_bash() {
+    let script = r#". <("$0" completions bash); COMP_WORDS=(zonemeta admin deco); COMP_CWORD=2
+        _zonemeta zonemeta deco admin; echo "${COMPREPLY[@]}""#;
+    assert_eq!(
+        run_command(build_command("bash").args(["-c", script, PROGRAM])).expect_success(),
+        "decommission\n"
+    );
+}

@@ -1,0 +1,59 @@
+//! What a worker tells its host, for readiness and metrics.
+
+use zonemeta_protocol::Traffic;
+use zonemeta_replication::LeaderHint;
+use zonemeta_storage::DiskSpace;
+
+use super::Worker;
+use crate::shard::Shard;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WorkerStatistics {
+    /// Whether the node has passed its startup checks and the worker holds all of its voters.
+    pub is_ready: bool,
+    /// Whether the node is draining, and the worker leads no shard that another node could take.
+    pub is_drained: bool,
+    /// Elections won since the start, including transfers.
+    pub election_count: u64,
+    /// Leadership transfers ordered since the start.
+    pub transfer_count: u64,
+    pub leader_count: u64,
+    pub replica_count: u64,
+    /// Voters that neither lead nor hear from a leader.
+    pub leaderless_count: u64,
+    /// Shards that the worker leads, with a voter that is down or behind.
+    pub under_replicated_count: u64,
+    /// Since the start. The host counts rejections, because it makes some of them itself.
+    pub traffic: Traffic,
+    /// Only from worker 0.
+    pub disk_space: Option<DiskSpace>,
+}
+
+impl Worker {
+    pub fn get_statistics(&self) -> WorkerStatistics {
+        let count_shards = |is_counted: &dyn Fn(&Shard) -> bool| {
+            self.shards.values().filter(|shard| is_counted(shard)).count() as u64
+        };
+        WorkerStatistics {
+            is_ready: self.environment.view.is_started
+                && !self.environment.view.is_draining
+                && self.maintenance.has_all_voters,
+            is_drained: self.environment.view.is_draining
+                && !self.shards.values().any(|shard| shard.replica.has_transfer_target(&self.environment)),
+            election_count: self.environment.election_count,
+            transfer_count: self.environment.transfer_count,
+            leader_count: count_shards(&Shard::is_leader),
+            replica_count: self.shards.len() as u64,
+            leaderless_count: count_shards(&|shard| {
+                !shard.is_leader()
+                    && shard.replica.is_voter()
+                    && !matches!(shard.replica.get_leader_hint(&self.environment), LeaderHint::Known(_))
+            }),
+            under_replicated_count: count_shards(&|shard| {
+                shard.is_leader() && !shard.replica.are_voters_caught_up()
+            }),
+            traffic: self.outbox.traffic,
+            disk_space: self.control.disk_space,
+        }
+    }
+}

@@ -1,0 +1,58 @@
+# Prometheus alert rules. They expect the job "zonemeta", with a `zone` label on each target.
+# docs/runbook.md gives the response to each.
+
+groups:
+  - name: zonemeta
+    rules:
+      - alert: ZonemetaShardsUnavailable
+        expr: sum(zonemeta_leaderless_replicas) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} replicas know of no leader."}
+      - alert: ZonemetaZoneDown
+        expr: max by (zone) (up{job="zonemeta"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No node of zone {{ $labels.zone }} answers. Another failure makes shards unavailable."}
+      - alert: ZonemetaNodeDown
+        expr: up{job="zonemeta"} == 0 and on (zone) max by (zone) (up{job="zonemeta"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: ZonemetaUnderReplicated
+        expr: sum(zonemeta_under_replicated_shards) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} shards have a voter that is down or behind."}
+      - alert: ZonemetaOverloaded
+        expr: sum(rate(zonemeta_rejections_total{reason="overloaded"}[1m])) / sum(rate(zonemeta_requests_total[1m])) > 0.001
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanizePercentage }} of requests get retry_later."}
+      - alert: ZonemetaSlowWrites
+        expr: histogram_quantile(0.99, sum by (le) (rate(zonemeta_write_seconds_bucket[1m]))) > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Write p99 is {{ $value | humanizeDuration }}."}
+      - alert: ZonemetaSlowDisk
+        expr: histogram_quantile(0.99, rate(zonemeta_log_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The log sync p99 of {{ $labels.instance }} is {{ $value | humanizeDuration }}."}
+      - alert: ZonemetaDiskFilling
+        expr: zonemeta_disk_available_bytes / zonemeta_disk_total_bytes < 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."}
+      - alert: ZonemetaDiskFull
+        expr: sum(rate(zonemeta_rejections_total{reason="insufficient_storage"}[1m])) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Puts get insufficient_storage."}
+      - alert: ZonemetaRepeatedElections
+        expr: sum(increase(zonemeta_elections_total[10m])) - sum(increase(zonemeta_transfers_total[10m])) > sum(zonemeta_leaders)
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanize }} unplanned elections in 10 minutes."}
+      - alert: ZonemetaCertificateExpiring
+        expr: zonemeta_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."}
