@@ -21,6 +21,8 @@ use crate::peer_frame::FrameBody;
 use crate::{NodeSettings, PeerFrame};
 
 pub const JOIN_INTERVAL: Duration = Duration::from_millis(100);
+/// In a larger cluster a node skips ticks. Each request can cost its receiver a connection and a copy of the map.
+const MAX_REQUESTS_PER_TICK: usize = 30;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum JoinMessage {
@@ -59,6 +61,7 @@ pub struct Joiner {
     disk: Disk,
     rng: SmallRng,
     nonce: u64,
+    tick_count: usize,
     /// False if the directory holds data without an identity. Then a cluster exists, and a new one would
     /// erase that data.
     may_bootstrap: bool,
@@ -71,7 +74,16 @@ impl Joiner {
     pub(crate) fn new(settings: NodeSettings, disk: Disk, mut rng: SmallRng) -> StorageResult<Joiner> {
         let may_bootstrap = disk.list_abandoned_directories()?.is_empty();
         let consents = BTreeMap::from([(settings.node_id, disk.get_disk_id())]);
-        Ok(Joiner { settings, disk, nonce: rng.random(), rng, may_bootstrap, consent: None, consents })
+        Ok(Joiner {
+            settings,
+            disk,
+            nonce: rng.random(),
+            tick_count: 0,
+            rng,
+            may_bootstrap,
+            consent: None,
+            consents,
+        })
     }
 
     /// Once this is true, [`crate::open_node`] returns a member.
@@ -86,6 +98,10 @@ impl Joiner {
     /// Call every [`JOIN_INTERVAL`].
     pub fn handle_tick(&mut self) -> Vec<(NodeId, PeerFrame)> {
         let nodes = &self.settings.initial_nodes;
+        self.tick_count += 1;
+        if !(self.tick_count - 1).is_multiple_of(nodes.len().div_ceil(MAX_REQUESTS_PER_TICK)) {
+            return Vec::new();
+        }
         // Any member can answer, and the coordinator may be down.
         let random_node = nodes[self.rng.random_range(0..nodes.len())].id;
         let targets = self.find_coordinator().into_iter().chain([random_node]);

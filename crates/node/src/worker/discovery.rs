@@ -18,6 +18,8 @@ use crate::redirect::build_map_page;
 
 /// The controller answers a report every second.
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each new target costs a connection, so a node cycles through this many, and replaces one after each cycle.
+const TARGET_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Discovery {
@@ -48,9 +50,12 @@ impl Worker {
             silent_peers.map(|peer| peer.node_id).collect()
         };
         self.discovery.exchange_count += 1;
+        let count = self.discovery.exchange_count;
         // Nodes choose independently, so news reaches all of them in a logarithmic number of rounds.
-        let hash = rustc_hash::FxBuildHasher.hash_one((local_id, self.discovery.exchange_count));
-        node_ids.get(hash as usize % node_ids.len().max(1)).copied()
+        let first_index = rustc_hash::FxBuildHasher.hash_one(local_id) as u32 as usize;
+        node_ids
+            .get((first_index + count / TARGET_COUNT + count % TARGET_COUNT) % node_ids.len().max(1))
+            .copied()
     }
 
     /// A local replica of the controller may be ahead of the map.
