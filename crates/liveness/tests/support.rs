@@ -1,12 +1,13 @@
 //! Support and witnesses between two nodes on virtual time. Node 0 holds support, and node 1 grants it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zonemeta_liveness::{
-    DRIFT_MARGIN, DiskHistory, Heartbeat, Liveness, PeerView, SUPPORT_DURATION, WitnessList, WorkerReport,
+    DRIFT_MARGIN, DiskHistory, Heartbeat, Liveness, MAX_PEER_COUNT, PEER_RETENTION, PeerView,
+    SUPPORT_DURATION, WorkerReport,
 };
 use zonemeta_protocol::{ClusterId, DiskId, MonotonicTime, NodeId, Now};
 
@@ -22,6 +23,7 @@ struct Node {
     history: DiskHistory,
     log_sequence: u64,
     clock_rate: f64,
+    needed_peers: BTreeSet<NodeId>,
     objection: Option<String>,
 }
 
@@ -34,9 +36,9 @@ impl Node {
         nonce: u64,
     ) -> Node {
         history.record_start(DiskId(index as u64), nonce, log_sequence);
-        let peers = BTreeMap::from([(get_node_id(1 - index), WitnessList::default())]);
-        let liveness = Liveness::new(cluster_id, get_node_id(index), history.clone(), peers, 1);
-        Node { liveness, history, log_sequence, clock_rate: 1.0, objection: None }
+        let needed_peers = BTreeSet::from([get_node_id(1 - index)]);
+        let liveness = Liveness::new(cluster_id, get_node_id(index), history.clone(), BTreeMap::new(), 1);
+        Node { liveness, history, log_sequence, clock_rate: 1.0, needed_peers, objection: None }
     }
 
     fn read_clocks(&self, time_ms: u64) -> Now {
@@ -71,7 +73,7 @@ impl Pair {
     }
 
     fn get_peer_view(&self, index: usize) -> PeerView {
-        self.nodes[index].liveness.get_view().peers[0].clone()
+        self.nodes[index].liveness.get_view().peers.first().cloned().unwrap_or_default()
     }
 
     fn find_held_epoch(&self) -> Option<u64> {
@@ -110,8 +112,12 @@ impl Pair {
         let sender = (get_node_id(1 - index), self.nodes[1 - index].history.get_latest_start().unwrap());
         let node = &mut self.nodes[index];
         let now = node.read_clocks(self.time_ms);
-        let report =
-            WorkerReport { log_sequence: node.log_sequence, senders: vec![sender], ..Default::default() };
+        let report = WorkerReport {
+            log_sequence: node.log_sequence,
+            senders: vec![sender],
+            peers: Some(node.needed_peers.clone()),
+            ..Default::default()
+        };
         node.liveness.handle_report(now, report);
         let is_due = |(time_ms, heartbeat): &mut (u64, Heartbeat)| {
             *time_ms <= self.time_ms && heartbeat.to == get_node_id(index)
@@ -228,4 +234,39 @@ fn ignore_node_of_other_cluster() {
     pair.nodes[HOLDER] = Node::new(ClusterId(2), HOLDER, DiskHistory::default(), 0, 0);
     pair.run_connected(2000);
     assert_eq!([HOLDER, GRANTOR].map(|index| pair.get_peer_view(index).incarnation), [None; 2]);
+}
+
+#[test]
+fn keep_peer_while_either_node_needs_it_and_reuse_no_epoch_after_dropping_it() {
+    let retention_ms = PEER_RETENTION.as_millis() as u64;
+    let mut pair = Pair::start();
+    let (epoch, earlier_heartbeats) = (pair.find_held_epoch(), pair.sent.clone());
+    pair.nodes[GRANTOR].needed_peers.clear();
+    pair.run_connected(2 * retention_ms);
+    assert_eq!(pair.find_held_epoch(), epoch);
+
+    let needed_peers = std::mem::take(&mut pair.nodes[HOLDER].needed_peers);
+    pair.run_connected(retention_ms + 1000);
+    assert!(pair.nodes.iter().all(|node| node.liveness.get_view().peers.is_empty()));
+    pair.in_flight.extend(earlier_heartbeats.into_iter().map(|heartbeat| (0, heartbeat)));
+    pair.run_for(10, |_| None);
+    assert_eq!([HOLDER, GRANTOR].map(|index| pair.get_peer_view(index).incarnation), [None; 2]);
+
+    pair.nodes[HOLDER].needed_peers = needed_peers;
+    pair.run_connected(1000);
+    assert!(pair.find_held_epoch().is_some() && pair.find_held_epoch() != epoch);
+}
+
+#[test]
+fn limit_peers_that_no_local_replica_needs() {
+    let mut pair = Pair::start();
+    let heartbeat = pair.sent.iter().find(|heartbeat| heartbeat.to == get_node_id(GRANTOR)).unwrap().clone();
+    for id in 10..1000 {
+        let mut heartbeat = heartbeat.clone();
+        heartbeat.from = NodeId(id);
+        pair.in_flight.push((0, heartbeat));
+    }
+    pair.run_connected(100);
+    assert_eq!(pair.nodes[GRANTOR].liveness.get_view().peers.len(), MAX_PEER_COUNT);
+    assert!(pair.find_held_epoch().is_some());
 }

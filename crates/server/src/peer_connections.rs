@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use tokio::task::AbortHandle;
 use zonemeta_node::PeerFrame;
 use zonemeta_protocol::{MonotonicTime, NodeId, NodeInfo};
 use zonemeta_transport::{
@@ -23,25 +24,46 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A new connection replaces one whose retransmission timer has backed off during a partition.
 const USER_TIMEOUT: Duration = Duration::from_millis(1500);
 
+/// A worker that has sent a node nothing for this long closes the connection at its next dial, so that moves do
+/// not accumulate connections to former peers.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
 struct PeerConnection {
     sender: FrameSender,
     dialed_at: MonotonicTime,
+    /// Whether a frame was sent since the last sweep.
+    is_used: bool,
+    task: AbortHandle,
+}
+
+impl PeerConnection {
+    fn mark_used(&mut self) -> &PeerConnection {
+        self.is_used = true;
+        self
+    }
+}
+
+impl Drop for PeerConnection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
 }
 
 /// Dials when there is a frame to send. The frames of a failed connection are dropped with its queue.
 pub(crate) struct PeerConnections {
     host: Arc<Host>,
     connections: FxHashMap<NodeId, PeerConnection>,
+    swept_at: MonotonicTime,
 }
 
 impl PeerConnections {
     pub fn new(host: Arc<Host>) -> PeerConnections {
-        PeerConnections { host, connections: FxHashMap::default() }
+        PeerConnections { host, connections: FxHashMap::default(), swept_at: read_monotonic_clock() }
     }
 
     /// Must be called within the runtime that drives the connections.
     pub fn send_frame(&mut self, to: NodeId, frame: &PeerFrame) {
-        let result = match self.connections.get(&to) {
+        let result = match self.connections.get_mut(&to).map(PeerConnection::mark_used) {
             None => self.dial_and_send(to, frame),
             Some(connection) => match connection.sender.send_message(frame) {
                 Err(SendError::Closed)
@@ -63,13 +85,19 @@ impl PeerConnections {
         let peer = self.host.environment.find_node(to).ok_or(SendError::Closed)?;
         let (sender, writer) = create_frame_queue(SEND_QUEUE_BYTES);
         let result = sender.send_message(frame);
-        self.connections.insert(to, PeerConnection { sender, dialed_at: read_monotonic_clock() });
         let host = self.host.clone();
-        tokio::spawn(async move {
+        let task = tokio::spawn(async move {
             let Err(error) = run_connection(&host, &peer, writer).await;
             let remote = format_args!("node {} at {}", peer.id, peer.address);
             host.environment.log_limiter.log_connection_error(remote, &error);
         });
+        let now = read_monotonic_clock();
+        if now - self.swept_at >= IDLE_TIMEOUT {
+            self.swept_at = now;
+            self.connections.retain(|_, connection| std::mem::take(&mut connection.is_used));
+        }
+        let task = task.abort_handle();
+        self.connections.insert(to, PeerConnection { sender, dialed_at: now, is_used: true, task });
         result
     }
 }
