@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, Position, ShardDescriptor, ShardId};
 
@@ -14,7 +15,7 @@ const MIN_BATCH_LENGTH: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum RouteKey {
-    /// Any seed endpoint until the map is known, then any node.
+    /// Any seed endpoint until the map is known, then any node, with the other endpoints as a fallback.
     AnyNode,
     Node(NodeId),
     Shard(ShardId),
@@ -59,13 +60,14 @@ pub(super) struct Routes {
     /// Set when the registry, or the shards from this position on, seem stale and no redirect corrects them.
     pub refresh_start: Option<Position>,
     routes: FxHashMap<RouteKey, Route>,
+    seeds: Vec<PeerIndex>,
 }
 
 impl Routes {
     pub fn new(peers: &mut Peers, endpoints: &[String]) -> Routes {
-        let seeds = endpoints.iter().map(|address| peers.add_peer(address.clone(), None)).collect();
-        let routes = Route::new(seeds).map(|route| (RouteKey::AnyNode, route)).into_iter().collect();
-        Routes { map: None, refresh_start: None, routes }
+        let seeds: Vec<_> = endpoints.iter().map(|address| peers.add_peer(address.clone(), None)).collect();
+        let routes = Route::new(seeds.clone()).map(|route| (RouteKey::AnyNode, route)).into_iter().collect();
+        Routes { map: None, refresh_start: None, routes, seeds }
     }
 
     pub fn find_route(&mut self, key: RouteKey) -> Option<&mut Route> {
@@ -163,6 +165,10 @@ impl Routes {
         map.iter_groups().for_each(|shard| _ = self.update_route(shard));
         let mut unused = self.routes.remove(&RouteKey::AnyNode).map_or(Vec::new(), |route| route.members);
         unused.retain(|peer| !members.contains(peer));
+        // Every node of this map may be decommissioned before the client next needs one.
+        let is_unregistered =
+            |&seed: &PeerIndex| map.nodes.iter().all(|node| node.address != peers[seed].address);
+        members.extend(self.seeds.iter().copied().filter(is_unregistered));
         self.routes.extend(Route::new(members).map(|route| (RouteKey::AnyNode, route)));
         self.draw_any_node(environment);
         unused
@@ -170,9 +176,16 @@ impl Routes {
 
     /// Sends later requests for any node to a random one.
     pub fn draw_any_node(&mut self, environment: &mut Environment) {
+        let node_count = self.map.as_ref().map(|map| map.nodes.len());
         if let Some(route) = self.find_route(RouteKey::AnyNode) {
-            route.leader = route.members[environment.random.random_range(0..route.members.len())];
+            let index = environment.random.random_range(0..node_count.unwrap_or(route.members.len()));
+            route.leader = route.members[index];
         }
+    }
+
+    pub fn draw_unregistered_seed(&self, environment: &mut Environment) -> Option<PeerIndex> {
+        let seeds = self.routes.get(&RouteKey::AnyNode)?.members.get(self.map.as_ref()?.nodes.len()..)?;
+        seeds.choose(&mut environment.random).copied()
     }
 
     pub fn request_refresh(&mut self, start: Position) {

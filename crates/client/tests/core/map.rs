@@ -103,6 +103,21 @@ fn ask_any_node_when_every_known_replica_is_unreachable() {
 }
 
 #[test]
+fn return_to_the_endpoints_when_every_known_node_is_gone() {
+    let mut harness = Harness::new();
+    harness.silent_nodes.extend([1, 2, 3]);
+    harness.submit(Operation::VerifyShard { shard_id: ShardId(1) });
+    while let Some(sent) = harness.wait_for_request() {
+        match sent.node {
+            0 => harness.answer(&sent, Ok(Reply::Map(Arc::new(build_moved_map())))),
+            1..=3 => harness.disconnect(sent.connection, Disconnect::Lost),
+            _ => return assert_eq!((sent.node, get_shard_id(&sent)), (4, ShardId(1))),
+        }
+    }
+    panic!("the operation ended with {:?}", harness.results);
+}
+
+#[test]
 fn find_an_unknown_shard_through_any_node() {
     let mut harness = Harness::new();
     harness.submit(Operation::VerifyShard { shard_id: ShardId(9) });
