@@ -27,6 +27,7 @@ const CLIENT_COUNT: usize = 4;
 const SHARDS_PER_NODE: usize = 16;
 const TRAFFIC_INTERVAL: Nanos = 10 * MILLISECOND;
 const MAP_UPDATE_INTERVAL: Nanos = 20 * SECOND;
+const MAP_CATCH_UP_TIME: Nanos = 2 * SECOND;
 /// For the bootstrap, for a request during setup, and for the return of a zone.
 const STEP_TIMEOUT: Nanos = 60 * SECOND;
 
@@ -58,6 +59,8 @@ struct LargeCluster {
     traffic: Traffic,
     key_rates: Vec<(Position, f64)>,
     is_controller_reachable: bool,
+    /// Clients find moved shards through the nodes' maps, so these must be current before a failover.
+    maps_limited_until: Nanos,
 }
 
 /// Returns an error if a step times out or a node fails.
@@ -67,6 +70,9 @@ pub fn run_large_cluster(
 ) -> CheckResult {
     let mut cluster = LargeCluster::start_nodes(&options)?;
     cluster.start_traffic()?;
+    let balancing_time = options.balancing_time.as_secs().saturating_mul(SECOND);
+    cluster.maps_limited_until =
+        cluster.world.get_time().saturating_add(balancing_time.saturating_sub(MAP_CATCH_UP_TIME));
     for elapsed_s in 0..=options.balancing_time.as_secs() {
         if elapsed_s % 5 == 0 {
             let leaders = cluster.find_leaders();
@@ -119,7 +125,14 @@ impl LargeCluster {
         }
         let hosts = options.node_count..world.network.get_host_count();
         world.workload.clients = hosts.map(|host| world.add_client(host)).collect();
-        let mut cluster = LargeCluster { world, map, traffic, key_rates, is_controller_reachable: true };
+        let mut cluster = LargeCluster {
+            world,
+            map,
+            traffic,
+            key_rates,
+            is_controller_reachable: true,
+            maps_limited_until: 0,
+        };
         cluster.wait_for_preferred_leaders()?;
         Ok(cluster)
     }
@@ -156,12 +169,14 @@ impl LargeCluster {
         };
         let PlacementRequest::Report(report) = &mut **request else { return };
         // Each simulated operation stands for many, so that the controller sees a real node's rates.
-        for load in report.shards.iter_mut().filter_map(|(_, load)| load.as_mut()) {
+        let object_shards = report.shards.iter_mut().filter(|(shard, _)| shard.id != ShardId::CONTROLLER);
+        for load in object_shards.filter_map(|(_, load)| load.as_mut()) {
             load.read_rate *= self.traffic.report_factor;
             load.write_rate *= self.traffic.report_factor;
         }
         // Each delta makes a node copy its map, so a node gets deltas in only one second of each interval.
         if let Some(node) = &mut report.node
+            && self.world.get_time() < self.maps_limited_until
             && (self.world.get_time() + u64::from(report.node_id.0) * SECOND) % MAP_UPDATE_INTERVAL >= SECOND
         {
             node.map_version = u64::MAX;
