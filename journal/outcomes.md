@@ -50,7 +50,7 @@ reads nothing. It reads four rows for each one written. At 2,000 outcome rows/s 
 rows peaked at 1.25 times the unexpired ones (`sweep_keeps_up_with_the_write_rate`).
 
 The catalog does not purge deleted buckets by age. Its clock and a shard's differ, so a retry could miss its
-outcome in the old bucket and apply again in the new one.
+outcome in the old bucket and apply again in the new one. [garbage.md](garbage.md) has the purge.
 
 ## Lookups without a bucket
 
@@ -65,11 +65,11 @@ was built.
 
 ## Garbage
 
-A superseded location is garbage only if it shares no byte with a location of the new record. Comparing for
+Only the bytes that the new record does not reference are garbage. Comparing locations for
 equality would collect bytes 0–100 of a blob after an overwrite that references bytes 0–200.
 
 A later put can reference a location again after it became garbage. Finding that row would cost every put a
-scan, so whatever lists garbage must exclude the locations of the key's current record.
+scan, so whatever lists garbage must exclude the locations that the key references; see [garbage.md](garbage.md).
 
 ## Do the tests detect bugs?
 

@@ -174,12 +174,23 @@ impl Catalog {
 
     /// Keeps a bucket that is younger than the outcome retention, because its creation token deduplicates
     /// delayed copies of the request that created it.
-    pub fn purge_bucket(&mut self, name: &str, bucket_id: BucketId, horizon_ms: u64) -> Option<CatalogEntry> {
+    pub fn purge_bucket(
+        &mut self,
+        name: &str,
+        bucket_id: BucketId,
+        horizon_ms: u64,
+        now: Timestamp,
+    ) -> Option<CatalogEntry> {
         let mut entry = self.get_entry(name);
-        let index = entry
-            .deleted
-            .iter()
-            .position(|bucket| bucket.layout.bucket_id == bucket_id && bucket.created_at.0 < horizon_ms)?;
+        let index = entry.deleted.iter().position(|bucket| bucket.layout.bucket_id == bucket_id)?;
+        let created_at = &mut entry.deleted[index].created_at;
+        if *created_at > now {
+            // A clock that was ahead dated the bucket, so its age counts from here.
+            *created_at = now;
+            return Some(self.assign_version(entry));
+        } else if created_at.0 >= horizon_ms {
+            return None;
+        }
         entry.purged.max_version =
             entry.purged.max_version.max(get_max_version(&entry.deleted.remove(index)));
         entry.purged.horizon_ms = entry.purged.horizon_ms.max(horizon_ms);

@@ -178,7 +178,7 @@ impl ControlMachine {
             }
             ControlRequest::PurgeBucket { name, bucket_id, horizon_ms } => {
                 validate_range("horizon_ms", *horizon_ms, 0, context.median_clock.latest_ms)?;
-                (name, catalog.purge_bucket(name, *bucket_id, *horizon_ms))
+                (name, catalog.purge_bucket(name, *bucket_id, *horizon_ms, context.get_timestamp()))
             }
             ControlRequest::FinishDeletion { name, bucket_id, attempt } => {
                 (name, catalog.finish_deletion(name, *bucket_id, *attempt))

@@ -19,6 +19,7 @@ use crate::rows::{
     self, GARBAGE_FAMILY, OUTCOME_FAMILY, PART_FAMILY, RECORD_FAMILY, RecordRow, VERSION_FAMILY,
 };
 use crate::scan::scan_family;
+use crate::shard_time::ShardTime;
 use crate::validation::get_bucket_id;
 
 pub(crate) struct GarbageScan {
@@ -31,7 +32,7 @@ pub(crate) struct GarbageScan {
 /// Tells whether a garbage row is old enough to be listed.
 #[derive(Clone, Copy)]
 pub(crate) struct AgeFilter {
-    now_ms: u64,
+    time: ShardTime,
     min_age_ms: u64,
 }
 
@@ -41,7 +42,7 @@ impl AgeFilter {
     }
 
     fn is_listed(self, garbage: &rows::Garbage) -> bool {
-        self.now_ms.saturating_sub(garbage.superseded_at_ms) >= self.min_age_ms
+        self.time.now_ms.saturating_sub(garbage.superseded_at_ms.max(self.time.start_ms)) >= self.min_age_ms
     }
 }
 
@@ -49,7 +50,7 @@ impl ObjectMachine {
     /// Returns the filter of the grace period.
     pub(crate) fn build_age_filter(&mut self, context: &MachineContext<'_>) -> AgeFilter {
         self.clock.advance_time(context.now.monotonic, context.median_clock);
-        AgeFilter { now_ms: self.clock.time.now_ms, min_age_ms: self.garbage_grace_period_ms }
+        AgeFilter { time: self.clock.time, min_age_ms: self.garbage_grace_period_ms }
     }
 
     pub(crate) fn start_garbage_scan(

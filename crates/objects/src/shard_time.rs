@@ -6,11 +6,16 @@ use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{MonotonicTime, Uuid, get_uuid_time_ms};
 use zonemeta_replication::MedianClock;
 
-/// Unix milliseconds. Neither field ever decreases.
+/// Shard time never catches up, so it starts only once the median clock is known this exactly.
+const MAX_START_UNCERTAINTY_MS: u64 = 10_000;
+
+/// Unix milliseconds. No field ever decreases.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ShardTime {
-    /// 0 in a new shard.
+    /// 0 until the time starts.
     pub now_ms: u64,
+    /// The first `now_ms` above 0. Garbage from before the start ages from here.
+    pub start_ms: u64,
     /// Stored, not derived, so that raising the retention cannot revive an ID whose outcome was purged.
     pub horizon_ms: u64,
 }
@@ -44,8 +49,12 @@ impl ShardClock {
         let elapsed_ms = (now - advanced_until).as_millis() as u64;
         self.advanced_until = Some(advanced_until + Duration::from_millis(elapsed_ms));
         let time = &mut self.time;
-        let limit_ms = if time.now_ms == 0 { u64::MAX } else { time.now_ms.saturating_add(elapsed_ms) };
-        time.now_ms = time.now_ms.max(limit_ms.min(median_clock.earliest_ms));
+        let MedianClock { earliest_ms, latest_ms } = median_clock;
+        if time.now_ms > 0 {
+            time.now_ms = time.now_ms.max(time.now_ms.saturating_add(elapsed_ms).min(earliest_ms));
+        } else if latest_ms.saturating_sub(earliest_ms) <= MAX_START_UNCERTAINTY_MS {
+            (time.now_ms, time.start_ms) = (earliest_ms, earliest_ms);
+        }
         time.horizon_ms = time.horizon_ms.max(time.now_ms.saturating_sub(self.retention_ms));
     }
 }

@@ -141,3 +141,16 @@ fn rule_11_reports_remnants_until_outcomes_expire_and_garbage_is_acknowledged() 
     acknowledge_entry(&mut shard, uuid);
     assert!(!has_remnants(&mut shard));
 }
+
+#[test]
+fn rule_10_starts_the_shard_time_only_from_a_known_median() {
+    let mut shard = Shard::new();
+    shard.median_clock.earliest_ms = START_MS / 2;
+    let (uuid, _) = put_volumes(&mut shard, &[1]);
+    put_volumes(&mut shard, &[2]);
+    shard.set_wall_clocks(START_MS);
+    assert_eq!(list_volume_ids(&mut shard, None), []);
+    shard.advance_time(RETENTION_MS + 1);
+    assert_eq!(list_volume_ids(&mut shard, None), [1]);
+    assert_eq!(shard.execute_request(build_lookup(KEY, uuid)), build_answer(WriteOutcome::Expired));
+}

@@ -263,3 +263,16 @@ fn rule_11_keeps_the_versions_and_the_horizon_of_a_purged_bucket() {
         VERSION_COUNTER
     );
 }
+
+#[test]
+fn purge_a_bucket_whose_creation_time_is_in_the_future() {
+    let mut controller = Controller::new(3);
+    controller.now.wall_ms = 1_000_000;
+    let bucket_id = controller.create_bucket("photos", 1);
+    controller.run_deletion("photos", bucket_id, true);
+    for (wall_ms, expected_count) in [(2000, 1), (3001, 0)] {
+        controller.now.wall_ms = wall_ms;
+        let purge = PurgeBucket { name: "photos".to_owned(), bucket_id, horizon_ms: wall_ms - 1000 };
+        assert_eq!(controller.fetch_entry(purge).deleted.len(), expected_count);
+    }
+}
