@@ -114,8 +114,9 @@ impl<'a> Search<'a> {
                     && (has_target_reason || self.source_reasons[source].is_some())
                 {
                     let shards = self.cluster.nodes[source].shards.iter();
-                    let mut moves: Vec<_> =
-                        shards.filter_map(|&index| self.find_best_move(index, source)).collect();
+                    let mut moves: Vec<_> = shards
+                        .filter_map(|&index| self.find_best_move(index, source, has_target_reason))
+                        .collect();
                     sort_by_gain(&mut moves);
                     candidates.extend(moves.into_iter().take(MAX_CANDIDATES_PER_SOURCE));
                 }
@@ -124,7 +125,12 @@ impl<'a> Search<'a> {
         candidates
     }
 
-    fn find_best_move(&self, shard_index: usize, source: usize) -> Option<Candidate> {
+    fn find_best_move(
+        &self,
+        shard_index: usize,
+        source: usize,
+        has_target_reason: bool,
+    ) -> Option<Candidate> {
         let (shard, replicas) = (&self.cluster.shards[shard_index], self.replicas);
         if !self.plan.can_send(shard_index) || !shard.can_rebalance || shard.descriptor.extra_copy.is_some() {
             return None;
@@ -133,6 +139,9 @@ impl<'a> Search<'a> {
             *reason != ChangeReason::PeerCount || replicas.peers.has_excess_peer(shard.voters, source)
         };
         let source_reason = self.source_reasons[source].filter(is_reason_valid);
+        if source_reason.is_none() && !has_target_reason {
+            return None;
+        }
         let source_gain = replicas.compute_source_gain(shard, source);
         let mut best: Option<Candidate> = None;
         for target in replicas.list_targets(shard, source) {
