@@ -31,7 +31,10 @@ whose blobs all differ skips that by comparing pairs.
   clocks only bound the median. The purge now moves a future creation time to the present.
 - Reading that code showed the mirror image: a shard whose time *starts* from two clocks, one of them years behind, never
   expires an outcome. Time now starts only from a median that is known within 10 s.
-- **A false alarm.** After a collector with `min_age_ms` 0 acknowledges a location's latest row, an older row lists it
+- The sweep charged a full step for a scan that tombstones had ended early. With the simulator's limit of eight
+  tombstones, that delayed purges by minutes. It now returns the unused budget.
+- **Two false alarms.** A delayed creation can bring the name back after the final deletion, so the check reads the
+  catalog's deleted buckets instead of expecting `no_such_bucket`. And after a collector with `min_age_ms` 0 acknowledges a location's latest row, an older row lists it
   within the grace period. Its bytes are deleted by then, so the checker exempts it.
 
 ## Shard time never catches up

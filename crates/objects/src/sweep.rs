@@ -16,6 +16,8 @@ const SCANNED_ROWS_PER_WRITTEN_ROW: usize = 4;
 /// Lets a pass finish after writes have stopped.
 const SCANNED_ROWS_PER_TICK: usize = 256;
 const MAX_ROWS_PER_JOB: usize = 512;
+/// What a job costs at least, in rows, when tombstones end its scan early.
+const MIN_ROWS_PER_JOB: usize = 32;
 /// Bounds the burst after read jobs were delayed.
 const MAX_ROW_BUDGET: usize = 1 << 18;
 /// A pass starts once a row has been expired for the retention divided by this.
@@ -42,6 +44,7 @@ struct Pass {
 pub(crate) struct SweepStep {
     expired_keys: Vec<Vec<u8>>,
     oldest_kept_ms: Option<u64>,
+    unused_row_count: usize,
     /// `None` at the end of the pass.
     cursor: Option<Vec<u8>>,
 }
@@ -113,6 +116,7 @@ impl ObjectMachine {
         if let Some(time_ms) = step.oldest_kept_ms {
             lower_bound(&mut pass.oldest_ms, time_ms);
         }
+        pass.raise_budget(step.unused_row_count);
         pass.cursor = step.cursor;
         if pass.cursor.is_some() {
             pass.start_step(context, self.clock.time.horizon_ms);
@@ -140,7 +144,8 @@ fn find_expired_rows(
         ScanEnd::Stopped => keys.pop(),
         ScanEnd::Incomplete(key) => Some(key),
     };
-    let mut step = SweepStep { cursor, ..SweepStep::default() };
+    let unused_row_count = row_limit.saturating_sub(keys.len().max(MIN_ROWS_PER_JOB));
+    let mut step = SweepStep { cursor, unused_row_count, ..SweepStep::default() };
     for key in keys {
         let time_ms = get_uuid_time_ms(decode_outcome_key_uuid(&key)?);
         if time_ms < horizon_ms {

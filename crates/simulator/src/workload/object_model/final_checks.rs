@@ -5,8 +5,8 @@ use std::time::Duration;
 use zonemeta_checker::{BucketContents, check_object_model, get_request_id};
 use zonemeta_client::Options;
 use zonemeta_protocol::{
-    Error, ErrorCode, GarbageEntry, ListGarbage, ListObjects, ListParts, ListUploads, ListVersions, Mutation,
-    Operation, Output, WriteTarget,
+    ControlRequest, ControlResponse, Error, ErrorCode, GarbageEntry, ListGarbage, ListObjects, ListParts,
+    ListUploads, ListVersions, Mutation, Operation, Output, Reply, WriteTarget,
 };
 
 use super::RECREATED_BUCKET;
@@ -148,6 +148,18 @@ impl World {
         Ok(entries.collect())
     }
 
+    /// Ignores a current bucket, which a delayed creation can have added.
+    fn has_deleted_bucket(&mut self, bucket: &str) -> Result<bool, String> {
+        let output = self.fetch_output(ControlRequest::GetBucket { name: bucket.into() }.into())?;
+        if let Output::Reply(reply) = &output
+            && let Reply::Control(response) = &**reply
+            && let ControlResponse::Entry(entry) = &**response
+        {
+            return Ok(!entry.deleted.is_empty());
+        }
+        Err(format!("reading the catalog returned {output:?}; expected an entry"))
+    }
+
     /// Empties and deletes the bucket. Its garbage must outlive it, and then it must leave the catalog.
     fn check_purge(&mut self, bucket: &str, contents: BucketContents) -> CheckResult {
         let versions = contents
@@ -175,11 +187,7 @@ impl World {
         let garbage_ids = garbage.into_iter().map(|entry| entry.garbage_id).collect();
         self.fetch_output(Operation::AcknowledgeGarbage { bucket: bucket.into(), garbage_ids })?;
         let deadline = self.get_time() + PURGE_TIMEOUT;
-        let listing = Operation::ListGarbage(ListGarbage { bucket: bucket.into(), ..ListGarbage::default() });
-        while !self
-            .execute_operation(listing.clone())?
-            .is_err_and(|error| error.code == ErrorCode::NoSuchBucket)
-        {
+        while self.has_deleted_bucket(bucket)? {
             if self.get_time() > deadline {
                 return Err(format!("the deleted bucket {bucket} is still in the catalog"));
             }
