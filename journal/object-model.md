@@ -48,7 +48,7 @@ The client's `measure_core` gave 1.10, 1.14 and 1.10 µs per get before, and 1.2
 ## Do the tests detect bugs?
 
 The checker for these operations searches for a linearization of each key in a reference model. It first ran out of states on
-writes with long unknown intervals; pruning every state that has passed a pending write's version fixed that. About 2% of the
+writes with long unknown intervals; pruning every state that has passed a pending write's version fixed that. Between 2 and 6% of the
 keys have an outcome that expires unknown, and get only the check of their locations.
 
 | Patch in `crates/simulator/mutations` | Seeds to the first failure |
