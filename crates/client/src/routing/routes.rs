@@ -12,6 +12,9 @@ use crate::effects::Environment;
 
 /// From this many descriptors, one pass over the map is faster than an insertion for each.
 const MIN_BATCH_LENGTH: usize = 16;
+/// Each node that is drawn costs a connection, so draws are from a window of the registry that advances slowly.
+const DRAW_WINDOW_LENGTH: usize = 8;
+const DRAWS_PER_WINDOW: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum RouteKey {
@@ -61,13 +64,15 @@ pub(super) struct Routes {
     pub refresh_start: Option<Position>,
     routes: FxHashMap<RouteKey, Route>,
     seeds: Vec<PeerIndex>,
+    /// Counts the draws of any node, from a random start.
+    draw_number: Option<usize>,
 }
 
 impl Routes {
     pub fn new(peers: &mut Peers, endpoints: &[String]) -> Routes {
         let seeds: Vec<_> = endpoints.iter().map(|address| peers.add_peer(address.clone(), None)).collect();
         let routes = Route::new(seeds.clone()).map(|route| (RouteKey::AnyNode, route)).into_iter().collect();
-        Routes { map: None, refresh_start: None, routes, seeds }
+        Routes { map: None, refresh_start: None, routes, seeds, draw_number: None }
     }
 
     pub fn find_route(&mut self, key: RouteKey) -> Option<&mut Route> {
@@ -177,9 +182,14 @@ impl Routes {
     /// Sends later requests for any node to a random one.
     pub fn draw_any_node(&mut self, environment: &mut Environment) {
         let node_count = self.map.as_ref().map(|map| map.nodes.len());
+        let random = &mut environment.random;
+        let draw_number = self.draw_number.get_or_insert_with(|| random.random::<u16>().into());
+        *draw_number += 1;
+        let window_start = *draw_number / DRAWS_PER_WINDOW;
         if let Some(route) = self.find_route(RouteKey::AnyNode) {
-            let index = environment.random.random_range(0..node_count.unwrap_or(route.members.len()));
-            route.leader = route.members[index];
+            let node_count = node_count.unwrap_or(route.members.len());
+            let index = window_start + random.random_range(0..node_count.min(DRAW_WINDOW_LENGTH));
+            route.leader = route.members[index % node_count];
         }
     }
 
