@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use zonemeta_protocol::MonotonicTime;
+use zonemeta_protocol::{MonotonicTime, ShardId};
 use zonemeta_storage::LogPosition;
 
 /// A disk is slow after this many consecutive syncs above the threshold, so that one stall moves no leader.
@@ -25,8 +25,11 @@ const MIN_REPLAY_UNIT_BYTES: u64 = 8 << 20;
 struct Checkpoint {
     /// The size of the log when the checkpoint began.
     total_bytes: u64,
-    write_number: u64,
-    /// No later than the sequence at which that write is synced.
+    /// The replicas that are not restated yet.
+    remaining_shard_ids: Vec<ShardId>,
+    /// The log write of the latest part, or `None` before the first.
+    write_number: Option<u64>,
+    /// No later than the sequence at which the first part is synced.
     sequence: u64,
     is_flushed: bool,
 }
@@ -123,20 +126,32 @@ impl LogProgress {
         self.position = position;
     }
 
-    /// Returns whether a checkpoint is due. If so, its records must go into write `write_number`.
-    pub fn begin_checkpoint(&mut self, write_number: u64) -> bool {
+    /// Does nothing unless a checkpoint is due.
+    pub fn begin_checkpoint(&mut self, shard_ids: impl Iterator<Item = ShardId>) {
         let checkpoint_count = self.position.total_bytes / self.checkpoint_bytes;
         if self.checkpoint.is_some() || checkpoint_count == self.checkpoint_count {
-            return false;
+            return;
         }
         self.checkpoint_count = checkpoint_count;
         self.checkpoint = Some(Checkpoint {
             total_bytes: self.position.total_bytes,
-            write_number,
+            remaining_shard_ids: shard_ids.collect(),
+            write_number: None,
             sequence: self.position.sequence + 1,
             is_flushed: false,
         });
-        true
+    }
+
+    /// Returns the replicas that remain to be restated, if a part is due. It must go into write `write_number`.
+    pub fn begin_checkpoint_part(&mut self, write_number: u64) -> Option<&mut Vec<ShardId>> {
+        let checkpoint = self.checkpoint.as_mut()?;
+        let is_due = checkpoint
+            .write_number
+            .is_none_or(|number| number <= self.synced_number && !checkpoint.remaining_shard_ids.is_empty());
+        is_due.then(|| {
+            checkpoint.write_number = Some(write_number);
+            &mut checkpoint.remaining_shard_ids
+        })
     }
 
     pub fn record_flush(&mut self) {
@@ -146,7 +161,7 @@ impl LogProgress {
     /// Returns the lowest sequence that the worker needs, if a checkpoint has just become durable.
     pub fn finish_checkpoint(&mut self) -> Option<u64> {
         let is_durable = |checkpoint: &mut Checkpoint| {
-            checkpoint.is_flushed && checkpoint.write_number <= self.synced_number
+            checkpoint.is_flushed && checkpoint.write_number <= Some(self.synced_number)
         };
         let checkpoint = self.checkpoint.take_if(is_durable)?;
         self.released_bytes = checkpoint.total_bytes;

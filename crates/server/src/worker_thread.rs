@@ -157,7 +157,7 @@ impl WorkerDriver {
         let (environment, usage) = (&self.services.host.environment, self.worker.take_repair_usage());
         environment.metrics.catch_up_bytes.inc_by(usage.size_bytes);
         environment.scheduler.update_scheduler(|scheduler, now| {
-            scheduler.record_demand(now, usage, self.worker.get_write_pressure());
+            scheduler.record_demand(now, usage, self.worker.take_write_backlog());
             self.worker.set_repair_budget(scheduler.get_repair_bytes_per_second(now));
             self.worker.set_flush_pressure(scheduler.get_flush_pressure());
             environment.metrics.background_budget.set(scheduler.get_bytes_per_second() as i64);

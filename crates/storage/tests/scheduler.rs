@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zonemeta_protocol::MonotonicTime;
-use zonemeta_storage::{IoScheduler, PACING_PRESSURE, RepairUsage, WriteClass};
+use zonemeta_storage::{IoScheduler, PACING_PRESSURE, RepairUsage, WriteBacklog, WriteClass};
 
 const MIB: u64 = 1 << 20;
 const CHUNK_BYTES: u64 = 256 << 10;
@@ -113,7 +113,7 @@ impl Model {
         self.scheduler.record_demand(
             self.now,
             RepairUsage { size_bytes, is_receiving: self.is_repairing, is_limited: self.is_repairing },
-            0.5,
+            WriteBacklog::Tolerated,
         );
         self.queued_bytes += size_bytes;
         size_bytes

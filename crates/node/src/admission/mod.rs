@@ -89,6 +89,8 @@ pub(crate) struct Outbox {
     /// The mutations that were admitted within [`PACING_HOLD_TIME`] under write pressure.
     paced_bytes: Budget,
     paced_charges: VecDeque<(MonotonicTime, Charge)>,
+    /// Whether write pressure has caused a rejection. The I/O scheduler resets it.
+    pub has_paced_writes: bool,
     /// The records in `effects`. They count as reads until the host takes them.
     response_bytes: usize,
     /// Follows large records at once and decays with each small one. It prices a get before it is read.
@@ -107,6 +109,7 @@ impl Outbox {
             write_hashes: FxHashSet::default(),
             paced_bytes: Budget::default(),
             paced_charges: VecDeque::new(),
+            has_paced_writes: false,
             response_bytes: 0,
             record_bytes: 0,
         }
@@ -191,6 +194,7 @@ impl Outbox {
             self.paced_bytes.add_charge(charge);
             self.paced_charges.push_back((now + PACING_HOLD_TIME, charge));
         }
+        self.has_paced_writes |= !is_allowed;
         is_allowed
     }
 

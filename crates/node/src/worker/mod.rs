@@ -1,5 +1,6 @@
 //! A worker owns a set of shards and never blocks. This file holds its state and its two entry points.
 
+mod checkpoint;
 mod children;
 mod control;
 mod discovery;
@@ -270,18 +271,6 @@ impl Worker {
             }
         }
         Ok(())
-    }
-
-    fn drive_checkpoint(&mut self) {
-        if let Some(sequence) = self.log.finish_checkpoint() {
-            self.outbox.effects.push(Effect::ReleaseLog { sequence });
-        }
-        if self.log.begin_checkpoint(self.environment.log_write_number) {
-            self.shards.values().for_each(|shard| shard.replica.write_checkpoint(&mut self.environment));
-            self.write_witnesses();
-            let job = Job::new(false, |engine| engine.flush().map(|()| JobResult::CheckpointFlushed));
-            self.outbox.effects.push(Effect::Run(job));
-        }
     }
 
     fn submit_log_write(&mut self) {

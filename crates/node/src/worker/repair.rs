@@ -2,15 +2,20 @@
 
 use zonemeta_protocol::ShardId;
 use zonemeta_replication::ReplicaId;
-use zonemeta_storage::{RepairUsage, StorageResult};
+use zonemeta_storage::{RepairUsage, StorageResult, WriteBacklog};
 
 use super::Worker;
 use crate::effect::JobResult;
 use crate::{Effect, Job};
 
 impl Worker {
-    pub fn get_write_pressure(&self) -> f64 {
-        self.environment.write_pressure
+    /// Returns the write pressure, and its effect since the previous call.
+    pub fn take_write_backlog(&mut self) -> WriteBacklog {
+        match std::mem::take(&mut self.outbox.has_paced_writes) {
+            _ if self.environment.write_pressure <= 0.0 => WriteBacklog::None,
+            false => WriteBacklog::Tolerated,
+            true => WriteBacklog::RejectingWrites,
+        }
     }
 
     /// Takes the write pressure of a flush that is slower than the log.

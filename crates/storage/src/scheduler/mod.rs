@@ -40,6 +40,15 @@ pub struct RepairUsage {
     pub is_limited: bool,
 }
 
+/// Whether flushes or compactions are behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteBacklog {
+    None,
+    /// They are, and all writes are still admitted.
+    Tolerated,
+    RejectingWrites,
+}
+
 /// `now` must not decrease between calls.
 #[derive(Default)]
 pub struct IoScheduler {
@@ -84,10 +93,10 @@ impl IoScheduler {
         self.record_latency(now, latency);
     }
 
-    /// Call at least once per 100 ms. `write_pressure` is above 0 if flushes or compactions are behind.
-    pub fn record_demand(&mut self, now: MonotonicTime, usage: RepairUsage, write_pressure: f64) {
-        self.interval.is_engine_behind |= write_pressure > 0.0;
-        self.interval.is_pacing_writes |= write_pressure > PACING_PRESSURE;
+    /// Call at least once per 100 ms.
+    pub fn record_demand(&mut self, now: MonotonicTime, usage: RepairUsage, backlog: WriteBacklog) {
+        self.interval.is_engine_behind |= backlog != WriteBacklog::None;
+        self.interval.is_pacing_writes |= backlog == WriteBacklog::RejectingWrites;
         self.interval.is_repairing |= usage.is_receiving;
         self.interval.is_limited |= usage.is_limited;
         self.charge_bytes(now, usage.size_bytes, self.get_bytes_per_second());

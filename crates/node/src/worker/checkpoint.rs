@@ -1,0 +1,40 @@
+//! Restates a worker's replicas for a checkpoint, and then flushes the engine.
+//!
+//! A restatement repeats the replica's unapplied entries. On a saturated disk that doubles the backlog, so it is
+//! divided into parts, each of which waits for the sync of the previous one.
+
+use super::Worker;
+use crate::effect::JobResult;
+use crate::{Effect, Job};
+
+/// A part ends at this fraction of `checkpoint_bytes`, which is 512 KiB by default.
+const PART_SIZE_DIVISOR: u64 = 96;
+/// Bounds the delay of a checkpoint when syncs are slow.
+const MAX_PART_COUNT: usize = 3;
+
+impl Worker {
+    /// Call only directly after the shards have advanced.
+    pub(super) fn drive_checkpoint(&mut self) {
+        if let Some(sequence) = self.log.finish_checkpoint() {
+            self.outbox.effects.push(Effect::ReleaseLog { sequence });
+        }
+        // A replica that is created later states itself.
+        self.log.begin_checkpoint(self.shards.keys().copied());
+        let Some(shard_ids) = self.log.begin_checkpoint_part(self.environment.log_write_number) else {
+            return;
+        };
+        let part_bytes = (self.node.settings.checkpoint_bytes / PART_SIZE_DIVISOR) as usize;
+        let end_offset = self.environment.log_buffer.len() + part_bytes;
+        let max_remaining_count = shard_ids.len().saturating_sub(self.shards.len().div_ceil(MAX_PART_COUNT));
+        while (shard_ids.len() > max_remaining_count || self.environment.log_buffer.len() <= end_offset)
+            && let Some(shard_id) = shard_ids.pop()
+        {
+            self.shards.get(&shard_id).inspect(|shard| shard.replica.write_checkpoint(&mut self.environment));
+        }
+        if shard_ids.is_empty() {
+            let job = Job::new(false, |engine| engine.flush().map(|()| JobResult::CheckpointFlushed));
+            self.outbox.effects.push(Effect::Run(job));
+        }
+        self.write_witnesses();
+    }
+}
