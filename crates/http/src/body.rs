@@ -13,9 +13,11 @@ use crate::failure::Failure;
 
 /// Shared by all requests of a node: 16 bodies of the maximum size.
 const MAX_RESERVED_BYTES: usize = 16 * MAX_REQUEST_BYTES;
-/// The start of each body needs no reservation, so stalled uploads cannot block ordinary requests. The host's
-/// connection limit bounds the total.
+/// The start of each body needs no reservation, so stalled uploads cannot block ordinary requests.
+/// [`MAX_REQUEST_COUNT`] bounds the total.
 const UNRESERVED_BYTES: usize = 16 << 10;
+/// Twice the limit on connections, so only HTTP/2, with many requests per connection, can reach it.
+const MAX_REQUEST_COUNT: usize = 32 << 10;
 /// A rejected body is read and discarded up to this size, so that a sender that does not read until it has
 /// written everything gets the error response instead of a connection reset.
 const MAX_DISCARDED_BYTES: usize = 16 * MAX_REQUEST_BYTES;
@@ -24,19 +26,24 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct BodyReader {
     /// One permit per byte.
     budget: Semaphore,
+    request_permits: Semaphore,
     timeout: Duration,
 }
 
 impl Default for BodyReader {
     fn default() -> BodyReader {
-        BodyReader { budget: Semaphore::new(MAX_RESERVED_BYTES), timeout: READ_TIMEOUT }
+        BodyReader {
+            budget: Semaphore::new(MAX_RESERVED_BYTES),
+            request_permits: Semaphore::new(MAX_REQUEST_COUNT),
+            timeout: READ_TIMEOUT,
+        }
     }
 }
 
 impl BodyReader {
     /// Returns the body and its share of the memory budget. Bytes are reserved as they arrive, so declaring a
     /// large `Content-Length` reserves nothing.
-    pub async fn read_body(&self, mut body: Body) -> Result<(Vec<u8>, SemaphorePermit<'_>), Failure> {
+    pub async fn read_body(&self, mut body: Body) -> Result<(Vec<u8>, [SemaphorePermit<'_>; 2]), Failure> {
         let deadline = tokio::time::Instant::now() + self.timeout;
         let result = tokio::time::timeout_at(deadline, self.buffer_body(&mut body)).await.map_err(|_| {
             Error::invalid_argument(format!(
@@ -51,8 +58,14 @@ impl BodyReader {
         result
     }
 
-    async fn buffer_body(&self, body: &mut Body) -> Result<(Vec<u8>, SemaphorePermit<'_>), Failure> {
+    async fn buffer_body(&self, body: &mut Body) -> Result<(Vec<u8>, [SemaphorePermit<'_>; 2]), Failure> {
         validate_size(body.size_hint().lower())?;
+        let permit = self.request_permits.try_acquire().map_err(|_| {
+            Error::new(
+                ErrorCode::RetryLater,
+                format!("requests in progress reached the limit of {MAX_REQUEST_COUNT}"),
+            )
+        })?;
         let mut buffer = Vec::new();
         let mut reservation = self.reserve_bytes(0)?;
         while let Some(chunk) = read_chunk(body).await? {
@@ -62,7 +75,7 @@ impl BodyReader {
             reservation.merge(self.reserve_bytes(missing_bytes)?);
             buffer.extend_from_slice(&chunk);
         }
-        Ok((buffer, reservation))
+        Ok((buffer, [reservation, permit]))
     }
 
     fn reserve_bytes(&self, byte_count: usize) -> Result<SemaphorePermit<'_>, Error> {

@@ -1,4 +1,5 @@
-//! The HTTP/JSON interface: `POST /v1/<operation>`, executed by the node's own client.
+//! The interfaces on the HTTP address: `POST /v1/<operation>`, gRPC and the dashboard. The node's own client
+//! executes their requests.
 //!
 //! The host owns the listener, TLS, the connection limit and the header timeout, and authenticates each
 //! request by inserting a [`Role`] extension.
@@ -7,6 +8,7 @@ mod body;
 mod call;
 mod dashboard;
 mod failure;
+mod grpc;
 mod origin;
 mod request;
 mod response;
@@ -14,8 +16,7 @@ mod response;
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
-use axum::http::request::Parts;
-use axum::http::{Method, StatusCode};
+use axum::http::{Extensions, Method, StatusCode};
 use axum::response::Response;
 use axum::routing::any;
 use axum::{Router, middleware};
@@ -26,6 +27,7 @@ use zonemeta_transport::Role;
 use crate::body::BodyReader;
 pub use crate::call::{Call, execute_call};
 use crate::failure::{Failure, truncate_text};
+pub use crate::grpc::proto;
 pub use crate::origin::reject_foreign_origin;
 pub use crate::request::{DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS, parse_request};
 pub use crate::response::{BatchResult, ErrorBody, ErrorDetail, RecordBody, SuccessBody, VersionBody};
@@ -38,15 +40,20 @@ struct Service {
 }
 
 /// Builds the API routes and the fallback. `is_loopback` says that the listener is bound to a loopback
-/// address, and restricts the `Host` header accordingly.
-pub fn build_router(client: Client, is_loopback: bool) -> Router {
+/// address, and restricts the `Host` header accordingly. Requires a tokio runtime.
+pub fn build_router(
+    client: Client,
+    is_loopback: bool,
+    is_ready: impl Fn() -> bool + Send + 'static,
+) -> Router {
     let service = Arc::new(Service { client, body_reader: BodyReader::default() });
     Router::new()
         .route("/v1/{operation}", any(handle_operation))
+        .with_state(service.clone())
         .merge(dashboard::build_router())
+        .merge(grpc::build_router(service, is_ready))
         .fallback(reject_unknown_path)
         .layer(middleware::from_fn_with_state(is_loopback, reject_foreign_origin))
-        .with_state(service)
 }
 
 async fn handle_operation(
@@ -57,7 +64,7 @@ async fn handle_operation(
     // The body is read before any rejection: closing a connection with unread data resets it, and the reset
     // can discard the response. The reservation also covers the parsed operation, so it lasts until the end.
     let (body, _reservation) = service.body_reader.read_body(body).await?;
-    let role = get_role(&parts)?;
+    let role = get_role(&parts.extensions)?;
     validate_method(&parts.method)?;
     let name = parts.uri.path().strip_prefix(PATH_PREFIX).unwrap_or_default();
     let (call, timeout) = request::parse_request(name, &body)?;
@@ -73,8 +80,8 @@ fn validate_method(method: &Method) -> Result<(), Failure> {
     Ok(())
 }
 
-fn get_role(parts: &Parts) -> Result<Role, Error> {
-    let role = parts.extensions.get().copied();
+fn get_role(extensions: &Extensions) -> Result<Role, Error> {
+    let role = extensions.get().copied();
     role.ok_or_else(|| Error::new(ErrorCode::Unauthenticated, "the request has no valid client certificate"))
 }
 

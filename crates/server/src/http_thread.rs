@@ -9,10 +9,11 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Router, middleware};
-use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::Semaphore;
 use zonemeta_client::{Client, ClientConfig};
 use zonemeta_transport::accept_stream;
@@ -21,10 +22,11 @@ use crate::host::Environment;
 use crate::listener::{AcceptedSocket, accept_sockets};
 use crate::process::{build_runtime, spawn_thread};
 
-/// Also closes an idle connection.
+/// Also closes an idle HTTP/1 connection, and is the interval of pings on an idle HTTP/2 connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Limits the request line and headers.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
+const MAX_STREAM_COUNT: u32 = 256;
 const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 struct HttpServer {
@@ -36,17 +38,18 @@ struct HttpServer {
 /// Starts the thread and returns the client that it drives.
 pub(crate) fn start_http(environment: Arc<Environment>, listener: TcpListener) -> anyhow::Result<Client> {
     let runtime = build_runtime()?;
-    let client = {
-        let _context = runtime.enter();
-        Client::new(build_client_config(&environment))?
-    };
+    let context = runtime.enter();
+    let client = Client::new(build_client_config(&environment))?;
+    let health_environment = environment.clone();
+    let is_ready = move || health_environment.metrics.is_ready();
     let is_loopback = listener.local_addr()?.ip().is_loopback();
     let router = Router::new()
         .route("/metrics", get(get_metrics))
         .route("/health", get(get_health))
         .route_layer(middleware::from_fn_with_state(is_loopback, zonemeta_http::reject_foreign_origin))
         .with_state(environment.clone())
-        .merge(zonemeta_http::build_router(client.clone(), is_loopback));
+        .merge(zonemeta_http::build_router(client.clone(), is_loopback, is_ready));
+    drop(context);
     let connection_permits = Semaphore::new(environment.max_client_count);
     let server = Arc::new(HttpServer { environment, router, connection_permits });
     spawn_thread("http".into(), move || {
@@ -88,17 +91,31 @@ impl HttpServer {
             request.extensions_mut().insert(role);
             router.call(request)
         });
-        let result = http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(HEADER_TIMEOUT)
-            .max_buf_size(MAX_BUFFER_BYTES)
-            .writev(false)
-            .serve_connection(TokioIo::new(tokio::io::join(stream.read_half, stream.write_half)), service)
-            .await;
+        // The builder waits without a timeout for the bytes that tell the HTTP version.
+        let mut read_half = BufReader::with_capacity(64, stream.read_half);
+        let Ok(Ok(_)) = tokio::time::timeout(HEADER_TIMEOUT, read_half.fill_buf()).await else { return };
+        let connection = TokioIo::new(tokio::io::join(read_half, stream.write_half));
+        let result = configure_connection().serve_connection(connection, service).await;
         if let Err(error) = result {
             tracing::debug!("the HTTP connection with {remote_address} ended: {error}");
         }
     }
+}
+
+fn configure_connection() -> auto::Builder<TokioExecutor> {
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_BUFFER_BYTES)
+        .writev(false);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(HEADER_TIMEOUT)
+        .max_concurrent_streams(MAX_STREAM_COUNT);
+    builder
 }
 
 async fn get_metrics(State(environment): State<Arc<Environment>>) -> impl IntoResponse {

@@ -93,7 +93,7 @@ impl Metrics {
             "When the node's certificate expires",
         );
         let [leaderless_replicas, under_replicated_shards, disk_total_bytes, disk_available_bytes] = [
-            ("leaderless_replicas", "Voters that neither lead nor hear from a leader"),
+            ("leaderless_replicas", "Voters that neither hold a lease nor hear from a leader"),
             ("under_replicated_shards", "Shards that this node leads, with a voter that is down or behind"),
             ("disk_total_bytes", "Size of the data directory's file system"),
             ("disk_available_bytes", "Free space of the data directory's file system"),

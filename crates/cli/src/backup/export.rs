@@ -4,15 +4,16 @@ use std::fs::{File, OpenOptions};
 use std::io::{self, BufReader, BufWriter, Seek, SeekFrom, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use tokio::sync::mpsc;
 use zonemeta_client::Client;
 use zonemeta_protocol::{ErrorCode, ListObjects, ListVersions, ObjectVersion, Timestamp};
 
-use super::DEFAULT_TIMEOUT;
 use super::format::{Bucket, FORMAT_VERSION, Header, Line, LineReader, Object};
 use super::progress::Progress;
+use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient};
 use crate::output::print_notice;
 use crate::session::Session;
 
@@ -44,7 +45,8 @@ struct ResumePoint {
 }
 
 pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Result<()> {
-    let client = session.client.with_timeout(session.timeout.unwrap_or(DEFAULT_TIMEOUT));
+    let timeout = session.timeout.unwrap_or(DEFAULT_TIMEOUT);
+    let client = session.client.with_timeout(timeout);
     for bucket in &arguments.buckets {
         client.get_bucket(bucket).await?;
     }
@@ -61,7 +63,7 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
     };
     let writer = tokio::task::spawn_blocking(move || write_lines(file, receiver));
     let progress = Progress::new(start.object_count);
-    let result = Exporter { client, sender, progress, object_count: start.object_count }
+    let result = Exporter { client, timeout, sender, progress, object_count: start.object_count }
         .export_buckets(&header, start)
         .await;
     writer.await?.with_context(|| format!("cannot write {:?}", arguments.file))?;
@@ -122,6 +124,7 @@ fn write_lines(file: Option<File>, mut receiver: mpsc::Receiver<Vec<Line>>) -> i
 
 struct Exporter {
     client: Client,
+    timeout: Duration,
     sender: mpsc::Sender<Vec<Line>>,
     progress: Progress,
     object_count: u64,
@@ -159,10 +162,15 @@ impl Exporter {
             ..ListObjects::default()
         };
         let mut request = ListVersions { listing, start_after_version, include_content: true };
+        let mut deadline = Instant::now() + self.timeout;
         loop {
             let page = match self.client.list_versions(request.clone()).await {
                 // Only an empty bucket can be deleted.
                 Err(error) if error.code == ErrorCode::NoSuchBucket => return Ok(()),
+                Err(error) if is_transient(&error) && Instant::now() < deadline => {
+                    tokio::time::sleep(RETRY_DELAY).await;
+                    continue;
+                }
                 result => result?,
             };
             self.object_count += page.versions.len() as u64;
@@ -171,6 +179,7 @@ impl Exporter {
             self.progress.print_if_due(self.object_count, format_args!("in bucket {bucket}"));
             let Some(token) = page.next_continuation_token else { return Ok(()) };
             request.listing.continuation_token = Some(token);
+            deadline = Instant::now() + self.timeout;
         }
     }
 }

@@ -4,16 +4,17 @@ use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use zonemeta_client::{Client, Completion, Options};
-use zonemeta_protocol::{BucketOptions, ErrorCode, Mutation, Operation, Output, WriteTarget};
+use zonemeta_protocol::{BucketOptions, Error, ErrorCode, Mutation, Operation, Output, WriteTarget};
 
-use super::DEFAULT_TIMEOUT;
 use super::format::{Bucket, Line, LineReader, Object};
 use super::progress::Progress;
+use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient};
 use crate::output::{print_json, print_line, print_notice};
 use crate::session::Session;
 
@@ -50,6 +51,7 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         next_line: arguments.start_line,
         imported_count: 0,
         skipped_count: 0,
+        finished_at: Instant::now(),
         progress: Progress::new(0),
     };
     // Parsing has its own thread, and the client runs on this one.
@@ -80,7 +82,8 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
 struct PendingLine {
     line_number: u64,
     size_bytes: usize,
-    is_finished: bool,
+    /// `None` once it is finished.
+    operation: Option<Operation>,
 }
 
 struct Importer {
@@ -96,6 +99,8 @@ struct Importer {
     next_line: u64,
     imported_count: u64,
     skipped_count: u64,
+    /// When a write last succeeded.
+    finished_at: Instant,
     progress: Progress,
 }
 
@@ -133,36 +138,64 @@ impl Importer {
         let (bucket, key, version) = object.into_import();
         let operation =
             Operation::from_mutation(WriteTarget::new(bucket, key), Mutation::Import(Box::new(version)));
-        self.client.submit(operation, self.options, line_number, &self.sender);
-        self.window.push_back(PendingLine { line_number, size_bytes, is_finished: false });
+        self.client.submit(operation.clone(), self.options, line_number, &self.sender);
+        self.window.push_back(PendingLine { line_number, size_bytes, operation: Some(operation) });
         self.window_bytes += size_bytes;
         self.in_flight_count += 1;
     }
 
-    /// After a failure, waits for all writes and returns the error of the earliest line.
+    /// After a failure, waits for all writes. Then repeats those that failed, or returns the earliest line's error.
     fn wait_for_window(&mut self, max_count: usize, max_bytes: usize) -> Result<()> {
         let mut failures = Vec::new();
-        while self.in_flight_count > 0
-            && (self.in_flight_count > max_count || self.window_bytes > max_bytes || !failures.is_empty())
+        while self.in_flight_count > max_count || (self.in_flight_count > 0 && self.window_bytes > max_bytes)
         {
-            let Completion { tag, result, .. } =
-                self.completions.blocking_recv().expect("the importer holds a sender");
-            self.in_flight_count -= 1;
-            match result {
-                Ok(output) => self.finish_line(tag, output),
-                Err(error) => failures.push((tag, error)),
+            self.receive_completion(&mut failures);
+            if !failures.is_empty() {
+                (0..self.in_flight_count).for_each(|_| self.receive_completion(&mut failures));
+                self.repeat_lines(std::mem::take(&mut failures))?;
             }
         }
-        let earliest = failures.into_iter().min_by_key(|&(line_number, _)| line_number);
-        earliest.map_or(Ok(()), |(line_number, error)| Err(name_line(line_number, error.into())))
+        Ok(())
+    }
+
+    fn receive_completion(&mut self, failures: &mut Vec<(u64, Error)>) {
+        let Completion { tag, result, .. } =
+            self.completions.blocking_recv().expect("the importer holds a sender");
+        self.in_flight_count -= 1;
+        match result {
+            Ok(output) => self.finish_line(tag, output),
+            Err(error) => failures.push((tag, error)),
+        }
+    }
+
+    /// The client's retry budget can end an operation long before its timeout.
+    fn repeat_lines(&mut self, failures: Vec<(u64, Error)>) -> Result<()> {
+        let is_stalled = self.finished_at.elapsed() >= self.options.timeout;
+        let permanent = failures.iter().filter(|(_, error)| is_stalled || !is_transient(error));
+        if let Some((line_number, error)) = permanent.min_by_key(|(line_number, _)| line_number) {
+            return Err(name_line(*line_number, error.clone().into()));
+        }
+        std::thread::sleep(RETRY_DELAY);
+        for (line_number, _) in failures {
+            let operation = self.window[self.find_window_index(line_number)].operation.clone();
+            self.client.submit(
+                operation.expect("the line is unfinished"),
+                self.options,
+                line_number,
+                &self.sender,
+            );
+            self.in_flight_count += 1;
+        }
+        Ok(())
     }
 
     fn finish_line(&mut self, line_number: u64, output: Output) {
         let is_imported = matches!(output, Output::Imported(imported) if imported.is_imported);
         *if is_imported { &mut self.imported_count } else { &mut self.skipped_count } += 1;
-        let index = self.window.partition_point(|line| line.line_number < line_number);
-        self.window[index].is_finished = true;
-        while let Some(line) = self.window.pop_front_if(|line| line.is_finished) {
+        let index = self.find_window_index(line_number);
+        self.window[index].operation = None;
+        self.finished_at = Instant::now();
+        while let Some(line) = self.window.pop_front_if(|line| line.operation.is_none()) {
             self.window_bytes -= line.size_bytes;
         }
         let resume_line = self.find_resume_line();
@@ -172,6 +205,10 @@ impl Importer {
         );
     }
 
+    fn find_window_index(&self, line_number: u64) -> usize {
+        self.window.partition_point(|line| line.line_number < line_number)
+    }
+
     fn find_resume_line(&self) -> u64 {
         self.window.front().map_or(self.next_line, |line| line.line_number)
     }
@@ -179,10 +216,8 @@ impl Importer {
 
 /// Keeps an operation's error code, which decides the exit code. An import can be repeated, so no request ID is needed.
 fn name_line(line_number: u64, error: anyhow::Error) -> anyhow::Error {
-    match error.downcast::<zonemeta_protocol::Error>() {
-        Ok(error) => {
-            zonemeta_protocol::Error::new(error.code, format!("line {line_number}: {}", error.message)).into()
-        }
+    match error.downcast::<Error>() {
+        Ok(error) => Error::new(error.code, format!("line {line_number}: {}", error.message)).into(),
         Err(error) => error.context(format!("line {line_number}")),
     }
 }

@@ -5,8 +5,17 @@ mod format;
 mod import;
 mod progress;
 
+use std::time::Duration;
+
+use zonemeta_protocol::{Error, ErrorCode};
+
 pub use export::{ExportArguments, export_objects};
 pub use import::{ImportArguments, import_objects};
 
-/// Outlasts a failover and a burst of overload.
-const DEFAULT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(60);
+/// How long a command may make no progress. It outlasts a failover and a burst of overload.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+fn is_transient(error: &Error) -> bool {
+    matches!(error.code, ErrorCode::RetryLater | ErrorCode::OutcomeUnknown)
+}

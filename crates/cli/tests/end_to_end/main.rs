@@ -5,6 +5,7 @@ mod cluster;
 mod command_line;
 mod dev;
 mod faults;
+mod grpc;
 mod http;
 mod http_buckets;
 mod http_limits;

@@ -13,7 +13,7 @@ const FILES: [(&str, &str, &str); 3] = [
     ("/dashboard.js", "text/javascript; charset=utf-8", include_str!("dashboard.js")),
 ];
 
-pub(crate) fn build_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
+pub(crate) fn build_router() -> Router {
     FILES.into_iter().fold(Router::new(), |router, (path, content_type, content)| {
         let headers = [
             (CONTENT_TYPE, content_type),

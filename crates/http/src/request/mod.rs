@@ -1,7 +1,7 @@
 //! Parses JSON request bodies into operations. The client validates names, keys and content.
 
-mod objects;
-mod uploads;
+pub(crate) mod objects;
+pub(crate) mod uploads;
 
 use std::time::Duration;
 
@@ -60,13 +60,16 @@ pub fn parse_request(name: &str, body: &[u8]) -> Result<(Call, Duration), Error>
     parser(body)
 }
 
-trait RequestBody: DeserializeOwned {
+pub(crate) trait RequestBody: DeserializeOwned {
     fn get_timeout_ms(&self) -> Option<u64>;
     fn into_call(self) -> Result<Call, Error>;
 }
 
 fn parse_body<T: RequestBody>(body: &[u8]) -> Result<(Call, Duration), Error> {
-    let request: T = decode_object(body)?;
+    build_call(decode_object::<T>(body)?)
+}
+
+pub(crate) fn build_call(request: impl RequestBody) -> Result<(Call, Duration), Error> {
     let timeout_ms = request.get_timeout_ms().unwrap_or(DEFAULT_TIMEOUT_MS);
     validate_range("timeout_ms", timeout_ms, 1, MAX_TIMEOUT_MS)?;
     Ok((request.into_call()?, Duration::from_millis(timeout_ms)))
@@ -103,11 +106,16 @@ fn describe_json_error(parameter: &str, error: &serde_json::Error) -> Error {
 
 /// Defines a request body with the given fields and `timeout_ms`. `#[serde(flatten)]` cannot share that
 /// field, because it is incompatible with `deny_unknown_fields`.
+/// Without `json_only`, the gRPC message of the same name converts to it.
 macro_rules! define_request {
     ($name:ident { $($field:ident: $type:ty),* $(,)? } => $operation:expr) => {
+        define_request! { json_only $name { $($field: $type),* } => $operation }
+        $crate::grpc::convert_fields! { $crate::proto::$name => $name { $($field,)* timeout_ms } }
+    };
+    (json_only $name:ident { $($field:ident: $type:ty),* } => $operation:expr) => {
         #[derive(serde::Deserialize)]
         #[serde(deny_unknown_fields)]
-        pub(super) struct $name {
+        pub(crate) struct $name {
             $($field: $type,)*
             timeout_ms: Option<u64>,
         }
@@ -152,7 +160,7 @@ define_request! { SplitShardRequest { bucket: String, key: String } => Operation
 
 define_request! { LocateKeyRequest { bucket: String, key: String } => Operation::LocateKey { bucket, key } }
 
-define_request! { GetPlacementRequest {} => Operation::from(PlacementRequest::GetStatus { change: None }) }
+define_request! { json_only GetPlacementRequest {} => Operation::from(PlacementRequest::GetStatus { change: None }) }
 
 define_request! { GetStatusRequest {} => Operation::GetStatus }
 

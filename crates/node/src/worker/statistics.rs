@@ -19,7 +19,7 @@ pub struct WorkerStatistics {
     pub transfer_count: u64,
     pub leader_count: u64,
     pub replica_count: u64,
-    /// Voters that neither lead nor hear from a leader.
+    /// Voters that neither hold a lease nor hear from a leader.
     pub leaderless_count: u64,
     /// Shards that the worker leads, with a voter that is down or behind.
     pub under_replicated_count: u64,
@@ -45,7 +45,8 @@ impl Worker {
             leader_count: count_shards(&Shard::is_leader),
             replica_count: self.shards.len() as u64,
             leaderless_count: count_shards(&|shard| {
-                !shard.is_leader()
+                !(shard.is_leader()
+                    && shard.replica.is_serving(&self.environment, self.environment.now.monotonic))
                     && shard.replica.is_voter()
                     && !matches!(shard.replica.get_leader_hint(&self.environment), LeaderHint::Known(_))
             }),

@@ -121,7 +121,7 @@ impl Replica {
             && member.is_some_and(|member| self.header.membership.get_confirmed_role(member) == Role::Voter)
     }
 
-    pub(super) fn is_serving(&self, environment: &Environment, now: MonotonicTime) -> bool {
+    pub fn is_serving(&self, environment: &Environment, now: MonotonicTime) -> bool {
         self.get_serving_term().is_some() && now < self.compute_lease_expiry(environment)
     }
 

@@ -1,0 +1,88 @@
+//! Bounds the memory of a gRPC request before it is decoded.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
+use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
+use zonemeta_protocol::Error;
+use zonemeta_protocol::limits::MAX_LOCATION_COUNT;
+
+use super::status::build_status;
+use crate::Service;
+
+/// The compression flag and the length.
+const FRAME_HEADER_BYTES: usize = 5;
+/// An empty repeated field takes 2 bytes encoded, and up to 250 decoded. This covers the locations and metadata
+/// of the largest record.
+const MAX_FIELD_COUNT: usize = 2 * MAX_LOCATION_COUNT;
+/// In all requests of a batch together.
+const MAX_BATCH_FIELD_COUNT: usize = 200_000;
+
+/// Reads the body under the budget that JSON requests also use.
+pub(super) async fn limit_request(
+    State(service): State<Arc<Service>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let (parts, body) = request.into_parts();
+    let is_batch = parts.uri.path().contains("/Batch");
+    let result = service.body_reader.read_body(body).await.map_err(|failure| failure.error);
+    match result.and_then(|read| validate_field_counts(&read.0, is_batch).map(|()| read)) {
+        Ok((body, _reservation)) => next.run(Request::from_parts(parts, Body::from(body))).await,
+        Err(error) => build_status(error).into_http(),
+    }
+}
+
+fn validate_field_counts(frame: &[u8], is_batch: bool) -> Result<(), Error> {
+    let message = frame.get(FRAME_HEADER_BYTES..).unwrap_or_default();
+    let validate_count = |fields: &mut dyn Iterator<Item = &[u8]>, limit| match fields.nth(limit) {
+        Some(_) => {
+            Err(Error::invalid_argument(format!("request has more than {limit} fields and list elements")))
+        }
+        None => Ok(()),
+    };
+    validate_count(&mut iter_fields(message), MAX_FIELD_COUNT)?;
+    validate_count(
+        &mut iter_fields(message).filter(|_| is_batch).flat_map(iter_fields),
+        MAX_BATCH_FIELD_COUNT,
+    )
+}
+
+/// Yields the content of each length-delimited field, and an empty slice for the others. Ends where the decoder
+/// would fail.
+fn iter_fields(mut message: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || match decode_key(&mut message).ok()? {
+        (_, WireType::LengthDelimited) => {
+            let length = decode_varint(&mut message).ok()?;
+            message.split_off(..usize::try_from(length).ok()?)
+        }
+        (tag, wire_type) => {
+            skip_field(wire_type, tag, &mut message, DecodeContext::default()).ok().map(|()| &[][..])
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+
+    use super::*;
+    use crate::grpc::proto::{BatchPutRequest, PutObjectRequest};
+
+    fn encode_batch(request_count: usize, location_count: usize) -> Vec<u8> {
+        let request =
+            PutObjectRequest { locations: vec![Default::default(); location_count], ..Default::default() };
+        let batch = BatchPutRequest { requests: vec![request; request_count], timeout_ms: Some(1) };
+        [vec![0; FRAME_HEADER_BYTES], batch.encode_to_vec()].concat()
+    }
+
+    #[test]
+    fn limit_the_fields_of_a_batch() {
+        assert_eq!(validate_field_counts(&encode_batch(1000, 200), true), Ok(()));
+        assert!(validate_field_counts(&encode_batch(1000, 201), true).is_err());
+        assert!(validate_field_counts(&encode_batch(MAX_FIELD_COUNT, 0), true).is_err());
+    }
+}
