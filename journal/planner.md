@@ -65,6 +65,9 @@ tolerance, wherever that is. Without noise every tested history ends in an empty
   map having seen the moves.
 - The simulator's miniature engine rejected writes at 2,300 operations/s per node, and the planner correctly waited.
   Large runs use 2 MiB buffers.
+- With the real controller, 600 nodes went from 2.81 led and 2.15 work to 1.15 and 1.10 within 30 s of its first
+  plan (12.5% leader tolerance). That run's failovers were abandoned because of the stale maps above. One simulated
+  second cost 13 s at 600 nodes and about 30 s at 1,000, so the large failovers start from a precomputed map.
 - A pending move counts as complete, so leaders shift before it is. A zone lost in mid-balancing gave up to 1.17.
 
 ## Planning time
