@@ -186,7 +186,10 @@ impl Store {
 
     pub fn compute_write_pressure(&self) -> f64 {
         let version = self.version.load();
-        let buffered_bytes: usize = version.buffers.iter().map(|buffer| buffer.get_size_bytes()).sum();
+        // A buffer that range deletions have filled is small, but every read pays for it.
+        let min_bytes = self.options.buffer_bytes / 4;
+        let buffered_bytes: usize =
+            version.buffers.iter().map(|buffer| buffer.get_size_bytes().max(min_bytes)).sum();
         let (low, high) = BUFFER_COUNT_LIMITS;
         let buffer_pressure = (buffered_bytes as f64 / self.options.buffer_bytes as f64 - low) / (high - low);
         buffer_pressure.max(compute_merge_pressure(&version.layout))
