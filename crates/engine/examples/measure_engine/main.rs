@@ -120,10 +120,16 @@ fn run_mix(harness: &mut Harness, operation_count: u64) -> anyhow::Result<()> {
     })
 }
 
-/// Reports each half separately, because the second is nearer to the steady state.
+/// Continues an interrupted load. Reports each half separately, because the second is nearer to the steady state.
 fn run_load(harness: &mut Harness, record_count: u64) -> anyhow::Result<()> {
-    for mut indexes in [0..record_count / 2, record_count / 2..record_count] {
-        measure_work(harness, record_count / 2, |harness| {
+    let mut start = 0;
+    for step in (0..u64::BITS).rev().map(|bit| 1 << bit).filter(|step| *step <= record_count) {
+        start += if harness.check_object(LIBRARY, start + step - 1, Some(0)).is_ok() { step } else { 0 };
+    }
+    let middle = start.midpoint(record_count);
+    for mut indexes in [start..middle, middle..record_count] {
+        print!("records {indexes:?}: ");
+        measure_work(harness, indexes.end - indexes.start, |harness| {
             indexes.try_for_each(|index| harness.put_object(LIBRARY, index, 0))
         })?;
     }

@@ -12,7 +12,7 @@ use crate::layout::{Layout, Run, sum_run_bytes};
 /// The newest runs are merged once they are this many times the largest of them. A row is therefore rewritten
 /// once each time that the engine grows by this factor.
 const GROWTH_FACTOR: u64 = 6;
-/// Each run above this count lowers the required factor by one, which bounds the count whatever the sizes.
+/// Above this count, the highest factor that allows a merge suffices, which bounds the count whatever the sizes.
 const MAX_RUN_COUNT: usize = 20;
 /// The run count of one partition that adds no write pressure, and the one that stops admission.
 const RUN_COUNT_LIMITS: (f64, f64) = (24.0, 64.0);
@@ -63,7 +63,16 @@ pub fn compute_merge_pressure(layout: &Layout) -> f64 {
 
 /// Returns how many of the newest runs are due for a merge.
 fn count_due_runs(runs: &[Run]) -> Option<usize> {
-    let factor = GROWTH_FACTOR.saturating_sub(runs.len().saturating_sub(MAX_RUN_COUNT) as u64);
+    // A backlog of small runs must not cause a merge of the large ones, which would increase the backlog.
+    let min_factor = if runs.len() > MAX_RUN_COUNT { 1 } else { GROWTH_FACTOR };
+    (min_factor..=GROWTH_FACTOR).rev().find_map(|factor| count_runs_with_growth(runs, factor))
+}
+
+/// Returns the most of the newest runs that total `factor` times the largest of them. Factor 1 gives two runs.
+fn count_runs_with_growth(runs: &[Run], factor: u64) -> Option<usize> {
+    if factor == 1 {
+        return Some(2);
+    }
     let (mut total_bytes, mut largest_bytes, mut due_count) = (0, 0, None);
     for (index, run) in runs.iter().enumerate() {
         total_bytes += run.size_bytes;

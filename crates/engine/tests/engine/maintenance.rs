@@ -158,3 +158,17 @@ fn raise_write_pressure_while_background_work_is_behind() {
     finish_background_work(&engine).unwrap();
     assert_eq!(engine.get_write_pressure().unwrap(), 0.0);
 }
+
+#[test]
+fn leave_large_runs_alone_while_merging_a_backlog() {
+    let engine = create_engine();
+    for offset in 0..40 {
+        let keys = (offset..ROW_COUNT).step_by(1_000);
+        write_rows(&engine, |builder| keys.for_each(|key| builder.put_row(&key.to_be_bytes(), &[1])));
+        engine.flush().unwrap();
+    }
+    let merged_bytes = change_rows(&engine, [0], true);
+    let statistics = engine.collect_statistics();
+    assert!(statistics.max_run_count <= 20, "{statistics:?}");
+    assert!(merged_bytes < statistics.data_bytes as usize / 4, "{merged_bytes} {statistics:?}");
+}
