@@ -70,3 +70,14 @@ install_test_dependencies() {
     has_command chromium || packages+=(chromium)
     install_packages "${packages[@]}"
 }
+
+# Puts the linters, pytest and the libraries that the Python tests use on PATH, in a virtual environment.
+install_python_tools() {
+    local environment=$PWD/target/python
+    if [[ ! -x $environment/bin/pip ]]; then
+        python3 -c 'import ensurepip' 2>/dev/null || install_packages python3 python3-venv
+        python3 -m venv "$environment"
+    fi
+    "$environment/bin/pip" install --quiet --disable-pip-version-check --requirement scripts/requirements.txt
+    export PATH="$environment/bin:$PATH"
+}

@@ -1,0 +1,24 @@
+"""A client of the zonemeta object metadata store."""
+
+from zonemeta.client import Client, generate_request_id
+from zonemeta.errors import Error, NoSuchBucket, NoSuchKey, OutcomeUnknown, PreconditionFailed, RetryLater
+from zonemeta.types import Delete, Get, Location, Outcome, PartReference, Put, Record, Written
+
+__all__ = [
+    "Client",
+    "Delete",
+    "Error",
+    "Get",
+    "Location",
+    "NoSuchBucket",
+    "NoSuchKey",
+    "Outcome",
+    "OutcomeUnknown",
+    "PartReference",
+    "PreconditionFailed",
+    "Put",
+    "Record",
+    "RetryLater",
+    "Written",
+    "generate_request_id",
+]

@@ -1,0 +1,256 @@
+"""The operations."""
+
+import os
+import time
+import uuid
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from typing import Any, Self, TypedDict, TypeVar, Unpack
+
+import msgspec
+
+from zonemeta import types
+from zonemeta.errors import Error
+from zonemeta.retry import Request, repeat_requests
+from zonemeta.transport import Transport, convert_error
+from zonemeta.types import Location
+
+T = TypeVar("T")
+PageType = TypeVar("PageType", bound=types.Page)
+
+
+class ListingOptions(TypedDict, total=False):
+    prefix: str
+    delimiter: str
+    start_after: str
+    max_keys: int
+    continuation_token: str | None
+
+
+def generate_request_id(bucket: str, key: str) -> str:
+    """Returns an ID for one write of `key`: a UUIDv7, then the path."""
+    data = bytearray((time.time_ns() // 1_000_000).to_bytes(6) + os.urandom(10))
+    data[6] = 0x70 | data[6] & 0x0F
+    data[8] = 0x80 | data[8] & 0x3F
+    return f"{uuid.UUID(bytes=bytes(data))}:{bucket}/{key}"
+
+
+def _build_write(body: dict[str, Any]) -> Request:
+    if body.get("request_id") is None:
+        body["request_id"] = generate_request_id(body["bucket"], body["key"])
+    return Request(body, is_write=True)
+
+
+class Client:
+    """Thread-safe. `endpoints` are the HTTP addresses of any nodes, and `pool_size` is the connections kept to each.
+
+    `credentials` is a directory with `ca.pem`, `certificate.pem` and `key.pem`. `timeout_s` limits each call, retries
+    included, and each page of a listing.
+    """
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        *,
+        credentials: str | os.PathLike[str] | None = None,
+        timeout_s: float = 10,
+        attempt_timeout_s: float = 2,
+        pool_size: int = 32,
+    ) -> None:
+        self._transport = Transport(endpoints, credentials, pool_size)
+        self._timeout_s = timeout_s
+        self._attempt_timeout_s = attempt_timeout_s
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def create_bucket(self, bucket: str, *, stripe_count: int | None = None, versioning: bool = False) -> None:
+        body = {"bucket": bucket, "stripe_count": stripe_count, "versioning": versioning}
+        self._execute_request("create_bucket", Request(body, is_write=True), dict)
+
+    def get_bucket(self, bucket: str) -> types.Bucket:
+        return self._execute_read("get_bucket", types.Bucket, bucket=bucket)
+
+    def delete_bucket(self, bucket: str) -> None:
+        self._execute_request("delete_bucket", Request({"bucket": bucket}, is_write=True), dict)
+
+    def list_buckets(self) -> list[types.Bucket]:
+        return self._execute_read("list_buckets", dict[str, list[types.Bucket]])["buckets"]
+
+    def put_object(
+        self,
+        bucket: str,
+        key: str,
+        *,
+        size: int,
+        checksum: str,
+        locations: Sequence[Location],
+        metadata: Mapping[str, str] | None = None,
+        if_version: int | None = None,
+        if_absent: bool = False,
+        request_id: str | None = None,
+    ) -> types.Written:
+        put = types.Put(bucket, key, size, checksum, locations, metadata, if_version, if_absent, request_id)
+        return self._execute_write("put_object", types.Written, **msgspec.structs.asdict(put))
+
+    def get_object(self, bucket: str, key: str, *, version: int | None = None) -> types.Record:
+        return self._execute_read("get_object", types.Record, bucket=bucket, key=key, version=version)
+
+    def delete_object(
+        self,
+        bucket: str,
+        key: str,
+        *,
+        version: int | None = None,
+        if_version: int | None = None,
+        request_id: str | None = None,
+    ) -> types.Written:
+        delete = types.Delete(bucket, key, version, if_version, request_id)
+        return self._execute_write("delete_object", types.Written, **msgspec.structs.asdict(delete))
+
+    def relocate_object(
+        self,
+        bucket: str,
+        key: str,
+        *,
+        if_revision: int,
+        locations: Sequence[Location],
+        version: int | None = None,
+        request_id: str | None = None,
+    ) -> types.Relocated:
+        fields = {"if_revision": if_revision, "locations": locations, "version": version, "request_id": request_id}
+        return self._execute_write("relocate_object", types.Relocated, bucket=bucket, key=key, **fields)
+
+    def get_outcome(self, request_id: str) -> types.Outcome:
+        """Aborts the write if it has not committed, so that the answer is final."""
+        return self._execute_read("get_outcome", types.Outcome, request_id=request_id)
+
+    def batch_get_objects(self, requests: Iterable[types.Get]) -> list[types.Record | Error]:
+        reads = [Request(msgspec.structs.asdict(get), is_write=False) for get in requests]
+        return self._execute_batch("batch_get_objects", reads, types.Record)
+
+    def batch_put_objects(self, requests: Iterable[types.Put]) -> list[types.Written | Error]:
+        writes = [_build_write(msgspec.structs.asdict(put)) for put in requests]
+        return self._execute_batch("batch_put_objects", writes, types.Written)
+
+    def batch_delete_objects(self, requests: Iterable[types.Delete]) -> list[types.Written | Error]:
+        writes = [_build_write(msgspec.structs.asdict(delete)) for delete in requests]
+        return self._execute_batch("batch_delete_objects", writes, types.Written)
+
+    def create_upload(
+        self, bucket: str, key: str, *, metadata: Mapping[str, str] | None = None, request_id: str | None = None
+    ) -> types.UploadWritten:
+        fields = {"metadata": metadata, "request_id": request_id}
+        return self._execute_write("create_upload", types.UploadWritten, bucket=bucket, key=key, **fields)
+
+    def put_part(
+        self,
+        bucket: str,
+        key: str,
+        upload_id: int,
+        part_number: int,
+        *,
+        size: int,
+        checksum: str,
+        locations: Sequence[Location],
+        request_id: str | None = None,
+    ) -> types.UploadWritten:
+        part = {"part_number": part_number, "size": size, "checksum": checksum, "locations": locations}
+        target = {"bucket": bucket, "key": key, "upload_id": upload_id, "request_id": request_id}
+        return self._execute_write("put_part", types.UploadWritten, **target, **part)
+
+    def complete_upload(
+        self,
+        bucket: str,
+        key: str,
+        upload_id: int,
+        *,
+        parts: Iterable[types.PartReference],
+        checksum: str,
+        if_version: int | None = None,
+        if_absent: bool = False,
+        request_id: str | None = None,
+    ) -> types.Written:
+        references = [types.PartReference(part.part_number, part.checksum) for part in parts]
+        fields = {"parts": references, "checksum": checksum, "if_version": if_version, "if_absent": if_absent}
+        target = {"bucket": bucket, "key": key, "upload_id": upload_id, "request_id": request_id}
+        return self._execute_write("complete_upload", types.Written, **target, **fields)
+
+    def abort_upload(
+        self, bucket: str, key: str, upload_id: int, *, request_id: str | None = None
+    ) -> types.UploadWritten:
+        target = {"bucket": bucket, "key": key, "upload_id": upload_id, "request_id": request_id}
+        return self._execute_write("abort_upload", types.UploadWritten, **target)
+
+    def paginate_objects(self, bucket: str, **options: Unpack[ListingOptions]) -> Iterator[types.ObjectPage]:
+        return self._paginate_listing("list_objects", types.ObjectPage, bucket=bucket, **options)
+
+    def paginate_versions(
+        self, bucket: str, *, include_content: bool = False, **options: Unpack[ListingOptions]
+    ) -> Iterator[types.VersionPage]:
+        fields = {"bucket": bucket, "include_content": include_content, **options}
+        return self._paginate_listing("list_versions", types.VersionPage, **fields)
+
+    def paginate_uploads(self, bucket: str, **options: Unpack[ListingOptions]) -> Iterator[types.UploadPage]:
+        return self._paginate_listing("list_uploads", types.UploadPage, bucket=bucket, **options)
+
+    def paginate_parts(
+        self, bucket: str, key: str, upload_id: int, *, max_parts: int | None = None
+    ) -> Iterator[types.PartPage]:
+        fields = {"bucket": bucket, "key": key, "upload_id": upload_id, "max_parts": max_parts}
+        while True:
+            yield (page := self._execute_read("list_parts", types.PartPage, **fields))
+            if not page.is_truncated:
+                return
+            fields["start_after_part_number"] = page.parts[-1].part_number
+
+    def paginate_garbage(self, bucket: str, *, min_age_ms: int | None = None) -> Iterator[types.GarbagePage]:
+        return self._paginate_listing("list_garbage", types.GarbagePage, bucket=bucket, min_age_ms=min_age_ms)
+
+    def acknowledge_garbage(self, bucket: str, garbage_ids: Iterable[str]) -> None:
+        # It is idempotent, so it is repeated like a read.
+        self._execute_read("acknowledge_garbage", dict, bucket=bucket, garbage_ids=list(garbage_ids))
+
+    def get_status(self) -> types.ClusterStatus:
+        return self._execute_read("get_status", types.ClusterStatus)
+
+    def _paginate_listing(self, operation: str, page_type: type[PageType], /, **body: Any) -> Iterator[PageType]:
+        while True:
+            yield (page := self._execute_read(operation, page_type, **body))
+            if page.next_continuation_token is None:
+                return
+            body["continuation_token"] = page.next_continuation_token
+
+    def _execute_read(self, operation: str, result_type: type[T], /, **body: Any) -> T:
+        return self._execute_request(operation, Request(body, is_write=False), result_type)
+
+    def _execute_write(self, operation: str, result_type: type[T], /, **body: Any) -> T:
+        return self._execute_request(operation, _build_write(body), result_type)
+
+    def _execute_request(self, operation: str, request: Request, result_type: type[T]) -> T:
+        # A write that cannot be repeated gets the whole timeout.
+        is_repeatable = not request.is_write or "request_id" in request.body
+        max_attempt_s = self._attempt_timeout_s if is_repeatable else self._timeout_s
+
+        def send_attempt(_: Sequence[Request], remaining_s: float) -> list[Any]:
+            return [self._transport.send_request(operation, request.body, min(remaining_s, max_attempt_s))]
+
+        repeat_requests([request], send_attempt, self._timeout_s)
+        if isinstance(request.result, Error):
+            raise request.result
+        return msgspec.convert(request.result, result_type)
+
+    def _execute_batch(self, operation: str, requests: list[Request], result_type: type[T]) -> list[T | Error]:
+        def send_attempt(unfinished: Sequence[Request], remaining_s: float) -> list[Any]:
+            body = {"requests": [request.body for request in unfinished]}
+            result = self._transport.send_request(operation, body, min(remaining_s, self._attempt_timeout_s))
+            return [result] * len(unfinished) if isinstance(result, Error) else [*map(convert_error, result["results"])]
+
+        repeat_requests(requests, send_attempt, self._timeout_s)
+        results = (request.result for request in requests)
+        return [result if isinstance(result, Error) else msgspec.convert(result, result_type) for result in results]

@@ -1,0 +1,48 @@
+"""The exceptions of operations."""
+
+
+class Error(Exception):
+    """An operation failed. Unless it is an `OutcomeUnknown`, a write has had no effect and will have none."""
+
+    def __init__(self, code: str, message: str, request_id: str | None = None, retry_after_ms: int = 0) -> None:
+        super().__init__(code, message, request_id, retry_after_ms)
+        self.code = code
+        self.message = message
+        self.request_id = request_id
+        self.retry_after_ms = retry_after_ms
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+class NoSuchKey(Error):
+    """The key or version is absent."""
+
+
+class NoSuchBucket(Error):
+    """The bucket is absent."""
+
+
+class PreconditionFailed(Error):
+    """`if_absent`, `if_version` or `if_revision` did not hold."""
+
+
+class RetryLater(Error):
+    """The cluster was unavailable or overloaded until the timeout."""
+
+
+class OutcomeUnknown(Error):
+    """The write may still commit. `Client.get_outcome(request_id)` decides it."""
+
+
+_CLASSES = {
+    "no_such_key": NoSuchKey,
+    "no_such_bucket": NoSuchBucket,
+    "precondition_failed": PreconditionFailed,
+    "retry_later": RetryLater,
+    "outcome_unknown": OutcomeUnknown,
+}
+
+
+def build_error(code: str, message: str, request_id: str | None = None, retry_after_ms: int = 0) -> Error:
+    return _CLASSES.get(code, Error)(code, message, request_id, retry_after_ms)

@@ -1,0 +1,61 @@
+"""Sends one attempt of an operation to one node."""
+
+import os
+import random
+import ssl
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import urllib3
+
+from zonemeta.errors import Error, build_error
+
+# The node answers at `timeout_ms`, so only a silent node takes this much longer.
+RESPONSE_MARGIN_S = 0.25
+
+
+class Transport:
+    """Keeps to one node, chosen at random, until an attempt on it fails."""
+
+    def __init__(self, endpoints: Sequence[str], credentials: str | os.PathLike[str] | None, pool_size: int) -> None:
+        if isinstance(endpoints, str) or not endpoints or any("/" in endpoint for endpoint in endpoints):
+            raise ValueError(f"endpoints is {endpoints!r}; expected a list of HOST:PORT")
+        scheme, options = "http", dict[str, Any](maxsize=pool_size, retries=False)
+        if credentials is not None:
+            directory = Path(credentials)
+            context = ssl.create_default_context(cafile=directory / "ca.pem")
+            context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
+            scheme, options["ssl_context"] = "https", context
+        self._pools = [urllib3.connection_from_url(f"{scheme}://{endpoint}", **options) for endpoint in endpoints]
+        random.shuffle(self._pools)
+        self._index = 0
+
+    def close(self) -> None:
+        for pool in self._pools:
+            pool.close()
+
+    def send_request(self, operation: str, body: Mapping[str, object], timeout_s: float) -> Any:
+        """Returns the decoded response, or its `Error`. A lost response is `outcome_unknown`."""
+        index = self._index
+        pool = self._pools[index]
+        data = msgspec.json.encode({**body, "timeout_ms": max(round(timeout_s * 1000), 1)})
+        try:
+            response = pool.urlopen("POST", f"/v1/{operation}", data, timeout=timeout_s + RESPONSE_MARGIN_S)
+            result = convert_error(msgspec.json.decode(response.data))
+        except urllib3.exceptions.ConnectTimeoutError as error:  # The base class of a refused connection.
+            result = build_error("retry_later", f"cannot connect to {pool.host}:{pool.port}: {error}")
+        except urllib3.exceptions.ClosedPoolError:
+            raise ValueError("the client is closed") from None
+        except (urllib3.exceptions.HTTPError, msgspec.DecodeError) as error:
+            result = build_error("outcome_unknown", f"no valid response from {pool.host}:{pool.port}: {error}")
+        if isinstance(result, Error) and result.code in ("retry_later", "outcome_unknown"):
+            self._index = (index + 1) % len(self._pools)
+        return result
+
+
+def convert_error(body: dict[str, Any]) -> dict[str, Any] | Error:
+    if (error := body.get("error")) is None:
+        return body
+    return build_error(error["code"], error["message"], error.get("request_id"), error.get("retry_after_ms", 0))

@@ -1,0 +1,164 @@
+"""The requests and results of operations, with the field names of the HTTP API."""
+
+from collections.abc import Mapping, Sequence
+from datetime import datetime
+from typing import Literal
+
+from msgspec import Struct
+
+
+class Location(Struct, frozen=True, omit_defaults=True):
+    volume_id: int
+    blob_id: str
+    offset: int | None = None
+    length: int | None = None
+
+
+class Get(Struct, omit_defaults=True):
+    bucket: str
+    key: str
+    version: int | None = None
+
+
+class Put(Struct, omit_defaults=True):
+    bucket: str
+    key: str
+    size: int
+    checksum: str
+    locations: Sequence[Location]
+    metadata: Mapping[str, str] | None = None
+    if_version: int | None = None
+    if_absent: bool = False
+    request_id: str | None = None
+
+
+class Delete(Struct, omit_defaults=True):
+    bucket: str
+    key: str
+    version: int | None = None
+    if_version: int | None = None
+    request_id: str | None = None
+
+
+class PartReference(Struct):
+    part_number: int
+    checksum: str
+
+
+class Bucket(Struct):
+    name: str
+    stripe_count: int
+    versioning: bool
+    version_floor: int
+    created_at: datetime
+
+
+class Written(Struct):
+    version: int
+    request_id: str
+
+
+class Relocated(Written):
+    revision: int
+
+
+class UploadWritten(Struct):
+    upload_id: int
+    request_id: str
+
+
+class Outcome(Struct):
+    outcome: Literal["committed", "not_committed", "expired"]
+    version: int | None = None
+    revision: int | None = None
+
+
+class ObjectSummary(Struct):
+    key: str
+    version: int
+    size: int
+    checksum: str
+    modified_at: datetime
+
+
+class Record(ObjectSummary):
+    revision: int
+    locations: list[Location]
+    metadata: dict[str, str]
+
+
+class ObjectVersion(ObjectSummary):
+    """Has `locations` and `metadata` only if the listing included content."""
+
+    revision: int
+    is_latest: bool
+    is_delete_marker: bool
+    locations: list[Location] | None = None
+    metadata: dict[str, str] | None = None
+
+
+class Upload(Struct):
+    key: str
+    upload_id: int
+    created_at: datetime
+    metadata: dict[str, str]
+
+
+class Part(PartReference):
+    size: int
+    locations: list[Location]
+
+
+class GarbageEntry(Struct):
+    garbage_id: str
+    key: str
+    locations: list[Location]
+
+
+class Page(Struct, kw_only=True):
+    next_continuation_token: str | None = None
+
+
+class ObjectPage(Page):
+    objects: list[ObjectSummary]
+    common_prefixes: list[str]
+
+
+class VersionPage(Page):
+    versions: list[ObjectVersion]
+    common_prefixes: list[str]
+
+
+class UploadPage(Page):
+    uploads: list[Upload]
+    common_prefixes: list[str]
+
+
+class GarbagePage(Page):
+    entries: list[GarbageEntry]
+
+
+class PartPage(Struct):
+    parts: list[Part]
+    is_truncated: bool
+
+
+class NodeStatus(Struct):
+    id: int
+    zone: str
+    address: str
+    is_live: bool
+
+
+class ShardStatus(Struct):
+    id: int
+    leader: int | None
+    successor: int | None
+    voters: list[int]
+    learners: list[int]
+
+
+class ClusterStatus(Struct):
+    nodes: list[NodeStatus]
+    controller: ShardStatus
+    shards: list[ShardStatus]
