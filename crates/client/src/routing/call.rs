@@ -8,6 +8,7 @@ use zonemeta_protocol::{
 
 use super::peers::PeerIndex;
 use super::routes::RouteKey;
+use super::slot_index::SlotIndex;
 use crate::buckets::LookupKey;
 use crate::client_core::OperationKey;
 use crate::timer_wheel::TimerKey;
@@ -36,7 +37,7 @@ impl CallRequest {
         CallRequest::Shard(ShardId::CONTROLLER, ShardRequest::Control(request))
     }
 
-    pub(super) fn get_route_key(&self, map: Option<&ClusterMap>) -> RouteKey {
+    pub(super) fn get_route_key(&self, map: Option<&ClusterMap>, slot_index: &mut SlotIndex) -> RouteKey {
         match self {
             CallRequest::AnyNode(_) => RouteKey::AnyNode,
             CallRequest::Node(node_id, _) => RouteKey::Node(*node_id),
@@ -44,7 +45,7 @@ impl CallRequest {
             CallRequest::Positioned(request) => {
                 let position = request.get_position().expect("a positioned request has a position");
                 let map = map.expect("tasks start after the map is known");
-                RouteKey::Shard(map.shards[map.find_shard_index(position)].id)
+                RouteKey::Shard(slot_index.find_shard(&map.shards, position).id)
             }
         }
     }

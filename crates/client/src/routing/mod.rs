@@ -11,6 +11,7 @@ mod peers;
 mod redirects;
 mod retry;
 mod routes;
+mod slot_index;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ use self::peers::Peers;
 pub(crate) use self::peers::{PING_REQUEST_ID, PeerIndex};
 use self::retry::RetryBudget;
 use self::routes::{RouteKey, Routes};
+use self::slot_index::SlotIndex;
 use crate::effects::{Environment, Timer};
 use crate::{CoreSettings, Options, RetryPolicy};
 
@@ -40,6 +42,7 @@ pub(crate) struct Router {
     pub finished_calls: VecDeque<(Owner, CallResult)>,
     peers: Peers,
     routes: Routes,
+    slot_index: SlotIndex,
     map_fetch: MapFetch,
     calls: SlotMap<CallKey, Call>,
     copies: SlotMap<CopyKey, RequestCopy>,
@@ -53,6 +56,7 @@ impl Router {
             environment: Environment::new(seed),
             finished_calls: VecDeque::new(),
             routes: Routes::new(&mut peers, &settings.endpoints),
+            slot_index: SlotIndex::default(),
             map_fetch: MapFetch::default(),
             peers,
             calls: SlotMap::with_key(),
@@ -79,7 +83,7 @@ impl Router {
     pub fn start_call(&mut self, request: CallRequest, options: Options, owner: Owner) -> CallKey {
         let deadline = self.get_time() + options.timeout;
         let key = self.calls.insert(Call {
-            route_key: request.get_route_key(self.routes.map.as_deref()),
+            route_key: request.get_route_key(self.routes.map.as_deref(), &mut self.slot_index),
             request,
             owner,
             options,
@@ -125,7 +129,7 @@ impl Router {
         call.attempt_deadline = call.deadline.min(now + call.options.attempt_timeout);
         call.hop_count = 0;
         if call.attempts.get_total() > 0 {
-            call.route_key = call.request.get_route_key(self.routes.map.as_deref());
+            call.route_key = call.request.get_route_key(self.routes.map.as_deref(), &mut self.slot_index);
         }
         self.send_copy(key);
     }

@@ -43,7 +43,7 @@ impl Router {
         let is_unknown_to_node = descriptors.is_empty();
         let has_changed = self.routes.merge_descriptors(descriptors);
         let call = &mut self.calls[copy.call];
-        let route_key = call.request.get_route_key(self.routes.map.as_deref());
+        let route_key = call.request.get_route_key(self.routes.map.as_deref(), &mut self.slot_index);
         if std::mem::replace(&mut call.route_key, route_key) != route_key {
             self.abandon_copies(copy.call);
         } else if !has_changed {
