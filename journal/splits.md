@@ -90,3 +90,35 @@ cost each client the whole map. Descriptors in redirects cost one round trip for
 
 Bucket deletion sent its fence to the shards of the client's map, and would have missed a new child and deleted a bucket
 that had objects. Each reply now states where its shard ends.
+
+A binary search of the map was assumed to be cheap at any size. `measure_core SHARDS 1024` showed otherwise, in two
+alternating runs on a busy machine. An index by slot removed most of the growth; the rest is probably cache misses on
+the descriptors and routes of 1,024 shards.
+
+| Time per get | 144 shards | 65,535 shards |
+|---|---|---|
+| Binary search | 1.6 to 1.7 µs | 4.6 to 5.2 µs |
+| Index by slot | 1.6 to 1.9 µs | 2.6 to 2.7 µs |
+
+## The pause
+
+On virtual time, with 1 ms per message and per sync, the child serves 18 ms after the request. The first runs of
+`measure_split` on real processes had writes of 250 to 1,000 ms, and the first guesses were a busy machine and the
+250 ms for which a request is held. They also happened in the control periods and on a RAM disk, and each ended with the
+next entry of its shard. The cause was unrelated to splits: when two log syncs ended in one round of a worker, a shard
+missed the second and waited for the next log write. After the fix, the slowest write in three runs took 67 ms.
+
+## Simulation
+
+3,000 seeds with splits and moves (`10000..13000`, commit `20d13ba`) found no wrong answer, no overlapping range and no
+orphaned row. Five failed because a deleted bucket stayed in the catalog beyond the check's timeout.
+
+| Patch | Seeds | First failure |
+|---|--:|---|
+| `serve-child-range` | 2 | Two writes with one version |
+| `skip-split-replay` | 2 | A node abandoned a disk that had no injected damage |
+| Serving only *lookups* in the child's range (removed) | Not found in 1,005 | |
+
+A stale lookup needs a leader that keeps its lease but cannot sync, while the followers elect the child and commit a
+write, and a client that still asks the parent. Only `rule_4_serves_no_stale_read_before_the_leader_applies_the_split`
+covers that.
