@@ -10,8 +10,8 @@ use rustc_hash::FxBuildHasher;
 
 use crate::shared_slice::SharedSlice;
 
-/// The slot, hash bucket, reference count and allocator rounding of an entry.
-const ENTRY_OVERHEAD_BYTES: u64 = 112;
+/// The slot, hash bucket and reference count of an entry, and its share of evicted entries' history.
+const ENTRY_OVERHEAD_BYTES: u64 = 160;
 /// A shard grows its hash table under its lock, so shards stay small enough for that to be brief.
 const SHARD_BYTES: usize = 8 << 20;
 const MAX_SHARD_COUNT: usize = 1024;
@@ -30,17 +30,22 @@ struct CachedRow {
     contents: SharedSlice,
 }
 
+/// The allocator rounds a size up by as much as a quarter, which is the usual case for a block.
+fn estimate_entry_bytes(contents: &[u8]) -> u64 {
+    contents.len() as u64 * 5 / 4 + ENTRY_OVERHEAD_BYTES
+}
+
 type SizedCache<K, V> = Cache<K, V, SizeWeighter, FxBuildHasher>;
 
 impl Weighter<u64, CachedRow> for SizeWeighter {
     fn weight(&self, _: &u64, row: &CachedRow) -> u64 {
-        row.contents.len() as u64 + ENTRY_OVERHEAD_BYTES
+        estimate_entry_bytes(&row.contents)
     }
 }
 
 impl Weighter<(u64, usize), SharedSlice> for SizeWeighter {
     fn weight(&self, _: &(u64, usize), block: &SharedSlice) -> u64 {
-        block.len() as u64 + ENTRY_OVERHEAD_BYTES
+        estimate_entry_bytes(block)
     }
 }
 
@@ -79,9 +84,9 @@ impl Caches {
         Caches { rows: create_cache(row_bytes, 512), blocks: create_cache(block_bytes, 4096), capacity_bytes }
     }
 
-    /// Shrinks the caches by the memory of indexes and filters, to no less than an eighth.
-    pub fn reserve_metadata(&self, metadata_bytes: usize) {
-        let capacity_bytes = self.capacity_bytes.saturating_sub(metadata_bytes).max(self.capacity_bytes / 8);
+    /// Shrinks the caches by the memory of indexes, filters and the buffers that snapshots keep, to no less than an eighth.
+    pub fn reserve_memory(&self, reserved_bytes: usize) {
+        let capacity_bytes = self.capacity_bytes.saturating_sub(reserved_bytes).max(self.capacity_bytes / 8);
         let (row_bytes, block_bytes) = divide_capacity(capacity_bytes);
         self.rows.set_capacity(row_bytes as u64);
         self.blocks.set_capacity(block_bytes as u64);

@@ -193,9 +193,11 @@ impl Store {
         }
         let mut tables = self.tables.lock();
         let unused_tables: Vec<_> = tables.extract_if(.., |table| Arc::strong_count(table) == 1).collect();
-        let metadata_bytes = tables.iter().map(|table| table.get_memory_bytes()).sum();
+        let metadata_bytes: usize = tables.iter().map(|table| table.get_memory_bytes()).sum();
         drop(tables);
-        self.caches.reserve_metadata(metadata_bytes);
+        let retired_bytes: usize =
+            self.retired_buffers.lock().iter().map(|buffer| buffer.get_size_bytes()).sum();
+        self.caches.reserve_memory(metadata_bytes + retired_bytes);
         for table in unused_tables {
             self.caches.remove_blocks(table.get_id(), table.get_block_count());
             self.fs.remove_file(&get_table_path(&self.directory, table.get_id()))?;
