@@ -25,6 +25,8 @@ struct Model {
     writers: Vec<(WriteClass, MonotonicTime)>,
     write_bytes: u64,
     is_repairing: bool,
+    /// Whether the write pressure is 0.
+    is_engine_current: bool,
     /// Each write needs a read of its size, and cache misses queue behind those.
     read_limit_mib_s: Option<u64>,
     queued_read_bytes: u64,
@@ -113,7 +115,7 @@ impl Model {
         self.scheduler.record_demand(
             self.now,
             RepairUsage { size_bytes, is_receiving: self.is_repairing, is_limited: self.is_repairing },
-            WriteBacklog::Tolerated,
+            if self.is_engine_current { WriteBacklog::None } else { WriteBacklog::Tolerated },
         );
         self.queued_bytes += size_bytes;
         size_bytes
@@ -134,6 +136,19 @@ fn learn_the_limit_of_slow_and_fast_disks() {
     for disk_mib_s in [12, 32, 200] {
         Model::new(disk_mib_s, &[WriteClass::Flush]).assert_convergence();
     }
+}
+
+#[test]
+fn rarely_probe_a_known_limit_while_the_engine_is_not_behind() {
+    let mut model = Model { is_engine_current: true, ..Model::new(32, &[WriteClass::Compaction]) };
+    model.run_seconds(30);
+    let summaries: Vec<_> = (0..120).map(|_| model.run_seconds(1)).collect();
+    let stall_count = summaries.iter().filter(|summary| summary.max_sync_latency > 8 * STEP).count();
+    let compaction_rate = summaries.iter().map(|summary| summary.compaction_rate).sum::<f64>() / 120.0;
+    assert!(
+        stall_count <= 8 && compaction_rate > 0.85 * 26.0,
+        "{stall_count} stalls at {compaction_rate} MiB/s"
+    );
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! The budget grows while background work exhausts it, and drops below the measured throughput when syncs
 //! become slower than they are without background I/O. journal/io-scheduler.md has the measurements.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::CONTROL_INTERVAL;
@@ -19,6 +20,10 @@ const CAUTIOUS_INCREASE_COUNT: u32 = 60;
 /// Otherwise, while the engine is behind, each increase is larger than the previous one by this much.
 const GROWTH_ACCELERATION: f64 = 0.002;
 const MAX_GROWTH: f64 = 0.1;
+/// Between these multiples of the throughput at the latest stall, a budget that nothing urgently needs grows by
+/// [`PLATEAU_GROWTH`]. Long merges then stall the log about once a minute, and not every four seconds.
+const PLATEAU_FACTORS: Range<f64> = 0.9..1.05;
+const PLATEAU_GROWTH: f64 = 0.0002;
 /// A node receives paced repair only while the other replicas commit without it, so a stall costs little.
 const REPAIR_GROWTH: f64 = 0.03;
 /// An unused budget is no evidence that the disk still allows it. Decay mirrors growth, so a disk with room to
@@ -84,6 +89,8 @@ pub(super) struct BudgetController {
     /// The background throughput of the latest intervals, newest first.
     throughputs: [f64; 3],
     growth: f64,
+    /// The background throughput at the latest decrease.
+    stall_bytes_per_second: f64,
     remaining_cautious_increase_count: u32,
     intervals_since_slow_sync: u32,
     intervals_since_decrease: u32,
@@ -99,6 +106,7 @@ impl Default for BudgetController {
             baseline: Duration::ZERO,
             throughputs: [0.0; 3],
             growth: MIN_GROWTH,
+            stall_bytes_per_second: f64::INFINITY,
             remaining_cautious_increase_count: 0,
             intervals_since_slow_sync: u32::MAX,
             intervals_since_decrease: u32::MAX,
@@ -186,8 +194,13 @@ impl BudgetController {
         let is_accelerating = interval.is_engine_behind && self.remaining_cautious_increase_count == 0;
         self.growth =
             if is_accelerating { (self.growth + GROWTH_ACCELERATION).min(MAX_GROWTH) } else { MIN_GROWTH };
-        self.bytes_per_second *=
-            1.0 + self.growth.max(if interval.is_repairing { REPAIR_GROWTH } else { 0.0 });
+        let is_near_stall = PLATEAU_FACTORS.contains(&(self.bytes_per_second / self.stall_bytes_per_second));
+        let growth = match (interval.is_repairing, interval.is_engine_behind) {
+            (true, _) => self.growth.max(REPAIR_GROWTH),
+            (false, false) if is_near_stall => PLATEAU_GROWTH,
+            (false, _) => self.growth,
+        };
+        self.bytes_per_second *= 1.0 + growth;
     }
 
     fn decay_budget(&mut self) {
@@ -215,6 +228,7 @@ impl BudgetController {
         }
         episode.decrease_count += 1;
         let limit = throughput.clamp(self.bytes_per_second / 2.0, self.bytes_per_second);
+        self.stall_bytes_per_second = limit;
         self.bytes_per_second = (limit * DECREASE_FACTOR).max(MIN_BYTES_PER_SECOND);
         (self.remaining_cautious_increase_count, self.intervals_since_decrease) =
             (CAUTIOUS_INCREASE_COUNT, 0);
