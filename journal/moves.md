@@ -53,3 +53,4 @@ A peer is added when a local replica needs it, or when its heartbeat says that o
 | Reading the code | A node that was down while the controller moved to new nodes knows neither the controller nor the address of the candidate that needs its vote | Nodes exchange registries while the controller is silent |
 | 4 of the first 300 seeds | A decommission never ended, because the zone's only other node held the extra copy and could not be a target | A move promotes the extra copy |
 | 1 of 4,000 seeds | An idle client knew only nodes that had since been decommissioned | It falls back to its endpoints |
+| 1 of 9,000 seeds after that | A client knew the live nodes, but had suspected them since an earlier fault, and nothing probed them | It probes a random node too |

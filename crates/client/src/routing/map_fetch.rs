@@ -15,15 +15,15 @@ use crate::tasks::build_protocol_error;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 const REFRESH_SHARD_COUNT: u32 = 256;
-/// An endpoint is usually another name of a known node, so a short outage does not dial it.
-const SEED_PROBE_DELAY: Duration = Duration::from_secs(1);
+/// A short outage dials only the nodes that requests wait for.
+const PROBE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct MapFetch {
     is_running: bool,
     next_refresh_at: MonotonicTime,
     /// Set while no node is responsive.
-    seed_probe_at: Option<MonotonicTime>,
+    probe_at: Option<MonotonicTime>,
     /// The pages of the first map so far, and the start of the next.
     partial: Option<(ClusterMap, Position)>,
 }
@@ -78,22 +78,25 @@ impl Router {
             self.routes.draw_any_node(&mut self.environment);
             let route = self.routes.find_route(RouteKey::AnyNode);
             if route.and_then(|route| route.find_responsive_peer(&self.peers)).is_none() {
-                return self.probe_seed();
+                return self.probe_fallbacks();
             }
-            self.map_fetch.seed_probe_at = None;
+            self.map_fetch.probe_at = None;
             RequestBody::GetMap { start, max_shard_count: REFRESH_SHARD_COUNT }
         };
         self.map_fetch.is_running = true;
         self.start_call(CallRequest::AnyNode(body), SHARED_CALL_OPTIONS, Owner::MapFetch);
     }
 
-    /// Call while no node is responsive. An endpoint that answers serves the next refresh.
-    fn probe_seed(&mut self) {
+    /// Call while no node is responsive. Nothing else ends the suspicion of a node that no request is routed to.
+    /// Whichever answers serves the next refresh.
+    fn probe_fallbacks(&mut self) {
         let now = self.get_time();
-        if now >= *self.map_fetch.seed_probe_at.get_or_insert(now + SEED_PROBE_DELAY)
-            && let Some(seed) = self.routes.draw_unregistered_seed(&mut self.environment)
-        {
-            self.peers.probe_peer(&mut self.environment, seed);
+        if now < *self.map_fetch.probe_at.get_or_insert(now + PROBE_DELAY) {
+            return;
+        }
+        let node = self.routes.find_route(RouteKey::AnyNode).map(|route| route.leader);
+        for peer in node.into_iter().chain(self.routes.draw_unregistered_seed(&mut self.environment)) {
+            self.peers.probe_peer(&mut self.environment, peer);
         }
     }
 

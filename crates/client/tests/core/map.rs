@@ -118,6 +118,31 @@ fn return_to_the_endpoints_when_every_known_node_is_gone() {
 }
 
 #[test]
+fn probe_suspect_nodes_when_every_known_replica_is_unreachable() {
+    let mut map = build_map();
+    map.nodes.extend(build_moved_map().nodes);
+    let mut harness = Harness::new_cold(build_settings());
+    harness.silent_nodes.extend(0..=6);
+    harness.submit(Operation::GetStatus);
+    harness.answer_map_request(map);
+    while let Some(sent) = harness.wait_for_request() {
+        harness.disconnect(sent.connection, Disconnect::Lost);
+    }
+    harness.take_output();
+    harness.advance_time(5000);
+    harness.silent_nodes.retain(|&node| node <= 3);
+    harness.submit(Operation::VerifyShard { shard_id: ShardId(1) });
+    while let Some(sent) = harness.wait_for_request() {
+        match sent.request.body {
+            _ if sent.node <= 3 => harness.disconnect(sent.connection, Disconnect::Lost),
+            RequestBody::GetMap { .. } => harness.answer(&sent, Ok(Reply::Map(Arc::new(build_moved_map())))),
+            _ => return assert_eq!((sent.node, get_shard_id(&sent)), (4, ShardId(1))),
+        }
+    }
+    panic!("the operation ended with {:?}", harness.results);
+}
+
+#[test]
 fn find_an_unknown_shard_through_any_node() {
     let mut harness = Harness::new();
     harness.submit(Operation::VerifyShard { shard_id: ShardId(9) });

@@ -7,6 +7,7 @@ mod catch_up;
 mod crashes;
 mod damaged_disks;
 mod decoding;
+mod discovery;
 mod drain;
 mod elections;
 mod flow_control;

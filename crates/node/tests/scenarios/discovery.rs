@@ -1,0 +1,47 @@
+//! The exchange of registries between nodes.
+
+use std::sync::Arc;
+
+use zonemeta_protocol::{ClusterId, ClusterMap, NodeId, NodeInfo, Rejection, Reply, RequestBody, ShardId};
+
+use crate::harness::*;
+use crate::moves::move_to_new_node;
+
+const NODE: NodeId = NODE_IDS[0];
+
+fn exchange_registry(cluster: &mut Cluster, registry: ClusterMap) -> Result<Reply, Rejection> {
+    let result = cluster.call_worker(NODE, RequestBody::ExchangeRegistry(Arc::new(registry)));
+    cluster.run_for(100 * MILLISECOND);
+    result
+}
+
+#[test]
+fn take_nodes_only_from_newer_valid_registry_of_own_cluster() {
+    let (mut cluster, _) = Cluster::start();
+    let mut older = ClusterMap::clone(&cluster.get_map());
+    older.nodes.push(NodeInfo { id: NodeId(9), zone: "zone-1".into(), address: "node-9:1".into() });
+    let newer = ClusterMap { version: older.version + 1, ..older.clone() };
+    let mut malformed = newer.clone();
+    malformed.nodes[3].address.clear();
+    let foreign = ClusterMap { cluster_id: ClusterId(older.cluster_id.0 ^ 1), ..newer.clone() };
+    for (registry, is_valid, is_taken) in [
+        (malformed, false, false),
+        (foreign, false, false),
+        (older.clone(), true, false),
+        (newer, true, true),
+    ] {
+        assert_eq!(exchange_registry(&mut cluster, registry).is_ok(), is_valid);
+        let map = cluster[NODE].get_node().unwrap().map.get_map();
+        assert_eq!((map.find_node(NodeId(9)).is_some(), map.version), (is_taken, older.version));
+    }
+}
+
+#[test]
+fn announce_moved_controller_that_no_delta_has_reported() {
+    let (mut cluster, _) = Cluster::start();
+    let registry = ClusterMap::clone(&cluster.get_map());
+    let to = move_to_new_node(&mut cluster, ShardId::CONTROLLER, NODE_IDS[1]);
+    cluster.run_for(SECOND);
+    let Ok(Reply::Map(answer)) = exchange_registry(&mut cluster, registry) else { panic!("expected a map") };
+    assert!(answer.controller.nodes.contains(&to) && answer.find_node(to).is_some(), "{answer:?}");
+}
