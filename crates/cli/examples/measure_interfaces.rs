@@ -2,20 +2,21 @@
 //!
 //! Usage: `measure_interfaces PROGRAM ADDRESS HTTP_ADDRESS`, where `PROGRAM` is the `zonemeta` binary.
 
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
-use zonemeta_client::{Client, ClientConfig};
+use zonemeta_client::{Client, ClientConfig, Options};
 use zonemeta_http::proto::{self, metadata_client::MetadataClient};
-use zonemeta_protocol::{Condition, Location, ObjectContent, PutObject};
+use zonemeta_protocol::{Condition, ErrorCode, Location, ObjectContent, Operation, PutObject};
 
 const BUCKET: &str = "measure-interfaces";
 const DURATION: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
 
-/// Puts the content under a key, or gets the key.
-type Call<'a> = dyn Fn(&str, Option<&ObjectContent>) + Sync + 'a;
+/// Puts the content under a key, or gets the key. Returns false after `retry_later`, and panics on another error.
+type Call<'a> = dyn Fn(&str, Option<&ObjectContent>) -> bool + Sync + 'a;
 
 fn build_content(location_count: u64, metadata_bytes: usize) -> ObjectContent {
     let build_location = |volume_id| Location {
@@ -32,12 +33,14 @@ fn build_content(location_count: u64, metadata_bytes: usize) -> ObjectContent {
 }
 
 /// Runs `call` with a thread's index and a counter. Returns each thread's count, and prints the figures.
-fn measure_calls(thread_count: usize, call: impl Fn(usize, usize) + Sync) -> Vec<usize> {
+fn measure_calls(thread_count: usize, call: impl Fn(usize, usize) -> bool + Sync) -> Vec<usize> {
     let start = Instant::now();
     let run_thread = |index| -> Vec<Duration> {
         let time_call = |number| {
             let call_start = Instant::now();
-            call(index, number);
+            while !call(index, number) {
+                std::thread::sleep(RETRY_DELAY);
+            }
             call_start.elapsed()
         };
         (0..).take_while(|_| start.elapsed() < DURATION).map(time_call).collect()
@@ -69,6 +72,10 @@ fn measure_interface(name: &str, call: &Call) {
     }
 }
 
+fn is_served<T, E: std::fmt::Debug>(result: Result<T, E>, is_retry_later: impl Fn(&E) -> bool) -> bool {
+    result.inspect_err(|error| assert!(is_retry_later(error), "{error:?}")).is_ok()
+}
+
 fn build_grpc_put(key: &str, content: &ObjectContent) -> proto::PutObjectRequest {
     let convert_location = |location: &Location| proto::Location {
         volume_id: location.volume_id,
@@ -94,14 +101,17 @@ fn main() -> anyhow::Result<()> {
     let client = runtime.block_on(async { Client::new(ClientConfig::new(vec![address.clone()])) })?;
     runtime.block_on(client.create_bucket(BUCKET, None))?;
     println!("interface | record | callers | put | get");
-    measure_interface("Rust", &|key, content| match content.cloned() {
-        Some(content) => {
-            let (bucket, key, condition) = (BUCKET.into(), key.into(), Condition::None);
-            runtime
-                .block_on(client.put_object(PutObject { bucket, key, content, condition, request_id: None }))
-                .unwrap();
-        }
-        None => _ = runtime.block_on(client.get_object(BUCKET, key)).unwrap(),
+    measure_interface("Rust", &|key, content| {
+        let (bucket, key, condition) = (BUCKET.into(), key.into(), Condition::None);
+        let operation = match content.cloned() {
+            Some(content) => {
+                Operation::PutObject(PutObject { bucket, key, content, condition, request_id: None })
+            }
+            None => Operation::GetObject { bucket, key },
+        };
+        is_served(runtime.block_on(client.execute(operation, Options::default())), |error| {
+            error.code == ErrorCode::RetryLater
+        })
     });
 
     let config =
@@ -114,8 +124,10 @@ fn main() -> anyhow::Result<()> {
             "http://{http_address}/v1/{}",
             if content.is_some() { "put_object" } else { "get_object" }
         );
-        let response = agent.post(url).send(body.to_string()).unwrap().into_body().read_to_vec().unwrap();
-        serde_json::from_slice::<Value>(&response).unwrap();
+        let result =
+            agent.post(url).send(body.to_string()).and_then(|response| response.into_body().read_to_vec());
+        let result = result.map(|response| serde_json::from_slice::<Value>(&response).unwrap());
+        is_served(result, |error| matches!(error, ureq::Error::StatusCode(503)))
     });
 
     let channel = runtime
@@ -123,10 +135,11 @@ fn main() -> anyhow::Result<()> {
     measure_interface("gRPC", &|key, content| {
         let mut client = MetadataClient::new(channel.clone());
         let get = proto::GetObjectRequest { bucket: BUCKET.into(), key: key.into(), ..Default::default() };
-        match content {
-            Some(content) => _ = runtime.block_on(client.put_object(build_grpc_put(key, content))).unwrap(),
-            None => _ = runtime.block_on(client.get_object(get)).unwrap(),
-        }
+        let result = match content {
+            Some(content) => runtime.block_on(client.put_object(build_grpc_put(key, content))).map(drop),
+            None => runtime.block_on(client.get_object(get)).map(drop),
+        };
+        is_served(result, |status| status.code() == tonic::Code::Unavailable)
     });
 
     measure_interface("Command line", &|key, content| {
@@ -141,7 +154,10 @@ fn main() -> anyhow::Result<()> {
             );
             command.args(metadata.iter().map(|(name, value)| format!("--metadata={name}={value}")));
         }
-        assert!(command.stdout(Stdio::null()).status().unwrap().success());
+        let output = command.output().unwrap();
+        is_served(if output.status.success() { Ok(()) } else { Err(output) }, |output| {
+            output.status.code() == Some(5)
+        })
     });
     Ok(())
 }

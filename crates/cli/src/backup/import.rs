@@ -126,6 +126,7 @@ impl Importer {
             }
             self.next_line = line_number + 1;
         }
+        ensure!(reader.line_number > 0, "the file is empty; expected JSON Lines");
         ensure!(
             reader.header.is_none() || reader.has_ended,
             "the file ends at line {} without an `end` line, so the export is incomplete",

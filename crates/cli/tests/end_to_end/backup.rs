@@ -108,6 +108,7 @@ fn name_the_line_of_a_bad_record() {
             "{output:?}"
         );
     }
+    import_text(&cluster, "", "").expect_failure(1, "is empty");
     import_text(&cluster, b"\xff\xfe{\0", "").expect_failure(1, "not UTF-8");
 }
 

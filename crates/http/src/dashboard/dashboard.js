@@ -99,7 +99,7 @@ function renderCounts(status) {
   replaceContent(
     "counts",
     createCount("Live nodes", liveCount, "", `of ${formatCount(status.nodes.length)}`),
-    createCount("Shards", status.shard_count, "", "and the controller"),
+    createCount("Shards", status.shard_count + 1, "", "including the controller"),
     createCount("Unavailable", status.unreported_count, "critical", unreportedIds ? `such as ${unreportedIds}` : "shards without a leader"),
     createCount("Under-replicated", status.under_replicated_count, "warning", "shards with a voter down or behind"),
   );
