@@ -22,6 +22,8 @@ use crate::host::Environment;
 use crate::listener::{AcceptedSocket, accept_sockets};
 use crate::process::{build_runtime, spawn_thread};
 
+/// Every node is a client of the controller. If it is slow, this limits their handshakes to 200 per second.
+const RECONNECT_DELAY_PER_NODE: Duration = Duration::from_millis(5);
 /// Also closes an idle HTTP/1 connection, and is the interval of pings on an idle HTTP/2 connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Limits the request line and headers.
@@ -66,7 +68,10 @@ fn build_client_config(environment: &Environment) -> ClientConfig {
     let own_index = nodes.iter().position(|node| node.id == environment.config.id);
     nodes.rotate_left(own_index.unwrap_or(0));
     let endpoints = nodes.into_iter().map(|node| node.address).collect();
-    ClientConfig { tls: environment.tls.clone(), ..ClientConfig::new(endpoints) }
+    let mut config = ClientConfig { tls: environment.tls.clone(), ..ClientConfig::new(endpoints) };
+    let node_count = environment.config.nodes.len() as u32;
+    config.core.reconnect_after = config.core.reconnect_after.max(RECONNECT_DELAY_PER_NODE * node_count);
+    config
 }
 
 impl HttpServer {

@@ -5,12 +5,13 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use crossbeam_channel::Sender;
 use zonemeta_client::{Client, Options};
 use zonemeta_liveness::WorkerReport;
 use zonemeta_node::{ConnectionId, Effect, Input, Job, Worker};
-use zonemeta_protocol::{Now, Operation, Response};
+use zonemeta_protocol::{ControlRequest, Now, Operation, PlacementRequest, Response, ShardRequest};
 use zonemeta_storage::StorageResult;
 use zonemeta_transport::{PreciseTimer, read_clocks, read_monotonic_clock};
 
@@ -167,7 +168,8 @@ impl WorkerDriver {
     fn update_batch_intervals(&mut self) {
         let load = self.load_meter.measure_load(read_monotonic_clock());
         let intervals = self.services.host.loads.publish_load(self.worker_index, load);
-        self.worker.set_cycle_interval(intervals.cycle);
+        let min_interval_ms = self.services.host.environment.config.min_peer_interval_ms.unwrap_or(0);
+        self.worker.set_cycle_interval(intervals.cycle.max(Duration::from_millis(min_interval_ms)));
         self.request_interval_ms = intervals.request_ms;
         set_response_interval(intervals.response);
     }
@@ -175,9 +177,20 @@ impl WorkerDriver {
     fn run_operation(&self, operation: Operation) {
         let (host, client, worker_index) =
             (self.services.host.clone(), self.services.client.clone(), self.worker_index);
+        // The next report replaces a lost one. Retries from every node would keep a slow controller overloaded.
+        let options = match is_load_report(&operation) {
+            true => Options { max_attempts: 1, ..Options::default() },
+            false => Options::default(),
+        };
         tokio::spawn(async move {
-            let result = client.execute(operation, Options::default()).await;
+            let result = client.execute(operation, options).await;
             host.inboxes[worker_index].push_completions([Input::OperationResult(result)]);
         });
     }
+}
+
+fn is_load_report(operation: &Operation) -> bool {
+    let Operation::CallShard { request, .. } = operation else { return false };
+    let ShardRequest::Control(ControlRequest::Placement(request)) = &**request else { return false };
+    matches!(**request, PlacementRequest::Report(_))
 }

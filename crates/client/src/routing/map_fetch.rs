@@ -14,6 +14,8 @@ use crate::buckets::SHARED_CALL_OPTIONS;
 use crate::tasks::build_protocol_error;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+/// A page holds the registry, and every node is a client, so a large cluster refreshes less often.
+const REFRESH_INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
 const REFRESH_SHARD_COUNT: u32 = 256;
 /// A short outage dials only the nodes that requests wait for.
 const PROBE_DELAY: Duration = Duration::from_secs(1);
@@ -73,7 +75,9 @@ impl Router {
         } else {
             let is_due = now >= self.map_fetch.next_refresh_at;
             let Some(start) = self.routes.refresh_start.take_if(|_| is_due) else { return };
-            self.map_fetch.next_refresh_at = now + REFRESH_INTERVAL;
+            let node_count = self.routes.map.as_ref().map_or(0, |map| map.nodes.len() as u32);
+            self.map_fetch.next_refresh_at =
+                now + REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_NODE * node_count);
             // The previous node's copy may stay stale.
             self.routes.draw_any_node(&mut self.environment);
             let route = self.routes.find_route(RouteKey::AnyNode);

@@ -14,6 +14,8 @@ use crate::routing::{CallRequest, CallResult, Failure};
 
 /// Short, so that the status is available during a zone loss.
 const SURVEY_OPTIONS: Options = Options::with_single_attempt(Duration::from_millis(300));
+/// A new client needs a TLS handshake with every node.
+const SURVEY_TIMEOUT_PER_NODE: Duration = Duration::from_millis(3);
 const VERIFICATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds the requests that one node's reply can cause.
 const MAX_WORKER_COUNT: u32 = 4096;
@@ -32,7 +34,9 @@ impl Survey {
     fn query_worker(&mut self, context: &mut Context, node_id: NodeId, worker_index: u32) {
         self.unanswered_count += 1;
         let request = CallRequest::Node(node_id, RequestBody::GetReplicas { worker_index });
-        context.start_call_with_options(node_id.0.into(), request, SURVEY_OPTIONS);
+        let timeout =
+            SURVEY_OPTIONS.timeout.max(SURVEY_TIMEOUT_PER_NODE * context.get_map().nodes.len() as u32);
+        context.start_call_with_options(node_id.0.into(), request, Options::with_single_attempt(timeout));
     }
 
     fn handle_result(&mut self, context: &mut Context, tag: u32, result: CallResult) {
