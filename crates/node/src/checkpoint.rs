@@ -126,11 +126,11 @@ impl LogProgress {
         self.position = position;
     }
 
-    /// Does nothing unless a checkpoint is due.
-    pub fn begin_checkpoint(&mut self, shard_ids: impl Iterator<Item = ShardId>) {
+    /// Returns whether a checkpoint was due.
+    pub fn begin_checkpoint(&mut self, shard_ids: impl Iterator<Item = ShardId>) -> bool {
         let checkpoint_count = self.position.total_bytes / self.checkpoint_bytes;
         if self.checkpoint.is_some() || checkpoint_count == self.checkpoint_count {
-            return;
+            return false;
         }
         self.checkpoint_count = checkpoint_count;
         self.checkpoint = Some(Checkpoint {
@@ -140,6 +140,7 @@ impl LogProgress {
             sequence: self.position.sequence + 1,
             is_flushed: false,
         });
+        true
     }
 
     /// Returns the replicas that remain to be restated, if a part is due. It must go into write `write_number`.

@@ -10,7 +10,7 @@ use crate::{Effect, Job};
 /// A part ends at this fraction of `checkpoint_bytes`, which is 512 KiB by default.
 const PART_SIZE_DIVISOR: u64 = 96;
 /// Bounds the delay of a checkpoint when syncs are slow.
-const MAX_PART_COUNT: usize = 3;
+const MAX_PART_COUNT: usize = 6;
 
 impl Worker {
     /// Call only directly after the shards have advanced.
@@ -19,7 +19,7 @@ impl Worker {
             self.outbox.effects.push(Effect::ReleaseLog { sequence });
         }
         // A replica that is created later states itself.
-        self.log.begin_checkpoint(self.shards.keys().copied());
+        let is_first_part = self.log.begin_checkpoint(self.shards.keys().copied());
         let Some(shard_ids) = self.log.begin_checkpoint_part(self.environment.log_write_number) else {
             return;
         };
@@ -33,6 +33,10 @@ impl Worker {
         }
         if shard_ids.is_empty() {
             let job = Job::new(false, |engine| engine.flush().map(|()| JobResult::CheckpointFlushed));
+            self.outbox.effects.push(Effect::Run(job));
+        } else if is_first_part {
+            // Otherwise the log would grow at the disk's full rate until the last part, and reach the replay limit.
+            let job = Job::new(false, |engine| engine.flush().map(|()| JobResult::Done));
             self.outbox.effects.push(Effect::Run(job));
         }
         self.write_witnesses();
