@@ -31,8 +31,10 @@ pub fn print_notice(line: impl Display) {
 /// Aligns the columns of `rows`. The result has no final newline.
 pub fn format_table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {
     let rows: Vec<[String; N]> = rows.into_iter().collect();
-    let widths: [usize; N] =
-        std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0));
+    // The last column needs no padding, and may hold one very long cell.
+    let get_width =
+        |column: usize| rows.iter().map(|row| row[column].chars().count()).max().filter(|_| column < N - 1);
+    let widths: [usize; N] = std::array::from_fn(|column| get_width(column).unwrap_or(0));
     let format_row = |row: &[String; N]| {
         let cells: String = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  ")).collect();
         cells.trim_end().to_owned()
