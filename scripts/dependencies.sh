@@ -58,7 +58,7 @@ install_build_dependencies() {
 }
 
 # The fault tests create network namespaces, firewall rules and ext4 file systems. Other tests call the
-# HTTP API with curl, and load the dashboard in Chromium.
+# HTTP API with curl, load the dashboard in Chromium, and copy files through the S3 gateway with rclone.
 install_test_dependencies() {
     export PATH="$PATH:/usr/sbin:/sbin"
     local packages=()
@@ -68,6 +68,7 @@ install_test_dependencies() {
     has_command setpriv || packages+=(util-linux)
     has_command curl || packages+=(curl)
     has_command chromium || packages+=(chromium)
+    has_command rclone || packages+=(rclone)
     install_packages "${packages[@]}"
 }
 

@@ -1,0 +1,190 @@
+//! Immutable files with random names.
+//!
+//! | Path | Content |
+//! |---|---|
+//! | `volume-id` | The random `volume_id` of every location in this directory |
+//! | `blobs/<blob_id>` | The bytes of one object or part |
+//! | `buckets/<name>` | Empty. Names a bucket for the collector, because `list_buckets` omits deleted ones |
+
+use std::io::{self, ErrorKind, SeekFrom};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use tokio::fs::{self, File};
+use tokio::io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt};
+use tokio_util::io::ReaderStream;
+use uuid::Uuid;
+use zonemeta_protocol::Location;
+use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name};
+
+const READ_BUFFER_BYTES: usize = 256 << 10;
+
+pub struct BlobStore {
+    volume_id: u64,
+    blob_directory: PathBuf,
+    bucket_directory: PathBuf,
+}
+
+/// A blob that no record references. Dropping it deletes the file, unless `is_retained` is set.
+pub struct PendingBlob {
+    pub location: Location,
+    /// Set while a write that references the blob has committed or may still commit.
+    pub is_retained: bool,
+    path: PathBuf,
+}
+
+impl Drop for PendingBlob {
+    fn drop(&mut self) {
+        if !self.is_retained
+            && let Err(error) = std::fs::remove_file(&self.path)
+        {
+            tracing::warn!(%error, path = ?self.path, "cannot delete an unreferenced blob");
+        }
+    }
+}
+
+pub struct BlobWriter {
+    blob: PendingBlob,
+    file: File,
+    pub size_bytes: u64,
+}
+
+impl BlobWriter {
+    pub async fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.size_bytes += bytes.len() as u64;
+        self.file.write_all(bytes).await
+    }
+}
+
+impl BlobStore {
+    pub async fn open(directory: &Path) -> io::Result<BlobStore> {
+        let (blob_directory, bucket_directory) = (directory.join("blobs"), directory.join("buckets"));
+        for path in [&blob_directory, &bucket_directory] {
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(path).await?;
+        }
+        let volume_id = load_volume_id(directory).await?;
+        sync_path(directory).await?;
+        sync_path(&directory.join("..")).await?;
+        Ok(BlobStore { volume_id, blob_directory, bucket_directory })
+    }
+
+    pub fn has_location(&self, location: &Location) -> bool {
+        location.volume_id == self.volume_id
+    }
+
+    fn build_path(&self, location: &Location) -> PathBuf {
+        self.blob_directory.join(hex::encode(&location.blob_id.0))
+    }
+
+    pub async fn create_blob(&self) -> io::Result<BlobWriter> {
+        let blob_id = Uuid::new_v4().as_bytes()[..].into();
+        let location = Location { volume_id: self.volume_id, blob_id, offset: None, length: None };
+        let path = self.build_path(&location);
+        let file = File::create_new(&path).await?;
+        Ok(BlobWriter { blob: PendingBlob { location, is_retained: false, path }, file, size_bytes: 0 })
+    }
+
+    /// Makes the bytes and the directory entry durable, so that a record may reference the blob.
+    pub async fn finish_blob(&self, writer: BlobWriter) -> io::Result<PendingBlob> {
+        let BlobWriter { mut blob, mut file, size_bytes } = writer;
+        // `sync_all` does not report the failure of a buffered write.
+        file.flush().await?;
+        file.sync_all().await?;
+        sync_path(&self.blob_directory).await?;
+        blob.location.length = Some(size_bytes);
+        Ok(blob)
+    }
+
+    /// Streams `range` of the concatenation of `locations`, with one open file at a time.
+    pub fn read_range(
+        &self,
+        locations: &[Location],
+        range: Range<u64>,
+    ) -> io::Result<impl Stream<Item = io::Result<Bytes>> + use<>> {
+        let mut segments = Vec::new();
+        let mut start = 0u64;
+        for location in locations {
+            let (true, None, Some(length)) = (self.has_location(location), location.offset, location.length)
+            else {
+                let message = format!("{location:?} is not a whole blob of volume {}", self.volume_id);
+                return Err(io::Error::other(message));
+            };
+            let overlap = range.start.saturating_sub(start)..range.end.saturating_sub(start).min(length);
+            if !overlap.is_empty() {
+                segments.push((self.build_path(location), overlap));
+            }
+            start = start.saturating_add(length);
+        }
+        if start < range.end {
+            return Err(io::Error::other(format!(
+                "the locations hold {start} bytes; expected {}",
+                range.end
+            )));
+        }
+        let chunks = stream::iter(segments).then(|(path, range)| open_segment(path, range)).try_flatten();
+        Ok(chunks.inspect_err(|error| tracing::error!(%error, "cannot read a blob")))
+    }
+
+    /// Deletes blobs durably. An absent blob is no error, because garbage can be listed more than once.
+    pub async fn delete_blobs(&self, locations: &[Location]) -> io::Result<()> {
+        for location in locations {
+            match fs::remove_file(self.build_path(location)).await {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        sync_path(&self.blob_directory).await
+    }
+
+    /// Makes the collector visit `bucket` from now on.
+    pub async fn register_bucket(&self, bucket: &str) -> io::Result<()> {
+        // A valid name contains neither '/' nor "..".
+        validate_bucket_name(bucket).map_err(io::Error::other)?;
+        File::create(self.bucket_directory.join(bucket)).await?;
+        sync_path(&self.bucket_directory).await
+    }
+
+    pub async fn list_registered_buckets(&self) -> io::Result<Vec<String>> {
+        let mut entries = fs::read_dir(&self.bucket_directory).await?;
+        let mut buckets = Vec::new();
+        while let Some(entry) = entries.next_entry().await? {
+            buckets.push(entry.file_name().to_string_lossy().into_owned());
+        }
+        Ok(buckets)
+    }
+}
+
+async fn sync_path(path: &Path) -> io::Result<()> {
+    File::open(path).await?.sync_all().await
+}
+
+/// Reads the volume ID, after creating it if `directory` is new.
+async fn load_volume_id(directory: &Path) -> io::Result<u64> {
+    let path = directory.join("volume-id");
+    if !fs::try_exists(&path).await? {
+        let volume_id = Uuid::new_v4().as_u64_pair().1 & MAX_INTEGER;
+        let temporary_path = directory.join(format!("volume-id.{volume_id}"));
+        fs::write(&temporary_path, format!("{volume_id}\n")).await?;
+        sync_path(&temporary_path).await?;
+        // Unlike a rename, a link never replaces the file of a gateway that started at the same time.
+        match fs::hard_link(&temporary_path, &path).await {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+            _ => fs::remove_file(&temporary_path).await?,
+        }
+    }
+    let text = fs::read_to_string(&path).await?;
+    text.trim().parse().map_err(|_| io::Error::other(format!("{path:?} holds {text:?}; expected an integer")))
+}
+
+async fn open_segment(path: PathBuf, range: Range<u64>) -> io::Result<impl Stream<Item = io::Result<Bytes>>> {
+    let mut file = File::open(&path).await.map_err(|error| io::Error::other(format!("{path:?}: {error}")))?;
+    let size_bytes = file.metadata().await?.len();
+    if size_bytes < range.end {
+        let message = format!("{path:?} has {size_bytes} bytes; expected at least {}", range.end);
+        return Err(io::Error::other(message));
+    }
+    file.seek(SeekFrom::Start(range.start)).await?;
+    Ok(ReaderStream::with_capacity(file.take(range.end - range.start), READ_BUFFER_BYTES))
+}

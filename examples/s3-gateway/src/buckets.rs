@@ -1,0 +1,106 @@
+//! Buckets and their versioning.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use s3s::dto::*;
+use s3s::{S3Result, s3_error};
+use zonemeta_protocol::BucketOptions;
+
+use crate::conversion::{convert_error, convert_io_error, convert_time};
+use crate::gateway::Gateway;
+
+/// How long responses can have the wrong form of version ID, after another process has recreated a bucket
+/// with the other setting. What a write does to the key never depends on the cache.
+const CACHE_LIFETIME: Duration = Duration::from_secs(5);
+
+/// Keeps object requests away from the controller, which serves `get_bucket`.
+pub type VersioningCache = Mutex<HashMap<String, CachedVersioning>>;
+
+#[derive(Clone, Copy)]
+pub struct CachedVersioning {
+    is_versioned: bool,
+    fetched_at: Instant,
+}
+
+impl Gateway {
+    /// Returns whether `bucket` is versioned. Must precede every write, because it also registers the bucket
+    /// with the collector.
+    pub async fn open_bucket(&self, bucket: &str) -> S3Result<bool> {
+        let cached = self.versioning_cache.lock().get(bucket).copied();
+        if let Some(cached) = cached.filter(|cached| cached.fetched_at.elapsed() < CACHE_LIFETIME) {
+            return Ok(cached.is_versioned);
+        }
+        let is_versioned = self.fetch_versioning(bucket).await?;
+        if cached.is_none() {
+            self.blobs.register_bucket(bucket).await.map_err(convert_io_error)?;
+        }
+        let entry = CachedVersioning { is_versioned, fetched_at: Instant::now() };
+        self.versioning_cache.lock().insert(bucket.to_owned(), entry);
+        Ok(is_versioned)
+    }
+
+    pub async fn fetch_versioning(&self, bucket: &str) -> S3Result<bool> {
+        Ok(self.client.get_bucket(bucket).await.map_err(convert_error)?.versioning)
+    }
+
+    pub async fn handle_create_bucket(&self, input: CreateBucketInput) -> S3Result<CreateBucketOutput> {
+        let options = BucketOptions { versioning: self.has_default_versioning, ..Default::default() };
+        let result = self.client.create_bucket_with_options(&input.bucket, None, options).await;
+        self.versioning_cache.lock().remove(&input.bucket);
+        result.map(|()| Default::default()).map_err(convert_error)
+    }
+
+    pub async fn handle_delete_bucket(&self, input: DeleteBucketInput) -> S3Result<DeleteBucketOutput> {
+        let result = self.client.delete_bucket(&input.bucket).await;
+        self.versioning_cache.lock().remove(&input.bucket);
+        result.map(|()| Default::default()).map_err(convert_error)
+    }
+
+    /// Returns all matching buckets in one page.
+    pub async fn handle_list_buckets(&self, input: ListBucketsInput) -> S3Result<ListBucketsOutput> {
+        let buckets = self.client.list_buckets().await.map_err(convert_error)?.into_iter();
+        let prefix = input.prefix.as_deref().unwrap_or_default();
+        let buckets = buckets.filter(|bucket| bucket.name.starts_with(prefix)).map(|bucket| Bucket {
+            name: Some(bucket.name),
+            creation_date: Some(convert_time(bucket.created_at)),
+            ..Default::default()
+        });
+        Ok(ListBucketsOutput { buckets: Some(buckets.collect()), prefix: input.prefix, ..Default::default() })
+    }
+
+    pub async fn handle_get_versioning(
+        &self,
+        input: GetBucketVersioningInput,
+    ) -> S3Result<GetBucketVersioningOutput> {
+        let is_versioned = self.fetch_versioning(&input.bucket).await?;
+        let status =
+            is_versioned.then(|| BucketVersioningStatus::from_static(BucketVersioningStatus::ENABLED));
+        Ok(GetBucketVersioningOutput { status, ..Default::default() })
+    }
+
+    /// Accepts only the setting that the bucket has. Recreating an empty bucket with the other one would not be
+    /// atomic: concurrent requests would find no bucket, and a crash would lose it.
+    pub async fn handle_put_versioning(
+        &self,
+        input: PutBucketVersioningInput,
+    ) -> S3Result<PutBucketVersioningOutput> {
+        let VersioningConfiguration { status, mfa_delete } = input.versioning_configuration;
+        if mfa_delete.is_some_and(|setting| setting.as_str() != MFADelete::DISABLED) {
+            return Err(s3_error!(NotImplemented, "MfaDelete is not supported"));
+        }
+        let is_versioned = self.fetch_versioning(&input.bucket).await?;
+        let expected =
+            if is_versioned { BucketVersioningStatus::ENABLED } else { BucketVersioningStatus::SUSPENDED };
+        match status.filter(|status| status.as_str() != expected) {
+            None => Ok(Default::default()),
+            Some(status) => Err(s3_error!(
+                NotImplemented,
+                "Status is {:?}; expected {expected:?}, because versioning is fixed when a bucket is created. \
+                 The gateway's --versioning option selects it for new buckets",
+                status.as_str()
+            )),
+        }
+    }
+}

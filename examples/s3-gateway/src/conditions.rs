@@ -1,0 +1,88 @@
+//! Evaluates `If-Match`, `If-None-Match` and the conditions on the modification time.
+
+use http::{HeaderMap, HeaderName, header};
+use s3s::dto::{self, ETagCondition};
+use s3s::{S3Result, s3_error};
+use zonemeta_protocol::{Condition, Record, Timestamp, WriteTarget};
+
+use crate::conversion::{convert_error, convert_time, format_etag};
+use crate::gateway::Gateway;
+
+fn matches_etag(condition: &ETagCondition, record: &Record) -> bool {
+    condition.as_etag().is_none_or(|etag| etag.weak_cmp(&format_etag(&record.content.checksum)))
+}
+
+/// The conditions of a get, a head or a copy source.
+pub struct ReadConditions {
+    pub if_match: Option<ETagCondition>,
+    pub if_none_match: Option<ETagCondition>,
+    pub if_modified_since: Option<dto::Timestamp>,
+    pub if_unmodified_since: Option<dto::Timestamp>,
+}
+
+impl ReadConditions {
+    /// A condition on the ETag overrides the corresponding one on the time, as in RFC 9110, section 13.2.2.
+    pub fn check_record(&self, record: &Record) -> S3Result<()> {
+        // HTTP dates have whole seconds.
+        let modified_at = convert_time(Timestamp(record.modified_at.0 / 1000 * 1000));
+        let is_unchanged = |etag: &Option<ETagCondition>, since: &Option<dto::Timestamp>| match etag {
+            Some(condition) => Some(matches_etag(condition, record)),
+            None => since.as_ref().map(|since| modified_at <= *since),
+        };
+        if is_unchanged(&self.if_match, &self.if_unmodified_since) == Some(false) {
+            return Err(s3_error!(PreconditionFailed, "If-Match or If-Unmodified-Since does not hold"));
+        }
+        if is_unchanged(&self.if_none_match, &self.if_modified_since) == Some(true) {
+            return Err(s3_error!(NotModified));
+        }
+        Ok(())
+    }
+}
+
+pub enum WriteCondition {
+    None,
+    IfAbsent,
+    IfMatch(ETagCondition),
+}
+
+impl WriteCondition {
+    /// Reads the headers, because the `CopyObjectInput` of s3s lacks them.
+    pub fn from_headers(headers: &HeaderMap) -> S3Result<WriteCondition> {
+        let parse_header = |name: HeaderName| {
+            let Some(value) = headers.get(&name) else { return Ok(None) };
+            ETagCondition::parse_http_header(value.as_bytes())
+                .map(Some)
+                .map_err(|_| s3_error!(InvalidArgument, "{name} is {value:?}; expected one ETag or *"))
+        };
+        match (parse_header(header::IF_MATCH)?, parse_header(header::IF_NONE_MATCH)?) {
+            (None, None) => Ok(WriteCondition::None),
+            (None, Some(ETagCondition::Any)) => Ok(WriteCondition::IfAbsent),
+            (Some(condition), None) => Ok(WriteCondition::IfMatch(condition)),
+            _ => Err(s3_error!(NotImplemented, "a write takes either If-Match or If-None-Match: *")),
+        }
+    }
+}
+
+impl Gateway {
+    /// zonemeta compares versions, not ETags. `If-Match` therefore reads the record, and makes the write
+    /// conditional on its version. Call this after the body has arrived, to keep conflicts rare.
+    pub async fn build_target(
+        &self,
+        bucket: &str,
+        key: &str,
+        condition: WriteCondition,
+    ) -> S3Result<WriteTarget> {
+        let condition = match condition {
+            WriteCondition::None => Condition::None,
+            WriteCondition::IfAbsent => Condition::IfAbsent,
+            WriteCondition::IfMatch(expected) => {
+                let record = self.client.get_object(bucket, key).await.map_err(convert_error)?;
+                if !matches_etag(&expected, &record) {
+                    return Err(s3_error!(PreconditionFailed, "If-Match differs from the current ETag"));
+                }
+                Condition::IfVersion(record.version)
+            }
+        };
+        Ok(WriteTarget { condition, ..WriteTarget::new(bucket, key) })
+    }
+}

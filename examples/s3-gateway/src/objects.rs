@@ -1,0 +1,260 @@
+//! Gets, puts, copies and deletes objects.
+
+use std::ops::Range as ByteRange;
+
+use futures_util::{StreamExt, stream};
+use http::header;
+use s3s::dto::{self, *};
+use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+use zonemeta_protocol::limits::{MAX_BATCH_ITEMS, validate_range};
+use zonemeta_protocol::{ErrorCode, Mutation, Record};
+
+use crate::body::{ExpectedChecksums, store_body};
+use crate::conditions::{ReadConditions, WriteCondition};
+use crate::conversion::{
+    convert_error, convert_io_error, convert_time, format_etag, format_version_id, parse_version_id,
+};
+use crate::gateway::Gateway;
+use crate::headers::{build_headers, extract_metadata};
+
+const CONCURRENT_DELETE_COUNT: usize = 32;
+
+/// Builds the [`ReadConditions`] of a `CopyObjectInput` or an `UploadPartCopyInput`.
+macro_rules! extract_source_conditions {
+    ($input:expr) => {
+        $crate::conditions::ReadConditions {
+            if_match: $input.copy_source_if_match,
+            if_none_match: $input.copy_source_if_none_match,
+            if_modified_since: $input.copy_source_if_modified_since,
+            if_unmodified_since: $input.copy_source_if_unmodified_since,
+        }
+    };
+}
+pub(crate) use extract_source_conditions;
+
+impl Gateway {
+    /// Returns a record and its version ID.
+    async fn fetch_record(
+        &self,
+        bucket: &str,
+        key: &str,
+        version_id: Option<&str>,
+        conditions: ReadConditions,
+    ) -> S3Result<(Record, Option<String>)> {
+        let is_versioned = self.open_bucket(bucket).await?;
+        let record = match parse_version_id(version_id, is_versioned)? {
+            None => self.client.get_object(bucket, key).await.map_err(convert_error)?,
+            Some(version) => {
+                self.client.get_version(bucket, key, version).await.map_err(|error| match error.code {
+                    ErrorCode::NoSuchKey => {
+                        s3_error!(NoSuchVersion, "version {version} is absent or a delete marker")
+                    }
+                    _ => convert_error(error),
+                })?
+            }
+        };
+        conditions.check_record(&record)?;
+        let version_id = format_version_id(record.version, is_versioned);
+        Ok((record, version_id))
+    }
+
+    pub async fn fetch_copy_source(
+        &self,
+        source: CopySource,
+        conditions: ReadConditions,
+    ) -> S3Result<(Record, Option<String>)> {
+        let CopySource::Bucket { bucket, key, version_id } = source else {
+            return Err(s3_error!(NotImplemented, "x-amz-copy-source is an ARN; expected bucket/key"));
+        };
+        self.fetch_record(&bucket, &key, version_id.as_deref(), conditions).await.map_err(|error| match error
+            .code()
+        {
+            S3ErrorCode::NotModified => s3_error!(PreconditionFailed, "the copy source is not modified"),
+            _ => error,
+        })
+    }
+
+    /// The grace period keeps the blobs readable, even if the record is replaced meanwhile.
+    pub fn open_body(&self, record: &Record, range: ByteRange<u64>) -> S3Result<StreamingBlob> {
+        self.blobs
+            .read_range(&record.content.locations, range)
+            .map(StreamingBlob::wrap)
+            .map_err(convert_io_error)
+    }
+
+    pub async fn handle_get_object(&self, input: GetObjectInput) -> S3Result<S3Response<GetObjectOutput>> {
+        if input.part_number.is_some() {
+            return Err(s3_error!(NotImplemented, "partNumber is not supported; use Range"));
+        }
+        let GetObjectInput { if_match, if_none_match, if_modified_since, if_unmodified_since, .. } = input;
+        let conditions = ReadConditions { if_match, if_none_match, if_modified_since, if_unmodified_since };
+        let (record, version_id) =
+            self.fetch_record(&input.bucket, &input.key, input.version_id.as_deref(), conditions).await?;
+        let size = record.content.size;
+        let range = input.range.map_or(Ok(0..size), |range| range.check(size))?;
+        let is_partial = input.range.is_some() && !range.is_empty();
+        let output = GetObjectOutput {
+            accept_ranges: Some("bytes".to_owned()),
+            content_length: Some((range.end - range.start) as i64),
+            content_range: is_partial.then(|| format!("bytes {}-{}/{size}", range.start, range.end - 1)),
+            e_tag: Some(format_etag(&record.content.checksum)),
+            last_modified: Some(convert_time(record.modified_at)),
+            version_id,
+            body: Some(self.open_body(&record, range)?),
+            ..Default::default()
+        };
+        let mut headers = build_headers(&record.content.metadata);
+        // s3s sets the headers that the query overrides, but these would replace them.
+        for (name, is_overridden) in [
+            (header::CACHE_CONTROL, input.response_cache_control.is_some()),
+            (header::CONTENT_DISPOSITION, input.response_content_disposition.is_some()),
+            (header::CONTENT_ENCODING, input.response_content_encoding.is_some()),
+            (header::CONTENT_LANGUAGE, input.response_content_language.is_some()),
+            (header::CONTENT_TYPE, input.response_content_type.is_some()),
+            (header::EXPIRES, input.response_expires.is_some()),
+        ] {
+            if is_overridden {
+                headers.remove(name);
+            }
+        }
+        Ok(S3Response::with_headers(output, headers))
+    }
+
+    /// Drops the body of a get, which opens no file until it is read.
+    pub async fn handle_head_object(&self, input: HeadObjectInput) -> S3Result<S3Response<HeadObjectOutput>> {
+        let get = GetObjectInput {
+            bucket: input.bucket,
+            key: input.key,
+            version_id: input.version_id,
+            range: input.range,
+            part_number: input.part_number,
+            if_match: input.if_match,
+            if_none_match: input.if_none_match,
+            if_modified_since: input.if_modified_since,
+            if_unmodified_since: input.if_unmodified_since,
+            ..Default::default()
+        };
+        Ok(self.handle_get_object(get).await?.map_output(|output| HeadObjectOutput {
+            accept_ranges: output.accept_ranges,
+            content_length: output.content_length,
+            content_range: output.content_range,
+            e_tag: output.e_tag,
+            last_modified: output.last_modified,
+            version_id: output.version_id,
+            ..Default::default()
+        }))
+    }
+
+    pub async fn handle_put_object(&self, request: S3Request<PutObjectInput>) -> S3Result<PutObjectOutput> {
+        let checksums = ExpectedChecksums::from_request(&request);
+        let S3Request { input, headers, .. } = request;
+        let (condition, metadata) = (WriteCondition::from_headers(&headers)?, extract_metadata(&headers)?);
+        let is_versioned = self.open_bucket(&input.bucket).await?;
+        let (blob, mut content) = store_body(&self.blobs, input.body, checksums).await?;
+        content.metadata = metadata;
+        let e_tag = Some(format_etag(&content.checksum));
+        let target = self.build_target(&input.bucket, &input.key, condition).await?;
+        let version = self.committer.commit_write(target, Mutation::Put(content), Some(blob)).await?;
+        Ok(PutObjectOutput {
+            e_tag,
+            version_id: format_version_id(version, is_versioned),
+            ..Default::default()
+        })
+    }
+
+    /// Copies the bytes, because zonemeta tracks references per key: a shared blob would become garbage
+    /// when either key released it.
+    pub async fn handle_copy_object(
+        &self,
+        request: S3Request<CopyObjectInput>,
+    ) -> S3Result<CopyObjectOutput> {
+        let S3Request { input, headers, .. } = request;
+        let condition = WriteCondition::from_headers(&headers)?;
+        let is_versioned = self.open_bucket(&input.bucket).await?;
+        let (source, copy_source_version_id) =
+            self.fetch_copy_source(input.copy_source, extract_source_conditions!(input)).await?;
+        let body = self.open_body(&source, 0..source.content.size)?;
+        let (blob, mut content) = store_body(&self.blobs, Some(body), Default::default()).await?;
+        content.metadata = match input.metadata_directive.as_ref().map(MetadataDirective::as_str) {
+            Some(MetadataDirective::REPLACE) => extract_metadata(&headers)?,
+            _ => source.content.metadata,
+        };
+        let result = CopyObjectResult { e_tag: Some(format_etag(&content.checksum)), ..Default::default() };
+        let target = self.build_target(&input.bucket, &input.key, condition).await?;
+        let version = self.committer.commit_write(target, Mutation::Put(content), Some(blob)).await?;
+        Ok(CopyObjectOutput {
+            copy_object_result: Some(result),
+            copy_source_version_id,
+            version_id: format_version_id(version, is_versioned),
+            ..Default::default()
+        })
+    }
+
+    /// Deletes no bytes: zonemeta lists them as garbage after the grace period.
+    async fn delete_key(
+        &self,
+        bucket: &str,
+        object: ObjectIdentifier,
+        condition: WriteCondition,
+    ) -> S3Result<DeletedObject> {
+        let is_versioned = self.open_bucket(bucket).await?;
+        let version = parse_version_id(object.version_id.as_deref(), is_versioned)?;
+        let is_conditional = !matches!(condition, WriteCondition::None);
+        if (version.is_some() && is_conditional)
+            || object.size.is_some()
+            || object.last_modified_time.is_some()
+        {
+            return Err(s3_error!(
+                NotImplemented,
+                "a delete takes either a version ID or a condition on the ETag"
+            ));
+        }
+        let target = self.build_target(bucket, &object.key, condition).await?;
+        let mutation = version.map_or(Mutation::Delete, |version| Mutation::DeleteVersion { version });
+        let new_version = self.committer.commit_write(target, mutation, None).await?;
+        let marker_id = format_version_id(new_version, is_versioned && version.is_none());
+        Ok(DeletedObject {
+            key: Some(object.key),
+            version_id: object.version_id,
+            delete_marker: marker_id.is_some().then_some(true),
+            delete_marker_version_id: marker_id,
+        })
+    }
+
+    pub async fn handle_delete_object(&self, input: DeleteObjectInput) -> S3Result<DeleteObjectOutput> {
+        let object = ObjectIdentifier { key: input.key, version_id: input.version_id, ..Default::default() };
+        let condition = input.if_match.map_or(WriteCondition::None, WriteCondition::IfMatch);
+        let deleted = self.delete_key(&input.bucket, object, condition).await?;
+        Ok(DeleteObjectOutput {
+            delete_marker: deleted.delete_marker,
+            version_id: deleted.delete_marker_version_id.or(deleted.version_id),
+            ..Default::default()
+        })
+    }
+
+    pub async fn handle_delete_objects(&self, input: DeleteObjectsInput) -> S3Result<DeleteObjectsOutput> {
+        let (bucket, Delete { objects, quiet }) = (&input.bucket, input.delete);
+        validate_range("the object count", objects.len(), 1, MAX_BATCH_ITEMS).map_err(convert_error)?;
+        self.open_bucket(bucket).await?;
+        let deletions = stream::iter(objects).map(|object| async move {
+            let etag = object.e_tag.clone().map(ETagCondition::ETag);
+            let condition = etag.map_or(WriteCondition::None, WriteCondition::IfMatch);
+            self.delete_key(bucket, object.clone(), condition).await.map_err(|error| dto::Error {
+                code: Some(error.code().as_str().to_owned()),
+                message: error.message().map(str::to_owned),
+                key: Some(object.key),
+                version_id: object.version_id,
+            })
+        });
+        let mut results = deletions.buffered(CONCURRENT_DELETE_COUNT);
+        let (mut deleted, mut errors) = (Vec::new(), Vec::new());
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(object) => deleted.push(object),
+                Err(error) => errors.push(error),
+            }
+        }
+        let deleted = (quiet != Some(true)).then_some(deleted);
+        Ok(DeleteObjectsOutput { deleted, errors: Some(errors), ..Default::default() })
+    }
+}

@@ -1,0 +1,98 @@
+"""When the gateway keeps and deletes bytes."""
+
+import base64
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+from s3_fixtures import IMMEDIATE_COLLECTION, expect_error, run_gateway, wait_until
+
+pytest_plugins = ["s3_fixtures"]
+
+
+def read_blobs(gateway):
+    return sorted(path.read_bytes() for path in gateway.list_blobs())
+
+
+def test_rejected_write_leaves_no_blob(cluster, tmp_path):
+    with run_gateway(cluster, tmp_path) as gateway:
+        s3, target = gateway.create_client(attempt_count=1), {"Bucket": gateway.create_bucket(), "Key": "key"}
+        gateway.s3.put_object(**target, Body=b"live")
+        for code, options in [
+            ("PreconditionFailed", {"IfNoneMatch": "*"}),
+            ("PreconditionFailed", {"IfMatch": '"00"'}),
+            ("BadDigest", {"ContentMD5": base64.b64encode(bytes(16)).decode()}),
+            ("BadDigest", {"ChecksumCRC32": base64.b64encode(bytes(4)).decode()}),
+            ("InvalidArgument", {"Metadata": {"name": "x" * 9000}}),
+        ]:
+            with expect_error(code):
+                s3.put_object(**target, Body=b"rejected", **options)
+        with expect_error("NoSuchUpload"):
+            s3.upload_part(**target, UploadId="1", PartNumber=1, Body=b"rejected")
+        assert read_blobs(gateway) == [b"live"]
+
+
+def test_collector_deletes_only_released_blobs(cluster, tmp_path):
+    with run_gateway(cluster, tmp_path) as gateway:
+        s3, bucket, deleted_bucket = gateway.s3, gateway.create_bucket(), gateway.create_bucket()
+        s3.put_object(Bucket=bucket, Key="key", Body=b"copied")
+        s3.copy_object(Bucket=bucket, Key="copy", CopySource=f"{bucket}/key")
+        s3.put_object(Bucket=bucket, Key="key", Body=b"current")
+        upload = {"Bucket": deleted_bucket, "Key": "upload"}
+        upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+        for body in [b"replaced", b"aborted"]:
+            s3.upload_part(**upload, PartNumber=1, Body=body)
+        s3.abort_multipart_upload(**upload)
+        s3.delete_bucket(Bucket=deleted_bucket)
+        assert read_blobs(gateway) == [b"aborted", b"copied", b"copied", b"current", b"replaced"]
+    with run_gateway(cluster, tmp_path, *IMMEDIATE_COLLECTION) as gateway:
+        wait_until(lambda: len(gateway.list_blobs()) <= 2)
+        assert [gateway.read_object(bucket, key) for key in ["copy", "key"]] == [b"copied", b"current"]
+
+
+def test_collector_leaves_garbage_of_other_volume(cluster, tmp_path):
+    with run_gateway(cluster, tmp_path / "first") as first:
+        bucket = first.create_bucket()
+        first.s3.put_object(Bucket=bucket, Key="key", Body=b"first")
+    with run_gateway(cluster, tmp_path / "second", *IMMEDIATE_COLLECTION) as second:
+        # The collection of the last blob starts after that of the earlier ones is acknowledged.
+        for _ in range(2):
+            second.s3.put_object(Bucket=bucket, Key="key", Body=b"second")
+            second.s3.delete_object(Bucket=bucket, Key="key")
+            wait_until(lambda: not second.list_blobs())
+    with run_gateway(cluster, tmp_path / "first", *IMMEDIATE_COLLECTION) as first:
+        wait_until(lambda: not first.list_blobs())
+
+
+def put_during_pause(gateway, cluster, bucket, key):
+    """Returns the put's error or `None`, and whether the gateway had to look up its outcome."""
+    s3, lookup_count = gateway.create_client(attempt_count=1), gateway.count_outcome_lookups()
+    with ThreadPoolExecutor(1) as pool:
+        try:
+            for node in cluster.nodes:
+                os.kill(node["pid"], signal.SIGSTOP)
+            put = pool.submit(s3.put_object, Bucket=bucket, Key=key, Body=key.encode())
+            wait_until(lambda: put.done() or gateway.count_outcome_lookups() > lookup_count)
+        finally:
+            for node in cluster.nodes:
+                os.kill(node["pid"], signal.SIGCONT)
+        return put.exception(), gateway.count_outcome_lookups() > lookup_count
+
+
+def test_unknown_outcome_is_resolved(private_cluster, tmp_path):
+    with run_gateway(private_cluster, tmp_path, "--timeout-ms", "2000") as gateway:
+        bucket, expected_keys = gateway.create_bucket(), []
+        # A put fails before its write is sent if the gateway's cache entry for the bucket has expired.
+        for index in range(20):
+            gateway.s3.list_object_versions(Bucket=bucket)
+            error, was_unknown = put_during_pause(gateway, private_cluster, bucket, f"key-{index:02}")
+            if error is None:
+                expected_keys.append(f"key-{index:02}")
+            else:
+                assert error.response["Error"]["Code"] == "SlowDown"
+            if was_unknown:
+                break
+        assert was_unknown
+        assert [entry["Key"] for entry in gateway.s3.list_objects(Bucket=bucket).get("Contents", [])] == expected_keys
+        assert read_blobs(gateway) == [key.encode() for key in expected_keys]
+        print(f"committed: {expected_keys}")
