@@ -11,8 +11,8 @@ use zonemeta_protocol::BucketOptions;
 use crate::conversion::{convert_error, convert_io_error, convert_time};
 use crate::gateway::Gateway;
 
-/// How long responses can have the wrong form of version ID, after another process has recreated a bucket
-/// with the other setting. What a write does to the key never depends on the cache.
+/// How long the gateway can use the old setting, after another process has recreated a bucket with the other
+/// one. It affects the version IDs in responses, and the meaning of the version ID `null`.
 const CACHE_LIFETIME: Duration = Duration::from_secs(5);
 
 /// Keeps object requests away from the controller, which serves `get_bucket`.

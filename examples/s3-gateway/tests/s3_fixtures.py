@@ -1,4 +1,7 @@
-"""Runs gateways on loopback, and creates clients that use only static credentials."""
+"""Runs gateways on loopback, and creates clients that use only static credentials.
+
+PYTEST_DONT_REWRITE, because the tests import this module before pytest loads it as a plugin.
+"""
 
 import contextlib
 import os
@@ -80,7 +83,7 @@ def run_gateway(cluster, directory, *arguments):
 def expect_error(code):
     with pytest.raises(ClientError) as raised:
         yield
-    assert raised.value.response["Error"]["Code"] == code
+    assert raised.value.response["Error"]["Code"] == code, f"expected {code}, found {raised.value}"
 
 
 def wait_until(condition):

@@ -9,6 +9,8 @@ from s3_fixtures import IMMEDIATE_COLLECTION, expect_error, run_gateway, wait_un
 
 pytest_plugins = ["s3_fixtures"]
 
+UNKNOWN_OUTCOME_COUNT = 6
+
 
 def read_blobs(gateway):
     return sorted(path.read_bytes() for path in gateway.list_blobs())
@@ -64,35 +66,37 @@ def test_collector_leaves_garbage_of_other_volume(cluster, tmp_path):
         wait_until(lambda: not first.list_blobs())
 
 
-def put_during_pause(gateway, cluster, bucket, key):
-    """Returns the put's error or `None`, and whether the gateway had to look up its outcome."""
+def put_during_pause(gateway, paused_nodes, bucket, key):
+    """Returns the put's error or `None`."""
     s3, lookup_count = gateway.create_client(attempt_count=1), gateway.count_outcome_lookups()
+    # Refreshes the gateway's cache entry for the bucket, without which the put fails before its write is sent.
+    gateway.s3.list_object_versions(Bucket=bucket)
     with ThreadPoolExecutor(1) as pool:
         try:
-            for node in cluster.nodes:
+            for node in paused_nodes:
                 os.kill(node["pid"], signal.SIGSTOP)
             put = pool.submit(s3.put_object, Bucket=bucket, Key=key, Body=key.encode())
             wait_until(lambda: put.done() or gateway.count_outcome_lookups() > lookup_count)
         finally:
-            for node in cluster.nodes:
+            for node in paused_nodes:
                 os.kill(node["pid"], signal.SIGCONT)
-        return put.exception(), gateway.count_outcome_lookups() > lookup_count
+        return put.exception()
 
 
 def test_unknown_outcome_is_resolved(private_cluster, tmp_path):
-    with run_gateway(private_cluster, tmp_path, "--timeout-ms", "2000") as gateway:
+    """A write usually commits after the pause if its leader kept running, and is fenced otherwise."""
+    with run_gateway(private_cluster, tmp_path, "--timeout-ms", "1000") as gateway:
         bucket, expected_keys = gateway.create_bucket(), []
-        # A put fails before its write is sent if the gateway's cache entry for the bucket has expired.
-        for index in range(20):
-            gateway.s3.list_object_versions(Bucket=bucket)
-            error, was_unknown = put_during_pause(gateway, private_cluster, bucket, f"key-{index:02}")
-            if error is None:
-                expected_keys.append(f"key-{index:02}")
-            else:
+        for index in range(50):
+            key, paused_nodes = f"key-{index:02}", private_cluster.nodes.copy()
+            del paused_nodes[index % 3]
+            if error := put_during_pause(gateway, paused_nodes, bucket, key):
                 assert error.response["Error"]["Code"] == "SlowDown"
-            if was_unknown:
+            else:
+                expected_keys.append(key)
+            if gateway.count_outcome_lookups() >= UNKNOWN_OUTCOME_COUNT:
                 break
-        assert was_unknown
+        assert gateway.count_outcome_lookups() >= UNKNOWN_OUTCOME_COUNT
         assert [entry["Key"] for entry in gateway.s3.list_objects(Bucket=bucket).get("Contents", [])] == expected_keys
         assert read_blobs(gateway) == [key.encode() for key in expected_keys]
-        print(f"committed: {expected_keys}")
+        print(f"{len(expected_keys)} of {index + 1} puts committed")

@@ -28,7 +28,7 @@ def test_managed_upload_copy_and_download(gateway):
     assert download.getvalue() == body
 
 
-def test_completion_is_validated_conditional_and_repeatable(gateway):
+def test_completion_is_validated_and_conditional(gateway):
     s3, bucket = gateway.s3, gateway.create_bucket()
     upload = {"Bucket": bucket, "Key": "key"}
     etag = s3.put_object(**upload, Body=b"old")["ETag"]
@@ -48,8 +48,16 @@ def test_completion_is_validated_conditional_and_repeatable(gateway):
         s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
     with expect_error("PreconditionFailed"):
         s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts}, IfNoneMatch="*")
-    completed = s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts}, IfMatch=etag)
-    assert s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})["ETag"] == completed["ETag"]
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts}, IfMatch=etag)
     with expect_error("NoSuchUpload"):
         s3.abort_multipart_upload(**upload)
     assert gateway.read_object(bucket, "key") == b"onelast"
+
+
+def test_repeated_completion_returns_same_version(versioned_gateway):
+    s3, upload = versioned_gateway.s3, {"Bucket": versioned_gateway.create_bucket(), "Key": "key"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    parts = [{"PartNumber": 1, "ETag": s3.upload_part(**upload, PartNumber=1, Body=b"part")["ETag"]}]
+    completion = {**upload, "MultipartUpload": {"Parts": parts}, "IfNoneMatch": "*"}
+    first, second = (s3.complete_multipart_upload(**completion)["VersionId"] for _ in range(2))
+    assert first == second
