@@ -8,6 +8,8 @@ from history import NO_RESPONSE, WRITES, Call, Json, Outage, Violation
 ERROR_STATUSES = {
     "no_such_key": 404,
     "no_such_bucket": 404,
+    "no_such_upload": 404,
+    "invalid_part": 409,
     "bucket_exists": 409,
     "bucket_not_empty": 409,
     "request_aborted": 409,
@@ -19,6 +21,12 @@ OBJECT_WRITE_ERRORS = {"no_such_bucket", "request_aborted", "precondition_failed
 DEFINITIVE_ERRORS = {
     "put_object": OBJECT_WRITE_ERRORS,
     "delete_object": OBJECT_WRITE_ERRORS,
+    "relocate_object": OBJECT_WRITE_ERRORS,
+    "create_upload": {"request_aborted"},
+    "put_part": {"request_aborted", "no_such_upload"},
+    "complete_upload": {"request_aborted", "no_such_upload", "invalid_part", "precondition_failed"},
+    "abort_upload": {"request_aborted", "no_such_upload"},
+    "split_shard": {"no_such_bucket"},
     "get_object": {"no_such_key", "no_such_bucket"},
     "list_objects": {"no_such_bucket"},
     "get_outcome": {"no_such_bucket"},

@@ -7,6 +7,7 @@ import os
 import random
 import time
 import uuid
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -93,14 +94,18 @@ async def limit_response_time(timeout_s: float) -> AsyncIterator[None]:
 
 
 class Client:
-    """Calls the nodes in `addresses` and appends each call to `history_path`."""
+    """Calls the nodes in `addresses` and appends each call to `history_path`.
 
-    def __init__(self, addresses: dict[int, str], history_path: Path, seed: str) -> None:
+    With `is_compacting`, a call holds only a digest of its locations and metadata.
+    """
+
+    def __init__(self, addresses: dict[int, str], history_path: Path, seed: str, is_compacting: bool = True) -> None:
         self.addresses = addresses
+        self.compact_body = compact_record if is_compacting else dict
         self.random = random.Random(seed)
         self.history_file = history_path.open("w")
-        self.pending_counts = dict.fromkeys(addresses, 0)
-        self.idle: dict[int, list[tuple[float, Connection]]] = {id_: [] for id_ in addresses}
+        self.pending_counts: Counter[int] = Counter()
+        self.idle: dict[int, list[tuple[float, Connection]]] = defaultdict(list)
 
     def close(self) -> None:
         self.history_file.close()
@@ -110,8 +115,8 @@ class Client:
 
     def choose_node(self) -> int:
         """Prefers responsive nodes, but a paused node still receives requests."""
-        weights = [(8 + count) ** -2 for count in self.pending_counts.values()]
-        return self.random.choices(list(self.pending_counts), weights)[0]
+        weights = [(8 + count) ** -2 for count in (self.pending_counts[id_] for id_ in self.addresses)]
+        return self.random.choices(list(self.addresses), weights)[0]
 
     async def acquire_connection(self, node_id: int) -> Connection:
         while self.idle[node_id]:
@@ -128,7 +133,7 @@ class Client:
         """Makes one attempt. Transport failures are returned as NOT_SENT or NO_RESPONSE."""
         node_id = node_id or self.choose_node()
         data = encode_request(f"/v1/{operation}", json.dumps(request).encode())
-        call = Call(operation, compact_record(request), node_id, time.monotonic(), 0, NOT_SENT)
+        call = Call(operation, self.compact_body(request), node_id, time.monotonic(), 0, NOT_SENT)
         call.listing_id = listing_id
         timeout_s = request.get("timeout_ms", DEFAULT_TIMEOUT_MS) / 1000
         self.pending_counts[node_id] += 1
@@ -140,7 +145,7 @@ class Client:
         finally:
             self.pending_counts[node_id] -= 1
             call.end_s = time.monotonic()
-            call.response = compact_record(call.response)
+            call.response = self.compact_body(call.response)
             self.history_file.write(call.encode_json() + "\n")
         return call
 
@@ -166,7 +171,7 @@ class Client:
         while True:
             node_id = self.random.choice(node_ids) if node_ids else None
             call = await self.send_request(operation, request, node_id, listing_id)
-            if 200 <= call.status < 500:
+            if call.is_definitive():
                 return call
             if time.monotonic() > deadline_s:
                 raise RunError(f"no definitive response in {DEFINITIVE_TIMEOUT_S} s: {call.encode_json()}")

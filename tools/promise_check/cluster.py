@@ -14,6 +14,10 @@ from pathlib import Path
 
 from client import RunError, encode_request, exchange_bytes
 
+MAX_COMMAND_ATTEMPTS = 10
+COMMAND_TIMEOUT_S = 300
+RETRYABLE_EXIT_STATUSES = (5, 6)
+
 
 @dataclass
 class Node:
@@ -57,6 +61,7 @@ class Cluster:
         self.directory = directory
         self.command = [str(binary), "dev", "--nodes", str(node_count)]
         self.command += ["--base-port", str(base_port), "--data-dir", str(directory / "cluster")]
+        self.next_port = base_port + 4 * node_count
         self.nodes: list[Node] = []
         self.processes: list[subprocess.Popen[bytes]] = []
 
@@ -118,16 +123,51 @@ class Cluster:
         node.process = self.spawn_process(node.command, f"node-{node.id}.log")
         node.pidfd = os.pidfd_open(node.process.pid)
 
+    async def add_node(self, zone: str) -> Node:
+        address, http_address = f"127.0.0.1:{self.next_port}", f"127.0.0.1:{self.next_port + 1}"
+        self.next_port += 4
+        options = ("--output-dir", str(self.directory / "cluster"), f"{zone}={address}")
+        added = json.loads(await self.run_admin_command("add-node", *options))
+        node_id, config_path = added["nodes"][0]["id"], Path(added["node_configs"][0])
+        command = [str(self.binary), "node", "--config", str(config_path)]
+        config_path.write_text(f"worker_count = 2\n{config_path.read_text()}")
+        process = self.spawn_process(command, f"node-{node_id}.log")
+        pidfd = os.pidfd_open(process.pid)
+        self.nodes.append(
+            Node(node_id, zone, address, http_address, config_path.parent / "data", command, pidfd, process)
+        )
+        return self.nodes[-1]
+
+    def remove_node(self, node: Node) -> None:
+        self.nodes.remove(node)
+        os.close(node.pidfd)
+
+    async def run_admin_command(self, *arguments: str) -> str:
+        """Repeats the command after `retry_later` and `outcome_unknown`, and returns its output."""
+        for _ in range(MAX_COMMAND_ATTEMPTS):
+            exit_status, output = await self.run_command("--json", "admin", *arguments)
+            if exit_status not in RETRYABLE_EXIT_STATUSES:
+                break
+            await asyncio.sleep(0.5)
+        if exit_status:
+            raise RunError(f"admin {arguments} exited with {exit_status}: {output[-1000:]}")
+        return output
+
     async def run_command(self, *arguments: str) -> tuple[int, str]:
         """Runs the command line against this cluster; returns its exit status and output."""
         endpoint = ",".join(node.address for node in self.nodes)
-        result = await asyncio.to_thread(
-            subprocess.run,
-            [str(self.binary), *arguments],
+        process = await asyncio.create_subprocess_exec(
+            self.binary,
+            *arguments,
             env={**os.environ, "ZONEMETA_ENDPOINT": endpoint},
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
-            timeout=300,
-            check=False,
         )
-        return result.returncode, result.stdout.decode(errors="replace")
+        try:
+            output, _ = await asyncio.wait_for(process.communicate(), COMMAND_TIMEOUT_S)
+        except TimeoutError as error:
+            raise RunError(f"{arguments} did not exit within {COMMAND_TIMEOUT_S} s") from error
+        finally:
+            if process.returncode is None:
+                process.kill()
+        return await process.wait(), output.decode(errors="replace")

@@ -7,6 +7,7 @@ import time
 from check_listings import get_entry_name
 from client import generate_request_id
 from cluster import Cluster
+from contract_objects import OBJECT_PROBES
 from contract_transport import probe_transport
 from history import Json, Violation
 from probe import BUCKET, Prober
@@ -34,6 +35,7 @@ async def probe_buckets(prober: Prober) -> None:
         await prober.expect_response("delete_bucket", bucket)
         await prober.expect_response("delete_bucket", bucket, 404, "no_such_bucket")
         await prober.expect_response("list_objects", bucket, 404, "no_such_bucket")
+        await prober.expect_response("locate_key", bucket | {"key": "k"}, 404, "no_such_bucket")
         await prober.expect_response("put_object", prober.build_put("k", **bucket), 404, "no_such_bucket")
         await prober.expect_outcome(put["request_id"], "committed")
         await prober.expect_response("put_object", fenced, 409, "request_aborted")
@@ -171,7 +173,8 @@ async def probe_expiry(prober: Prober) -> None:
 async def probe_contract(cluster: Cluster) -> tuple[list[Violation], Json]:
     prober = Prober(cluster)
     await prober.expect_response("create_bucket", {"bucket": BUCKET})
-    for probe in (probe_buckets, probe_listings, probe_record_limits, probe_request_ids, probe_transport):
+    probes = (probe_buckets, probe_listings, probe_record_limits, probe_request_ids, *OBJECT_PROBES, probe_transport)
+    for probe in probes:
         await probe(prober)
     prober.expect_equal("exited nodes", [node.id for node in cluster.nodes if node.has_exited()], [])
     await probe_expiry(prober)

@@ -6,7 +6,8 @@ import shutil
 from pathlib import Path
 
 LOG_PATTERN = "disk-*/log/*"
-TABLE_PATTERN = "disk-*/engine/*.sst"
+TABLE_PATTERN = "disk-*/engine/*.table"
+MANIFEST_PATTERN = "disk-*/engine/manifest"
 FLIPS_PER_FILE = 8
 BLOCK_BYTES = 4096
 

@@ -14,18 +14,18 @@ from check_responses import is_fully_replicated
 from client import Client, RunError
 from cluster import Cluster, Node, wait_until
 from history import Json, Outage, Violation
+from shard_probes import ShardProbes
 from workload import build_put
 
 WRITE_AVAILABILITY_LIMIT_S = 10
 RECOVERY_TIMEOUT_S = 120
-MAX_PROBE_KEY_CANDIDATES = 20_000
 FILE_DAMAGES = {
     "flip_log": (disk_damage.LOG_PATTERN, "flip"),
     "flip_table": (disk_damage.TABLE_PATTERN, "flip"),
-    "flip_manifest": ("disk-*/engine/MANIFEST-*", "flip"),
+    "flip_manifest": (disk_damage.MANIFEST_PATTERN, "flip"),
     "flip_identity": ("identity", "flip"),
     "truncate_log": (disk_damage.LOG_PATTERN, "truncate"),
-    "truncate_manifest": ("disk-*/engine/MANIFEST-*", "truncate"),
+    "truncate_manifest": (disk_damage.MANIFEST_PATTERN, "truncate"),
     "delete_log_segment": (disk_damage.LOG_PATTERN, "delete"),
     "delete_table": (disk_damage.TABLE_PATTERN, "delete"),
 }
@@ -37,7 +37,7 @@ class FaultInjector:
         self.client = client
         self.random = random.Random(seed)
         self.outages: list[Outage] = []
-        self.probe_keys: dict[int, str] = {}
+        self.probes = ShardProbes(client)
         self.events: list[Json] = []
         self.violations: list[Violation] = []
 
@@ -56,17 +56,6 @@ class FaultInjector:
             **{f"{name}_with_stale_zone": partial(self.isolate_damage, name) for name in damages},
         }
 
-    async def find_probe_keys(self) -> None:
-        """Finds one key of the bucket `probes` in every shard."""
-        status = await self.client.retry_until_definitive("get_status", {})
-        for index in range(MAX_PROBE_KEY_CANDIDATES):
-            request = {"bucket": "probes", "key": f"probe-{index}"}
-            call = await self.client.retry_until_definitive("locate_key", request)
-            self.probe_keys[call.response["shard_id"]] = request["key"]
-            if len(self.probe_keys) == len(status.response["shards"]):
-                return
-        raise RunError(f"{MAX_PROBE_KEY_CANDIDATES} keys cover only {len(self.probe_keys)} shards")
-
     async def run_schedule(self, duration_s: float, names: list[str]) -> None:
         """Runs rounds of the scenarios in `names`, or of all, until `duration_s` has elapsed."""
         scenarios = self.list_scenarios()
@@ -76,14 +65,18 @@ class FaultInjector:
         deadline_s = time.monotonic() + duration_s
         while not self.events or time.monotonic() < deadline_s:
             for name in self.random.sample(names, len(names)):
-                await asyncio.sleep(1)
-                event: Json = {"name": name, "start_s": time.monotonic(), "steps": []}
-                self.events.append(event)
-                await scenarios[name]()
-                reverted_s = time.monotonic()
-                await self.wait_for_recovery()
-                event["recovery_s"] = round(time.monotonic() - reverted_s, 2)
-                print({k: v for k, v in event.items() if k != "steps"}, flush=True)
+                await self.run_scenario(name, scenarios[name])
+
+    async def run_scenario(self, name: str, scenario: Callable[[], Awaitable[None]]) -> None:
+        await asyncio.sleep(1)
+        await self.probes.refresh_targets()
+        event: Json = {"name": name, "start_s": time.monotonic(), "probe_count": len(self.probes.targets), "steps": []}
+        self.events.append(event)
+        await scenario()
+        reverted_s = time.monotonic()
+        await self.wait_for_recovery()
+        event["recovery_s"] = round(time.monotonic() - reverted_s, 2)
+        print({k: v for k, v in event.items() if k != "steps"}, flush=True)
 
     def record_step(self, action: str, nodes: list[Node]) -> None:
         self.events[-1]["steps"].append([time.monotonic(), action, [node.id for node in nodes]])
@@ -142,20 +135,21 @@ class FaultInjector:
         except RunError as error:
             raise RunError(f"{error}; {last_state}") from error
         for outage in self.outages:
-            outage.end_s = min(outage.end_s, time.monotonic())
+            if outage.node_id in self.client.addresses:
+                outage.end_s = min(outage.end_s, time.monotonic())
 
     async def measure_write_availability(self, lost_nodes: list[Node]) -> None:
         """Times one acknowledged write per shard, through the surviving nodes."""
         start_s = time.monotonic()
         node_ids = [node.id for node in self.cluster.nodes if node not in lost_nodes]
 
-        async def write_probe(key: str) -> None:
-            request = build_put(self.client.random, "probes", key) | {"timeout_ms": 1000}
+        async def write_probe(bucket: str, key: str) -> None:
+            request = build_put(self.client.random, bucket, key) | {"timeout_ms": 1000}
             call = await self.client.retry_until_definitive("put_object", request, node_ids)
             if call.status != 200:
                 self.violations.append(Violation("availability", "a probe failed", [call]))
 
-        await asyncio.gather(*(write_probe(key) for key in self.probe_keys.values()))
+        await asyncio.gather(*(write_probe(*target) for target in self.probes.targets.values()))
         elapsed_s = round(time.monotonic() - start_s, 2)
         self.events[-1].setdefault("all_probes_written_s", []).append(elapsed_s)
         if elapsed_s > WRITE_AVAILABILITY_LIMIT_S:
@@ -177,6 +171,12 @@ class FaultInjector:
         self.revive_nodes(early_zones[0] + early_zones[1], signal.SIGKILL)
         await self.measure_write_availability(late_zone)
         self.revive_nodes(late_zone, signal.SIGKILL)
+
+    async def reopen_cluster(self) -> None:
+        self.outages += [Outage(node.id, time.monotonic(), math.inf) for node in self.cluster.nodes]
+        if surviving_ids := self.cluster.stop():
+            self.violations.append(Violation("shutdown", f"nodes {surviving_ids} outlived SIGTERM"))
+        await self.cluster.start()
 
     async def pause_repeatedly(self) -> None:
         """Pauses random subsets of the nodes for about the length of a lease."""

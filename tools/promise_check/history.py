@@ -13,7 +13,9 @@ NOT_SENT = -1
 NO_RESPONSE = 0
 DEFAULT_TIMEOUT_MS = 5000
 OBJECT_WRITES = ("put_object", "delete_object")
-WRITES = (*OBJECT_WRITES, "create_bucket", "delete_bucket")
+UPLOAD_WRITES = ("create_upload", "put_part", "complete_upload", "abort_upload")
+MAINTENANCE_WRITES = ("relocate_object", "acknowledge_garbage", "split_shard")
+WRITES = (*OBJECT_WRITES, *UPLOAD_WRITES, *MAINTENANCE_WRITES, "create_bucket", "delete_bucket")
 
 
 @dataclass(slots=True)
@@ -32,6 +34,9 @@ class Call:
 
     def get_error_code(self) -> str:
         return str(self.response.get("error", {}).get("code", ""))
+
+    def is_definitive(self) -> bool:
+        return 200 <= self.status < 500
 
     def is_outcome_unknown(self) -> bool:
         return self.status in (NO_RESPONSE, 504)

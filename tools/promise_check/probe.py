@@ -68,14 +68,22 @@ class Prober:
         for name in ("version", "revision"):
             self.expect_equal(f"{name} in the outcome", outcome.get(name), record.get(name))
 
+    async def list_pages(self, operation: str, request: Json) -> list[Json]:
+        pages: list[Json] = []
+        for _ in range(1000):
+            pages.append(await self.expect_response(operation, request))
+            if not (token := pages[-1].get("next_continuation_token")):
+                break
+            request = request | {"continuation_token": token}
+        return pages
+
+    async def list_entries(self, operation: str, request: Json, name: str) -> list[Json]:
+        return [entry for page in await self.list_pages(operation, request) for entry in page.get(name, [])]
+
     async def list_names(self, request: Json) -> list[str]:
         """Returns the keys and common prefixes of all pages."""
         names: list[str] = []
-        for _ in range(1000):
-            page = await self.expect_response("list_objects", request)
+        for page in await self.list_pages("list_objects", request):
             keys = [entry["key"] for entry in page.get("objects", [])]
             names += sorted(keys + page.get("common_prefixes", []))
-            if not (token := page.get("next_continuation_token")):
-                break
-            request = request | {"continuation_token": token}
         return names

@@ -2,8 +2,10 @@
 
 import unittest
 
+from check_garbage import Blob, check_garbage
 from checker import check_history
 from history import Call, Json, Outage
+from object_model import KeyState, Result, list_next_states
 
 OBJECT = {"bucket": "b", "key": "d/k"}
 
@@ -111,3 +113,42 @@ class CheckerTest(unittest.TestCase):
         nodes = [{"id": index, "zone": zone} for index, zone in enumerate("aab")]
         status = {"nodes": nodes, "controller": {"voters": [0, 2]}, "shards": [{"voters": [0, 1, 2]}]}
         self.assert_rejected("placement", build_call("get_status", {}, 7, status))
+
+
+def build_result(operation: str, request: Json, **response: object) -> Result:
+    return Result(operation, {"size": 1, "checksum": "00", "locations": [], "metadata": {}} | request, response)
+
+
+class ObjectModelTest(unittest.TestCase):
+    def count_orders(self, *results: Result) -> int:
+        """Applies `results` to a key with version 5 and the open upload 6."""
+        state = KeyState(is_versioned=False)
+        self.assertTrue(state.apply_result(build_result("put_object", {}, version=5)))
+        self.assertTrue(state.apply_result(build_result("create_upload", {}, upload_id=6)))
+        return len(list_next_states(state, list(results)))
+
+    def test_accept_one_of_two_conflicting_writes(self) -> None:
+        relocation = build_result("relocate_object", {"if_revision": 5}, version=5, revision=7)
+        completion = build_result("complete_upload", {"upload_id": 6, "parts": []}, version=8)
+        self.assertEqual(self.count_orders(relocation, completion), 1)
+        self.assertEqual(self.count_orders(relocation, relocation), 0)
+        self.assertEqual(self.count_orders(completion, build_result("abort_upload", {"upload_id": 6})), 0)
+
+    def test_reject_wrong_version_and_wrong_error(self) -> None:
+        self.assertEqual(self.count_orders(build_result("delete_object", {}, version=5)), 0)
+        failure = build_result("put_object", {"if_version": 5}, error={"code": "precondition_failed"})
+        self.assertEqual(self.count_orders(failure), 0)
+
+    def test_check_garbage(self) -> None:
+        entry = {"garbage_id": "g", "key": "k", "locations": [{"blob_id": "01"}]}
+        listing = build_call("list_garbage", {"min_age_ms": 1000}, 5, {"entries": [entry]})
+        acknowledgement = build_call("acknowledge_garbage", {"garbage_ids": ["g"]}, 4, {})
+        for calls, blobs, violation_count in (
+            ([listing], {"01": Blob("k", 3), "02": Blob("k")}, 0),
+            ([listing], {"01": Blob("k")}, 1),
+            ([listing], {"01": Blob("k", 5)}, 1),
+            ([listing], {}, 1),
+            ([], {"01": Blob("k", 3)}, 1),
+            ([acknowledgement, listing], {"01": Blob("k", 3)}, 1),
+        ):
+            self.assertEqual(len(list(check_garbage(calls, blobs))), violation_count)

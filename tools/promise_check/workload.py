@@ -42,6 +42,11 @@ def build_delete(bucket: str, key: str) -> Json:
     return {"bucket": bucket, "key": key, "request_id": generate_request_id(bucket, key)}
 
 
+def choose_churn_bucket(generator: random.Random) -> str:
+    """Names rotate, because one unknown outcome weakens all later checks of a name."""
+    return f"churn-{int(time.monotonic() / CHURN_BUCKET_LIFETIME_S)}-{generator.randrange(4)}"
+
+
 class Workload:
     def __init__(self, client: Client, name: str) -> None:
         self.client = client
@@ -125,12 +130,8 @@ class Workload:
             else:
                 return
 
-    def choose_churn_bucket(self) -> str:
-        """Names rotate, because one unknown outcome weakens all later checks of a name."""
-        return f"churn-{int(time.monotonic() / CHURN_BUCKET_LIFETIME_S)}-{self.random.randrange(4)}"
-
     async def change_churn_bucket(self) -> None:
-        request: Json = {"bucket": self.choose_churn_bucket()}
+        request: Json = {"bucket": choose_churn_bucket(self.random)}
         if self.random.random() < 0.5:
             request["stripe_count"] = self.random.choice((1, 4, 16))
             await self.client.send_request("create_bucket", request)
@@ -139,7 +140,7 @@ class Workload:
 
     async def use_churn_bucket(self) -> None:
         """Puts, reads and deletes a key, so the bucket is often empty. Half of the keys are reused."""
-        bucket, key = self.choose_churn_bucket(), self.random.choice(("reused", next(self.unique_names)))
+        bucket, key = choose_churn_bucket(self.random), self.random.choice(("reused", next(self.unique_names)))
         put = build_put(self.random, bucket, key)
         await self.send_write("put_object", put)
         await asyncio.sleep(self.random.random() * 0.05)
