@@ -22,7 +22,7 @@ impl Client {
         operations: Vec<Operation>,
         options: Options,
     ) -> Result<Vec<Result<Output, Error>>, Error> {
-        validate_range("batch item count", operations.len(), 0, MAX_BATCH_ITEMS)?;
+        validate_range("requests count", operations.len(), 0, MAX_BATCH_ITEMS)?;
         let (sender, receiver) = mpsc::unbounded_channel();
         let mut batch =
             Batch { receiver, results: vec![None; operations.len()], outstanding_count: 0, record_bytes: 0 };
