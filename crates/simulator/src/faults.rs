@@ -123,10 +123,13 @@ impl World {
             return;
         }
         self.save_disk_image();
-        let fault = match self.random.draw_bool(0.15) {
-            true => &OPERATIONS[self.random.draw_index(OPERATIONS.len())],
-            false => self.random.choose_item(&self.scenario.faults),
-        };
+        if self.random.draw_bool(0.15) {
+            let operation = &OPERATIONS[self.random.draw_index(OPERATIONS.len())];
+            if self.inject_fault(operation, self.faults_end_time) {
+                self.faults.add_count(operation.name, 1);
+            }
+        }
+        let fault = self.random.choose_item(&self.scenario.faults);
         let (low, high) =
             self.random.choose_item(&[(20 * MILLISECOND, SECOND), (500 * MILLISECOND, 5 * SECOND)]);
         let end_time = self.faults_end_time.min(self.get_time() + self.random.draw_log_uniform(low..=high));
