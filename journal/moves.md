@@ -54,3 +54,15 @@ A peer is added when a local replica needs it, or when its heartbeat says that o
 | 4 of the first 300 seeds | A decommission never ended, because the zone's only other node held the extra copy and could not be a target | A move promotes the extra copy |
 | 1 of 4,000 seeds | An idle client knew only nodes that had since been decommissioned | It falls back to its endpoints |
 | 1 of 9,000 seeds after that | A client knew the live nodes, but had suspected them since an earlier fault, and nothing probed them | It probes a random node too |
+
+## Deliberate bugs
+
+The counts are from about commit `b52ea3b`.
+
+| Patch | Seeds | First failure |
+|---|--:|---|
+| `remove-unknown-replica` | 2 | No recovery after the faults |
+| `cancel-promoted-move` | 2 | The same |
+| `keep-removed-leader` | 59 | The raft-rs panic |
+
+Disabling the registry exchange failed no seed in 200 s of runs, so the simulator does not show that it is needed. Only scenario tests cover it.
