@@ -161,7 +161,7 @@ impl ClientCore {
             self.router.fetch_map_if_needed(!self.map_waiters.is_empty());
             let Some((owner, result)) = self.router.finished_calls.pop_front() else { return };
             match owner {
-                Owner::Operation { key, tag } => {
+                Owner::Operation { key, tag, .. } => {
                     if let Some(operation) = self.operations.get_mut(key) {
                         operation.progress.attempts.add_counts(result.attempts);
                         self.deliver_event(key, Event::CallFinished { tag, result });

@@ -64,7 +64,13 @@ impl CallRequest {
 
 /// Who receives the result of a call.
 pub(crate) enum Owner {
-    Operation { key: OperationKey, tag: u32 },
+    /// Only an operation's first call uses the retry budget. Failing a later one would discard finished work,
+    /// and one listing over many stripes would empty the budget of every other operation.
+    Operation {
+        key: OperationKey,
+        tag: u32,
+        is_first_call: bool,
+    },
     BucketLookup(LookupKey),
     MapFetch,
 }

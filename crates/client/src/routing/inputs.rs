@@ -166,7 +166,7 @@ impl Router {
         let call = &mut self.calls[copy.call];
         let hint = Duration::from_millis(retry_after_ms.into());
         let is_budgeted = call.options.retry == RetryPolicy::Backoff
-            && matches!(call.owner, Owner::Operation { .. })
+            && matches!(call.owner, Owner::Operation { is_first_call: true, .. })
             && !call.is_ambiguous();
         if is_budgeted
             && (now + hint >= call.deadline

@@ -94,7 +94,8 @@ impl Context<'_> {
 
     pub fn start_call_with_options(&mut self, tag: u32, request: CallRequest, mut options: Options) {
         options.timeout = options.timeout.min(self.get_remaining_time());
-        let call = self.router.start_call(request, options, Owner::Operation { key: self.key, tag });
+        let owner = Owner::Operation { key: self.key, tag, is_first_call: self.progress.calls.is_empty() };
+        let call = self.router.start_call(request, options, owner);
         self.progress.calls.push(call);
         self.progress.waiting_since = None;
     }

@@ -95,6 +95,22 @@ fn delete_empty_bucket() {
 }
 
 #[test]
+fn continue_deletion_when_other_operations_have_emptied_the_retry_budget() {
+    let mut harness = start_deletion(build_attempt_entry(1, Some(Fencing)));
+    let fence = harness.take_any_request();
+    harness.answer_shard(1, Fenced, true, 1, Position::from_slot(SLOT_COUNT));
+    while harness.results.is_empty() {
+        harness.submit(build_get());
+        harness.answer_next(1, Err(OVERLOADED));
+    }
+    assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+    harness.answer(&fence, Err(OVERLOADED));
+    harness.assert_idle();
+    let is_retry = |sent: Sent| sent.request.body == fence.request.body;
+    assert!(std::iter::from_fn(|| harness.wait_for_request()).any(is_retry));
+}
+
+#[test]
 fn rule_11_fences_the_child_of_a_shard_that_has_split() {
     let mut harness = start_deletion(build_attempt_entry(1, Some(Fencing)));
     let (slot, ..) = harness.requests[0].get_shard_request().get_position().unwrap().split().unwrap();
