@@ -61,7 +61,7 @@ impl Member {
         self.call_method("/etcdserverpb.KV/Range", KeyRequest { key, value: Vec::new() }).await
     }
 
-    pub async fn is_leader(self) -> bool {
+    pub async fn check_leadership(self) -> bool {
         let status: Result<StatusResponse> = self.call_method("/etcdserverpb.Maintenance/Status", ()).await;
         status.is_ok_and(|status| status.header.member_id == status.leader)
     }

@@ -54,7 +54,7 @@ impl Client {
         let (mut clusters, deadline) = (Vec::new(), Instant::now() + ELECTION_TIMEOUT);
         for nodes in nodes.chunks(ZONE_COUNT) {
             let mut members: Vec<Member> = nodes.iter().map(Member::connect).collect::<Result<_>>()?;
-            while !members[0].clone().is_leader().await {
+            while !members[0].clone().check_leadership().await {
                 ensure!(Instant::now() < deadline, "etcd has no leader after {ELECTION_TIMEOUT:?}");
                 members.rotate_left(1);
                 tokio::time::sleep(Duration::from_millis(10)).await;
