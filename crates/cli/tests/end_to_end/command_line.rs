@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::cluster::{DevCluster, get_shared_cluster};
 use crate::http::{generate_bucket_name, get_array, get_string};
-use crate::process::{CommandOutput, PROGRAM, PortRange, build_command, run_command};
+use crate::process::{CommandOutput, PROGRAM, PortRange, build_command, run_command, wait_until};
 
 /// Splits `line` at spaces.
 fn run_line(cluster: &DevCluster, line: &str) -> CommandOutput {
@@ -26,7 +26,10 @@ fn run_readme_examples() {
     for example in examples {
         let script = example
             .replace("$PWD/target/release", program_directory)
-            .replace("127.0.0.1:7401", &cluster.nodes[0].http_address);
+            .replace("127.0.0.1:7401", &cluster.nodes[0].http_address)
+            .replace("zonemeta ", "zonemeta --timeout 60s ")
+            .replace("-d '{", r#"-d '{"timeout_ms": 60000, "#)
+            .replace("-d \"{", r#"-d "{\"timeout_ms\": 60000, "#);
         let mut command = cluster.build_client_command("bash");
         let output = run_command(command.args(["-e", "-o", "pipefail", "-c", &script])).expect_success();
         assert!(!output.contains("error") && !output.contains("not_committed"), "{output}");
@@ -133,7 +136,7 @@ fn escape_control_characters() {
         &["list", &bucket],
         &["list", &bucket, "--delimiter", "/"],
     ] {
-        let output = cluster.run_cli(arguments);
+        let output = cluster.run_cli(&[arguments, &["--timeout", "60s"]].concat());
         let text = output.stdout + &output.stderr;
         assert!(text.contains(r"a\u{1b}[2J\r\u{9b}/"), "{arguments:?}: {text:?}");
         assert!(text.chars().all(|character| character == '\n' || !character.is_control()), "{text:?}");
@@ -161,8 +164,11 @@ fn suggest_dev_when_no_node_is_reachable() {
 #[test]
 fn print_status_and_verify_replicas() {
     let cluster = get_shared_cluster();
-    let status = run_line(&cluster, "status --shards").expect_success();
-    assert!(status.contains("3 of 3 nodes are live") && status.contains("0 (controller)"), "{status}");
+    wait_until(|| {
+        let status = run_line(&cluster, "status --shards").expect_success();
+        assert!(status.contains("0 (controller)"), "{status}");
+        if status.contains("3 of 3 nodes are live") { Ok(()) } else { Err(status) }
+    });
     assert_eq!(run_line(&cluster, "admin verify").expect_success(), "49 of 49 shards are consistent\n");
 
     let client = cluster.connect_http(0);

@@ -27,10 +27,7 @@ fn reopen_stored_cluster_after_each_signal() {
     for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
         let exit_code = cluster.stop_dev(signal);
         if signal == Signal::KILL {
-            cluster
-                .nodes
-                .iter()
-                .for_each(|node| wait_until_ports_are_free(&node.address, &node.http_address));
+            cluster.nodes.iter().for_each(|node| wait_for_thread_states(node.pid, 'Z'));
         } else {
             assert_eq!(exit_code, Some(0));
             assert!(cluster.nodes.iter().all(|node| !is_process_present(node.pid)));
@@ -74,13 +71,6 @@ fn reopen_stored_cluster_on_other_ports() {
     );
     cluster.connect_http(1).put_object(&bucket, "key", json!({ "if_version": version })).expect_success();
     assert!(std::fs::read_to_string(&config_path).unwrap().contains("cache_mib = 77"));
-}
-
-fn wait_until_ports_are_free(address: &str, http_address: &str) {
-    wait_until(|| {
-        let result = TcpListener::bind(address).and(TcpListener::bind(http_address));
-        result.and(std::net::UdpSocket::bind(address)).map_err(|error| error.to_string())
-    });
 }
 
 #[test]

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::cluster::DevCluster;
 use crate::http::{HttpClient, get_array, get_string};
-use crate::process::{run_command, send_signal, wait_until};
+use crate::process::{run_command, send_signal, wait_for_thread_states, wait_until};
 
 /// Enough keys that every stripe of a bucket has some.
 const KEY_COUNT: usize = 100;
@@ -60,10 +60,14 @@ fn serve_through_loss_of_each_zone() {
         model.overwrite_keys(&client);
         client.create_bucket();
         // For zone a, the first endpoint of the command line is dead.
-        let status = cluster.run_cli(&["status", "--json", "--timeout", "60s"]).expect_json();
-        for node in get_array(&status["nodes"]) {
-            assert_eq!(node["is_live"], node["zone"] != zone, "{node}");
-        }
+        wait_until(|| {
+            let status = cluster.run_cli(&["status", "--json", "--timeout", "60s"]).expect_json();
+            let (killed, running): (Vec<_>, Vec<_>) =
+                get_array(&status["nodes"]).iter().partition(|node| node["zone"] == zone);
+            assert!(killed.iter().all(|node| node["is_live"] == false), "{status}");
+            // A survey omits a node that answers late.
+            if running.iter().all(|node| node["is_live"] == true) { Ok(()) } else { Err(status.to_string()) }
+        });
 
         indexes.iter().for_each(|&index| cluster.restart_node(index));
         cluster.wait_until_replicated();
@@ -123,6 +127,7 @@ fn resolve_timed_out_writes_after_majority_returns() {
     let client = cluster.connect_http(0);
     let model = BucketModel::create(&client);
     cluster.nodes[1..].iter().for_each(|node| send_signal(node.pid, Signal::STOP));
+    cluster.nodes[1..].iter().for_each(|node| wait_for_thread_states(node.pid, 'T'));
     let put_object = |key: &String| client.put_object(&model.bucket, key, json!({ "timeout_ms": 500 }));
     let responses: Vec<_> = std::thread::scope(|scope| {
         let threads: Vec<_> = model.versions.keys().map(|key| scope.spawn(|| put_object(key))).collect();

@@ -7,6 +7,7 @@ use serde_json::json;
 use crate::cluster::get_shared_cluster;
 use crate::http::{HttpClient, generate_bucket_name, get_array, get_string};
 use crate::http_objects::build_request_id;
+use crate::process::wait_until;
 
 fn is_bucket_listed(client: &HttpClient, bucket: &str) -> bool {
     let listing = client.call_operation("list_buckets", json!({})).expect_success();
@@ -122,7 +123,13 @@ fn never_delete_bucket_with_acknowledged_object() {
 fn locate_keys_in_shards_of_status() {
     let cluster = get_shared_cluster();
     let client = cluster.connect_http(0);
-    let status = client.post_bytes("get_status", b"").expect_success();
+    // A survey omits a node that answers late, and leadership can move at any time.
+    let status = wait_until(|| {
+        let status = client.post_bytes("get_status", b"").check_success()?;
+        let is_complete = get_array(&status["nodes"]).iter().all(|node| node["is_live"] == true)
+            && get_array(&status["shards"]).iter().all(|shard| shard["leader"].is_u64());
+        if is_complete { Ok(status) } else { Err(status.to_string()) }
+    });
     let expected_nodes = cluster
         .nodes
         .iter()

@@ -1,12 +1,14 @@
 //! Child processes, ports and polling.
 
 use std::ffi::OsStr;
-use std::net::{TcpListener, UdpSocket};
+use std::fs;
+use std::net::TcpListener;
 use std::process::{Child, Command, ExitStatus};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::Value;
+use tokio::net::TcpSocket;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_zonemeta");
 /// Detects a hang on a busy machine. It is not a performance target.
@@ -94,6 +96,16 @@ pub fn is_process_present(pid: u32) -> bool {
     test_kill_process(Pid::from_raw(pid as i32).unwrap()).is_ok()
 }
 
+/// Waits until no thread of the process is in another state than `state`, as in `/proc/PID/stat`. A signal takes
+/// effect after `kill` returns, and on each thread separately.
+pub fn wait_for_thread_states(pid: u32, state: char) {
+    wait_until(|| {
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        let mut statuses = threads.flat_map(|thread| fs::read_to_string(thread.path().join("stat")));
+        statuses.find(|status| !status.contains(&format!(") {state} "))).map_or(Ok(()), Err)
+    });
+}
+
 /// Free ports below the ephemeral range. A listener on the last one, which no node uses, keeps concurrent tests
 /// from choosing the range while its nodes are down.
 pub struct PortRange {
@@ -115,8 +127,10 @@ impl PortRange {
         let last_port = base_port + Self::PORT_COUNT - 1;
         let reservation = TcpListener::bind(("127.0.0.1", last_port))?;
         for port in base_port..last_port {
-            TcpListener::bind(("127.0.0.1", port))?;
-            UdpSocket::bind(("127.0.0.1", port))?;
+            // A child that another thread spawns holds this socket until its exec. A listener would block the port.
+            let socket = TcpSocket::new_v4()?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(([127, 0, 0, 1], port).into())?;
         }
         Ok(PortRange { base_port, _reservation: reservation })
     }

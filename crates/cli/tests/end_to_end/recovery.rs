@@ -7,14 +7,19 @@ use serde_json::json;
 use crate::cluster::DevCluster;
 use crate::faults::BucketModel;
 use crate::http::get_array;
-use crate::process::wait_until;
+use crate::process::{CommandOutput, wait_until};
+
+/// A node that does not answer within the timeout counts as lost.
+fn run_recover(cluster: &DevCluster, arguments: &[&str]) -> CommandOutput {
+    cluster.run_cli(&[&["admin", "recover", "--timeout", "30s"], arguments].concat())
+}
 
 #[test]
 fn recover_every_shard_and_controller_after_loss_of_two_zones() {
     let mut cluster = DevCluster::start(3);
     let mut model = BucketModel::create(&cluster.connect_http(0));
     cluster.wait_until_replicated();
-    let refusal = cluster.run_cli(&["admin", "recover", "--shard", "1", "--accept-data-loss"]);
+    let refusal = run_recover(&cluster, &["--shard", "1", "--accept-data-loss"]);
     assert!(refusal.exit_code == Some(1) && refusal.stdout.contains("a quorum is reachable"), "{refusal:?}");
 
     [1, 2].into_iter().for_each(|index| cluster.kill_node(index));
@@ -24,14 +29,14 @@ fn recover_every_shard_and_controller_after_loss_of_two_zones() {
     }
     let group_count = 3 * 16 + 1;
     wait_until(|| {
-        let output = cluster.run_cli(&["admin", "recover", "--dry-run"]);
+        let output = run_recover(&cluster, &["--dry-run"]);
         let is_planned = output.stdout.matches("would be recovered from node 1").count() >= group_count;
         if is_planned && output.stdout.contains("May be lost") { Ok(()) } else { Err(format!("{output:?}")) }
     });
-    let status = cluster.run_cli(&["status", "--json"]).expect_json();
+    let status = cluster.run_cli(&["status", "--json", "--timeout", "60s"]).expect_json();
     assert!(get_array(&status["shards"]).iter().all(|shard| shard["leader"].is_null()), "{status}");
 
-    let report = cluster.run_cli(&["admin", "recover", "--accept-data-loss", "--json"]).expect_json();
+    let report = run_recover(&cluster, &["--accept-data-loss", "--json"]).expect_json();
     assert!(get_array(&report["shards"]).iter().all(|shard| shard["survivor"] == json!(1)), "{report}");
     cluster.wait_until_replicated();
     cluster.kill_node(0);

@@ -7,7 +7,7 @@ use tokio::net::TcpStream;
 use zonemeta_protocol::limits::{MAX_LOCATION_COUNT, MAX_REQUEST_BYTES};
 use zonemeta_protocol::*;
 
-use crate::cluster::{BUCKET, TEST_TIMEOUT, TestCluster, build_put};
+use crate::cluster::{BUCKET, TEST_TIMEOUT, TestCluster, build_put, wait_until};
 use crate::connections::{build_frame, encode_request, exchange_http};
 
 #[tokio::test]
@@ -81,20 +81,20 @@ async fn store_large_record(cluster: &TestCluster) -> (RequestBody, usize) {
         .locate_key("large");
     let shard_id = client.locate_key(BUCKET, "large").await.unwrap();
     let lookup = RequestBody::Shard(shard_id, ShardRequest::Get { position });
-    for node_index in (0..3).cycle().take(30) {
+    let mut node_index = 0;
+    wait_until("a node returns the record", async || {
+        node_index = (node_index + 1) % 3;
         let result = cluster.connect_as(node_index, "read-only").await.send_request(lookup.clone()).await;
-        if matches!(result, Ok(Reply::Record(Some(_)))) {
-            return (lookup, node_index);
-        }
-    }
-    panic!("no node returned the record");
+        matches!(result, Ok(Reply::Record(Some(_))))
+    })
+    .await;
+    (lookup, node_index)
 }
 
-#[tokio::test]
-async fn bound_memory_for_a_client_that_does_not_read_and_answer_it_later() {
+/// Returns whether the node served any request. It serves none if it has lost the shard's leadership meanwhile.
+async fn check_memory_bound(cluster: &mut TestCluster) -> bool {
     const REQUEST_COUNT: usize = 20_000;
-    let mut cluster = TestCluster::start(false).await;
-    let (lookup, node_index) = store_large_record(&cluster).await;
+    let (lookup, node_index) = store_large_record(cluster).await;
     let process_id = cluster.processes[node_index].as_ref().unwrap().id();
     let initial_bytes = read_peak_memory_bytes(process_id);
 
@@ -114,8 +114,16 @@ async fn bound_memory_for_a_client_that_does_not_read_and_answer_it_later() {
         *counts.entry(response.result.is_ok()).or_insert(0) += 1;
     }
     writer.await.unwrap().unwrap();
-    assert_eq!(counts.len(), 2, "expected both records and rejections: {counts:?}");
+    assert!(counts.contains_key(&false), "expected rejections: {counts:?}");
     // Answering every request would take 14 GB.
     let growth_bytes = read_peak_memory_bytes(process_id) - initial_bytes;
     assert!(growth_bytes < 256 << 20, "the peak memory grew by {growth_bytes} bytes");
+    counts.contains_key(&true)
+}
+
+#[tokio::test]
+async fn bound_memory_for_a_client_that_does_not_read_and_answer_it_later() {
+    let mut cluster = TestCluster::start(false).await;
+    wait_until("the node serves a part of the requests", async || check_memory_bound(&mut cluster).await)
+        .await;
 }

@@ -1,11 +1,11 @@
 //! Three node processes with generated credentials.
 
-use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 use zonemeta_client::{Client, ClientConfig, Options};
 use zonemeta_protocol::{Condition, ObjectContent, PutObject};
 use zonemeta_server::{HostSpec, NodeConfig, generate_cluster};
@@ -30,8 +30,14 @@ pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> b
 pub fn allocate_hosts() -> Vec<HostSpec> {
     let [second, third, fourth] = [(); 3].map(|()| rand::random_range(100..=250u8));
     let host = format!("127.{second}.{third}.{fourth}");
-    let listeners = [(); 6].map(|()| TcpListener::bind((host.as_str(), 0)).unwrap());
-    let ports = listeners.map(|listener| listener.local_addr().unwrap().port());
+    // A child that another thread spawns holds these sockets until its exec. A listener would block the port.
+    let sockets = [(); 6].map(|()| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind(([127, second, third, fourth], 0).into()).unwrap();
+        socket
+    });
+    let ports = sockets.map(|socket| socket.local_addr().unwrap().port());
     let build_host = |(zone, ports): (&str, &[u16])| HostSpec {
         host: host.clone(),
         zone: zone.into(),

@@ -36,6 +36,9 @@ async fn exit_cleanly_on_a_signal_and_reopen_the_data() {
     }
     (0..3).for_each(|node_index| cluster.start_node(node_index));
     assert_eq!(cluster.create_client().get_object(BUCKET, "key").await.unwrap().version, written.version);
+    for node_index in 0..2 {
+        cluster.wait_until_ready(node_index).await;
+    }
     wait_until("the metrics count an election", async || {
         cluster.fetch_metric(0, "zonemeta_elections_total").await
             + cluster.fetch_metric(1, "zonemeta_elections_total").await

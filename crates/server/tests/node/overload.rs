@@ -10,9 +10,8 @@ use crate::connections::build_frame;
 
 const REQUEST_COUNT: usize = 500_000;
 
-#[tokio::test]
-async fn answer_each_request_of_a_flood_exactly_once() {
-    let mut cluster = TestCluster::start(true).await;
+/// Returns whether the node served any request. It serves none if it has lost the shard's leadership meanwhile.
+async fn check_flood(cluster: &TestCluster) -> bool {
     let mut connection = cluster.connect_as(0, "administrator").await;
     let map = connection.fetch_map().await;
     let shard = map.shards.iter().find(|shard| shard.nodes[0] == cluster.configs[0].id).unwrap();
@@ -44,6 +43,12 @@ async fn answer_each_request_of_a_flood_exactly_once() {
     };
     let flood = async { tokio::join!(send_requests, receive_responses).1 };
     let answers = tokio::time::timeout(TEST_TIMEOUT, flood).await.expect("a request has no response");
-    assert!(answers.contains(&Some(true)));
+    answers.contains(&Some(true))
+}
+
+#[tokio::test]
+async fn answer_each_request_of_a_flood_exactly_once() {
+    let mut cluster = TestCluster::start(true).await;
+    wait_until("the node serves a part of a flood", async || check_flood(&cluster).await).await;
     cluster.assert_serving().await;
 }

@@ -159,7 +159,9 @@ async fn enforce_roles_on_http() {
         let tls = cluster.load_credentials(name);
         for (required_role, operation, body, permitted_status) in operations {
             let (address, target) = (&cluster.configs[0].http_address, format!("POST /v1/{operation}"));
-            let (status, response) = send_http_request(address, tls.as_ref(), &target, body).await.unwrap();
+            let fields = [r#""timeout_ms":50000"#, &body[1..body.len() - 1]].join(",");
+            let body = format!("{{{}}}", fields.trim_end_matches(','));
+            let (status, response) = send_http_request(address, tls.as_ref(), &target, &body).await.unwrap();
             let expected_status = if role < required_role { 403 } else { permitted_status };
             assert_eq!(status, expected_status, "{name}: {operation} returned {response}");
         }

@@ -88,7 +88,7 @@ impl Fixture {
 
 /// `/tmp` may be a tmpfs, whose pages would count toward the nodes' memory limits.
 pub fn create_directory() -> TempDir {
-    tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap()
+    tempfile::tempdir_in(std::fs::canonicalize(env!("CARGO_TARGET_TMPDIR")).unwrap()).unwrap()
 }
 
 pub fn send_command(mut stream: &TcpStream, command: &str, timeout: Duration) -> io::Result<String> {
