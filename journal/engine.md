@@ -101,6 +101,8 @@ These were decided on paper, except where a figure is given.
 
 - **Prefetching a cached row before its reference count is incremented** left `Cache::get` at 7.1 to 7.3% of the profile.
   Reverted.
+- **`RWF_NOWAIT` starts the read that it refuses to wait for** (Linux 6.18). With data beyond memory, workers submitted
+  device reads before admission control saw the request. `cachestat` now guards reads for a while after each miss.
 - **Cache accounting was 11% low**, and ignored the buffers that snapshots keep. With the node's other uses, that killed a
   node with 512 MiB while it sent snapshots.
 

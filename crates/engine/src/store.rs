@@ -35,8 +35,9 @@ pub struct Store {
     write_lock: Mutex<()>,
     /// Held to compute a layout from the current one. Guards every table that has a file.
     tables: Mutex<Vec<Arc<Table>>>,
-    /// The layout of the durable manifest, which keeps its tables from being removed.
-    durable_layout: Mutex<Arc<Layout>>,
+    /// The layout of the durable manifest, then those of failed saves, which may have taken effect. They keep
+    /// their tables from being removed.
+    saved_layouts: Mutex<Vec<Arc<Layout>>>,
     /// Flushed buffers that readers may still use. No reader must be the one to free them.
     retired_buffers: Mutex<Vec<Arc<WriteBuffer>>>,
     spare_buffer: Mutex<Option<WriteBuffer>>,
@@ -86,7 +87,7 @@ impl Store {
             version: ArcSwap::from_pointee(Version { buffers, layout: layout.clone() }),
             write_lock: Mutex::default(),
             tables: Mutex::new(tables.into_values().map(|run| run.table).collect()),
-            durable_layout: Mutex::new(layout),
+            saved_layouts: Mutex::new(vec![layout]),
             retired_buffers: Mutex::default(),
             spare_buffer: Mutex::default(),
             next_table_id: AtomicU64::new(stored_ids.max().map_or(1, |id| id.wrapping_add(1))),
@@ -170,13 +171,14 @@ impl Store {
 
     /// Makes the current layout durable. Every layout holds a prefix of the writes, so this is safe at any time.
     pub fn save_manifest(&self) -> StorageResult<()> {
-        let mut durable_layout = self.durable_layout.lock();
+        let mut saved_layouts = self.saved_layouts.lock();
         let layout = self.get_layout();
-        if !Arc::ptr_eq(&layout, &durable_layout) {
+        if !Arc::ptr_eq(&layout, &saved_layouts[0]) {
+            saved_layouts.push(layout.clone());
             // The names of new tables become durable before the manifest that lists them.
             self.fs.sync_directory(&self.directory)?;
             Manifest::new(self.hash_seed, &layout).save(&*self.fs, &self.directory)?;
-            *durable_layout = layout;
+            *saved_layouts = vec![layout];
         }
         Ok(())
     }

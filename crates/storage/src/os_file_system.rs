@@ -1,14 +1,19 @@
 //! The operating system's file system.
 
+use std::cell::Cell;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::{fs, io};
 
+use linux_raw_sys::general::{__NR_cachestat, cachestat, cachestat_range};
 use rustix::fs::{Advice, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 
 use crate::{BLOCK_BYTES, DiskSpace, File, FileReader, FileSystem};
+
+/// A thread checks the page cache before this many reads after each miss.
+const CHECKED_READ_COUNT: u32 = 1024;
 
 /// Writes of whole aligned blocks use `O_DIRECT` where the file system supports it. The log then evicts
 /// nothing from the page cache, and leaves no clean page that a failed sync did not store (journal/log.md).
@@ -188,9 +193,31 @@ impl FileReader for OsReader {
     }
 
     /// An error, like a file system without `RWF_NOWAIT`, is left to the blocking read that follows.
+    ///
+    /// On recent kernels a miss also starts the read. That would escape admission control, and block when the
+    /// device's queue is full. While misses occur, a second system call therefore checks the page cache first.
     fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool {
-        let length = buffer.len();
+        thread_local!(static REMAINING_CHECK_COUNT: Cell<u32> = const { Cell::new(0) });
+        let (length, check_count) = (buffer.len(), REMAINING_CHECK_COUNT.get());
         let buffers = &mut [io::IoSliceMut::new(buffer)];
-        rustix::io::preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(length)
+        let is_read = (check_count == 0 || self.may_be_cached(offset, length as u64))
+            && rustix::io::preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(length);
+        REMAINING_CHECK_COUNT.set(if is_read { check_count.saturating_sub(1) } else { CHECKED_READ_COUNT });
+        is_read
+    }
+}
+
+impl OsReader {
+    /// Also true if the kernel lacks or refuses `cachestat`.
+    fn may_be_cached(&self, offset: u64, length: u64) -> bool {
+        let range = cachestat_range { off: offset, len: length };
+        let mut status =
+            cachestat { nr_cache: 0, nr_dirty: 0, nr_writeback: 0, nr_evicted: 0, nr_recently_evicted: 0 };
+        // SAFETY: The descriptor is open, and both pointers are valid for the call.
+        let result = unsafe {
+            libc::syscall(__NR_cachestat.into(), self.file.as_raw_fd(), &raw const range, &raw mut status, 0)
+        };
+        let page_bytes = rustix::param::page_size() as u64;
+        result != 0 || status.nr_cache >= (offset + length).div_ceil(page_bytes) - offset / page_bytes
     }
 }

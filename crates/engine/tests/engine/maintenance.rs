@@ -9,7 +9,7 @@ use zonemeta_engine::{EngineOptions, TieredEngine};
 use zonemeta_storage::memory::MemoryFileSystem;
 use zonemeta_storage::{Engine, RowReader, ScanEnd, ScanStep};
 
-use crate::support::{finish_background_work, open_engine, write_rows};
+use crate::support::{finish_background_work, list_rows, open_engine, write_rows};
 
 const ROW_COUNT: u32 = 20_000;
 const FLUSH_ROW_COUNT: usize = 200;
@@ -171,4 +171,23 @@ fn leave_large_runs_alone_while_merging_a_backlog() {
     let statistics = engine.collect_statistics();
     assert!(statistics.max_run_count <= 20, "{statistics:?}");
     assert!(merged_bytes < statistics.data_bytes as usize / 4, "{merged_bytes} {statistics:?}");
+}
+
+#[test]
+fn keep_rows_deleted_by_a_range_during_a_merge() {
+    let engine = open_engine(&MemoryFileSystem::default()).unwrap();
+    // The first run has rows only in the deleted range, and the others only below it.
+    change_rows(&engine, 100..102, true);
+    for key in 0..8_u32 {
+        write_rows(&engine, |builder| {
+            builder.put_row(&key.to_be_bytes(), &SmallRng::seed_from_u64(1).random::<[u8; 70]>())
+        });
+        engine.flush().unwrap();
+    }
+    let mut delete_range = |_| {
+        write_rows(&engine, |builder| builder.delete_range(&50_u32.to_be_bytes(), &[1]));
+        engine.flush()
+    };
+    assert!(engine.run_merge(&mut delete_range).unwrap());
+    assert_eq!(list_rows(&engine).unwrap().len(), 8);
 }
