@@ -78,6 +78,9 @@ pub struct ClusterArguments {
     /// The server binary [default: zonemeta, next to this binary]
     #[arg(long, value_name = "FILE")]
     pub server_program: Option<PathBuf>,
+    /// The output of `zonemeta admin init` for at least as many nodes; enables TLS
+    #[arg(long, value_name = "DIR")]
+    pub credentials: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, Args)]

@@ -27,6 +27,8 @@ pub struct TestbedSettings {
     pub base_port: Option<u16>,
     /// Receives `node-N/node.toml` and `node-N/node.log`. Its file system holds the disk images.
     pub output_directory: PathBuf,
+    /// Enables TLS. It holds `node-N/` with the credentials of each node, as `zonemeta admin init` writes them.
+    pub credentials_directory: Option<PathBuf>,
     pub environment: Environment,
     pub faults: Vec<Fault>,
 }

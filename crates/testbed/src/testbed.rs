@@ -36,7 +36,7 @@ impl Testbed {
         let (cluster, generator_cores) = setup.create_cluster()?;
         let nodes: Vec<_> = cluster.nodes.iter().map(|node| node.description.clone()).collect();
         let initial_count = settings.node_count - settings.spare_node_count;
-        write_configs(&nodes, initial_count, &settings.environment)?;
+        write_configs(&nodes, initial_count, &settings)?;
         cluster.nodes[..initial_count].iter().try_for_each(Node::start_process)?;
         Ok(Self {
             cluster: Arc::new(cluster),

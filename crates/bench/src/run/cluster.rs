@@ -51,6 +51,10 @@ impl<'a> Cluster<'a> {
         Ok(Cluster { testbed, client, runtime, config })
     }
 
+    pub fn has_tls(&self) -> bool {
+        self.config.tls.is_some()
+    }
+
     /// Returns the configurations of `client_count` clients, spread evenly over the zones.
     pub fn build_configs(&self, client_count: usize) -> Vec<ClientConfig> {
         let nodes = self.testbed.map(Testbed::get_nodes);

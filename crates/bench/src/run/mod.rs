@@ -69,6 +69,7 @@ pub fn run_on_testbed(
         cores_per_node: arguments.cores_per_node.into(),
         base_port: arguments.base_port,
         output_directory: plan.output_directory.clone(),
+        credentials_directory: arguments.credentials.clone(),
         environment: plan.workload.environment.clone(),
         faults: plan.workload.faults.clone(),
     };
@@ -85,6 +86,11 @@ pub fn run_on_testbed(
             let endpoints =
                 testbed.get_nodes()[..plan.node_count].iter().map(|node| node.address.to_string()).collect();
             let mut config = ClientConfig::new(endpoints);
+            config.tls = arguments
+                .credentials
+                .as_ref()
+                .map(|path| load_tls(&path.join("administrator")))
+                .transpose()?;
             config.zone_round_trip = Duration::from_secs_f64(plan.workload.environment.zone_rtt_ms / 1000.0);
             execute_plan(plan, &Cluster::new(config, Some(&testbed))?, &mut report)
         }))
@@ -96,13 +102,15 @@ pub fn run_on_testbed(
     finish_report(plan, report)
 }
 
+fn load_tls(directory: &Path) -> Result<ClientTls> {
+    ClientTls::load(&TlsFiles::from_directory(directory)).context("--credentials")
+}
+
 /// Runs a workload without its faults and environment.
 pub fn run_on_existing_cluster(arguments: &LoadArguments) -> Result<Report> {
     let plan = arguments.build_plan()?;
     let mut config = ClientConfig::new(arguments.endpoint.clone());
-    if let Some(directory) = &arguments.credentials {
-        config.tls = Some(ClientTls::load(&TlsFiles::from_directory(directory)).context("--credentials")?);
-    }
+    config.tls = arguments.credentials.as_deref().map(load_tls).transpose()?;
     let mut report = start_report(&plan)?;
     (report.share, report.start_at_unix_s) = (Some(plan.share), plan.start_at_unix_s);
     let environment = &plan.workload.environment;

@@ -42,7 +42,8 @@ impl<'a> Monitor<'a> {
         let start_counter = |testbed| {
             cluster.runtime.block_on(ElectionCounter::start(testbed, plan.node_count, &plan.workload.faults))
         };
-        let elections = cluster.testbed.map(start_counter).transpose()?;
+        // The counter speaks only plain HTTP.
+        let elections = cluster.testbed.filter(|_| !cluster.has_tls()).map(start_counter).transpose()?;
         Ok(Monitor { cluster, plan, elections, printed_event_count: 0, printed_exit_count: 0 })
     }
 
