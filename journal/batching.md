@@ -1,6 +1,6 @@
-# Batching frames and log writes
+# Batching requests, frames and log writes
 
-## Problem
+## First problem: syncs
 
 The baseline sends a frame and syncs the log as soon as anything is ready. At 9,200 operations/s per node that is about 1,000 syncs per second. A sync costs two device operations, so the log alone takes two thirds of a disk capped at 3,000 IOPS, and all of one capped at 2,000.
 
@@ -31,3 +31,40 @@ It halves the syncs, and costs 2 ms per write. That cost is an obstacle to a wri
 
 - We expected the baseline to be limited by IOPS. It is limited by CPU.
 - We expected a large CPU saving. Each of 54 clients sends a node only 170 requests per second, so nearly every request is its own packet and its own wakeup, whatever the worker does with replication. That needs batching in the client.
+
+## Second problem: packets
+
+With those grids a worker still used its whole core at 9,200 operations/s. `perf` put 20% of a node's samples under
+`sendto`, 9 points of them in waking the receiver, and 8% in context switches. Between virtual machines a message costs
+ten times more, so no constant suits both. And `peak.toml` allows a lookup 5 ms, of which the network takes 2, while
+capacity allows a write 50 ms: the delay has to follow the load.
+
+| Option | Result |
+|---|---|
+| A level from the time for which the busiest worker is runnable, which scales all intervals | Kept (`8681230`) |
+| A level from the process's CPU time | Not built. A merge fills any core, and would delay lookups on a lightly loaded node |
+| An integral controller | Not built. A fixed map from load to level cannot wind up, and longer intervals already lower the load |
+| Hold a request while another is unanswered, as Nagle's algorithm does | Not built. It ties the interval to the 2 ms round trip, which at 1,100 requests/s per connection batches two |
+| Leave an interval *after* each write | Kept. A request after a gap leaves at once, so thousands of slow clients lose nothing |
+| The node spaces responses if a read held several requests | Replaced. At short intervals many reads hold one. The client now announces its interval, and a sequential client announces none |
+| The client also lengthens its interval with lookup latency | Kept. A saturated virtual network is invisible to the node. Its gain on such a network was not measured alone |
+| Frames on a grid of their own | Replaced. Frames now leave when the sync ends, with the acknowledgements, and commits apply at once. A write waits twice and not four times |
+
+### Dividing the delay
+
+At 40,000 operations/s and intervals of 10 ms, sends took 13% of the core and receives 3%. Entries, frames and syncs took
+about 12% at a cycle of 5 ms, for which a write waits twice. Each cost is inverse to its interval, so a millisecond of
+write latency buys 1.3% of the core from responses, 1.2% from the cycle and 0.3% from requests. We halved the request
+interval to 5 ms, and kept the others.
+
+### Each change alone
+
+These are single runs on the busy development machine, so differences under 10% are noise. CPU is per operation.
+
+| Change | Load | Before | After |
+|---|---|---|---|
+| The level and its intervals, still on RocksDB | 9,200 per node | 93 µs in the [fault measurements](fault-measurements.md) | 78 to 83 µs |
+| | 20,000 per node, with a zone loss | The baseline's capacity is 13,100 | 36 µs; all served, with a write p99 of 95 ms |
+| Response interval from 4 to 12 ms | 36,000 per node | 23.4 and 24.0 µs | 22.5 and 21.9 µs |
+| Rounds of 256 cost units, not 1,024, so that frames wait less | 36,000 per node | 22.5 µs; write p50 27 ms | 23.1 µs; 29 ms. Not kept |
+| A cycle of at least 1.5 ms, not 2 | | | Not kept: 1,333 device operations/s for the log alone |

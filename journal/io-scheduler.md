@@ -92,3 +92,14 @@ were rejected in one second. Snapshots that end together now share a flush.
 target, though: compactions read 20–30 MiB/s from the disk, and 4.4% of one operation type failed in the worst window.
 The scheduler does not see read latency. With compaction reads of 256 KiB instead of 2 MiB, nothing failed, and p99 was
 59 ms for writes and 87 ms for lookups, at the start of the snapshots.
+
+## Probing during long merges
+
+At 38,000 operations/s per core on a disk of 32 MiB/s, merges keep the budget busy without a break. It then crossed the
+disk's limit every four seconds. On an idle machine, the write p99 of single seconds went from 27 ms to 35-48 ms at each
+crossing, and once to 205 ms. While nothing is behind, the budget now nearly stops growing at 0.9 of the throughput at
+the latest stall. In the disk model, two minutes of merging have 2 seconds with a stall instead of 27, at 23.0 instead of
+24.0 MiB/s.
+
+Checkpoints three times as large would have moved the first merge beyond the end of `zone-loss.toml`. We rejected that:
+it hides the cost without removing it, and a restart would replay three times as much.
