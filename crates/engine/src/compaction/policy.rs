@@ -150,7 +150,11 @@ impl Planner<'_> {
             &tables.values().max_by_key(|total| count_unused_bytes(total) * 1000 / total.size_bytes)?.table;
         self.iter_available().find_map(|(index, runs)| {
             let run_index = runs.iter().position(|run| Arc::ptr_eq(&run.table, table))?;
-            Some(Merge::Parts(vec![self.create_part(index, run_index..run_index + 1)]))
+            // Small runs are merged along, because each would otherwise become a file of its own.
+            let max_bytes = 2 * runs[run_index].size_bytes + self.options.partition_bytes / 16;
+            let end = (run_index + 1..=runs.len()).rfind(|&end| sum_run_bytes(&runs[..end]) <= max_bytes);
+            let run_indexes = end.map_or(run_index..run_index + 1, |end| 0..end);
+            Some(Merge::Parts(vec![self.create_part(index, run_indexes)]))
         })
     }
 
