@@ -2,13 +2,15 @@
 
 import asyncio
 import itertools
+import signal
 import time
 
 from check_listings import get_entry_name
 from client import generate_request_id
-from cluster import Cluster
+from cluster import Cluster, wait_until
 from contract_objects import OBJECT_PROBES
 from contract_transport import probe_transport
+from disk_damage import empty_directory
 from history import Json, Violation
 from probe import BUCKET, Prober
 
@@ -170,6 +172,33 @@ async def probe_expiry(prober: Prober) -> None:
     await prober.expect_response("get_object", {"bucket": BUCKET, "key": "expiry"}, 404, "no_such_key")
 
 
+async def probe_quorum_recovery(prober: Prober) -> None:
+    """`admin recover` keeps the survivor's records, and later versions are higher."""
+    cluster = prober.cluster
+    buckets = [{"bucket": name} for name in (BUCKET, "splits")]
+    expected = [await prober.list_entries("list_objects", bucket, "objects") for bucket in buckets]
+    await cluster.run_admin_command("verify")
+    lost_nodes = [node for node in cluster.nodes if node.zone != "c"]
+    for node in lost_nodes:
+        node.send_signal(signal.SIGKILL)
+    for node in lost_nodes:
+        node.has_exited(30_000)
+        empty_directory(node.data_directory)
+        cluster.restart_node(node)
+    await asyncio.sleep(2)
+    request = {"bucket": BUCKET, "key": "a", "timeout_ms": 1000}
+    await prober.expect_response("get_object", request, 503, "retry_later")
+    for _ in range(2):
+        await cluster.run_admin_command("recover", "--accept-data-loss")
+    for node in cluster.nodes:
+        await wait_until(node.is_ready, 120, f"node {node.id} is ready")
+    for bucket, objects in zip(buckets, expected, strict=True):
+        prober.expect_equal("recovered objects", await prober.list_entries("list_objects", bucket, "objects"), objects)
+        written = await prober.expect_response("put_object", prober.build_put(objects[0]["key"], **bucket))
+        prober.expect_equal("version increases after recovery", written.get("version", 0) > objects[0]["version"], True)
+    await cluster.run_admin_command("verify")
+
+
 async def probe_contract(cluster: Cluster) -> tuple[list[Violation], Json]:
     prober = Prober(cluster)
     await prober.expect_response("create_bucket", {"bucket": BUCKET})
@@ -178,4 +207,5 @@ async def probe_contract(cluster: Cluster) -> tuple[list[Violation], Json]:
         await probe(prober)
     prober.expect_equal("exited nodes", [node.id for node in cluster.nodes if node.has_exited()], [])
     await probe_expiry(prober)
+    await probe_quorum_recovery(prober)
     return prober.violations, {"probe_count": prober.probe_count}
