@@ -14,12 +14,20 @@ use crate::status::iter_groups;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+/// A decommissioned node never becomes ready. A status request would delay a normal start, so it waits this long.
+const REGISTRY_CHECK_DELAY: Duration = Duration::from_secs(2);
 
 /// Has no timeout, because the time to rebuild a node grows with its data. Reports what it is waiting for.
 pub async fn wait_until_ready(nodes: &[LocalNode]) -> Result<()> {
     let client = Client::new(ClientConfig::new(nodes.iter().map(|node| node.address.clone()).collect()))?;
-    let mut reported_at = Instant::now();
-    while let Err(reason) = check_cluster(&client, nodes).await {
+    let (started_at, mut reported_at) = (Instant::now(), Instant::now());
+    let mut nodes: Vec<&LocalNode> = nodes.iter().collect();
+    while let Err(reason) = check_cluster(&client, &nodes).await {
+        if started_at.elapsed() >= REGISTRY_CHECK_DELAY
+            && let Ok(status) = client.get_status().await
+        {
+            nodes.retain(|node| status.nodes.iter().any(|member| member.id == node.id));
+        }
         if reported_at.elapsed() >= PROGRESS_INTERVAL {
             print_notice(format_args!("Still waiting: {reason:#}"));
             reported_at = Instant::now();
@@ -29,7 +37,7 @@ pub async fn wait_until_ready(nodes: &[LocalNode]) -> Result<()> {
     Ok(())
 }
 
-async fn check_cluster(client: &Client, nodes: &[LocalNode]) -> Result<()> {
+async fn check_cluster(client: &Client, nodes: &[&LocalNode]) -> Result<()> {
     for node in nodes {
         let result = tokio::time::timeout(HEALTH_TIMEOUT, check_health(&node.http_address)).await;
         let result = result.context("GET /health timed out").flatten();
