@@ -122,7 +122,7 @@ class FaultInjector:
             if call.status != 200 or not is_fully_replicated(call.response):
                 last_state = f"get_status returned {call.response}"
                 return False
-            verify_status, output = await self.cluster.run_command("--json", "admin", "verify")
+            verify_status, output = await self.cluster.run_command("--json", "admin", "verify", "--concurrency", "16")
             last_state = f"admin verify exited with {verify_status}: {output}"
             if '"mismatch"' in output:
                 self.violations.append(Violation("replicas", output))
