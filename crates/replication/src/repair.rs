@@ -50,6 +50,10 @@ impl RepairQueue {
         self.messages.iter().any(|queued| (queued.message.shard_id, queued.message.to) == (shard_id, to))
     }
 
+    fn uses_disk(&self) -> bool {
+        self.messages.iter().any(|queued| queued.uses_disk)
+    }
+
     /// Both rates are in bytes per second. `disk_rate` may be 0.
     fn release_messages(
         &mut self,
@@ -127,6 +131,7 @@ impl RepairPacer {
         mut send_message: impl FnMut(ShardMessage),
     ) {
         self.update_receiving_state(now);
+        self.usage.uses_budget |= self.data.uses_disk() || self.acknowledgements.uses_disk();
         let [max_rate, disk_rate] =
             [self.max_bytes_per_second, self.disk_bytes_per_second].map(|rate| rate as f64);
         let receive_rate = max_rate * (1.0 - write_pressure / MAX_WRITE_PRESSURE).max(MIN_RECEIVE_SHARE);

@@ -159,7 +159,7 @@ impl WorkerDriver {
         environment.metrics.catch_up_bytes.inc_by(usage.size_bytes);
         environment.scheduler.update_scheduler(|scheduler, now| {
             scheduler.record_demand(now, usage, self.worker.take_write_backlog());
-            self.worker.set_repair_budget(scheduler.get_repair_bytes_per_second(now));
+            self.worker.set_repair_budget(scheduler.assign_repair_share(now, self.worker_index, usage));
             self.worker.set_flush_pressure(scheduler.get_flush_pressure());
             environment.metrics.background_budget.set(scheduler.get_bytes_per_second() as i64);
         });

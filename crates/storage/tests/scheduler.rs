@@ -114,7 +114,12 @@ impl Model {
             u64::from(self.is_repairing) * self.scheduler.get_repair_bytes_per_second(self.now) / 1000;
         self.scheduler.record_demand(
             self.now,
-            RepairUsage { size_bytes, is_receiving: self.is_repairing, is_limited: self.is_repairing },
+            RepairUsage {
+                size_bytes,
+                is_receiving: self.is_repairing,
+                is_limited: self.is_repairing,
+                uses_budget: self.is_repairing,
+            },
             if self.is_engine_current { WriteBacklog::None } else { WriteBacklog::Tolerated },
         );
         self.queued_bytes += size_bytes;
@@ -254,4 +259,17 @@ fn react_to_stalls_that_are_shorter_than_an_outdated_baseline() {
         _ = scheduler.request_write(now, WriteClass::Compaction, CHUNK_BYTES);
     }
     assert!(scheduler.get_bytes_per_second() < initial_rate * 3 / 4);
+}
+
+#[test]
+fn share_the_repair_budget_only_among_repairing_workers() {
+    let (mut scheduler, now) = (IoScheduler::default(), MonotonicTime::default());
+    let (idle, active) =
+        (RepairUsage::default(), RepairUsage { uses_budget: true, ..RepairUsage::default() });
+    let budget = scheduler.get_repair_bytes_per_second(now);
+    assert_eq!(scheduler.assign_repair_share(now, 7, idle), budget);
+    assert_eq!(scheduler.assign_repair_share(now, 0, active), budget);
+    assert_eq!(scheduler.assign_repair_share(now, 1, active), budget / 2);
+    assert_eq!(scheduler.assign_repair_share(now, 0, idle), budget / 2);
+    assert_eq!(scheduler.assign_repair_share(now + Duration::from_secs(1), 0, active), budget);
 }

@@ -35,10 +35,9 @@ impl Worker {
         std::mem::take(&mut self.environment.repair.usage)
     }
 
-    /// Limits the disk traffic of repair. `bytes_per_second` is for all workers of the node.
+    /// Limits the disk traffic of this worker's repair.
     pub fn set_repair_budget(&mut self, bytes_per_second: u64) {
-        self.environment.repair.disk_bytes_per_second =
-            bytes_per_second / self.node.settings.worker_count as u64;
+        self.environment.repair.disk_bytes_per_second = bytes_per_second;
     }
 
     /// Applies the operator's limit, which is for all workers of the node.

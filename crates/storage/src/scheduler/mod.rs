@@ -23,6 +23,8 @@ const MIN_WRITE_COST_BYTES: u64 = 64 << 10;
 const MAX_CREDIT: Duration = Duration::from_millis(10);
 /// The time that a flush has to produce its next chunk before a compaction may write.
 const FLUSH_RESERVATION: Duration = Duration::from_millis(20);
+/// A worker keeps its share of the repair budget for this long after it has used it.
+const REPAIR_SHARE_RETENTION: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WriteClass {
@@ -38,6 +40,8 @@ pub struct RepairUsage {
     pub is_receiving: bool,
     /// Whether repair waited for its share of the budget.
     pub is_limited: bool,
+    /// Whether repair drew on the budget, also by reading snapshots.
+    pub uses_budget: bool,
 }
 
 /// Whether flushes or compactions are behind.
@@ -63,6 +67,8 @@ pub struct IoScheduler {
     available_at: MonotonicTime,
     flush_reserved_until: MonotonicTime,
     engine_active_until: MonotonicTime,
+    /// By worker index.
+    repair_active_until: Vec<MonotonicTime>,
 }
 
 impl IoScheduler {
@@ -74,6 +80,25 @@ impl IoScheduler {
     /// Returns the rate at which all workers together may repair.
     pub fn get_repair_bytes_per_second(&self, now: MonotonicTime) -> u64 {
         self.get_bytes_per_second() / if now < self.engine_active_until { 2 } else { 1 }
+    }
+
+    /// Returns the rate at which one worker may repair. Idle workers get no share, because a shard's snapshot is
+    /// sent by one worker, and would take `worker_count` times as long.
+    pub fn assign_repair_share(
+        &mut self,
+        now: MonotonicTime,
+        worker_index: usize,
+        usage: RepairUsage,
+    ) -> u64 {
+        let active_until = &mut self.repair_active_until;
+        active_until.resize(active_until.len().max(worker_index + 1), MonotonicTime::default());
+        if usage.uses_budget {
+            active_until[worker_index] = now + REPAIR_SHARE_RETENTION;
+        }
+        let sharers =
+            active_until.iter().enumerate().filter(|&(index, &until)| index == worker_index || now < until);
+        let sharer_count = sharers.count() as u64;
+        self.get_repair_bytes_per_second(now) / sharer_count
     }
 
     /// Returns the write pressure of a flush that is slower than the log.
