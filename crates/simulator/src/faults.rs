@@ -15,7 +15,7 @@ use crate::world::{Event, World, get_node_id};
 /// The error of wall clocks outside the scenario's `wrong_clock_zone`.
 pub const MAX_CLOCK_ERROR_MS: u64 = 1_000;
 /// Any two clock rates differ by less than the drift margin of leases.
-const MAX_RATE_ERROR: u64 = Clock::TRUE_RATE * 24 / 1_000;
+pub const MAX_RATE_ERROR: u64 = Clock::TRUE_RATE * 24 / 1_000;
 
 /// Each function receives the time at which the fault must end.
 enum Injection {
@@ -24,8 +24,8 @@ enum Injection {
     Nodes(fn(&mut World, usize, Nanos)),
     /// Returns whether the rules for damage allowed it.
     Damage(fn(&mut World, usize) -> bool),
-    /// Returns whether the cluster's nodes allowed it.
-    Operation(fn(&mut World) -> bool),
+    /// Chooses its own nodes and duration. Returns whether the cluster's nodes allowed it.
+    Cluster(fn(&mut World) -> bool),
 }
 
 pub struct Fault {
@@ -43,7 +43,7 @@ const fn define_fault(name: &'static str, injection: Injection) -> Fault {
     Fault { name, injection }
 }
 
-use Injection::{Damage, Network, Nodes, Operation};
+use Injection::{Cluster, Damage, Network, Nodes};
 
 #[rustfmt::skip]
 pub static FAULTS: &[Fault] = &[
@@ -77,10 +77,12 @@ pub static FAULTS: &[Fault] = &[
     define_fault("node_loss", Damage(World::lose_node)),
 ];
 
-/// Every run injects these, beside its subset of [`FAULTS`].
-static OPERATIONS: &[Fault] = &[
-    define_fault("node_addition", Operation(World::add_node)),
-    define_fault("decommission", Operation(World::decommission_random_node)),
+/// Every run injects these, each with its probability, whenever it injects one of its subset of [`FAULTS`].
+static ADDITIONAL_FAULTS: &[(f64, Fault)] = &[
+    (0.075, define_fault("node_addition", Cluster(World::add_node))),
+    (0.075, define_fault("decommission", Cluster(World::decommission_random_node))),
+    (0.02, define_fault("isolation_with_restart", Cluster(World::isolate_node_and_restart_followers))),
+    (0.04, define_fault("isolation_with_drift", Cluster(World::isolate_node_with_slow_clock))),
 ];
 
 #[derive(Debug)]
@@ -123,10 +125,9 @@ impl World {
             return;
         }
         self.save_disk_image();
-        if self.random.draw_bool(0.15) {
-            let operation = &OPERATIONS[self.random.draw_index(OPERATIONS.len())];
-            if self.inject_fault(operation, self.faults_end_time) {
-                self.faults.add_count(operation.name, 1);
+        for (probability, fault) in ADDITIONAL_FAULTS {
+            if self.random.draw_bool(*probability) && self.inject_fault(fault, self.faults_end_time) {
+                self.faults.add_count(fault.name, 1);
             }
         }
         let fault = self.random.choose_item(&self.scenario.faults);
@@ -160,7 +161,11 @@ impl World {
                 }
                 !nodes.is_empty()
             }
-            Operation(inject) => inject(self),
+            Cluster(inject) => {
+                let is_injected = inject(self);
+                tracing::info!(is_injected, "FAULT {fault:?}");
+                is_injected
+            }
             Damage(inject) => self.choose_damage_target().is_some_and(|node| {
                 let is_injected = inject(self, node);
                 tracing::info!(is_injected, "FAULT {fault:?} on node {}", get_node_id(node));

@@ -1,6 +1,6 @@
 //! Checks the replicas of all nodes at one instant.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use zonemeta_protocol::{ClusterMap, NodeId, ReplicaInspection, ReplicaStatus, ShardDescriptor, ShardId};
 
@@ -52,9 +52,9 @@ impl Invariants {
 /// No zone then holds a majority, so every commit spans two zones.
 fn check_zones(replica: &ReplicaInspection) -> CheckResult {
     for half in &replica.voter_halves {
-        let zones: BTreeSet<usize> =
-            half.iter().map(|voter| get_zone(get_node_index(voter.node_id))).collect();
-        if (half.len(), zones.len()) != (ZONE_COUNT, ZONE_COUNT) {
+        let mut voter_counts = [0; ZONE_COUNT];
+        half.iter().for_each(|voter| voter_counts[get_zone(get_node_index(voter.node_id))] += 1);
+        if voter_counts != [1; ZONE_COUNT] {
             return Err(format!(
                 "shard {} has voters {half:?}; expected one per zone",
                 replica.descriptor.id

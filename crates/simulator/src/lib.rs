@@ -10,6 +10,7 @@ mod faults;
 mod health;
 mod invariants;
 mod large_cluster;
+mod lease_faults;
 mod machine;
 mod network;
 mod operator;

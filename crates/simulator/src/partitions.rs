@@ -70,15 +70,20 @@ impl World {
 
     /// Isolates random nodes one by one, then reconnects them in another order.
     pub fn partition_swizzled(&mut self, end_time: Nanos) {
-        let nodes: Vec<usize> = (0..self.machines.len()).collect();
         let middle_time = self.get_time().midpoint(end_time);
-        for &node in &nodes {
+        for node in 0..self.machines.len() {
             if self.random.draw_bool(0.6) {
                 let start_time = self.random.draw_uniform(self.get_time()..=middle_time);
                 let end_time = self.random.draw_uniform(middle_time..=end_time + 500 * MILLISECOND);
-                tracing::info!("isolating host {node} from {start_time} to {end_time} ns");
-                self.cut_links(list_two_way_links(&ALL_CHANNELS, &[node], &nodes), start_time, end_time);
+                self.isolate_node(node, start_time, end_time);
             }
         }
+    }
+
+    /// Clients still reach `node`.
+    pub fn isolate_node(&mut self, node: usize, start_time: Nanos, end_time: Nanos) {
+        tracing::info!("isolating host {node} from {start_time} to {end_time} ns");
+        let nodes: Vec<usize> = (0..self.machines.len()).collect();
+        self.cut_links(list_two_way_links(&ALL_CHANNELS, &[node], &nodes), start_time, end_time);
     }
 }

@@ -1,0 +1,43 @@
+//! Compound faults that let a node's followers elect a new leader as early as possible after its last heartbeat.
+//!
+//! Independent faults rarely coincide within the 20 to 500 ms in which a premature election overlaps a lease.
+
+use crate::faults::MAX_RATE_ERROR;
+use crate::process::StopKind;
+use crate::scenario::get_zone;
+use crate::time::{Clock, MILLISECOND, Nanos};
+use crate::world::World;
+
+/// Exceeds the support duration plus an election.
+const ISOLATION_DURATION: Nanos = 800 * MILLISECOND;
+const MAX_RESTART_DELAY: Nanos = 100 * MILLISECOND;
+
+impl World {
+    /// Isolates a random node, and returns it with the nodes of the other zones, which hold its followers.
+    fn isolate_random_node(&mut self) -> (usize, Vec<usize>) {
+        let (node, time) = (self.random.draw_index(self.machines.len()), self.get_time());
+        self.isolate_node(node, time, time + ISOLATION_DURATION);
+        (node, (0..self.machines.len()).filter(|&other| get_zone(other) != get_zone(node)).collect())
+    }
+
+    /// The restarted followers have forgotten the support on which the isolated node's leases rest.
+    pub fn isolate_node_and_restart_followers(&mut self) -> bool {
+        let (_, mut followers) = self.isolate_random_node();
+        followers.retain(|&node| !self.damage.is_witness(node));
+        for node in followers {
+            let delay = self.random.draw_log_uniform(MILLISECOND..=MAX_RESTART_DELAY);
+            self.kill_process(node, StopKind::Crash, self.faults_end_time.min(self.get_time() + delay));
+        }
+        true
+    }
+
+    /// The isolated node's leases expire as late, and its followers' support as early, as the drift bound allows.
+    pub fn isolate_node_with_slow_clock(&mut self) -> bool {
+        let ((node, followers), time) = (self.isolate_random_node(), self.get_time());
+        self.machines[node].clock.set_rate(time, Clock::TRUE_RATE - MAX_RATE_ERROR);
+        for follower in followers {
+            self.machines[follower].clock.set_rate(time, Clock::TRUE_RATE + MAX_RATE_ERROR);
+        }
+        true
+    }
+}
