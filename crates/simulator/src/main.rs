@@ -1,7 +1,7 @@
 //! `zonemeta-simulator`: runs a range of seeds and reports those that fail.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::ops::Range;
 use std::process::ExitCode;
 use std::sync::{Arc, Mutex, mpsc};
@@ -30,6 +30,9 @@ struct Arguments {
     /// Start no further seed after this many have failed
     #[arg(long)]
     max_failures: Option<NonZeroUsize>,
+    /// Report a seed as an infinite loop after this many seconds of real time
+    #[arg(long, default_value = "20")]
+    timeout_s: NonZeroU64,
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
@@ -79,9 +82,6 @@ impl Summary {
     }
 }
 
-/// Real time. A run that takes this long is in an infinite loop, which only ending the process stops.
-const RUN_TIMEOUT: Duration = Duration::from_secs(20);
-
 struct Schedule {
     remaining_seeds: Range<u64>,
     start_times: BTreeMap<u64, Instant>,
@@ -95,7 +95,7 @@ impl Schedule {
     }
 }
 
-/// Leaves the thread of a run that exceeds `timeout` behind.
+/// Leaves the thread of a run that exceeds `timeout` behind, because only ending the process stops an infinite loop.
 fn run_seeds(seeds: Range<u64>, thread_count: usize, max_failure_count: usize, timeout: Duration) -> Summary {
     let schedule = Arc::new(Mutex::new(Schedule { remaining_seeds: seeds, start_times: BTreeMap::new() }));
     let (sender, receiver) = mpsc::sync_channel(thread_count);
@@ -145,7 +145,8 @@ fn main() -> ExitCode {
     let start = Instant::now();
     let max_failure_count = arguments.max_failures.map_or(usize::MAX, usize::from);
     // A trace blocks while its reader does.
-    let timeout = if arguments.trace { Duration::MAX } else { RUN_TIMEOUT };
+    let timeout =
+        if arguments.trace { Duration::MAX } else { Duration::from_secs(arguments.timeout_s.get()) };
     let summary = run_seeds(arguments.seeds, thread_count, max_failure_count, timeout);
     summary.print_totals(start.elapsed());
     if summary.failed_seeds.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
