@@ -116,6 +116,19 @@ benchmark's records take 275: the value has about 220 bytes, the key 25 after pr
 288 MiB unreclaimed, which is 19 at that size. About 185 bytes of such a record are random, so 200 needs a coder that knows
 the schema. LZ4 saves less than an eighth, so the engine skips it.
 
+## Data beyond memory
+
+The first run of `large-data.toml` lost a node to its memory limit. The second, with the figures in
+[docs/performance.md](../docs/performance.md#data-beyond-memory), survived but served only two thirds of the load during the
+repair. It preceded `2cd906a`, which stops workers from starting reads for requests that are then rejected; that gain is not
+measured. Three things feed each other: retained entries and queues take the page cache's memory, so misses rise; slow reads
+lower the I/O scheduler's budget, at one point to its minimum of 2 MiB/s; and repair and merges then stall, which prolongs the
+state. Not tried: blocks aligned to pages (a miss now reads 7 KiB on average), direct reads with a larger row cache, and a
+share of the budget that reads cannot take.
+
+The rebuilt node briefly had over 1,200 tables, because range deletions left shared tables mostly unused and each run was
+rewritten alone. Small runs are now merged along (`875cd08`); that was not measured either.
+
 ## Remaining costs
 
 In a profile of a whole node at 30,000 operations/s on the loaded machine, the engine had 27% of the samples, or about 5.5 µs per operation:
