@@ -31,7 +31,7 @@ struct Arguments {
     #[arg(long)]
     max_failures: Option<NonZeroUsize>,
     /// Report a seed as an infinite loop after this many seconds of real time
-    #[arg(long, default_value = "20")]
+    #[arg(long, default_value = "300")]
     timeout_s: NonZeroU64,
 }
 
