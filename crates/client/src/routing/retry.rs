@@ -7,7 +7,8 @@ use zonemeta_protocol::MonotonicTime;
 
 /// A failover takes two hops without a delay: to the successor, then to the winner of the election.
 const IMMEDIATE_HOP_COUNT: u32 = 2;
-const MAX_BUDGET_RETRIES: f64 = 100.0;
+/// One stall of an idle node rejects all that it has queued, such as a batch of the HTTP API.
+const MAX_BUDGET_RETRIES: f64 = 1000.0;
 const RETRIES_PER_SUCCESS: f64 = 0.1;
 const RETRIES_PER_SECOND: f64 = 10.0;
 

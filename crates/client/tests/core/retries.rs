@@ -57,8 +57,8 @@ fn retry_immediately_despite_hint() {
 fn stop_retrying_when_budget_is_empty() {
     for (retry, expected_failure_count) in [(RetryPolicy::Backoff, 200), (RetryPolicy::Immediate, 0)] {
         let mut harness = Harness::new();
-        (0..300).for_each(|_| harness.submit_with_options(build_get(), build_options(500, 4, retry)));
-        (0..300).for_each(|_| drop(harness.answer_next(1, Err(OVERLOADED))));
+        (0..1200).for_each(|_| harness.submit_with_options(build_get(), build_options(500, 4, retry)));
+        (0..1200).for_each(|_| drop(harness.answer_next(1, Err(OVERLOADED))));
         assert_eq!(harness.results.len(), expected_failure_count);
     }
 }
