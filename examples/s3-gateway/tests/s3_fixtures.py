@@ -63,10 +63,10 @@ class Gateway:
 
 
 @contextlib.contextmanager
-def run_gateway(cluster, directory, *arguments):
+def run_gateway(cluster, directory, *arguments, timeout_ms=50_000):
     directory.mkdir(exist_ok=True)
     command = [PROGRAM, "--data-dir", directory / "data", "--listen", "127.0.0.1:0", *arguments]
-    command += ["--endpoint", ",".join(cluster.addresses)]
+    command += ["--endpoint", ",".join(cluster.addresses), "--timeout-ms", str(timeout_ms)]
     with (
         (directory / "gateway.log").open("a") as log,
         subprocess.Popen(command, env=GATEWAY_ENVIRONMENT, stdout=subprocess.PIPE, stderr=log, text=True) as process,

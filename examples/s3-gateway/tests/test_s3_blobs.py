@@ -85,7 +85,7 @@ def put_during_pause(gateway, paused_nodes, bucket, key):
 
 def test_unknown_outcome_is_resolved(private_cluster, tmp_path):
     """A write usually commits after the pause if its leader kept running, and is fenced otherwise."""
-    with run_gateway(private_cluster, tmp_path, "--timeout-ms", "1000") as gateway:
+    with run_gateway(private_cluster, tmp_path, timeout_ms=1000) as gateway:
         bucket, expected_keys = gateway.create_bucket(), []
         for index in range(50):
             key, paused_nodes = f"key-{index:02}", private_cluster.nodes.copy()

@@ -51,19 +51,24 @@ impl HttpClient {
         self.send_request("POST", &format!("/v1/{operation}"), &[], body).unwrap()
     }
 
-    /// Repeats the request after `retry_later` until its timeout. A node sheds load when the machine is busy.
+    /// Repeats the request until its timeout after `retry_later`, because a node sheds load when the machine is
+    /// busy, and after `outcome_unknown`, which replaces a refusal if another copy is unanswered. Overload must
+    /// not cause an early `outcome_unknown`.
     pub fn call_operation(&self, operation: &str, fields: Value) -> HttpResponse {
-        let body = merge_fields(json!({ "timeout_ms": OPERATION_TIMEOUT_MS }), fields);
+        let mut body = merge_fields(json!({ "timeout_ms": OPERATION_TIMEOUT_MS }), fields);
         let timeout = Duration::from_millis(body["timeout_ms"].as_u64().unwrap());
         let started_at = Instant::now();
         loop {
             let response = self.post_bytes(operation, body.to_string().as_bytes());
-            match response.body["error"]["retry_after_ms"].as_u64() {
-                Some(delay_ms) if started_at.elapsed() < timeout => {
-                    std::thread::sleep(Duration::from_millis(delay_ms))
-                }
-                _ => return response,
+            let error = &response.body["error"];
+            let is_refusal = response.status == 504 && !get_string(&error["message"]).contains("overloaded");
+            if started_at.elapsed() >= timeout || !(is_refusal || error["retry_after_ms"].is_u64()) {
+                return response;
             }
+            if let Some(request_id) = error.get("request_id") {
+                body["request_id"] = request_id.clone();
+            }
+            std::thread::sleep(Duration::from_millis(error["retry_after_ms"].as_u64().unwrap_or(0)));
         }
     }
 

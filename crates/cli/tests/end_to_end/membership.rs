@@ -15,7 +15,7 @@ impl DevCluster {
         // Commands that print progress wait without a limit.
         let mut command = self.build_client_command("timeout");
         command.arg(TIMEOUT.as_secs().to_string()).args([PROGRAM, "--timeout", "100s", "--json", "admin"]);
-        run_command(command.args(line.split(' ')))
+        run_until_decided(command.args(line.split(' ')))
     }
 
     fn call_with_long_timeout(&self, index: usize, operation: &str, mut body: Value) -> Value {

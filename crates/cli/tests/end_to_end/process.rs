@@ -51,6 +51,14 @@ pub fn run_command(command: &mut Command) -> CommandOutput {
     }
 }
 
+/// Repeats `command` after `outcome_unknown`, which replaces a refusal if another copy of the request is unanswered.
+pub fn run_until_decided(command: &mut Command) -> CommandOutput {
+    wait_until(|| {
+        let output = run_command(command);
+        if output.exit_code == Some(6) { Err(output.stderr) } else { Ok(output) }
+    })
+}
+
 impl CommandOutput {
     /// Returns standard output.
     #[track_caller]

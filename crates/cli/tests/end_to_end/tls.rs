@@ -29,7 +29,7 @@ fn enforce_roles_of_generated_credentials() {
     let run_cli = |credentials: &str, line: &str| {
         let mut command = build_command(PROGRAM);
         command.current_dir(&directory).env("ZONEMETA_CREDENTIALS", credentials).args(line.split(' '));
-        run_command(command.args([
+        run_until_decided(command.args([
             "--timeout",
             "60s",
             "--endpoint",
