@@ -17,10 +17,10 @@ fn has_leader(replicas: &[(NodeId, ReplicaStatus)]) -> bool {
     replicas.iter().any(|(_, status)| status.is_serving)
 }
 
-/// No other node has a replica either.
+/// No other node has a replica either, and no voter still holds the range of a child.
 fn has_three_voters(shard: &ShardDescriptor, replicas: &[(NodeId, ReplicaStatus)]) -> bool {
     let is_voter = |(node_id, status): &(NodeId, ReplicaStatus)| {
-        shard.nodes.contains(node_id) && is_fully_replicated(status)
+        shard.nodes.contains(node_id) && is_fully_replicated(status) && status.descriptor.range == shard.range
     };
     replicas.len() == 3 && shard.iter_replica_nodes().count() == 3 && replicas.iter().all(is_voter)
 }
