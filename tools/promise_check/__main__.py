@@ -19,6 +19,7 @@ from fault_run import run_faults
 from history import Json, Violation
 
 MAX_REPORTED_PER_PROMISE = 20
+MAX_SLICE_COUNT = 16
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -32,12 +33,15 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--duration-s", type=float, default=60, help="minimum time under faults per run")
     add_option("--rate", type=int, default=2000, help="maximum scenarios started per second")
     add_option("--faults", nargs="+", default=[], help="fault scenarios (default: all)")
+    add_option("--slice", type=int, nargs=2, default=[0, 1], metavar=("INDEX", "COUNT"), help="part of the scenarios")
     add_option("--only", choices=("contract", "faults"), help="run one of the two parts")
     options = parser.parse_args()
     if not options.binary.is_file():
         parser.error(f"--binary {options.binary} is not a file")
     if options.output_dir.exists():
         parser.error(f"--output-dir {options.output_dir} already exists")
+    if not 0 <= options.slice[0] < options.slice[1] <= MAX_SLICE_COUNT:
+        parser.error(f"--slice is {options.slice}; expected 0 <= INDEX < COUNT <= {MAX_SLICE_COUNT}")
     return options
 
 

@@ -103,7 +103,9 @@ async def run_load(injector: MembershipFaultInjector, options: argparse.Namespac
     splits = asyncio.create_task(injector.probes.split_shards(stop_event.is_set))
     try:
         await asyncio.sleep(3)
-        await injector.run_schedule(options.duration_s, options.faults)
+        slice_index, slice_count = options.slice
+        names = options.faults or list(injector.list_scenarios())[slice_index::slice_count]
+        await injector.run_schedule(options.duration_s, names)
         await injector.run_scenario("reopen_cluster", injector.reopen_cluster)
         await injector.run_scenario("replace_initial_nodes", injector.replace_initial_nodes)
     except RunError as error:

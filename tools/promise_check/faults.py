@@ -57,9 +57,8 @@ class FaultInjector:
         }
 
     async def run_schedule(self, duration_s: float, names: list[str]) -> None:
-        """Runs rounds of the scenarios in `names`, or of all, until `duration_s` has elapsed."""
+        """Runs rounds of the scenarios in `names` until `duration_s` has elapsed."""
         scenarios = self.list_scenarios()
-        names = names or list(scenarios)
         if unknown_names := set(names) - set(scenarios):
             raise ValueError(f"--faults has {sorted(unknown_names)}; expected any of {list(scenarios)}")
         deadline_s = time.monotonic() + duration_s
