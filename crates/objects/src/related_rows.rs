@@ -8,7 +8,7 @@ use zonemeta_protocol::{
 use zonemeta_storage::{RowReader, StorageResult};
 
 use crate::lookup::KeyWrite;
-use crate::rows::{self, OUTCOME_FAMILY, UploadRow};
+use crate::rows::{self, OUTCOME_FAMILY, UPLOAD_FAMILY, UploadRow};
 use crate::upload_reads::read_parts;
 
 #[derive(Default)]
@@ -17,6 +17,7 @@ pub(crate) struct RelatedRows {
     pub version: Option<Bytes>,
     /// Up to two history rows, newest first.
     pub newest_versions: Vec<Bytes>,
+    /// The upload that the write names; for a creation, any open upload of the key.
     pub upload: Option<UploadRow>,
     /// By part number: the part that the write replaces, or all parts if it ends the upload.
     pub parts: Vec<Part>,
@@ -26,7 +27,7 @@ pub(crate) struct RelatedRows {
 
 impl RelatedRows {
     pub fn is_needed(mutation: &Mutation) -> bool {
-        !matches!(mutation, Mutation::Put(_) | Mutation::Delete | Mutation::CreateUpload { .. })
+        !matches!(mutation, Mutation::Put(_) | Mutation::Delete)
     }
 
     /// Requires that the key has no unapplied write.
@@ -52,6 +53,12 @@ impl RelatedRows {
             }
             Mutation::Import(import) if !has_record => {
                 related.has_newer_delete = has_newer_delete(reader, position, import)?;
+            }
+            Mutation::CreateUpload { .. } => {
+                rows::visit_key_rows(reader, UPLOAD_FAMILY, position, |_, value| {
+                    related.upload = Some(codec::decode(value)?);
+                    Ok(false)
+                })?;
             }
             Mutation::PutPart { upload_id, part } => {
                 related.upload = read_upload(reader, position, *upload_id)?;

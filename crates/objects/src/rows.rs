@@ -63,6 +63,8 @@ pub struct Garbage {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct UploadRow {
     pub upload_id: u64,
+    /// Equal in all open uploads of a key, so their IDs differ as the shard's counter does.
+    pub version_base: u64,
     pub created_at: Timestamp,
     pub metadata: BTreeMap<String, String>,
     /// The totals of the parts, which must fit in a record.

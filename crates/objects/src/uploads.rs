@@ -33,8 +33,8 @@ impl ObjectMachine {
         metadata: &BTreeMap<String, String>,
     ) -> WriteOutcome {
         let (upload_id, created_at) = (self.assign_version(evaluation), evaluation.now);
-        let upload =
-            UploadRow { upload_id, created_at, metadata: metadata.clone(), location_count: 0, size: 0 };
+        let (version_base, metadata) = (evaluation.write.version_base, metadata.clone());
+        let upload = UploadRow { upload_id, version_base, created_at, metadata, location_count: 0, size: 0 };
         self.write_upload_row(evaluation.position, &upload);
         self.record_outcome(evaluation, build_outcome(upload_id), Vec::new())
     }

@@ -66,7 +66,7 @@ impl ObjectMachine {
         if let Some(recorded) = recorded {
             return Ok(answer_duplicate(uuid, digest, recorded));
         }
-        if let Some(rejection) = self.find_rejection(context, request) {
+        if let Some(rejection) = self.find_rejection(context, request, rows) {
             return Ok(rejection);
         }
         let outcome = match request.get_write().zip(digest) {
@@ -132,7 +132,14 @@ impl ObjectMachine {
         )
     }
 
-    fn find_rejection(&self, context: &MachineContext<'_>, request: &KeyRequest) -> Option<Answer> {
+    fn find_rejection(
+        &self,
+        context: &MachineContext<'_>,
+        request: &KeyRequest,
+        rows: &KeyRows,
+    ) -> Option<Answer> {
+        let upload_base =
+            rows.related.as_ref().and_then(|related| Some(related.upload.as_ref()?.version_base));
         let bucket = self.buckets.get_status(get_bucket_id(&request.position));
         let lead_ms = get_uuid_time_ms(request.uuid).saturating_sub(context.median_clock.latest_ms);
         let rejection = match (bucket.value.state, request.get_write()) {
@@ -149,6 +156,15 @@ impl ObjectMachine {
                      {MAX_INTEGER}",
                     write.version_base,
                     self.version_counter + 1
+                ))
+            }
+            // With another base, the new ID could equal that of an open upload and reset its totals.
+            (_, Some(KeyWrite { mutation: Mutation::CreateUpload { .. }, version_base, .. }))
+                if upload_base.is_some_and(|upload_base| upload_base != *version_base) =>
+            {
+                Rejection::InvalidArgument(format!(
+                    "version_base is {version_base}; expected {}, as in the key's open uploads",
+                    upload_base?
                 ))
             }
             (_, Some(write)) if context.is_disk_full && write.mutation.is_growing() => {

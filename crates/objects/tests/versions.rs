@@ -225,3 +225,25 @@ fn complete_an_upload_of_the_maximum_size_in_one_bounded_entry() {
     assert_eq!([UPLOAD_FAMILY, PART_FAMILY].map(|family| shard.list_rows(family).len()), [0, 0]);
     assert_eq!(shard.list_garbage(), [build_location(1)]);
 }
+
+#[test]
+fn reject_a_version_base_that_repeats_the_id_of_an_open_upload() {
+    let mut shard = Shard::new();
+    let create_upload = |shard: &mut Shard, version_base| {
+        let mutation = Mutation::CreateUpload { metadata: BTreeMap::new() };
+        let ShardRequest::Write(write) = build_write("key", shard.generate_uuid(), Condition::None, mutation)
+        else {
+            unreachable!()
+        };
+        shard.execute_request(ShardRequest::Write(WriteRequest { version_base, ..write }))
+    };
+    let upload_id = get_version(create_upload(&mut shard, 10));
+    let put_part = |shard: &mut Shard, size| {
+        let part = Box::new(Part { part_number: 1, size, ..Part::default() });
+        get_version(execute_mutation(shard, "key", false, Mutation::PutPart { upload_id, part }))
+    };
+    put_part(&mut shard, 5);
+    assert_invalid(create_upload(&mut shard, 9), "version_base is 9; expected 10");
+    put_part(&mut shard, 0);
+    assert_eq!(get_version(create_upload(&mut shard, 10)), upload_id + 1);
+}
