@@ -65,8 +65,9 @@ impl LoadMeter {
         if self.samples.len() == MAX_SAMPLE_COUNT {
             self.samples.pop_front();
         }
-        // A clone would keep the request's whole buffer alive.
-        self.samples.push_back(Position(Bytes::copy_from_slice(&position.0)));
+        // A clone would keep the request's whole buffer alive. The position is not validated yet.
+        let length = position.0.len().min(Position::MAX_BOUNDARY_BYTES);
+        self.samples.push_back(Position(Bytes::copy_from_slice(&position.0[..length])));
         let load = self.read_count + self.write_count;
         let elapsed_ms = (now - self.started_at).as_millis() as u64;
         if elapsed_ms >= MIN_INTERVAL.as_millis() as u64 {
@@ -142,6 +143,14 @@ mod tests {
         let lower_count = positions.iter().filter(|&position| *position < median).count();
         assert!((10_000..20_000).contains(&lower_count), "{lower_count} of 30,000 are below {median:?}");
         median
+    }
+
+    #[test]
+    fn truncate_the_sample_of_an_oversized_position() {
+        let mut meter = LoadMeter::new(MonotonicTime(0));
+        let position = Position::new(0, BucketId(1), &vec![b'k'; 1 << 20]);
+        meter.record_request(MonotonicTime(0), &ShardRequest::Get { position });
+        assert_eq!(meter.samples[0].0.len(), Position::MAX_BOUNDARY_BYTES);
     }
 
     #[test]
