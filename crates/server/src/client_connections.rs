@@ -71,7 +71,13 @@ fn send_response(sender: &FrameSender, response: &Response, metrics: &Metrics) -
 
 fn is_large_read(reply: &Reply) -> bool {
     match reply {
-        Reply::Record(_) | Reply::Scan(_) | Reply::Map(_) | Reply::Replicas { .. } => true,
+        Reply::Record(_)
+        | Reply::Scan(_)
+        | Reply::Parts(_)
+        | Reply::Locations(_)
+        | Reply::Map(_)
+        | Reply::CachedBucket(_)
+        | Reply::Replicas { .. } => true,
         Reply::Control(response) => {
             matches!(**response, ControlResponse::Entries(_) | ControlResponse::Map(_))
         }
@@ -245,13 +251,14 @@ mod tests {
         let (sender, writer) = create_frame_queue(1);
         let record = Ok(Reply::Record(Some(vec![7; 100].into())));
         let outcome = Ok(Reply::Outcome(WriteOutcome::Committed { version: 1, revision: 1 }));
-        for result in [record.clone(), record.clone(), outcome.clone()] {
+        let (parts, locations) = (Ok(Reply::Parts(None)), Ok(Reply::Locations(Vec::new())));
+        for result in [record.clone(), record.clone(), parts, locations, outcome.clone()] {
             send_response(&sender, &Response::new(0, result), &Metrics::new());
         }
         let (sink, source) = duplex(1024);
         tokio::spawn(writer.write_frames(sink));
         let mut reader = FrameReader::new(source, 1024);
-        for expected in [record, Err(OVERLOADED), outcome] {
+        for expected in [record, Err(OVERLOADED), Err(OVERLOADED), Err(OVERLOADED), outcome] {
             assert_eq!(reader.read_message::<Response>().await.unwrap().result, expected);
         }
     }
