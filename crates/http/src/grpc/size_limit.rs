@@ -37,7 +37,7 @@ pub(super) async fn limit_request(
 }
 
 fn validate_field_counts(frame: &[u8], is_batch: bool) -> Result<(), Error> {
-    let message = frame.get(FRAME_HEADER_BYTES..).unwrap_or_default();
+    let message = get_single_message(frame)?;
     let validate_count = |fields: &mut dyn Iterator<Item = &[u8]>, limit| match fields.nth(limit) {
         Some(_) => {
             Err(Error::invalid_argument(format!("request has more than {limit} fields and list elements")))
@@ -49,6 +49,20 @@ fn validate_field_counts(frame: &[u8], is_batch: bool) -> Result<(), Error> {
         &mut iter_fields(message).filter(|_| is_batch).flat_map(iter_fields),
         MAX_BATCH_FIELD_COUNT,
     )
+}
+
+/// tonic decodes a second message before it rejects the request, and the field counts cover only the first.
+fn get_single_message(frame: &[u8]) -> Result<&[u8], Error> {
+    let Some((&[_, length @ ..], message)) = frame.split_first_chunk::<FRAME_HEADER_BYTES>() else {
+        return Ok(&[]);
+    };
+    let (declared_bytes, body_bytes) = (u32::from_be_bytes(length), message.len());
+    if body_bytes > declared_bytes as usize {
+        return Err(Error::invalid_argument(format!(
+            "request has {body_bytes} bytes after its header; expected one message of {declared_bytes} bytes"
+        )));
+    }
+    Ok(message)
 }
 
 /// Yields the content of each length-delimited field, and an empty slice for the others. Ends where the decoder
@@ -76,7 +90,14 @@ mod tests {
         let request =
             PutObjectRequest { locations: vec![Default::default(); location_count], ..Default::default() };
         let batch = BatchPutRequest { requests: vec![request; request_count], timeout_ms: Some(1) };
-        [vec![0; FRAME_HEADER_BYTES], batch.encode_to_vec()].concat()
+        let message = batch.encode_to_vec();
+        [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat()
+    }
+
+    #[test]
+    fn reject_a_second_message() {
+        let body = [encode_batch(0, 0), encode_batch(MAX_FIELD_COUNT, 0)].concat();
+        assert!(validate_field_counts(&body, true).unwrap_err().message.contains("expected one message"));
     }
 
     #[test]
