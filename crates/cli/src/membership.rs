@@ -136,6 +136,9 @@ fn describe_progress(
         NodeMode::Drained if leader_count + status.unreported_count == 0 => return Ok(None),
         NodeMode::Drained => format!("{} leaders remain", leader_count + status.unreported_count),
         _ if nodes.is_empty() => return Ok(None),
+        _ if status.unreported_count > 0 && nodes.iter().all(|node| node.replica_count == 0) => {
+            format!("waiting for the leaders of {} shards to report", status.unreported_count)
+        }
         _ => {
             let replica_count: usize = nodes.iter().map(|node| node.replica_count).sum();
             let size = format_mib(nodes.iter().map(|node| node.size_bytes).sum());

@@ -193,12 +193,16 @@ impl ControlMachine {
             .filter(|&id| self.topology.get_mode(id) == NodeMode::Decommissioning)
             .map(|id| (id, self.planning.empty_since.get(&id).copied().unwrap_or(now)))
             .collect();
+        // A shard without a recent report may have moved to the node, and the planner cannot repair a shard
+        // that has a voter on an unregistered node.
+        let may_remove = !empty_since.is_empty()
+            && self.measurements.iter_shards(now).count() >= map.iter_groups().count();
         if !empty_since.is_empty() {
             map.iter_groups()
                 .flat_map(ShardDescriptor::iter_replica_nodes)
                 .for_each(|id| _ = empty_since.remove(&id));
         }
-        let removed = empty_since.extract_if(.., |_, &mut time| now - time >= REMOVAL_DELAY);
+        let removed = empty_since.extract_if(.., |_, &mut time| may_remove && now - time >= REMOVAL_DELAY);
         let changes = removed.map(|(id, _)| MapChange::RemovedNode(id)).collect();
         self.change_map(changes);
         self.planning.empty_since = empty_since;

@@ -201,7 +201,13 @@ fn remove_only_decommissioned_nodes_without_replicas() {
     let change =
         ClusterChange::SetNodeMode { node_ids: vec![NodeId(1), NodeId(4)], mode: NodeMode::Decommissioning };
     controller.fetch_status(PlacementRequest::ChangeCluster(change));
+    let groups: Vec<_> = build_map(3).iter_groups().cloned().collect();
     controller.run_ticks(10);
+    controller.send_report(2, 1, &groups[..groups.len() - 1]);
+    controller.run_ticks(1);
+    assert_eq!(controller.fetch_map().nodes.len(), 4, "the unreported shard may have moved to node 4");
+    controller.send_report(2, 1, &groups);
+    controller.run_ticks(1);
     while controller.commit_proposal() {}
     controller.change_leader(3);
     assert_eq!(controller.fetch_map().nodes, build_map(3).nodes);
