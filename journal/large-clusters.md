@@ -1,0 +1,72 @@
+# Running hundreds of real nodes
+
+## Problem
+
+The simulator passes zone losses at 1,000 nodes, but its network and CPUs never saturate. Real processes had run only in
+clusters of 9. [Performance](../docs/performance.md#separate-machines) has the resulting figures.
+
+## Checking a history from many machines
+
+Clocks differ by tens of milliseconds, which is longer than most operations.
+
+| Option | Result |
+|---|---|
+| Widen every interval by the clock error | Sound, but hides every stale read within about 100 ms. Not built |
+| Separate buckets per process | Exact, but multiplies the bucket count and evens out the load. Not built |
+| Shared buckets, and a key prefix per process | Exact, listings included. Each process checks its own history, so only 0.6 MB of histograms is copied. Chosen. It cannot see a stale read between two machines |
+
+Sampling by key drops listings: a page with its other keys removed would move the next page's cursor. A failover is timed as
+the longest gap between a shard's probes, which needs neither the fault's time nor a common clock.
+
+Probe keys follow splits: a child gets a key just above its start. Between 1 and 74 shards per large run still had none,
+which the report counts; the cause was not found. A second run on one cluster cannot probe shards inside the first run's buckets.
+
+## 600 processes on 14 cores
+
+| Step | Result |
+|---|---|
+| First measurement, 30 nodes | 2.2% of a core per idle node, 1.5% of it in 182 wakeups per second of the liveness thread |
+| Read heartbeats on a 25 ms timer | That thread takes 0.6%. At 600 nodes, before load reports existed: median 1.14%, controller 8.4%, bootstrap 16 s |
+| With load reports | Over 36 GB during bootstrap. Wrong guess: huge pages. They do round 5 MiB up to 28, but the run failed without them too |
+| Count sockets, 201 nodes | 32,000 during the join and 30,000 after it. Each joiner dialed a random node every 100 ms; while the controller was slow, each node dialed another for a map refresh every 100 ms and for a registry exchange every second |
+| Draw those targets from a window of 8, and slow the join with the node count | 20 GB, but no service in 200 s: 58,000 sockets, and 26,000 failed handshakes on a controller node |
+| One attempt per report; redial and refresh intervals that grow with the node count | Service after 28 s, 25 GB. The three changes were not measured separately |
+
+Each was a feedback loop: a slow controller made every node send it more. A cold `status` also showed at most 27 of 600 nodes
+as live, because 600 TLS handshakes do not fit in 300 ms; its timeout now grows with the node count. The same runs found that
+a cluster without TLS refused every load report.
+
+The controller's voters still hold a connection from every node, and its leader's work grows with the cluster. In the first
+run that reached service, the saturated machine left one shard without an acknowledged probe for 27 s, starting before the
+fault. That was not explained, and did not recur with 30 s instead of 10 s to settle and a tenth of the preload.
+
+## Separate machines
+
+A machine's traffic passes through one user-space thread. Eight nodes on one machine served 12,000 operations/s from 384
+clients and collapsed at 24,000, but completed 96,000 from 24 clients: packets count, not operations. On machines with one
+core, write p99 was 51 ms at 1,000 operations/s per node, so the 9-node runs give the network thread a second core.
+
+| Nodes; server machines | Operations/s | Result |
+|---|---|---|
+| 120; 30 | 204,000 to 408,000 | No failure without faults; write p99 59 to 155 ms |
+| 120; 30 | 204,000 | Zone cut off for 15 s: no failure, longest outage 1.3 s with probes every 0.5 s. Three seconds after the return, p99 was 815 ms and the outage 1.6 s, while leaders moved to nodes without client connections |
+| 600; 150 | 1,020,000 | The preparation took 50 s and missed its start time |
+| 600; 150 | 1,020,000 | One process saw 2% fail before the loss and up to 45% during it. A controller node rejected 1.8M requests, nodes won up to 236 elections, and one machine failed 68,000 handshakes. One load process started late, so there is no merged report |
+| 600; 153 | 1,020,000 | With the controller fixes, its voters on their own machines and `min_peer_interval_ms = 10`: 0.35% fail before the loss and 14% during it ([timeline](large-clusters-1m.svg)). It recovered after the return |
+| 600; 153 | 630,000 | 1.0% fail during the loss. The four nodes without leaders shared one machine |
+| 60 of 4 cores; 60 | 1.1M to 5.5M in 8 s steps | No failure up to 1.9M, about 0.2% at 4.4M and 1% at 5.5M |
+| 60 of 4 cores; 60 | 5.5M | 3.1% fail after the loss; 3.4% with disk caps of 1,000 MiB/s, and a longest outage of 3.6 s |
+| 60 of 4 cores; 60 | 2.0M | No failure from 5 s after the loss |
+
+Wrong guess: that equal load per machine makes 120 nodes predict 600. The network thread apparently costs more with more
+destinations, and the worst of 150 machines decides the result. `min_peer_interval_ms` was added because that thread's load
+hardly rose from 1,700 to 3,400 operations/s per node, which pointed to peer frames; its own gain was not isolated.
+
+## Open problems
+
+- A congested network delays heartbeats as much as requests, and the resulting elections and redirects add packets. Nothing
+  sheds load for a full network queue.
+- At 5.5M operations/s, there were 18 rejected attempts per 100 calls while the workers were 33 to 74% busy. Which admission
+  limit binds was not found.
+- `retry-storm.toml` took 5.1 to 6.6 s to fail over at 1,500 operations/s per node, but 1.2 to 2.2 s at 3,000. The second
+  zone's disks slow down just after the loss in both, and the difference was not explained.
