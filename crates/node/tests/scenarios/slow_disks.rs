@@ -149,3 +149,20 @@ fn return_no_leader_while_syncs_are_congested() {
     NODE_IDS.into_iter().for_each(|node_id| cluster[node_id].conditions.sync_latency = STEP);
     cluster.wait_until("the leader returns", |cluster| cluster.find_leader(SHARD) == Some(returning));
 }
+
+#[test]
+fn move_no_leader_when_its_disk_becomes_slow_shortly_before_the_others() {
+    let (mut cluster, nodes @ [leader, ..]) = Cluster::start();
+    let terms = cluster.list_served_terms();
+    cluster[leader].conditions.sync_latency = SLOW_SYNC_LATENCY;
+    for time_ms in (0..4000).step_by(10) {
+        if time_ms == 400 {
+            nodes
+                .into_iter()
+                .for_each(|node_id| cluster[node_id].conditions.sync_latency = SLOW_SYNC_LATENCY);
+        }
+        cluster.submit_put(leader, SHARD, "key", time_ms);
+        cluster.run_for(10 * MILLISECOND);
+    }
+    assert_eq!(cluster.list_served_terms(), terms);
+}

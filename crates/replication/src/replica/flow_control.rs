@@ -14,7 +14,7 @@ const MAX_FLOW_CONTROL_PRESSURE: f64 = 0.75;
 const THROTTLE_PERIOD: Duration = Duration::from_millis(100);
 
 /// A transfer pauses a shard's writes for three syncs in sequence. Above this latency, attempts would time out.
-const CONGESTED_SYNC_LATENCY: Duration = Duration::from_millis(100);
+pub(super) const CONGESTED_SYNC_LATENCY: Duration = Duration::from_millis(100);
 const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(2);
 
 impl Environment {

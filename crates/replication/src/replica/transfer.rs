@@ -9,6 +9,7 @@ use std::time::Duration;
 use zonemeta_protocol::MonotonicTime;
 
 use super::Replica;
+use super::flow_control::CONGESTED_SYNC_LATENCY;
 use crate::{Environment, ReplicaId};
 
 /// The time allowed for each of the two phases, apart from log syncs.
@@ -84,9 +85,12 @@ impl Replica {
         let is_bound = follower.and_then(|follower| follower.find_promise_expiry(environment)) > Some(now);
         let peer = environment.view.find_live_peer(target.get_node_id());
         let is_stable = peer.is_some_and(|peer| {
-            now - peer.granted_since >= environment.settings.leader_return_delay
-                && ((!peer.disk.is_repairing && now >= environment.congested_until)
-                    || environment.view.disk.is_slow)
+            // When all disks become slow at once, the target's latency shows it before its flag does.
+            let is_target_suitable = match environment.view.disk.is_slow {
+                true => peer.disk.sync_latency <= CONGESTED_SYNC_LATENCY,
+                false => !peer.disk.is_repairing && now >= environment.congested_until,
+            };
+            is_target_suitable && now - peer.granted_since >= environment.settings.leader_return_delay
         });
         is_bound
             && (is_stable || self.must_transfer(environment))
