@@ -44,3 +44,43 @@ Two causes were found. The kernel ran six of nine generator threads on one core:
 During a total outage, each redial made every waiting call clone, encode and queue its request: 16 copies per put against silent nodes and 56 against refusing ones. A call whose replicas are all unreachable now waits for the answer to a ping. The `measure_core` example measures both cases.
 
 With both changes, `power-loss.toml` on 3 nodes and 28 s lagged by at most 54 ms.
+
+## Second round: overload of the disk
+
+`overload-disk.toml` offers puts to disks of 12 MiB/s: 24,000 per second and node on 3 nodes, 18,000 on 6 and 15,000 on 9. Single runs on the shared machine unless stated; each row includes the rows above it.
+
+| Change | Nodes | Lowest puts/s per node | Attempts timed out | Transfers |
+|---|---|---|---|---|
+| The first round | 3 | 1,800 | 1.5% | |
+| Flush debt, flow control, a reported base delay, and no sleep of the worker | 3 | 4,900 | 1.3% | 12 |
+| The base delay ignores its first 100 ms | 3 | 4,700 | 0.03% | 36 |
+| A slow disk needs 150 ms; no optional transfer while congested; the new engine | 6 | 5,700 | 0.7 to 0.8% | 14, all before the overload |
+| A checkpoint in six parts | 6 | 5,900 | 10 attempts | 15 |
+| Three parts (separate machine) | 9 | 6,300 | 0.43% | 21 |
+| Six parts, and a flush with the first (separate machine, three runs) | 9 | 5,850 to 6,650 | 0 to 0.11% | 22 to 34 |
+
+The four changes of the second row were not measured separately. Flow control has a scripted test and no cluster figure of its own.
+
+- **The collapse was a sawtooth.** The log took the whole disk, the flush got its minimum, and the replay limit then stopped writes. A flush may now always write as fast as the log. Where the device's queue still starves it, the difference is a debt that raises the write pressure within a second.
+- **A commit delay cannot tell saturation from slow syncs, but the batch size can.** A disk whose syncs become slow shows it on a small batch; a saturated one is slow only with large batches. That replaced learning the base by rejecting writes. We had missed that a throttle also holds one small batch, for 70 to 100 ms, just as the overload begins. Twice that was taken for the base, and the queue grew to 460 ms.
+- **We blamed transfers, and then a noisy machine, for the remaining timeouts.** A trace showed the same sync of 5.6 MB and 513 ms in every run. A checkpoint repeats each replica's unapplied entries, which on a saturated disk are the whole backlog. Spreading them delays the flush, so writes were rejected 2 s after the overload; three parts brought the timeouts back. Retaining the log from the oldest unapplied entry would repeat nothing, but changes recovery, and was not built.
+- **Still missed: recovery within 2 s.** The overload leaves up to 100 MiB to flush on a disk that has about 6 MiB/s to spare, so p99 stays above 50 ms until the run ends 5 s later. Stalling the disk only while writes are being rejected, and forgetting a baseline that saturation had raised, did not close the gap.
+- **A follower slows its leader only down to a pressure of 0.75.** Without that limit, one node whose flushes hang would stop a third of the shards.
+
+## Second round: overload of the core
+
+`overload-backoff.toml` on 3 nodes; creates per second and node during the overload, single runs.
+
+| The flush thread | Creates/s |
+|---|---|
+| RocksDB at nice 10, without the worker's sleep | 3,400; one shard stopped for 9 s |
+| The new engine at nice 5, yielding after each chunk | 7,600 to 9,200 in most seconds |
+| Nice 0, yielding | 14,300 to 17,500 |
+| Nice 0, not yielding | 13,900 to 19,700 |
+| **Nice 5, not yielding** | **15,300 to 18,700** |
+
+The first two rows offered 150,000 operations/s per node, the others 132,000. We expected the priority to decide, but the yield cost as much: it gives the worker a whole time slice per 256 KiB.
+
+**Listings.** Sixteen scans that are each refused independently rarely all pass. Giving scans priority was rejected by calculation: at three times the load they would take 44% of the worker. A priority chosen by the client needs a wire field. The gate instead hashes what the scans of a listing already share. Success rose from about 1% to 8–19% at 270,000 offered. Retries within one second have the same rank, so it stays near the success of one attempt and below that of other operations.
+
+**Slow disks that were not.** Sync latency was measured at the worker, and included its backlog. The log thread now reports its own time.

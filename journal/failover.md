@@ -60,3 +60,15 @@ We removed two defenses from `b1533fe` and ran the first 45 s of `retry-storm.to
 | Both | 73 | 92% | 3.3 s |
 
 20.5 s is when the disks recover: without either defense, some shards never commit while the fault lasts. The two fail differently. Heartbeats behind the disk depose working leaders again and again. A fixed timeout restarts each election before its votes are synced, so no one wins and the election count looks normal. An election count alone would miss it. No variant gave a wrong answer.
+
+## The sync that a new segment cost
+
+With 300 ms syncs, leaders were in place 1.2 s after the zone loss, yet the last shard acknowledged a probe only after 3.8 to 4.2 s. We suspected split votes. A trace showed a sync of 610 ms every 2.5 s on every node: a new log segment synced its directory, and then its first batch. A write behind it outlasts all three attempts, on either node of the quorum.
+
+The two syncs now overlap. Either may survive a crash alone: a name without contents is an empty last segment, and contents without the name are in a missing or released file. In the next run, which also had the new engine, every shard was writable after 3.1 s, and timeouts from 23 to 40 s fell from 2,000–10,000 per second to 0–700. Larger segments would only have made the stall rarer.
+
+## Transfers when all disks become slow
+
+`slow-fsync.toml` failed 0.37% of its operations. With a reported base delay, 0.16 to 0.35% still failed. The first node to count three slow syncs saw two peers that were not flagged yet, and ordered 3 to 5 transfers, which paused a shard for 3 s. A transfer from a slow disk now also needs the target's current latency to be low. In three runs that left 0 or 1 transfers and a longest outage of 1.95 s, but 0.32 to 0.38% still failed, all in the first 2 s. So the transfers were not the cause, which is unknown. The scripted test rejects no write; on a real cluster the write window may shrink before the base delay is known.
+
+Not tried: on 120 separate virtual machines, leaders that returned to a zone raised p99 to 800 ms for 1.5 s, while all clients connected to its nodes at once. A ramp per receiving node might hide that.

@@ -54,3 +54,31 @@ A window misses if its success ratio is under 0.999 or its write or lookup p99 i
   cluster at a time would separate interference from a regression.
 - An earlier series on `55015c5` gave no figures, because its summary script read a field that the report no longer
   has. The repeat had time for only one run of most workloads, and none of `zone-return.toml` or a 600 s `peak.toml`.
+
+## Second round
+
+[docs/performance.md](../docs/performance.md#faults) describes machines A to C. Values are in the order of the runs.
+
+| Workload | Machine | Writable, s | Window p99: write; lookup | Elections; transfers | Other |
+|---|---|---|---|---|---|
+| zone-loss, zones 0 to 2 | A | 0.53, 0.55, 0.51 | 23.0, 19.2, 17.9; 11.5, 10.4, 9.6 | 49, 48, 48; 1, 0, 0 | None failed |
+| retry-storm | A | 2.28, 2.54, 2.57 | 25.3, 22.3, 19.8; 12.5, 13.8, 11.8 | 71, 73, 73; 136, 136, 135 | Longest outage 2.63 s |
+| node-rebuild | A | 0.51, 0.48, 0.50 | 13.4, 13.6, 15.0; 6.3, 6.0, 7.2 | 18, 19, 19; 19, 24, 24 | Spare share 59, 58, 64% |
+| zone-return | B | Lost, 0.59, 0.56 | 56.1, 31.0; 25.1, 14.5 | 49, 49; 50, 50 | Spare share 76, 79% |
+| slow-fsync | C | 0.63, 0.70, 0.68 | | 0, 0, 0; 5, 3, 4 | 11,488, 5,324 and 9,502 failed |
+| hot-shard | C | 0.67, 0.62, 0.70 | | 143, 143, 145; 148, 149, 149 | Restart 1.82, 1.81, 1.76 s; 200, 1,278 and 913 failed |
+| rolling-restart | C | 0.12, 0.16, 0.12 | | 56, 56, 52; 236, 239, 239 | None failed |
+
+Elections exclude transfers here.
+
+| Overload | Machine | Mean; lowest successes/s per node | Timed out, % | Normal after, s |
+|---|---|---|---|---|
+| backoff | A, B, B | 137,782, 66,148, 75,881; 107,828, 50,207, 65,438 | 0, 0.011, 0 | 1, 4, 1 |
+| immediate | B | 74,303, 86,073, 94,789; 67,866, 79,937, 86,414 | 0 | 1, 1, 1 |
+| bucket | C | 91,910, 80,125, 92,451; 82,275, 77,524, 84,982 | 0 | 2, 1, 1 |
+| disk | B | 8,592, 8,592, 8,564; 5,850, 6,632, 6,647 | 0.106, 0, 0.047 | Not within 5 |
+
+- Nine nodes at 150,000 offered each served 117,000, but the generator lagged by 2.4 s on its 23 cores.
+- `overload-bucket.toml` at `--ops-per-node 40000` exceeds the validator's rate limit, so it ran at 20,000, which is 1.5 times capacity in total.
+- Machine B was meant to be idle. There was no time to repeat its runs.
+- The hot-shard failures were not investigated. The generator lagged by 434 ms in one of those runs.

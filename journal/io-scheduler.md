@@ -103,3 +103,13 @@ the latest stall. In the disk model, two minutes of merging have 2 seconds with 
 
 Checkpoints three times as large would have moved the first merge beyond the end of `zone-loss.toml`. We rejected that:
 it hides the cost without removing it, and a restart would replay three times as much.
+
+## Second round
+
+**The write latency regression was not the scheduler's stalls.** In a `zone-loss.toml` run with a window p99 of 57 ms, the traced node had no sync above 18 ms. The workers saturated their cores, and RocksDB's flushes competed with them. With adaptive batching and the new engine, the worst window is 18 to 23 ms. We did not bisect the earlier commits. One later run had 101 ms from a single stall of 130 ms, about 30 s after the build had ended, when the kernel writes back its output. It did not recur with `sync` before each run; the earlier 126 ms may have had the same cause.
+
+**Cache misses.** A read pool thread times each job, and reports one above 1 ms only if `getrusage` shows that it has read from a device. Otherwise a saturated core would lower the budget. In the model, compaction settles between 5 and 9 MiB/s under a read limit of 8; this has no cluster figure.
+
+**The rebuild's idle disk.** After a flush for snapshots, the next one waited twice as long, to spare RocksDB's level 0. Removing the wait raised the share of spare bandwidth from 49% (one run) to 58–64% (three).
+
+**Memory.** `zone-return.toml` with `memory_mib = 256` on 9 nodes: the kernel killed all six survivors when the zone returned. 240 of their 254 MiB were huge pages, and the resident set was about 100 MiB above the shares. The node now reserves 64 MiB, uses no huge pages below 1 GiB, and keeps less log for snapshots in transit. One run on 3 nodes then peaked at 216 MiB and no node was killed. The three changes were not measured separately, and the machine was too loaded for latencies.
