@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -20,6 +21,8 @@ use crate::session::Session;
 
 /// The size of the lines from the oldest unfinished one on.
 const MAX_WINDOW_BYTES: usize = 32 << 20;
+/// A key commits one version per round trip, so a longer queue would time out on a slow disk.
+const MAX_IN_FLIGHT_PER_KEY: u8 = 64;
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
@@ -48,6 +51,7 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         window: VecDeque::new(),
         window_bytes: 0,
         in_flight_count: 0,
+        key_counts: vec![0; 1 << u16::BITS],
         next_line: arguments.start_line,
         imported_count: 0,
         skipped_count: 0,
@@ -82,6 +86,7 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
 struct PendingLine {
     line_number: u64,
     size_bytes: usize,
+    key_hash: usize,
     /// `None` once it is finished.
     operation: Option<Operation>,
 }
@@ -95,6 +100,8 @@ struct Importer {
     window: VecDeque<PendingLine>,
     window_bytes: usize,
     in_flight_count: usize,
+    /// The number of unfinished lines, by 16-bit hash of their key.
+    key_counts: Vec<u8>,
     /// The first line that has not been started.
     next_line: u64,
     imported_count: u64,
@@ -121,7 +128,7 @@ impl Importer {
                 }
                 Line::Object(object) => {
                     self.wait_for_window(usize::from(arguments.concurrency) - 1, MAX_WINDOW_BYTES)?;
-                    self.submit_object(line_number, reader.get_raw_line().len(), object);
+                    self.submit_object(line_number, reader.get_raw_line().len(), object)?;
                 }
             }
             self.next_line = line_number + 1;
@@ -135,14 +142,21 @@ impl Importer {
         Ok(())
     }
 
-    fn submit_object(&mut self, line_number: u64, size_bytes: usize, object: Object) {
+    fn submit_object(&mut self, line_number: u64, size_bytes: usize, object: Object) -> Result<()> {
         let (bucket, key, version) = object.into_import();
+        let key_hash =
+            usize::from(BuildHasherDefault::<DefaultHasher>::new().hash_one((&bucket, &key)) as u16);
+        while self.key_counts[key_hash] >= MAX_IN_FLIGHT_PER_KEY {
+            self.wait_for_window(self.in_flight_count - 1, MAX_WINDOW_BYTES)?;
+        }
+        self.key_counts[key_hash] += 1;
         let operation =
             Operation::from_mutation(WriteTarget::new(bucket, key), Mutation::Import(Box::new(version)));
         self.client.submit(operation.clone(), self.options, line_number, &self.sender);
-        self.window.push_back(PendingLine { line_number, size_bytes, operation: Some(operation) });
+        self.window.push_back(PendingLine { line_number, size_bytes, key_hash, operation: Some(operation) });
         self.window_bytes += size_bytes;
         self.in_flight_count += 1;
+        Ok(())
     }
 
     /// After a failure, waits for all writes. Then repeats those that failed, or returns the earliest line's error.
@@ -195,6 +209,7 @@ impl Importer {
         *if is_imported { &mut self.imported_count } else { &mut self.skipped_count } += 1;
         let index = self.find_window_index(line_number);
         self.window[index].operation = None;
+        self.key_counts[self.window[index].key_hash] -= 1;
         self.finished_at = Instant::now();
         while let Some(line) = self.window.pop_front_if(|line| line.operation.is_none()) {
             self.window_bytes -= line.size_bytes;
