@@ -30,3 +30,14 @@ fn ignore_reconfiguration_of_other_generation_and_reject_nonsense() {
         assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "got {result:?}");
     }
 }
+
+#[test]
+fn follow_new_preference_when_idle_after_slow_sync() {
+    let (mut cluster, [first, second, third]) = Cluster::start();
+    cluster[first].conditions.sync_latency = 140 * MILLISECOND;
+    cluster.put_value(SHARD, "key", 1);
+    cluster.reconfigure_shard(SHARD, ShardChange::SetPreference(vec![third, second, first]));
+    cluster.run_for(SECOND);
+    cluster[first].conditions.sync_latency = STEP;
+    cluster.wait_until("the preferred node leads", |cluster| cluster.find_leader(SHARD) == Some(third));
+}
