@@ -79,6 +79,7 @@ impl ControlMachine {
             reconfigurations,
             report_delay_ms: report_delay.as_millis() as u32,
             max_repair_bytes_per_second: self.settings.max_repair_mib_s.map(|rate| u64::from(rate) << 20),
+            is_drained: self.topology.get_mode(report.node_id) == NodeMode::Drained,
         })
     }
 

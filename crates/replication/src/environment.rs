@@ -67,6 +67,8 @@ pub struct Environment {
     pub map: Arc<ClusterMap>,
     /// As from [`Engine::get_write_pressure`], and raised by checkpoints that are overdue.
     pub write_pressure: f64,
+    /// Whether the operator has drained the node. The shards' preference orders then name the next leaders.
+    pub is_drained: bool,
 
     pub tombstones: Arc<Tombstones>,
     /// Set when [`crate::Replica::iter_peer_nodes`] may have changed.
@@ -117,6 +119,7 @@ impl Environment {
             view,
             map,
             write_pressure: 0.0,
+            is_drained: false,
             tombstones: Arc::default(),
             are_peers_stale: true,
             messages: Vec::new(),

@@ -178,6 +178,16 @@ fn change_nothing_in_a_dry_run() {
 }
 
 #[test]
+fn tell_only_a_drained_node_that_it_is_drained() {
+    let mut controller = Controller::new(3);
+    for (mode, expected) in [(NodeMode::Drained, [true, false]), (NodeMode::Active, [false, false])] {
+        let change = ClusterChange::SetNodeMode { node_ids: vec![NodeId(1)], mode };
+        controller.fetch_status(PlacementRequest::ChangeCluster(change));
+        assert_eq!([1, 2].map(|node_id| controller.send_report(node_id, 1, &[]).is_drained), expected);
+    }
+}
+
+#[test]
 fn keep_settings_across_changes_and_a_failover() {
     let mut controller = Controller::new(3);
     let limit = ClusterSettings { max_repair_mib_s: Some(3), ..ClusterSettings::default() };

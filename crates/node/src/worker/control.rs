@@ -129,6 +129,7 @@ impl Worker {
         let report_delay = Duration::from_millis(directives.report_delay_ms.into());
         self.control.report_delay = report_delay;
         self.discovery.controller_silent_since = now + report_delay;
+        self.environment.is_drained = directives.is_drained;
         self.limit_repair_rate(directives.max_repair_bytes_per_second);
         if self.index == 0
             && directives.catalog_version > self.catalog.get_version()

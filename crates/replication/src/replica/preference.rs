@@ -48,7 +48,9 @@ impl Replica {
     /// Whether this leader is about to stop or to be removed, so that any other voter is better.
     pub(super) fn must_transfer(&self, environment: &Environment) -> bool {
         let member = self.header.membership.find_member(self.header.replica_id);
-        environment.view.is_draining || member.is_some_and(|member| self.is_leaving(environment, member))
+        environment.view.is_draining
+            || environment.is_drained
+            || member.is_some_and(|member| self.is_leaving(environment, member))
     }
 
     /// Returns the voters that should lead instead of this one, best first.
