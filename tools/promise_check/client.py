@@ -5,6 +5,7 @@ import contextlib
 import json
 import os
 import random
+import select
 import time
 import uuid
 from collections import Counter, defaultdict
@@ -56,6 +57,13 @@ async def read_response(reader: asyncio.StreamReader) -> tuple[int, dict[str, st
 async def open_connection(address: str) -> Connection:
     host, port = address.rsplit(":", 1)
     return await asyncio.open_connection(host, int(port))
+
+
+def has_pending_input(writer: asyncio.StreamWriter) -> bool:
+    """Asks the kernel, because a stalled event loop has not yet seen the close by a killed node."""
+    poller = select.poll()
+    poller.register(writer.get_extra_info("socket"), select.POLLIN)
+    return bool(poller.poll(0))
 
 
 async def exchange_bytes(address: str, data: bytes, timeout_s: float = 10) -> tuple[int, Json]:
@@ -121,7 +129,7 @@ class Client:
     async def acquire_connection(self, node_id: int) -> Connection:
         while self.idle[node_id]:
             released_s, (reader, writer) = self.idle[node_id].pop()
-            is_closed = reader.at_eof() or writer.is_closing()
+            is_closed = writer.is_closing() or has_pending_input(writer)
             if not is_closed and time.monotonic() - released_s < MAX_IDLE_S:
                 return reader, writer
             writer.transport.abort()

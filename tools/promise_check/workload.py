@@ -153,8 +153,11 @@ class Workload:
 
     async def send_overload_burst(self) -> None:
         """Sends about 20 MB at once to a bucket with four stripes."""
-        keys = [f"large-{self.random.randrange(100)}" for _ in range(400)]
-        requests = [build_put(self.random, "large", key, 200) for key in keys]
+        requests = []
+        for _ in range(400):
+            requests.append(build_put(self.random, "large", f"large-{self.random.randrange(100)}", 200))
+            # Building all requests at once would pause the other scenarios.
+            await asyncio.sleep(0)
         await asyncio.gather(*(self.send_request("put_object", each) for each in requests))
 
     async def generate_load(self, rate: int, is_stopped: Callable[[], bool]) -> None:
