@@ -47,6 +47,7 @@ impl World {
             self.activity.add_count("model_keys_linearized", report.linearized_key_count);
             self.activity.add_count("model_keys_unresolved", report.unresolved_key_count);
             if name == RECREATED_BUCKET && self.scenario.outcome_retention <= MAX_PURGED_RETENTION {
+                self.resolve_acknowledgements(index)?;
                 self.check_purge(name, contents)?;
             }
         }
@@ -158,6 +159,17 @@ impl World {
             return Ok(!entry.deleted.is_empty());
         }
         Err(format!("reading the catalog returned {output:?}; expected an entry"))
+    }
+
+    /// Repeats each acknowledgement whose outcome is unknown, so that no delayed copy removes garbage later.
+    fn resolve_acknowledgements(&mut self, bucket_index: usize) -> CheckResult {
+        let calls = self.model.buckets[bucket_index].history.calls.iter();
+        let operations: Vec<_> = calls
+            .filter(|call| matches!(call.operation, Operation::AcknowledgeGarbage { .. }))
+            .filter(|call| call.result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown))
+            .map(|call| call.operation.clone())
+            .collect();
+        operations.into_iter().try_for_each(|operation| self.fetch_output(operation).map(drop))
     }
 
     /// Empties and deletes the bucket. Its garbage must outlive it, and then it must leave the catalog.
