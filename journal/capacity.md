@@ -21,3 +21,8 @@ search takes too long. No run had a violation. "Window" is the worst p99 that th
 
 Except in the run for zone 0, only writes stall, so those stalls come from the disk. They recur after five or six seconds,
 which is the kernel's writeback period, and the generator writes its history to the disk that holds the nodes' images.
+That is a guess, and our one test of it was inconclusive. With the history on a tmpfs, three runs missed the target by far:
+40,000 for zone 0, and 34,000 for zones 1 and 2, with 60%, 82% and 79% success in the worst window. But the virtual CPUs
+waited 485 to 795 s per run for the host, against under 10 s in all runs above. These runs had no violation either.
+
+No rate has passed the full workload for all three zones, so the capacity is not established.

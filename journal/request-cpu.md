@@ -24,7 +24,7 @@ Except for link-time optimization, these ran on the busy development machine, wh
 |---|---|---|
 | jemalloc with huge pages, for its per-thread LIFO cache | Allocator samples fell from 725 and 808 to 269 and 236, and the other user samples rose by as much. CPU per operation: 34.9 and 37.7 µs before, 35.0 and 37.5 after | Not kept. The miss moves to the first write |
 | mimalloc without purging | 23.1 to 22.6 µs | Not kept |
-| Fat link-time optimization with one codegen unit | On an idle machine at 38,000: 17.2, 17.8 and 18.6 µs before; 17.2, 17.2 and 17.5 after. Write p99 before the fault fell from 24-35 to 22-24 ms. The build takes 169 s instead of 65 | Not kept. The disk limits capacity, and every test binary would pay for the link |
+| Fat link-time optimization with one codegen unit | On an idle machine at 38,000: 17.2, 17.8 and 18.6 µs before; 17.2, 17.2 and 17.5 after. Write p99 before the fault fell from 24-35 to 22-24 ms. The build takes 169 s instead of 65 | Not kept. The disk appeared to limit capacity, and every test binary would pay for the link |
 | Short cached scans on the worker (`MAX_INLINE_ENTRY_COUNT`) | With 4% listings: 49.0 to 42.6 µs, and listing p99 from 74 to 25 ms. With the usual 0.4%: 41.0 to 39.6 µs | Kept |
 | A queue with a condition variable, not a channel that spins | `sched_yield` had 1.9 to 2.7% of the samples. No end-to-end run | Kept |
 | The fair queue as linked lists in one slab | Its buffer per flow had about 2% of the samples under a backlog. No end-to-end run | Kept |
