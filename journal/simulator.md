@@ -10,15 +10,35 @@ about 10 minutes on 16 cores, or 0.1 s of CPU each.
 |---|---|---|
 | Simulated async runtime, or an event queue | One queue | The node, liveness and client are sans-I/O already. Each server thread is an inbox and a wakeup time, so one can pause alone |
 | Log | The real `SharedLog` on an in-memory file system | Torn writes and recycling are where its bugs would be |
-| Engine | A `BTreeMap` | RocksDB has its own threads and clock |
+| Engine | A `BTreeMap` at first; the real engine at miniature sizes since `3050b96` | RocksDB has its own threads and clock. Our engine's flushes and merges can be stepped |
 | Client connections | Each message is lost or delayed alone, never duplicated | Covers everything that TCP can do, with no per-connection queue |
 | Faults per seed | A random 20%, 50% or 100% of the kinds | With all kinds at once a cluster is mostly down, and rarely completes a multi-step repair |
 | Rollback | Recover the damaged image first, and use it only if a peer has witnessed a lost batch | Otherwise the documented limit shows up as a failure. There is no mode with unrestricted damage |
 | Liveness | Also checked with one zone still down | Healing everything hides states that only the third replica can resolve |
 
-Most runs have 3 nodes, because heartbeats grow with nodes times peers. A seed simulates 17 s and 44,000 events
-on average. It cost 0.05 s of CPU in one run of 6,000 seeds, and 0.09 s with the machine's load average near 100.
+## Cost of a seed
+
+Most runs start with 3 nodes, because heartbeats grow with nodes times peers. At first a seed simulated 17 s and 44,000
+events on average. It cost 0.05 s of CPU in one run of 6,000 seeds, and 0.09 s with the machine's load average near 100.
 No function exceeds 12% of the profile, so nothing was optimized.
+
+With splits, moves, spare nodes, the object model and the real engine, a seed simulates 27 s and 91,000 events, and
+costs 0.26 s, or 0.33 s on cores shared with builds. The profile is still flat: invariant checks take 16%, the engine's
+flushes and merges 17%, and no function of ours has more than 3% by itself. Each row below is one run of the same seeds
+side by side on a loaded machine, so differences under 10% are noise.
+
+| Option | CPU time, against the default build | Kept |
+|---|--:|---|
+| glibc's allocator | 21.8 s against 20.1 s | No |
+| jemalloc | 21.0 s against 20.1 s | No |
+| mimalloc without purging | 21.4 s against 20.1 s | No |
+| Thin LTO, `target-cpu=native` and profile-guided optimization together | 22.3 s against 26.0 s | For the long run only. Both builds gave the same event count |
+
+The wrong guess was the allocator: one load from mimalloc's free list had 9% of the samples, but allocators that reuse
+the last freed block were no faster.
+
+The limit of 20 s of real time per seed failed seven seeds on an overloaded machine. They need 0.5 to 1.2 s of CPU. The
+limit only has to end an infinite loop, and is now 300 s.
 
 ## Bugs found
 
@@ -44,6 +64,13 @@ only after committing an entry of its term, which needed the follower that was w
 
 Only the first three are retried in the final phase, up to six times.
 
+Two more each ended an attempt at 100,000 seeds. Both checks are unchanged, and now wait for their precondition.
+
+| Seed | Report | Cause | Change |
+|---|---|---|---|
+| 17205 at `e0c25d5` | A node has rows of a shard but no replica | The check ran 15 ms after a partition ended. The child had moved away, and the node's parent had not applied the split | Recovery also requires every voter's range to be current |
+| 62142 at `95ef738` | A deleted bucket's garbage changed | An acknowledgement with an unknown outcome was delayed until after the first of two listings | Such acknowledgements are repeated first |
+
 ## Strength
 
 All nine deliberate bugs in docs/simulator.md were found without changing the faults. The narrow timing windows
@@ -52,3 +79,21 @@ a missing drift margin 334, 1,472 and 586. The 50 seeds of `cargo test` would mi
 
 At `4bfc719`, the rolled-back-disk bug first tripped a Raft assertion after 3 seeds, and first gave a client a wrong
 answer after 331.
+
+### Faults aimed at the end of a lease
+
+After the simulator gained splits and moves, two runs of 110 s on a busy machine found neither of those two bugs. Longer
+runs showed no clear loss: the first failures came after 1,394 and 2,124 seeds, against 1,125 and 823 before, and so few
+failures cannot tell those rates apart. But at these rates the 2,000 seeds of CI miss each bug a quarter to half of the
+time.
+
+Both bugs need a coincidence. A follower must restart within 500 ms of its leader's isolation, or the leader's clock must
+be slow and both followers' fast, which opens a window of about 20 ms. Two compound faults now produce exactly that. They
+are injected in addition to the others, because two more kinds in the random subset would have made every other kind rarer.
+
+| Patch | Failing seeds before (`2cd906a`) | With the compound faults |
+|---|--:|--:|
+| `vote-after-restart` | 2 of 3,000 | 25 of 300 |
+| `omit-drift-margin` | 1 of 3,000 | 5 of 300 |
+
+The weakest detection is now `keep-removed-leader`, after 324 seeds.
