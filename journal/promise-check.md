@@ -30,8 +30,7 @@ the interface contract and the documents alone. It sees only HTTP responses, pro
 
 Not checked: that a commit is *synced* (SIGKILL keeps the page cache), partitions, the three named failures (leader
 pile-up, election storm, repair starvation), capacity, full disks, clock faults, TLS and roles, and the command line
-other than `dev` and `admin verify`. The design's splits, versioning, garbage listing, relocation, dashboard and
-rebuilding on other nodes are not built.
+other than `dev` and `admin verify`. [The second check](#the-second-check) added splits, membership changes and the object model.
 
 ## The linearizability algorithm
 
@@ -94,3 +93,71 @@ every fix and use all scenarios. The slowest return to three verified voters too
   data survives, and a testbed that always flushes fails all five. One that flushes only sometimes would pass, because
   the write counter is read after the fault and cannot tell that flush from earlier writeback.
   Since `24969e8`, a retry requires writeback on a control node that gets no fault, which closes that gap.
+
+## The second check
+
+A new engine, splits, moves, the planner and the object model arrived after the runs above. The check was extended by
+an author who wrote none of them.
+
+| Added promise | How it is checked |
+|---|---|
+| A split changes no answer, and is visible when `split_shard` returns | Splits within the loaded buckets during every fault; listings across splits |
+| Nodes join, drain and leave under load; a decommissioned node can be stopped | It is killed when the command ends. Zones fail during the moves |
+| A lost node is rebuilt elsewhere; an extra copy counts toward no quorum | Repair delays of 1 s, then the return of the node or the loss of a second zone |
+| Versions, relocations and uploads are atomic and linearizable per key | A reference model |
+| A committed location is referenced or garbage, never both, and respects `min_age_ms` | Two collectors during the faults, and a final listing |
+| An export and an import preserve every version; `admin recover` keeps the survivor's records | Listings before and after |
+
+Upload operations return no number that orders them, so the one-pass algorithm does not apply. The model's keys instead
+get rounds of at most three concurrent writes, each repeated until it is definitive, and the check tries all six
+orders. The cost is that its reads never overlap its writes; the open-loop load covers that for puts and deletes.
+
+A build with the simulator's `list-retained-version` and `leak-unused-parts` mutations got 372 `garbage` violations in
+one short run.
+
+### Findings
+
+No run lost a write, gave a wrong answer or leaked a location.
+
+| # | Finding | Resolution |
+|---|---|---|
+| 5 | A rolled-back node had not rebuilt three shards after 120 s under load. The repair budget was divided by the worker count, even if one worker repaired | Fixed in `815efa3`. Rebuilding one shard of 2,000 large records on six workers took 24.0 to 24.1 s before and 6.8 to 6.9 s after, in three alternating runs each |
+| 6 | After that fix, one rebuild of about 300 MB took 118 s on a disk that other programs used heavily; the others of that run took up to 33 s | Open. The likely cause, not measured: slow syncs lower the sender's budget, and snapshot reads never raise it |
+| 7 | `zonemeta dev` waited forever for a decommissioned node | Fixed in `e820f9c` |
+| 8 | The error for an oversized batch did not name `requests` | Fixed |
+
+Two reports were faults of the check:
+
+- A blob was listed before `min_age_ms`. It was in two entries, and the collector had already acknowledged the younger one
+  from a listing at age 0. The age is no longer required of a blob that the collector has deleted.
+- Nine calls to healthy nodes ended without an answer. Each came after a load process had stalled for 9 to 14 s across
+  a kill, and so held connections whose close its event loop had not seen. The client now polls a socket before reuse, and
+  the same seeds pass.
+
+### Runs
+
+The machine's load average was 60 to 390. The last four rows kept their data in memory, and the last three divided the
+scenarios between two runs.
+
+| Build | Nodes | Seed | Scenarios run | Calls | Findings |
+|---|---|---|---|---|---|
+| Before `815efa3` | 3 | 1 | 8 | 330,843 | 5; the blob's age |
+| Before `815efa3` | 9 | 2 | All | 1,365,774 | None |
+| With the fix for 5 | 3 | 1 | All | 918,064 | 6 |
+| With the fix for 5 | 9 | 3 | All | 668,991 | None |
+| `e0c25d5` | 3, 9 | 10, 11 | All | 724,729 | The closed connections |
+| `f71a02f` | 3 | 10, 11 | All | 474,916 | None |
+| `f71a02f` | 9 | 10, 11 | All | 573,282 | None |
+
+### Review of tests changed since `1536dde`
+
+- **Weaker, and corrected:** the simulator gave 15% of its fault slots to node additions and decommissions. They now come in
+  addition to the faults.
+- Each of the eight removed tests has a successor, under another name or for the new engine. No workload file was changed.
+- `locate_key` now asks the shard, so it left the client's test of the bucket cache. A contract probe checks it after a
+  bucket's deletion.
+- End-to-end tests have longer timeouts, poll for `is_live`, and repeat after `outcome_unknown` or a flood that the node did not
+  serve. Their assertions on results are unchanged. They no longer notice a needless early `outcome_unknown`; the contract probes do.
+
+Reading the engine's flush, manifest and merge code, the checkpoint and recovery, and the split and lease paths found no
+way to lose a write or serve a stale one.
