@@ -242,14 +242,15 @@ async fn create_bucket(
     client: &Client,
     Bucket { name, stripe_count, versioning, version_floor }: Bucket,
 ) -> Result<()> {
-    match client
-        .create_bucket_with_options(&name, stripe_count, BucketOptions { versioning, version_floor })
-        .await
-    {
-        Err(error) if error.code == ErrorCode::BucketExists => {}
+    let options = BucketOptions { versioning, version_floor };
+    let existing = match client.create_bucket_with_options(&name, stripe_count, options).await {
+        Err(error) if error.code == ErrorCode::BucketExists => client.get_bucket(&name).await?,
+        // This code replaces `bucket_exists` while a copy of the request is unanswered.
+        Err(error) if error.code == ErrorCode::OutcomeUnknown => {
+            client.get_bucket(&name).await.or(Err(error))?
+        }
         result => return Ok(result?),
-    }
-    let existing = client.get_bucket(&name).await?;
+    };
     ensure!(
         existing.versioning == versioning,
         "bucket {name:?} exists with versioning={}; expected {versioning}",
