@@ -145,7 +145,7 @@ scenarios between two runs.
 | Before `815efa3` | 9 | 2 | All | 1,365,774 | None |
 | With the fix for 5 | 3 | 1 | All | 918,064 | 6 |
 | With the fix for 5 | 9 | 3 | All | 668,991 | None |
-| `e0c25d5` | 3, 9 | 10, 11 | All | 724,729 | The closed connections |
+| `e0c25d5` | 3, 9 | 10, 11 | All | 724,734 | The closed connections |
 | `f71a02f` | 3 | 10, 11 | All | 474,916 | None |
 | `f71a02f` | 9 | 10, 11 | All | 573,282 | None |
 
@@ -153,7 +153,7 @@ scenarios between two runs.
 
 - **Weaker, and corrected:** the simulator gave 15% of its fault slots to node additions and decommissions. They now come in
   addition to the faults.
-- Each of the eight removed tests has a successor, under another name or for the new engine. No workload file was changed.
+- Each of the eight removed tests has a successor for the same behavior, matched by name rather than line by line. No workload file was changed.
 - `locate_key` now asks the shard, so it left the client's test of the bucket cache. A contract probe checks it after a
   bucket's deletion.
 - End-to-end tests have longer timeouts, poll for `is_live`, and repeat after `outcome_unknown` or a flood that the node did not
