@@ -24,6 +24,10 @@ The browser test found a wrong metric: a leader that had lost both followers was
 
 The 600-node layout was checked with a real 9-node status whose nodes were repeated, not with 600 processes.
 
+## The slowest interface
+
+Timing each interface showed `zonemeta get` of a large record at 56 ms, against 11 ms for a small one. The table printer padded each of 1,000 location lines to the width of the 8 KiB metadata line. Without padding in the last column it took 7 ms; each figure is one run on a busy machine. Of the remaining gaps, the largest is the single HTTP thread per node.
+
 ## Export and import
 
 - An export resumes from its own last line, so there is no checkpoint file to disagree with it.
