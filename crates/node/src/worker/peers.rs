@@ -60,9 +60,8 @@ impl Worker {
         let local_id = replica.map(Replica::get_replica_id);
         if local_id == Some(message.to) {
             if message.is_removal() {
-                let is_accepted = self.update_shard(shard_id, |shard, environment, _| {
-                    shard.replica.accept_removal(environment, &message)
-                });
+                let is_accepted =
+                    self.update_shard(shard_id, |shard, _, _| shard.replica.accept_removal(&message));
                 return if is_accepted == Some(true) { self.remove_shard(shard_id) } else { Ok(()) };
             }
             self.messaged_shards.push(shard_id);

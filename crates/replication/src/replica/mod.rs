@@ -73,6 +73,8 @@ pub struct Replica {
     /// Every replica has the entries up to this index, so none will ask for them.
     replicated_index: u64,
     verification: Option<ReplicaDigest>,
+    /// The sender of a removal that had to wait for a split. The next tick asks it again.
+    removal_sender: Option<ReplicaId>,
 }
 
 impl Replica {
@@ -111,6 +113,7 @@ impl Replica {
             catch_up_bytes: None,
             replicated_index: 0,
             verification: None,
+            removal_sender: None,
         };
         // After a snapshot, `vote_state` may hold a vote that is not durable yet.
         if is_in_shared_log {
@@ -290,6 +293,7 @@ impl Replica {
 
     /// Runs the timers. Returns whether any is still needed; if not, none is until the next input.
     pub fn handle_tick(&mut self, environment: &mut Environment) -> bool {
+        self.request_postponed_removal(environment);
         if self.leadership.is_none() {
             return self.tick_campaign(environment);
         }

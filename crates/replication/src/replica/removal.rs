@@ -27,14 +27,19 @@ impl Replica {
         self.send_body(environment, id, Body::Removed { split_entries: self.header.split_entries.clone() });
     }
 
-    /// Returns whether the replica may be erased now. If it must apply a split first, it asks again.
-    pub fn accept_removal(&mut self, environment: &mut Environment, message: &ShardMessage) -> bool {
+    /// Returns whether the replica may be erased now. If it must apply a split first, it asks again on its next tick.
+    pub fn accept_removal(&mut self, message: &ShardMessage) -> bool {
         let Body::Removed { split_entries } = &message.body else { return false };
         let has_split = self.commit_known_splits(split_entries);
-        if has_split {
-            self.send_body(environment, message.from, Body::CheckMembership);
-        }
+        self.removal_sender = has_split.then_some(message.from);
         !has_split
+    }
+
+    /// Asks once per tick. A request per announcement would multiply with every duplicate until the split is synced.
+    pub(super) fn request_postponed_removal(&mut self, environment: &mut Environment) {
+        if let Some(sender) = self.removal_sender.take() {
+            self.send_body(environment, sender, Body::CheckMembership);
+        }
     }
 
     /// Answers a message for a replica that this node had, and that therefore leads no term.
