@@ -1,5 +1,8 @@
-//! Splits that overlap a leadership transfer of the parent, or a move of the child.
+//! Splits that overlap a leadership transfer or a move.
 
+use std::time::Duration;
+
+use zonemeta_liveness::HEARTBEAT_INTERVAL;
 use zonemeta_protocol::NodeId;
 
 use crate::harness::*;
@@ -50,5 +53,23 @@ fn return_the_child_to_a_node_that_has_not_applied_the_split() {
     });
     cluster.network.remove_rule(parent_rule);
     wait_for_move(&mut cluster, CHILD, other_node, third);
+    [SHARD, CHILD].into_iter().for_each(|shard_id| cluster.assert_shard_recovery(shard_id));
+}
+
+#[test]
+fn ask_once_per_tick_for_a_removal_that_waits_for_an_unsynced_split() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    cluster.put_values_on_both_sides(1);
+    let to = cluster.add_node(third);
+    let sync_latency = std::mem::replace(&mut cluster[third].conditions.sync_latency, Duration::MAX);
+    cluster.split_shard();
+    start_move(&mut cluster, SHARD, third, to);
+    cluster.wait_for_message(SHARD, Kind::Removed);
+    let start = cluster.time;
+    cluster.run_for(10 * HEARTBEAT_INTERVAL);
+    let requests = cluster.list_packets(start, |header| header.is_message(SHARD, Kind::CheckMembership));
+    assert!((1..=11).contains(&requests.len()), "{} requests in 10 ticks", requests.len());
+    cluster[third].conditions.sync_latency = sync_latency;
+    cluster.wait_until("the parent is removed", |cluster| cluster.find_replica(third, SHARD).is_none());
     [SHARD, CHILD].into_iter().for_each(|shard_id| cluster.assert_shard_recovery(shard_id));
 }
