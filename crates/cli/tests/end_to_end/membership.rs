@@ -112,7 +112,8 @@ fn drain_and_resume_a_zone() {
     assert_eq!(cluster.run_admin("plan").expect_json()["nodes"][0]["mode"], "active");
     assert_eq!(list_counts(&cluster.run_admin("drain --zone a").expect_json(), "leader_count")[0], 0);
     cluster.run_admin("resume --zone a").expect_success();
-    cluster.wait_for_plan(|plan| list_counts(plan, "leader_count")[0] >= 12);
+    // The planner of an idle cluster tolerates 55% below the mean of 16.
+    cluster.wait_for_plan(|plan| list_counts(plan, "leader_count")[0] >= 8);
     cluster.run_admin("drain --zone d").expect_failure(2, "zone is");
     cluster.run_admin("drain 9").expect_failure(2, "node is 9");
 }
