@@ -22,3 +22,7 @@ It did not hold the load. Write p99 was 70 to 200 ms from the first minute. From
 One run at `4c36178`: nine 1-core virtual machines with TLS, disks capped at 32 MiB/s and 3,000 IOPS, and the mix of `zone-loss.toml` at 1,000 operations/s per node with 20,000 objects each. One zone was cut off silently.
 
 No operation failed, and the longest write outage of a shard was at most 0.96 s. Write p99 was about 65 ms before the fault and 60 to 150 ms after it, which misses the 50 ms target. These machines spend over 100 µs on each message, and were 95% busy even at 300 operations/s per node. A 1 ms frame interval sends too many messages for them.
+
+## Ten minutes of peak load on the tiered engine
+
+One run of `f19cdcc` (`peak.toml --duration-s 600 --seed 11 --sample-keys 16`) on 14 cores that simulator runs and builds also used, at a load average of 70 to 150. It had no election apart from 14 transfers, no violation, and at most 614 MiB resident. For 290 s every sampled second succeeded fully. From then on all three operation types had the same latency of seconds, which is the generator's lag; its p99 reached 60 s. 236,475 operations failed (0.5%), mostly in the last minute, and one shard was unwritable for 3.0 s. The run cannot tell whether the nodes would have held the load. It needs repeating on an idle machine.
