@@ -50,10 +50,13 @@ Seeds reproduce on the commit before each fix. None of these gave a wrong answer
 | 903 | A shard never had a leader again | The commit of `LeaveJoint` was not durable. After a crash the replicas were back in the joint configuration, and a second lost disk left its old half without a quorum | Applying a membership change logs the commit index, and the replica counts as a voter only after that sync |
 | 7165 | A leader offered the same snapshot forever | A follower had erased its rows, and its log started at 9. The new leader had lost its commit index in a crash and offered index 8, and could commit nothing without that follower | A leader learns the commit index from the responses of its term |
 | 16916 | No leader 10 s after a zone outage | One hung sync of 4.7 s set the campaign timeout of the only electable replica, and its vote request went unanswered | The current sync latency also limits the wait |
-| 9302 | One worker held 9 GB of messages | A removed replica that had to apply a split first answered each `Removed` with `CheckMembership`, which drew another `Removed`. Its disk was hung, so the exchange did not end, and duplicates multiplied it | It asks once per tick (`35b2c22`). This was the only failure in 36,000 seeds of `d313f6a` |
+| 9302 | One worker held 9 GB of messages | A removed replica that had to apply a split first answered each `Removed` with `CheckMembership`, which drew another `Removed`. Its disk was hung, so the exchange did not end, and duplicates multiplied it | It asks once per tick (`35b2c22`). This was the only failure in about 36,000 seeds of `d313f6a` |
 
 Another was found by reading the code for the simulator, and led to the zone outage phase: a leader sent snapshots
 only after committing an entry of its term, which needed the follower that was waiting for the snapshot.
+
+The fourth attempt at 100,000 seeds with splits and moves passed, at `35b2c22`. The first three each ended with one
+failure, within 35,000 to 49,000 seeds: seed 9302, and the two at the end of the next section.
 
 ## Wrong expectations in the simulator
 
