@@ -21,8 +21,37 @@ search takes too long. No run had a violation. "Window" is the worst p99 that th
 
 Except in the run for zone 0, only writes stall, so those stalls come from the disk. They recur after five or six seconds,
 which is the kernel's writeback period, and the generator writes its history to the disk that holds the nodes' images.
-That is a guess, and our one test of it was inconclusive. With the history on a tmpfs, three runs missed the target by far:
+That is a guess, and our first test of it was inconclusive. With the history on a tmpfs, three runs missed the target by far:
 40,000 for zone 0, and 34,000 for zones 1 and 2, with 60%, 82% and 79% success in the worst window. But the virtual CPUs
 waited 485 to 795 s per run for the host, against under 10 s in all runs above. These runs had no violation either.
 
-No rate has passed the full workload for all three zones, so the capacity is not established.
+## Lower rates, with the history on a tmpfs
+
+The second test alternated `815efa3` and `7a20424` on the full `zone-loss.toml`, with seed 8300 plus the zone. The rows are in
+the order of execution. No run had a violation, an error or an unenforced setting, and success in every window that the target
+applies to rounds to 100.00%. "Wait" is the time that the 32 virtual CPUs waited for the host, summed over the runs at both
+rates, which together took 156 to 164 s. The fault is at 20 s.
+
+| Commit | Zone | Rate per node | Target | Writable | Window: write; lookup | Start of the worst write window | Failed operations | Wait |
+|---|---|---|---|---|---|---|---|---|
+| `815efa3` | 0 | 9,200 | Missed | 0.62 s | 106.5; 46.1 | 15 s | 0 | 476.7 s |
+| | | 30,000 | Missed | 0.62 s | 85.0; 36.4 | 24 s | 25 | |
+| `7a20424` | 0 | 9,200 | Missed | 0.53 s | 60.7; 26.6 | 1 s | 0 | 357.1 s |
+| | | 30,000 | Missed | 0.65 s | 53.5; 27.3 | 1 s | 0 | |
+| `815efa3` | 1 | 9,200 | Met | 0.53 s | 45.1; 20.4 | 30 s | 0 | 161.5 s |
+| | | 30,000 | Met | 0.60 s | 33.5; 17.5 | 3 s | 1 | |
+| `7a20424` | 1 | 9,200 | Met | 0.54 s | 16.1; 8.3 | 47 s | 0 | 2.9 s |
+| | | 30,000 | Met | 0.61 s | 35.3; 16.5 | 42 s | 0 | |
+| `815efa3` | 2 | 9,200 | Met | 0.53 s | 14.7; 7.3 | 46 s | 0 | 3.3 s |
+| | | 30,000 | Met | 0.64 s | 38.4; 18.3 | 40 s | 0 | |
+| `7a20424` | 2 | 9,200 | Met | 0.51 s | 16.2; 8.3 | 31 s | 0 | 2.4 s |
+| | | 30,000 | Met | 0.62 s | 37.1; 17.5 | 43 s | 0 | |
+
+All four misses are in the two pairs with the longest waits, and lookups slowed with the writes, which suggests the host
+rather than the disk. Those are also the first runs and the only ones for zone 0, so the test does not separate these causes.
+Only zone 2 compares the commits under equal waits, and there they differ by at most 1.5 ms.
+
+No window shows a stall of writes alone. That is consistent with the writeback hypothesis but does not confirm it: the stalls
+were seen at 40,000 operations/s per core and on nodes of 4 cores, and no run at 30,000 had its history on disk.
+
+No rate above 9,200 has passed the full workload for all three zones, so the capacity is not established.
