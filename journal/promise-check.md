@@ -161,3 +161,12 @@ scenarios between two runs.
 
 Reading the engine's flush, manifest and merge code, the checkpoint and recovery, and the split and lease paths found no
 way to lose a write or serve a stale one.
+
+## Eight open violations on `55915ae`
+
+The check was repeated after the last product fix, with seeds 20 and 21, while the whole test suite and 100,000 simulator seeds ran on the same cores. The contract probes and both runs of seed 21 had no violation. Seed 20 had eight, and none concerns data.
+
+- **`explicit_answer`, six times** (two on 3 nodes, four on 9). Each is a put to the bucket of large records during `empty_disk_with_stale_zone`, unanswered 3 s after its `timeout_ms` by a node without a fault. The same nodes answered other requests in those seconds. The timeout starts only once the single HTTP thread has read and parsed the body, and the checker itself was up to 2 s late, so starvation is plausible. A wait that ignores the deadline would look the same. The cause is not established.
+- **`placement`, twice**, for one shard during `flip_recent_log_with_stale_zone`: `voters` was `[4]` and `learners` `[3]`. Node 5's disk had just been damaged and zone a was down. Status omits a voter whose disk was replaced, and shows an unconfirmed promotion as a learner, which would give this answer during a move to node 3. The real configuration was not inspected. Neither the status nor the check was changed.
+
+Four diagnostic runs of these two scenarios were cut off by their time limit before the history was checked, so they show nothing.
