@@ -1,5 +1,6 @@
 //! The asynchronous client.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot};
@@ -12,7 +13,7 @@ use zonemeta_transport::{PreciseTimer, read_clocks};
 
 use crate::driver::{Recipient, Submission, run_driver};
 use crate::tasks::build_protocol_error;
-use crate::{AttemptCounts, ClientTls, CoreSettings, Options};
+use crate::{AttemptCounts, ClientTls, CoreSettings, Options, Traffic, TrafficCounter};
 
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
@@ -55,6 +56,7 @@ pub struct Client {
     /// The driver drains this queue continuously, and applies `max_outstanding_bytes`.
     submissions: mpsc::UnboundedSender<Submission>,
     pub(crate) options: Options,
+    traffic: Arc<TrafficCounter>,
 }
 
 /// Executes an operation with the default options, and unwraps the variant of its output.
@@ -80,8 +82,14 @@ impl Client {
             .map_err(|error| Error::new(ErrorCode::RetryLater, format!("cannot create a timer: {error}")))?;
         let (submissions, receiver) = mpsc::unbounded_channel();
         let options = config.options;
-        tokio::spawn(run_driver(config, timer, receiver));
-        Ok(Client { submissions, options })
+        let traffic = Arc::<TrafficCounter>::default();
+        tokio::spawn(run_driver(config, timer, receiver, traffic.clone()));
+        Ok(Client { submissions, options, traffic })
+    }
+
+    /// Returns what this client and its clones have sent.
+    pub fn get_traffic(&self) -> Traffic {
+        self.traffic.get_traffic()
     }
 
     /// Returns a clone whose typed methods have another timeout.

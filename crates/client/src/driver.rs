@@ -1,5 +1,7 @@
 //! The task that hosts a [`ClientCore`] on tokio.
 
+use std::sync::Arc;
+
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 use zonemeta_protocol::{Error, Hello, NodeInfo, Now, Operation, Output, Request, WIRE_VERSION};
@@ -8,7 +10,7 @@ use zonemeta_transport::{PreciseTimer, SendError, read_clocks};
 use crate::connection::{ConnectionEvent, ConnectionHandle, ConnectionSettings};
 use crate::{
     AttemptCounts, ClientConfig, ClientCore, Completion, ConnectionId, Disconnect, Effect, OperationId,
-    Options,
+    Options, TrafficCounter,
 };
 
 /// The submissions or connection events that one iteration handles, so that neither starves the other.
@@ -50,6 +52,7 @@ struct Driver {
     connections: FxHashMap<ConnectionId, ConnectionHandle>,
     recipients: FxHashMap<OperationId, Recipient>,
     event_sender: mpsc::Sender<(ConnectionId, ConnectionEvent)>,
+    traffic: Arc<TrafficCounter>,
 }
 
 /// Runs until `submissions` is closed and every operation has finished.
@@ -57,6 +60,7 @@ pub(crate) async fn run_driver(
     config: ClientConfig,
     mut timer: PreciseTimer,
     mut submissions: mpsc::UnboundedReceiver<Submission>,
+    traffic: Arc<TrafficCounter>,
 ) {
     let (event_sender, mut events) = mpsc::channel(EVENT_QUEUE_LENGTH);
     let core = ClientCore::new(config.core.clone(), rand::random());
@@ -66,6 +70,7 @@ pub(crate) async fn run_driver(
         connections: Default::default(),
         recipients: Default::default(),
         event_sender,
+        traffic,
     };
     let (mut event_batch, mut submission_batch) = (Vec::new(), Vec::new());
     let mut is_open = true;
@@ -119,6 +124,7 @@ impl Driver {
             self.recipients.insert(self.core.submit(now, operation, options), recipient);
         }
         while let Some(effect) = self.core.poll_effect() {
+            self.traffic.record_effect(&effect);
             self.apply_effect(now, effect);
         }
     }

@@ -17,6 +17,7 @@ mod request_pacing;
 mod routing;
 mod tasks;
 mod timer_wheel;
+mod traffic;
 mod validation;
 
 pub use client::{Client, ClientConfig, Completion, Paginator, generate_request_id};
@@ -24,4 +25,5 @@ pub use client_core::ClientCore;
 pub use effects::{ConnectionId, Disconnect, Effect, OperationId};
 pub use listing::ListingMerge;
 pub use options::{AttemptCounts, CoreSettings, Options, RetryPolicy};
+pub use traffic::{Traffic, TrafficCounter};
 pub use zonemeta_transport::{TlsContext as ClientTls, TlsFiles};
