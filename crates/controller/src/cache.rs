@@ -1,6 +1,7 @@
 //! A node's copy of the bucket catalog.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use zonemeta_protocol::CatalogEntry;
 
@@ -29,5 +30,10 @@ impl CatalogCache {
 
     pub fn get_entry(&self, name: &str) -> Option<&CatalogEntry> {
         self.entries.get(name)
+    }
+
+    /// Iterates by name, over the entries of deleted buckets too.
+    pub fn iter_entries(&self, start_after: &str) -> impl Iterator<Item = &CatalogEntry> {
+        self.entries.range::<str, _>((Bound::Excluded(start_after), Bound::Unbounded)).map(|(_, entry)| entry)
     }
 }

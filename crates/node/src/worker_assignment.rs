@@ -59,6 +59,7 @@ impl WorkerAssignment {
             | RequestBody::SetWriteInterval { .. }
             | RequestBody::ExchangeRegistry(_)
             | RequestBody::GetMap { .. }
+            | RequestBody::ListCachedBuckets { .. }
             | RequestBody::GetCachedBucket { .. } => 0,
         }
     }

@@ -66,6 +66,10 @@ pub enum RequestBody {
     RecoverReplica(Box<RecoveryOrder>),
     /// From a node: its map without shards. Returns `Map`: the receiver's, likewise.
     ExchangeRegistry(Arc<ClusterMap>),
+    /// Returns `CachedBuckets`: up to 1,000 entries of the node's copy of the catalog, by name. Fewer mark its end.
+    ListCachedBuckets {
+        start_after: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,11 +79,15 @@ pub struct Response {
     /// A busy node asks the client to leave this long between its writes to the connection, so that each
     /// packet carries several requests.
     pub request_interval_ms: u8,
+    /// How long the node had the request. The rest of its latency is the round trip, with any queues on the way.
+    pub service_time_ms: u16,
+    /// With a redirect: the leaders of the other shards of the node's worker, which tend to move together.
+    pub leader_hints: Box<[(ShardId, NodeId)]>,
 }
 
 impl Response {
     pub fn new(id: u64, result: Result<Reply, Rejection>) -> Response {
-        Response { id, result, request_interval_ms: 0 }
+        Response { id, result, request_interval_ms: 0, service_time_ms: 0, leader_hints: Box::default() }
     }
 }
 
@@ -126,6 +134,7 @@ pub enum Reply {
     },
     Inspection(Box<NodeInspection>),
     RecoveryStarted,
+    CachedBuckets(Vec<CatalogEntry>),
 }
 
 /// Why a node did not answer a request. Except after `Indeterminate`, this copy of the request was not

@@ -70,6 +70,7 @@ impl Role {
             | RequestBody::SetWriteInterval { .. }
             | RequestBody::GetMap { .. }
             | RequestBody::GetCachedBucket { .. }
+            | RequestBody::ListCachedBuckets { .. }
             | RequestBody::GetReplicas { .. } => Role::ReadOnly,
             RequestBody::InspectReplica { .. } | RequestBody::RecoverReplica(_) => Role::Administrator,
             RequestBody::ExchangeRegistry(_) => Role::Node,

@@ -200,7 +200,7 @@ impl Outbox {
     pub fn reject_request(&mut self, arrival: &Arrival, limit: AdmissionLimit) {
         self.rejection_counts[limit as usize] += 1;
         let rejection = if limit == AdmissionLimit::Queue { QUEUE_REJECTION } else { BUDGET_REJECTION };
-        self.send_response(arrival.connection, arrival.request_id, Err(rejection));
+        self.send_timed_response(arrival.connection, arrival.request_id, arrival.received_at, Err(rejection));
     }
 
     /// Returns whether compaction debt allows the mutation. The allowed rate falls geometrically as the
@@ -244,7 +244,7 @@ impl Outbox {
             self.response_bytes += record.len();
             self.record_bytes = record.len().max(self.record_bytes / 2);
         }
-        self.send_response(caller.connection, caller.request_id, result);
+        self.send_timed_response(caller.connection, caller.request_id, caller.received_at, result);
     }
 
     pub fn take_effects(&mut self, effects: &mut Vec<Effect>) {
@@ -253,8 +253,20 @@ impl Outbox {
     }
 
     pub fn send_response(&mut self, connection: ConnectionId, id: u64, result: Result<Reply, Rejection>) {
+        self.send_timed_response(connection, id, self.now, result);
+    }
+
+    fn send_timed_response(
+        &mut self,
+        connection: ConnectionId,
+        id: u64,
+        received_at: MonotonicTime,
+        result: Result<Reply, Rejection>,
+    ) {
         if connection != ConnectionId::LOCAL {
-            self.effects.push(Effect::Respond { connection, response: Response::new(id, result) });
+            let service_time_ms = u16::try_from((self.now - received_at).as_millis()).unwrap_or(u16::MAX);
+            let response = Response { service_time_ms, ..Response::new(id, result) };
+            self.effects.push(Effect::Respond { connection, response });
         }
     }
 }

@@ -4,6 +4,7 @@ mod checkpoint;
 mod children;
 mod control;
 mod discovery;
+mod leader_hints;
 mod maintenance;
 mod membership;
 mod peers;
@@ -167,6 +168,7 @@ impl Worker {
         }
         self.messaged_shards.clear();
         self.submit_log_write();
+        self.attach_leader_hints();
         self.outbox.take_effects(effects);
         Ok(())
     }

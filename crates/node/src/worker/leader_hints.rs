@@ -1,0 +1,38 @@
+//! Adds the leaders of a worker's shards to its redirects.
+//!
+//! A node's leaders move together when it fails or returns. A client would otherwise pay a redirect for each.
+
+use zonemeta_protocol::{NodeId, Rejection, ShardId};
+use zonemeta_replication::LeaderHint;
+
+use super::Worker;
+use crate::Effect;
+
+/// Keeps a redirect within one packet.
+const MAX_HINT_COUNT: usize = 192;
+
+impl Worker {
+    pub(super) fn attach_leader_hints(&mut self) {
+        let mut effects = std::mem::take(&mut self.outbox.effects);
+        let mut hints = None;
+        for effect in &mut effects {
+            if let Effect::Respond { response, .. } = effect
+                && matches!(response.result, Err(Rejection::NotLeader { leader: Some(_) }))
+            {
+                response.leader_hints.clone_from(hints.get_or_insert_with(|| self.list_leaders()));
+            }
+        }
+        self.outbox.effects = effects;
+    }
+
+    fn list_leaders(&self) -> Box<[(ShardId, NodeId)]> {
+        let leaders = self.shards.iter().filter_map(|(&shard_id, shard)| {
+            match shard.replica.get_leader_hint(&self.environment) {
+                LeaderHint::Known(node_id) => Some((shard_id, node_id)),
+                LeaderHint::Pending if shard.is_leader() => Some((shard_id, self.environment.node_id)),
+                _ => None,
+            }
+        });
+        leaders.take(MAX_HINT_COUNT).collect()
+    }
+}
