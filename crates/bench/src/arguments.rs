@@ -11,6 +11,7 @@ use zonemeta_testbed::Fault;
 use crate::generator::history::KeySample;
 use crate::random_faults::draw_faults;
 use crate::share::Share;
+use crate::traffic::{LOOPBACK_INTERFACE, count_packets};
 use crate::workload::validation::validate_bounds;
 use crate::workload::{Workload, ZONE_COUNT};
 
@@ -81,6 +82,9 @@ pub struct ClusterArguments {
     /// The output of `zonemeta admin init` for at least as many nodes; enables TLS
     #[arg(long, value_name = "DIR")]
     pub credentials: Option<PathBuf>,
+    /// Enable TLS with new credentials
+    #[arg(long, conflicts_with = "credentials")]
+    pub tls: bool,
 }
 
 #[derive(Clone, Debug, Args)]
@@ -130,6 +134,9 @@ pub struct LoadArguments {
     /// Time 0 of the schedule, in seconds since 1970 [default: when the preparation ends]
     #[arg(long, value_name = "UNIX_S")]
     pub start_at: Option<u64>,
+    /// The interface whose packets are counted
+    #[arg(long, default_value = LOOPBACK_INTERFACE, value_name = "NAME")]
+    pub network_interface: String,
 }
 
 #[derive(Clone, Debug, Args)]
@@ -167,6 +174,7 @@ pub struct RunPlan {
     pub overridden: Vec<String>,
     pub bucket_prefix: String,
     pub has_random_faults: bool,
+    pub network_interface: String,
 }
 
 impl RunPlan {
@@ -223,6 +231,7 @@ impl WorkloadArguments {
                 .collect(),
             bucket_prefix: String::new(),
             has_random_faults: false,
+            network_interface: LOOPBACK_INTERFACE.to_owned(),
         })
     }
 }
@@ -267,6 +276,8 @@ impl LoadArguments {
             phase_groups.for_each(|name| name.insert_str(0, prefix));
             plan.bucket_prefix.clone_from(prefix);
         }
+        count_packets(&self.network_interface).context("--network-interface")?;
+        plan.network_interface.clone_from(&self.network_interface);
         self.share.validate(plan.node_count)?;
         self.share.restrict_workload(&mut plan.workload);
         // The faults are not applied, so the testbed's limit on the node count is irrelevant.

@@ -16,5 +16,6 @@ pub mod share;
 pub mod statistics;
 pub mod target;
 mod timeline;
+pub mod traffic;
 pub mod workload;
 pub mod writability;

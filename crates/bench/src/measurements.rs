@@ -10,6 +10,7 @@ use crate::report::{AttemptReport, GeneratorReport, LatencyReport, Report};
 use crate::statistics::{DurationHistogram, Statistics};
 use crate::target::evaluate_target;
 use crate::timeline::write_timeline;
+use crate::traffic::{TrafficCounts, TrafficRatios};
 use crate::workload::OperationClass;
 use crate::writability::Outage;
 
@@ -23,6 +24,8 @@ pub struct ScheduleMeasurements {
     pub statistics: Statistics,
     /// The longest that starts in each second.
     pub outages: Vec<Outage>,
+    /// By second.
+    pub traffic: Vec<TrafficCounts>,
     pub schedule_lags: DurationHistogram,
     pub attempts: AttemptReport,
     pub first_other_error: Option<String>,
@@ -41,9 +44,10 @@ impl ScheduleMeasurements {
         let path = directory.join(MEASUREMENTS_FILE);
         let read_measurements = || -> Result<ScheduleMeasurements> {
             let measurements: ScheduleMeasurements = codec::decode(&std::fs::read(&path)?)?;
-            let ScheduleMeasurements { statistics, group_names, outages, .. } = &measurements;
+            let ScheduleMeasurements { statistics, group_names, outages, traffic, .. } = &measurements;
             ensure!(
-                statistics.count_groups() <= group_names.len() && statistics.count_seconds() == outages.len(),
+                statistics.count_groups() <= group_names.len()
+                    && [outages.len(), traffic.len()] == [statistics.count_seconds(); 2],
                 "its groups or seconds are inconsistent"
             );
             Ok(measurements)
@@ -59,6 +63,9 @@ impl ScheduleMeasurements {
         self.statistics.add_statistics(&other.statistics);
         for (outage, other_outage) in self.outages.iter_mut().zip(other.outages) {
             *outage = Outage::find_longest([*outage, other_outage]);
+        }
+        for (counts, other_counts) in self.traffic.iter_mut().zip(other.traffic) {
+            *counts = counts.combine_counts(other_counts, u64::saturating_add);
         }
         self.schedule_lags.add_histogram(&other.schedule_lags);
         self.attempts.add_attempts(&other.attempts);
@@ -95,6 +102,14 @@ impl ScheduleMeasurements {
         report.seconds =
             statistics.build_rows(&self.group_names.iter().map(String::as_str).collect::<Vec<_>>());
         report.windows = statistics.build_windows();
+        let compute_ratios = |seconds: std::ops::Range<usize>| {
+            let operation_count = statistics.summarize_seconds(seconds.clone(), |_| true).counts.offered;
+            TrafficRatios::new(&self.traffic[seconds], operation_count)
+        };
+        report.traffic = compute_ratios(seconds);
+        for window in &mut report.windows {
+            window.traffic = compute_ratios(window.start_s..window.end_s);
+        }
         report.target = evaluate_target(&report.faults, &report.windows);
         write_timeline(&directory.join(TIMELINE_FILE), report, statistics)
     }

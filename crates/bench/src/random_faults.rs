@@ -57,6 +57,7 @@ fn draw_simultaneous_faults(at_s: f64, node_count: usize, random: &mut Random) -
         one_way: is_partition.then(|| random.random_bool(0.5)),
         fsync_delay_ms: (action == Action::SlowDisk)
             .then(|| draw_log_uniform(FSYNC_DELAY_RANGE_MS, random).round()),
+        loss_percent: None,
     };
     if action == Action::Kill && random.random_bool(FULL_POWER_LOSS_PROBABILITY) {
         return (0..ZONE_COUNT).map(|zone| Fault { zone, nodes: None, ..fault.clone() }).collect();

@@ -11,6 +11,7 @@ use crate::run::{PlacementSample, ResizeReport};
 use crate::share::Share;
 use crate::statistics::{ResultCounts, SecondRow, Window, format_latency};
 use crate::target::TargetReport;
+use crate::traffic::TrafficRatios;
 
 pub const REPORT_FILE: &str = "report.json";
 /// The number of entries of a list that the summary prints.
@@ -51,6 +52,8 @@ pub struct Report {
     pub totals: TotalsReport,
     #[serde(skip_deserializing)]
     pub attempts: AttemptReport,
+    #[serde(skip_deserializing)]
+    pub traffic: TrafficRatios,
     #[serde(skip_deserializing)]
     pub generator: GeneratorReport,
     pub verification: VerificationReport,
@@ -238,12 +241,12 @@ impl Report {
         let (totals, generator) = (&self.totals, &self.generator);
         println!("offered {:.0} ops/s: {}", self.offered_ops_per_s, totals.counts);
         println!("write: {}\nlookup: {}\nlist: {}", totals.write, totals.lookup, totals.list);
-        if let (Some(cpu_us), Some(rss_mib), Some(election_count)) =
-            (self.server_cpu_us_per_op, self.max_node_rss_mib, self.election_count)
-        {
-            println!(
-                "servers: {cpu_us:.1} us of CPU per operation, largest RSS {rss_mib} MiB, {election_count} elections"
-            );
+        let max_ratio = self.windows.iter().map(|window| window.traffic.requests_per_op).fold(0.0, f64::max);
+        println!("traffic: {}; {max_ratio:.2} requests/op in the worst window", self.traffic);
+        if let (Some(cpu_us), Some(rss_mib)) = (self.server_cpu_us_per_op, self.max_node_rss_mib) {
+            let elections =
+                self.election_count.map(|count| format!(", {count} elections")).unwrap_or_default();
+            println!("servers: {cpu_us:.1} us of CPU per operation, largest RSS {rss_mib} MiB{elections}");
         }
         println!("generator: {:.1} cores, schedule lag {}", generator.cpu_cores, generator.schedule_lag);
         if generator.schedule_lag.p99_ms.is_some_and(|lag_ms| lag_ms > MAX_SCHEDULE_LAG_P99_MS) {

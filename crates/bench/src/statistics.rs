@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
+use crate::traffic::TrafficRatios;
 use crate::workload::{OperationClass, OperationKind};
 
 pub const WINDOW_LENGTH_S: usize = 5;
@@ -70,6 +71,8 @@ pub struct Window {
     pub write_p99_ms: Option<f64>,
     pub lookup_p99_ms: Option<f64>,
     pub list_p99_ms: Option<f64>,
+    #[serde(flatten)]
+    pub traffic: TrafficRatios,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -251,6 +254,7 @@ impl Statistics {
             write_p99_ms: get_p99_ms(OperationClass::Write),
             lookup_p99_ms: get_p99_ms(OperationClass::Lookup),
             list_p99_ms: get_p99_ms(OperationClass::List),
+            traffic: TrafficRatios::default(),
         }
     }
 }

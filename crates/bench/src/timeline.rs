@@ -24,7 +24,7 @@ const ORANGE: RGBColor = RGBColor(230, 159, 0);
 const VERMILION: RGBColor = RGBColor(213, 94, 0);
 const PURPLE: RGBColor = RGBColor(204, 121, 167);
 const GRAY: RGBColor = RGBColor(150, 150, 150);
-const ACTION_COLORS: [(Action, RGBColor); 7] = [
+const ACTION_COLORS: [(Action, RGBColor); 8] = [
     (Action::Kill, VERMILION),
     (Action::Wipe, PURPLE),
     (Action::Restart, GREEN),
@@ -32,6 +32,7 @@ const ACTION_COLORS: [(Action, RGBColor); 7] = [
     (Action::Pause, SKY_BLUE),
     (Action::Partition, BLUE),
     (Action::SlowDisk, ORANGE),
+    (Action::PacketLoss, RGBColor(0, 128, 128)),
 ];
 const MIN_LATENCY_MS: f64 = 0.1;
 /// A higher or infinite percentile is drawn at this value.

@@ -124,7 +124,7 @@ fn begin_fault(fault: &Fault, node: &Node) {
             node.supervisor.send_signal(Signal::TERM);
         }
         Action::SlowDisk => set_sync_delay(node, fault.fsync_delay_ms.unwrap_or(0.0)),
-        Action::Partition => {}
+        Action::Partition | Action::PacketLoss => {}
     }
 }
 
@@ -139,7 +139,7 @@ fn complete_fault(fault: &Fault, node: &Node) -> Result<()> {
             node.supervisor.wait_for_exit();
             node.start_process()
         }
-        Action::Stop | Action::Pause | Action::Partition | Action::SlowDisk => Ok(()),
+        Action::Stop | Action::Pause | Action::Partition | Action::SlowDisk | Action::PacketLoss => Ok(()),
     }
 }
 
@@ -160,7 +160,7 @@ fn end_fault(fault: &Fault, node: &Node, limits: DiskLimits) -> Result<()> {
         }
         Action::Pause => node.supervisor.send_signal(Signal::CONT),
         Action::SlowDisk => set_sync_delay(node, 0.0),
-        Action::Restart | Action::Partition => {}
+        Action::Restart | Action::Partition | Action::PacketLoss => {}
     }
     Ok(())
 }

@@ -14,6 +14,7 @@ mod namespaces;
 mod network;
 mod node;
 mod node_config;
+mod packet_limits;
 mod process;
 mod schedule;
 mod settings;

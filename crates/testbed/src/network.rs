@@ -14,7 +14,8 @@ use anyhow::{Context, Result};
 
 use crate::command::{find_program, run_program};
 use crate::namespaces::{NETWORK_NAMESPACE_PATH, Namespaces};
-use crate::settings::{Action, Fault};
+use crate::packet_limits::set_packet_limits;
+use crate::settings::{Action, Environment, Fault};
 
 /// Start of a range that neither Debian nor systemd allocates.
 const FIRST_USER_ID: u32 = 60_600;
@@ -81,6 +82,11 @@ impl Firewall {
         run_program("nft", &["-f", "-"], &script).map(drop)
     }
 
+    pub fn set_packet_limits(&self, environment: &Environment) -> Result<()> {
+        self.namespaces.check_private()?;
+        set_packet_limits(environment, &self.addresses)
+    }
+
     fn format_rules(&self, fault: &Fault) -> String {
         let targets = self.format_set(&fault.get_targets(self.addresses.len()));
         match fault.action {
@@ -92,6 +98,11 @@ impl Firewall {
                     rules += &format!("ip saddr {peers} ip daddr {targets} drop\n");
                 }
                 rules
+            }
+            Action::PacketLoss => {
+                let verdict =
+                    format!("numgen random mod 100 offset 1 <= {} drop", fault.loss_percent.unwrap_or(0));
+                format!("ip saddr {targets} {verdict}\nip saddr != {targets} ip daddr {targets} {verdict}\n")
             }
             Action::Restart | Action::Stop | Action::Pause | Action::SlowDisk => String::new(),
         }

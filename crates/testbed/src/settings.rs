@@ -14,6 +14,7 @@ const MAX_NODE_COUNT: usize = 252;
 const MAX_TIME_S: f64 = 1e7;
 const MAX_DELAY_MS: f64 = 1e6;
 const MAX_RESOURCE_LIMIT: f64 = 1e9;
+const MAX_PACKET_COUNT: f64 = 1e7;
 
 #[derive(Clone, Debug)]
 pub struct TestbedSettings {
@@ -61,6 +62,10 @@ pub struct Environment {
     pub disk_mib_s: Option<f64>,
     pub disk_iops: Option<u64>,
     pub memory_mib: Option<u64>,
+    pub node_packets_per_s: Option<u64>,
+    /// Limits the packets of all nodes and clients together.
+    pub network_packets_per_s: Option<u64>,
+    pub packet_queue_length: Option<u64>,
 }
 
 impl Environment {
@@ -70,7 +75,30 @@ impl Environment {
         check_range("environment.disk_mib_s", self.disk_mib_s, 0.01..=MAX_RESOURCE_LIMIT)?;
         // cgroup v2 rejects a limit of 1.
         check_range("environment.disk_iops", convert(self.disk_iops), 2.0..=MAX_RESOURCE_LIMIT)?;
-        check_range("environment.memory_mib", convert(self.memory_mib), 1.0..=MAX_RESOURCE_LIMIT)
+        check_range("environment.memory_mib", convert(self.memory_mib), 1.0..=MAX_RESOURCE_LIMIT)?;
+        ensure!(
+            self.node_packets_per_s.is_none() || self.network_packets_per_s.is_none(),
+            "environment takes node_packets_per_s or network_packets_per_s, not both"
+        );
+        let Some((field, packets_per_s)) = self.get_packet_limit() else {
+            ensure!(
+                self.packet_queue_length.is_none(),
+                "environment.packet_queue_length requires a packet rate"
+            );
+            return Ok(());
+        };
+        check_range(field, Some(packets_per_s as f64), 10.0..=MAX_PACKET_COUNT)?;
+        check_range(
+            "environment.packet_queue_length",
+            convert(self.packet_queue_length),
+            1.0..=MAX_PACKET_COUNT,
+        )
+    }
+
+    /// Returns the name and the value of the field that limits the packet rate.
+    pub fn get_packet_limit(&self) -> Option<(&'static str, u64)> {
+        let node_limit = self.node_packets_per_s.map(|rate| ("environment.node_packets_per_s", rate));
+        node_limit.or(self.network_packets_per_s.map(|rate| ("environment.network_packets_per_s", rate)))
     }
 }
 
@@ -84,6 +112,7 @@ pub enum Action {
     Pause,
     Partition,
     SlowDisk,
+    PacketLoss,
 }
 
 impl Action {
@@ -92,7 +121,7 @@ impl Action {
     }
 
     pub(crate) fn is_dropping_packets(self) -> bool {
-        self.is_power_loss() || self == Action::Partition
+        self.is_power_loss() || matches!(self, Action::Partition | Action::PacketLoss)
     }
 }
 
@@ -108,6 +137,7 @@ pub struct Fault {
     pub peer_zone: Option<usize>,
     pub one_way: Option<bool>,
     pub fsync_delay_ms: Option<f64>,
+    pub loss_percent: Option<u32>,
 }
 
 impl Fault {
@@ -142,6 +172,7 @@ impl Fault {
         check_range("at_s", Some(self.at_s), 0.0..=MAX_TIME_S)?;
         check_range("duration_s", self.duration_s, 0.001..=MAX_TIME_S)?;
         check_range("fsync_delay_ms", self.fsync_delay_ms, 0.0..=MAX_DELAY_MS)?;
+        check_range("loss_percent", self.loss_percent.map(f64::from), 1.0..=100.0)?;
         check_range("zone", Some(self.zone as f64), zones.clone())?;
         check_range("peer_zone", self.peer_zone.map(|zone| zone as f64), zones)?;
         for &index in self.nodes.iter().flatten() {
@@ -163,12 +194,17 @@ impl Fault {
             ("peer_zone", self.peer_zone.is_some(), action == Action::Partition),
             ("one_way", self.one_way.is_some(), action == Action::Partition),
             ("fsync_delay_ms", self.fsync_delay_ms.is_some(), action == Action::SlowDisk),
+            ("loss_percent", self.loss_percent.is_some(), action == Action::PacketLoss),
         ] {
             ensure!(is_allowed || !is_present, "action={} takes no {field}", toml::Value::try_from(action)?);
         }
         ensure!(
             action != Action::SlowDisk || self.fsync_delay_ms.is_some(),
             "action=\"slow_disk\" requires fsync_delay_ms"
+        );
+        ensure!(
+            action != Action::PacketLoss || self.loss_percent.is_some(),
+            "action=\"packet_loss\" requires loss_percent"
         );
         Ok(())
     }

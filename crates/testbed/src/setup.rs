@@ -89,6 +89,9 @@ impl Setup<'_> {
         let addresses = (0..self.settings.node_count).map(|index| subnet.get_address(index)).collect();
         let is_affected = |fault: &Fault| fault.action.is_dropping_packets();
         let result = Firewall::create(self.namespaces, addresses).context("packets are not dropped");
+        if let (Err(error), Some((field, _))) = (&result, self.settings.environment.get_packet_limit()) {
+            self.record_field(field, error);
+        }
         result.inspect_err(|error| self.record_faults(is_affected, error)).ok()
     }
 

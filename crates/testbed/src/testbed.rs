@@ -12,7 +12,7 @@ use crate::namespaces::Namespaces;
 use crate::node::{Node, NodeDescription, NodeStatistics, UnexpectedExit};
 use crate::node_config::write_configs;
 use crate::schedule::{FaultEvent, FaultLog, Schedule, Transition, run_transition};
-use crate::settings::TestbedSettings;
+use crate::settings::{Environment, TestbedSettings};
 use crate::setup::{Setup, Unenforced};
 
 /// A running cluster. Dropping it, or the termination of this process by any signal, kills the
@@ -22,14 +22,14 @@ pub struct Testbed {
     nodes: Vec<NodeDescription>,
     generator_cores: Vec<usize>,
     unenforced: Vec<Unenforced>,
-    disk_limits: DiskLimits,
+    environment: Environment,
     schedule: Mutex<Option<Schedule>>,
     fault_log: Arc<Mutex<FaultLog>>,
 }
 
 impl Testbed {
     /// Starts the nodes on cores from the calling thread's affinity mask, with every limit except
-    /// the disk limits in force. Does not wait until they are ready.
+    /// the disk and packet limits in force. Does not wait until they are ready.
     pub fn start(namespaces: Namespaces, settings: TestbedSettings) -> Result<Self> {
         settings.validate()?;
         let mut setup = Setup { namespaces, settings: &settings, unenforced: Vec::new() };
@@ -43,7 +43,7 @@ impl Testbed {
             nodes,
             generator_cores,
             unenforced: setup.unenforced,
-            disk_limits: DiskLimits::from(&settings.environment),
+            environment: settings.environment.clone(),
             schedule: Mutex::default(),
             fault_log: Arc::default(),
         })
@@ -72,12 +72,20 @@ impl Testbed {
         &self.unenforced
     }
 
-    pub fn apply_disk_limits(&self) -> Result<()> {
-        self.cluster.set_disk_limits(self.disk_limits)
+    /// Applies the disk and packet limits.
+    pub fn apply_limits(&self) -> Result<()> {
+        self.set_limits(&self.environment)
     }
 
-    pub fn remove_disk_limits(&self) -> Result<()> {
-        self.cluster.set_disk_limits(DiskLimits::default())
+    pub fn remove_limits(&self) -> Result<()> {
+        self.set_limits(&Environment::default())
+    }
+
+    fn set_limits(&self, environment: &Environment) -> Result<()> {
+        if let (Some(firewall), Some(_)) = (&self.cluster.firewall, self.environment.get_packet_limit()) {
+            firewall.set_packet_limits(environment)?;
+        }
+        self.cluster.set_disk_limits(DiskLimits::from(environment))
     }
 
     /// Removes a fault from the schedule. Has no effect on a fault that has already started.
@@ -102,10 +110,10 @@ impl Testbed {
         lock_mutex(&self.schedule).take().map_or(Ok(()), Schedule::stop)
     }
 
-    /// Stops the schedule, removes the disk limits and reverts the active faults.
+    /// Stops the schedule, removes the limits and reverts the active faults.
     pub fn restore_nodes(&self) -> Result<()> {
         self.stop_faults()?;
-        self.remove_disk_limits()?;
+        self.remove_limits()?;
         run_transition(&self.cluster, &self.fault_log, Transition::Revert, self.cluster.get_active_faults())
     }
 
@@ -127,5 +135,6 @@ impl Testbed {
 impl Drop for Testbed {
     fn drop(&mut self) {
         let _ = self.stop_faults();
+        let _ = self.remove_limits();
     }
 }

@@ -161,7 +161,7 @@ async fn measure_cluster(plan: &RunPlan, testbed: &Testbed) -> Result<()> {
         clients.push(Client::connect(testbed.get_nodes()).await?);
     }
     preload_objects(&clients[0], &datasets).await?;
-    testbed.apply_disk_limits()?;
+    testbed.apply_limits()?;
     let read_cpu_time_s = || testbed.get_statistics().iter().map(|node| node.cpu_time_s).sum::<f64>();
     let start_cpu_time_s = read_cpu_time_s();
     let statistics = execute_schedule(plan, &datasets, &clients).await;

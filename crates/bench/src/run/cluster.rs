@@ -44,9 +44,7 @@ pub fn list_active_faults<'a>(testbed: &Testbed, faults: &'a [Fault]) -> Vec<&'a
 }
 
 impl<'a> Cluster<'a> {
-    pub fn new(mut config: ClientConfig, testbed: Option<&'a Testbed>) -> Result<Cluster<'a>> {
-        // The workload alone defines the retries.
-        config.core.has_retry_budget = false;
+    pub fn new(config: ClientConfig, testbed: Option<&'a Testbed>) -> Result<Cluster<'a>> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let client = runtime.block_on(async { Client::new(config.clone()) })?;
         Ok(Cluster { testbed, client, runtime, config })

@@ -83,7 +83,7 @@ impl<'a> ElectionCounter<'a> {
             let has_ended = match fault.action {
                 Action::Kill | Action::Wipe | Action::Restart => !event.is_revert,
                 Action::Stop => event.is_revert,
-                Action::Pause | Action::Partition | Action::SlowDisk => false,
+                Action::Pause | Action::Partition | Action::SlowDisk | Action::PacketLoss => false,
             };
             if has_ended {
                 fault.get_targets(stop_counts.len()).into_iter().for_each(|index| stop_counts[index] += 1);

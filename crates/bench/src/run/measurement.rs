@@ -33,8 +33,9 @@ impl Run<'_> {
         report: &mut Report,
     ) -> Result<Vec<u64>> {
         let (workload, testbed) = (&self.plan.workload, self.cluster.testbed);
-        testbed.map(|testbed| testbed.apply_disk_limits()).transpose()?;
-        let monitor = Monitor::new(self.cluster, self.plan)?;
+        testbed.map(|testbed| testbed.apply_limits()).transpose()?;
+        let load_clients = self.load_workers.iter().flat_map(|worker| worker.state.clients.clone()).collect();
+        let monitor = Monitor::new(self.cluster, self.plan, load_clients)?;
         let statistics = Statistics::new(workload.count_seconds());
         let measurements = Mutex::new(Measurements { statistics, recent: Statistics::new(1) });
         let context = LoadContext {
@@ -178,6 +179,7 @@ fn collect_measurements(
         group_names: workload.groups.iter().map(|group| group.name.clone()).collect(),
         statistics,
         outages: probe_log.list_longest_outages(workload.duration_s),
+        traffic: usage.traffic.clone(),
         schedule_lags,
         attempts,
         first_other_error: summaries.iter().find_map(|summary| summary.first_other_error.clone()),

@@ -14,6 +14,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use tempfile::TempDir;
 use zonemeta_checker::CheckOptions;
 use zonemeta_client::{ClientConfig, ClientTls};
 use zonemeta_testbed::{Namespaces, Testbed, TestbedSettings};
@@ -30,6 +31,7 @@ use crate::probe_keys::ProbeKeys;
 use crate::report::{REPORT_FILE, Report};
 use crate::workload::{ZONE_COUNT, scale_quantity};
 
+const CREDENTIALS_DIRECTORY: &str = "credentials";
 const HISTORY_DIRECTORY: &str = "history";
 /// The operations in flight per node before and after the schedule: enough to fill the servers' batches.
 const PENDING_OPERATIONS_PER_NODE: usize = 512;
@@ -62,18 +64,27 @@ pub fn run_on_testbed(
     );
     let mut report = start_report(plan)?;
     let spare_node_count = plan.workload.count_added_nodes(plan.node_count);
+    let node_count = plan.node_count + spare_node_count;
+    let credentials = arguments.tls.then(|| generate_credentials(&program, node_count)).transpose()?;
+    let generated_directory =
+        credentials.as_ref().map(|directory| directory.path().join(CREDENTIALS_DIRECTORY));
     let settings = TestbedSettings {
         program,
-        node_count: plan.node_count + spare_node_count,
+        node_count,
         spare_node_count,
         cores_per_node: arguments.cores_per_node.into(),
         base_port: arguments.base_port,
         output_directory: plan.output_directory.clone(),
-        credentials_directory: arguments.credentials.clone(),
+        credentials_directory: arguments.credentials.clone().or(generated_directory),
         environment: plan.workload.environment.clone(),
         faults: plan.workload.faults.clone(),
     };
     report.server_cores = Some(settings.node_count * settings.cores_per_node);
+    let tls = settings
+        .credentials_directory
+        .as_ref()
+        .map(|path| load_tls(&path.join("administrator")))
+        .transpose()?;
     let testbed = Testbed::start(namespaces, settings)?;
     for unenforced in testbed.get_unenforced() {
         eprintln!("unenforced: {unenforced}");
@@ -86,11 +97,7 @@ pub fn run_on_testbed(
             let endpoints =
                 testbed.get_nodes()[..plan.node_count].iter().map(|node| node.address.to_string()).collect();
             let mut config = ClientConfig::new(endpoints);
-            config.tls = arguments
-                .credentials
-                .as_ref()
-                .map(|path| load_tls(&path.join("administrator")))
-                .transpose()?;
+            config.tls = tls;
             config.zone_round_trip = Duration::from_secs_f64(plan.workload.environment.zone_rtt_ms / 1000.0);
             execute_plan(plan, &Cluster::new(config, Some(&testbed))?, &mut report)
         }))
@@ -100,6 +107,23 @@ pub fn run_on_testbed(
     }
     drop(testbed);
     finish_report(plan, report)
+}
+
+/// Returns a directory whose [`CREDENTIALS_DIRECTORY`] holds the output of `zonemeta admin init`.
+fn generate_credentials(program: &Path, node_count: usize) -> Result<TempDir> {
+    let directory = tempfile::tempdir()?;
+    let hosts = ["a", "b", "c"].iter().cycle().zip(1..=node_count);
+    let output = std::process::Command::new(program)
+        .args(["admin", "init", "--output-dir"])
+        .arg(directory.path().join(CREDENTIALS_DIRECTORY))
+        .args(hosts.map(|(zone, node_id)| format!("{zone}=127.0.0.{node_id}")))
+        .output()?;
+    ensure!(
+        output.status.success(),
+        "zonemeta admin init failed: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    Ok(directory)
 }
 
 fn load_tls(directory: &Path) -> Result<ClientTls> {
@@ -124,6 +148,7 @@ pub fn run_on_existing_cluster(arguments: &LoadArguments) -> Result<Report> {
         ("cluster", plan.workload.cluster.is_some()),
     ];
     report.unenforced.extend(fields.iter().filter(|(_, is_set)| *is_set).map(|(field, _)| field.to_string()));
+    report.unenforced.extend(environment.get_packet_limit().map(|(field, _)| field.to_owned()));
     execute_plan(&plan, &Cluster::new(config, None)?, &mut report)?;
     finish_report(&plan, report)
 }

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use rustix::time::ClockId;
 use tokio::time::{sleep, sleep_until, timeout_at};
+use zonemeta_client::Client;
 use zonemeta_testbed::{Action, NodeStatistics, Testbed};
 
 use super::cluster::{Cluster, iter_groups, list_active_faults};
@@ -13,6 +14,7 @@ use crate::arguments::RunPlan;
 use crate::generator::load::{LoadContext, read_cpu_time};
 use crate::report::describe_fault;
 use crate::statistics::{Statistics, format_latency};
+use crate::traffic::{TrafficCounts, TrafficRatios};
 use crate::workload::{OperationClass, ZONE_COUNT};
 
 /// A wipe is skipped or allowed this long before it is due.
@@ -27,24 +29,31 @@ pub struct Usage {
     pub transfer_count: Option<u64>,
     /// The nodes' counters at time 0 and at the end of each second.
     pub node_samples: Vec<Vec<NodeStatistics>>,
+    /// By second.
+    pub traffic: Vec<TrafficCounts>,
 }
 
 pub struct Monitor<'a> {
     cluster: &'a Cluster<'a>,
     plan: &'a RunPlan,
+    load_clients: Vec<Client>,
     elections: Option<ElectionCounter<'a>>,
     printed_event_count: usize,
     printed_exit_count: usize,
 }
 
 impl<'a> Monitor<'a> {
-    pub fn new(cluster: &'a Cluster<'a>, plan: &'a RunPlan) -> Result<Monitor<'a>> {
+    pub fn new(
+        cluster: &'a Cluster<'a>,
+        plan: &'a RunPlan,
+        load_clients: Vec<Client>,
+    ) -> Result<Monitor<'a>> {
         let start_counter = |testbed| {
             cluster.runtime.block_on(ElectionCounter::start(testbed, plan.node_count, &plan.workload.faults))
         };
         // The counter speaks only plain HTTP.
         let elections = cluster.testbed.filter(|_| !cluster.has_tls()).map(start_counter).transpose()?;
-        Ok(Monitor { cluster, plan, elections, printed_event_count: 0, printed_exit_count: 0 })
+        Ok(Monitor { cluster, plan, load_clients, elections, printed_event_count: 0, printed_exit_count: 0 })
     }
 
     /// Returns at the end of the schedule.
@@ -68,12 +77,17 @@ impl<'a> Monitor<'a> {
         }
     }
 
+    fn read_traffic(&self) -> TrafficCounts {
+        TrafficCounts::read_totals(&self.load_clients, &self.plan.network_interface)
+    }
+
     async fn report_progress(mut self, context: &LoadContext<'_>) -> Usage {
         let testbed = self.cluster.testbed;
         let read_nodes = || testbed.map(Testbed::get_statistics).unwrap_or_default();
         sleep_until(context.origin.into()).await;
         let (mut node_samples, start_cpu_time) = (vec![read_nodes()], read_cpu_time(ClockId::ProcessCPUTime));
         let mut generator_cpu_time = Duration::ZERO;
+        let (mut traffic, mut traffic_totals) = (Vec::new(), self.read_traffic());
         for second in 1..=self.plan.workload.count_seconds() {
             let time_s = self.plan.workload.duration_s.min(second as f64);
             sleep_until((context.origin + Duration::from_secs_f64(time_s)).into()).await;
@@ -82,18 +96,21 @@ impl<'a> Monitor<'a> {
             if let Some(testbed) = testbed {
                 self.print_events(testbed, context.origin);
             }
-            print_progress(time_s, context);
+            let previous_totals = std::mem::replace(&mut traffic_totals, self.read_traffic());
+            let recent_traffic = traffic_totals.combine_counts(previous_totals, u64::saturating_sub);
+            traffic.push(recent_traffic);
+            print_progress(time_s, context, recent_traffic);
             if let Some(elections) = &mut self.elections {
                 elections.scrape_nodes().await;
             }
         }
         let (election_count, transfer_count) =
             self.elections.map(|elections| elections.count_elections().into()).unzip();
-        Usage { generator_cpu_time, election_count, transfer_count, node_samples }
+        Usage { generator_cpu_time, election_count, transfer_count, node_samples, traffic }
     }
 }
 
-fn print_progress(time_s: f64, context: &LoadContext) {
+fn print_progress(time_s: f64, context: &LoadContext, traffic: TrafficCounts) {
     let recent = {
         let mut measurements = context.measurements.lock().expect("no worker panicked");
         std::mem::replace(&mut measurements.recent, Statistics::new(1))
@@ -103,7 +120,8 @@ fn print_progress(time_s: f64, context: &LoadContext) {
         summary if summary.counts.offered == 0 => "none".to_owned(),
         summary => format_latency(summary.get_percentile_ms(990)),
     });
-    eprintln!("{time_s:7.1} s: {counts}; p99 write {write}, lookup {lookup}, list {list}");
+    let traffic = TrafficRatios::new(&[traffic], counts.offered);
+    eprintln!("{time_s:7.1} s: {counts}; p99 write {write}, lookup {lookup}, list {list}; {traffic}");
 }
 
 /// Skips a random wipe unless the node of the previous one is a voter again. Two empty disks can lose a

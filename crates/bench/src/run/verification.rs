@@ -35,7 +35,7 @@ impl Run<'_> {
                 })
             });
             if has_quorum {
-                testbed.remove_disk_limits()?;
+                testbed.remove_limits()?;
             } else {
                 eprintln!("reverting the faults, because a shard has no quorum");
                 testbed.restore_nodes()?;

@@ -137,7 +137,7 @@ fn limit_bandwidth_of_every_write_path_and_of_reads() {
     }
     fixture.run_command(3, "write file syncfs 1048576 8");
     fixture.run_command(3, "evict file");
-    fixture.testbed.apply_disk_limits().unwrap();
+    fixture.testbed.apply_limits().unwrap();
     let writes =
         ["fdatasync", "sync_file_range", "syncfs"].map(|method| format!("write file {method} 262144 32"));
     thread::scope(|scope| {
@@ -167,7 +167,7 @@ fn limit_operations_after_power_loss() {
     if !fixture.check_enforced("environment.disk_iops") {
         return;
     }
-    fixture.testbed.apply_disk_limits().unwrap();
+    fixture.testbed.apply_limits().unwrap();
     fixture.testbed.start_faults(Instant::now()).unwrap();
     wait_until("the node restarts", || fixture.testbed.get_fault_events().len() == 2);
     let duration_s = fixture.run_command(0, "write file sync_file_range 4096 150");

@@ -121,3 +121,44 @@ fn send_no_packet_after_kill() {
     assert_eq!(fixture.query_node(0, "get_tags"), "");
     assert!(fixture.testbed.get_unexpected_exits().is_empty());
 }
+
+fn send_burst(fixture: &Fixture, from: usize, to: usize, packet_count: usize) {
+    let address = fixture.testbed.get_nodes()[to].address;
+    fixture.run_command(from, &format!("send_burst {address} tag {packet_count}"));
+}
+
+fn count_tags(fixture: &Fixture, index: usize) -> usize {
+    fixture.query_node(index, "get_tags").split_whitespace().count()
+}
+
+#[test]
+fn drop_a_share_of_packets_in_both_directions() {
+    let fixture =
+        Fixture::start(3, "faults = [{ at_s = 0, zone = 0, action = 'packet_loss', loss_percent = 20 }]");
+    if !fixture.check_enforced("faults[0].action") {
+        return;
+    }
+    fixture.apply_faults();
+    (0..3).for_each(|from| send_burst(&fixture, from, (from + 1) % 3, 150));
+    fixture.testbed.restore_nodes().unwrap();
+    wait_until("the link without loss delivers every packet", || count_tags(&fixture, 2) == 150);
+    wait_until("most packets arrive", || (0..2).all(|index| count_tags(&fixture, index) >= 90));
+    thread::sleep(SILENCE_INTERVAL);
+    (0..2).for_each(|index| assert!(count_tags(&fixture, index) < 145, "node index {index}"));
+}
+
+#[test]
+fn limit_the_packet_rate() {
+    for field in ["node_packets_per_s", "network_packets_per_s"] {
+        let fixture = Fixture::start(3, &format!("environment = {{ zone_rtt_ms = 0, {field} = 100 }}"));
+        if !fixture.check_enforced(&format!("environment.{field}")) {
+            return;
+        }
+        fixture.testbed.apply_limits().unwrap();
+        let started_at = std::time::Instant::now();
+        send_burst(&fixture, 0, 1, 150);
+        wait_until("every packet arrives", || count_tags(&fixture, 1) == 150);
+        // The first 50 packets are a burst.
+        assert!(started_at.elapsed().as_secs_f64() > 0.95, "{field}: {:?}", started_at.elapsed());
+    }
+}

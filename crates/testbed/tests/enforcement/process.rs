@@ -125,7 +125,7 @@ fn list_unenforced_settings_without_namespaces() {
     assert_ne!(second_fixture.query_node(0, "get_pid"), fixture.query_node(0, "get_pid"));
 
     fixture.run_command(2, "write file fsync 4096 1");
-    fixture.testbed.apply_disk_limits().unwrap();
+    fixture.testbed.apply_limits().unwrap();
     fixture.apply_faults();
     wait_until("the node exits", || !fixture.testbed.get_statistics()[0].is_running);
     fixture.testbed.restore_nodes().unwrap();

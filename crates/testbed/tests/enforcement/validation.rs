@@ -23,6 +23,8 @@ fn reject_invalid_fault_fields() {
         ("at_s = 1, zone = 0, action = 'kill', one_way = true", "action=\"kill\" takes no one_way"),
         ("at_s = 1, zone = 0, action = 'restart', duration_s = 1", "takes no duration_s"),
         ("at_s = 1, zone = 0, action = 'slow_disk'", "requires fsync_delay_ms"),
+        ("at_s = 1, zone = 0, action = 'packet_loss'", "requires loss_percent"),
+        ("at_s = 1, zone = 0, action = 'packet_loss', loss_percent = 101", "must be from 1 to 100"),
         ("at_s = 1, zone = 0, action = 'partition', peer_zone = 0", "contains only targets"),
         ("at_s = 1, zone = 0, action = 'kill', delay = 1", "unknown field `delay`"),
     ] {
@@ -34,6 +36,11 @@ fn reject_invalid_fault_fields() {
 fn reject_invalid_environment_and_node_count() {
     assert_rejected("environment = { zone_rtt_ms = -1 }", 3, "environment.zone_rtt_ms=-1");
     assert_rejected("environment = { zone_rtt_ms = 0, disk_mib_s = 0 }", 3, "environment.disk_mib_s=0");
+    assert_rejected(
+        "environment = { zone_rtt_ms = 0, packet_queue_length = 9 }",
+        3,
+        "requires a packet rate",
+    );
     assert_rejected("", 4, "node_count=4 must be a multiple of 3");
 }
 

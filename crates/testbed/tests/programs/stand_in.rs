@@ -39,7 +39,7 @@ fn run_host(output_directory: &str, disk_iops: &str) -> Result<()> {
         faults: vec![toml::from_str("at_s = 0\nzone = 0\naction = 'pause'")?],
     };
     let testbed = Testbed::start(enter_namespaces()?, settings)?;
-    testbed.apply_disk_limits()?;
+    testbed.apply_limits()?;
     while testbed.get_nodes().iter().any(|node| TcpStream::connect(node.address).is_err()) {
         thread::sleep(Duration::from_millis(10));
     }
@@ -85,6 +85,10 @@ fn execute_command(line: &str) -> Result<String> {
         ["get_size", name] => return Ok(fs::read(name).map_or(0, count_written_bytes).to_string()),
         ["add_tag", tag] => RECEIVED_TAGS.lock().unwrap().push(tag.to_owned()),
         ["send_udp", address, tag] => drop(UdpSocket::bind("0.0.0.0:0")?.send_to(tag.as_bytes(), address)?),
+        ["send_burst", address, tag, count] => {
+            let socket = UdpSocket::bind("0.0.0.0:0")?;
+            (0..count.parse()?).try_for_each(|_: u32| socket.send_to(tag.as_bytes(), address).map(drop))?
+        }
         ["send_tcp", address, tag] => send_tcp(address, tag)?,
         ["connect", address] => {
             drop(TcpStream::connect_timeout(&address.parse()?, Duration::from_millis(300))?)
