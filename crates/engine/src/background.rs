@@ -90,7 +90,7 @@ impl Coordinator {
         self.wake_threads();
     }
 
-    fn run_unless_failed(&self, work: impl FnOnce() -> StorageResult<bool>) -> StorageResult<bool> {
+    pub fn run_unless_failed(&self, work: impl FnOnce() -> StorageResult<bool>) -> StorageResult<bool> {
         self.check_failure()?;
         work().inspect_err(|error| self.record_failure(error))
     }
@@ -143,7 +143,11 @@ impl Store {
         self.coordinator.run_unless_failed(|| {
             let merge = self.reserve_merge();
             let range = merge.as_ref().map(|merge| merge.get_bounds().to_range());
-            merge.map_or(Ok(()), |merge| merge.run(self, pace))?;
+            match merge.map_or(Ok(()), |merge| merge.run(self, pace)) {
+                // The planner now avoids the damaged run.
+                Err(StorageError::DamagedRows(_)) => {}
+                result => result?,
+            }
             let mut state = self.coordinator.merges.lock();
             state.busy_ranges.retain(|other| Some(other) != range.as_ref());
             state.unsaved_count += usize::from(range.is_some());

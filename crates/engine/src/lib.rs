@@ -13,18 +13,21 @@ mod missed_reads;
 mod options;
 mod pacing;
 mod reader;
+mod scrub;
 mod shared_slice;
 mod snapshot;
 mod store;
 mod table;
 mod threads;
 
-use std::path::Path;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use zonemeta_storage::{
-    CachedRead, Engine, FileSystem, RowReader, RowVisitor, ScanEnd, StorageError, StorageResult, WriteBatch,
+    CachedRead, Engine, FileSystem, KeySpan, RowReader, RowVisitor, ScanEnd, StorageError, StorageResult,
+    WriteBatch,
 };
 
 use crate::keys::Bounds;
@@ -59,6 +62,14 @@ pub struct EngineStatistics {
     pub metadata_bytes: usize,
 }
 
+/// Where a block is stored, and the keys that it may hold.
+#[derive(Clone, Debug)]
+pub struct BlockLocation {
+    pub path: PathBuf,
+    pub extent: Range<usize>,
+    pub span: KeySpan,
+}
+
 impl TieredEngine {
     /// Creates the engine if `directory` has none. Until [`TieredEngine::start_threads`], it is deterministic:
     /// [`Engine::flush`] works on the calling thread, and the caller runs all other background work.
@@ -70,7 +81,7 @@ impl TieredEngine {
         Ok(TieredEngine { store: Arc::new(Store::open(fs, directory, options)?), threads: None })
     }
 
-    /// Starts one thread for flushes and `merge_thread_count` for merges.
+    /// Starts one thread for flushes, one for scrubbing and `merge_thread_count` for merges.
     pub fn start_threads(
         mut self,
         scheduler: &Arc<SharedScheduler>,
@@ -88,6 +99,27 @@ impl TieredEngine {
     /// Runs the most urgent merge, and returns whether there was one.
     pub fn run_merge(&self, pace: &mut Pace<'_>) -> StorageResult<bool> {
         self.store.run_merge(pace)
+    }
+
+    /// Verifies the next chunk of stored bytes. Returns false at the end of a pass over all of them.
+    pub fn run_scrub(&self, pace: &mut Pace<'_>) -> StorageResult<bool> {
+        self.store.run_scrub(pace)
+    }
+
+    /// Lists the blocks of all tables, for fault injection.
+    pub fn list_blocks(&self) -> Vec<BlockLocation> {
+        let mut blocks = Vec::new();
+        for (id, run) in self.store.get_layout().list_tables() {
+            blocks.extend((0..run.table.get_block_count()).map(|index| {
+                let range = run.table.compute_key_range(index..index + 1);
+                BlockLocation {
+                    path: table::get_table_path(&self.store.directory, id),
+                    extent: run.table.get_extent(index),
+                    span: (range.start, range.end.unwrap_or_default()),
+                }
+            }));
+        }
+        blocks
     }
 
     pub fn collect_statistics(&self) -> EngineStatistics {
@@ -169,6 +201,10 @@ impl Engine for TieredEngine {
         let buffered_bytes: u64 =
             version.buffers.iter().map(|buffer| buffer.estimate_size_bytes(bounds)).sum();
         buffered_bytes + version.layout.estimate_size_bytes(bounds)
+    }
+
+    fn list_damaged_spans(&self) -> Vec<KeySpan> {
+        self.store.list_damaged_spans()
     }
 
     fn flush(&self) -> StorageResult<()> {

@@ -81,7 +81,7 @@ impl Manifest {
         }
         let mut tables = BTreeMap::new();
         for &descriptor in &self.tables {
-            tables.insert(descriptor.id, Arc::new(Table::open(fs, directory, descriptor)?));
+            tables.insert(descriptor.id, Arc::new(Table::open(fs, directory, descriptor, self.hash_seed)?));
         }
         let mut partitions = Vec::new();
         for (index, PartitionDescriptor { start, table_ids, garbage_bytes }) in

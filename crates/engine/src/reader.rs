@@ -1,5 +1,6 @@
 //! Lookups and scans of one version.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
@@ -8,7 +9,8 @@ use zonemeta_storage::{CachedRead, RowVisitor, ScanEnd, ScanStep, StorageResult}
 use crate::buffer::BufferCursor;
 use crate::compaction::{TombstoneRange, TombstoneSpan};
 use crate::cursor::MergeCursor;
-use crate::keys::Bounds;
+use crate::keys::{Bounds, KeyRange};
+use crate::layout::Run;
 use crate::store::{Store, Version};
 use crate::table::{Access, TableCursor, TableRead};
 
@@ -58,8 +60,8 @@ impl<'a> Reader<'a> {
         }
     }
 
-    /// `bounds` is inside partition `partition_index`.
-    fn merge_sources(&self, partition_index: usize, bounds: Bounds<'a>) -> StorageResult<MergeCursor<'a>> {
+    /// `runs` are those of the partition that contains `bounds`.
+    fn merge_sources(&self, runs: &'a [Run], bounds: Bounds<'a>) -> StorageResult<MergeCursor<'a>> {
         let (mut merge, mut deleted_ranges) = (MergeCursor::default(), Vec::new());
         for (index, buffer) in self.version.buffers.iter().enumerate() {
             let cursor = BufferCursor::new(buffer, self.get_buffer_limit(index), bounds);
@@ -68,7 +70,6 @@ impl<'a> Reader<'a> {
             deleted_ranges.extend(own_ranges);
         }
         let access = Access::Scan { caches: &self.store.caches, may_block: self.may_block };
-        let runs = &self.version.layout.get_partitions()[partition_index].runs;
         let directory_hash = bounds.find_common_directory().map(|directory| self.store.hash_key(directory));
         directory_hash.inspect(|&hash| runs.iter().for_each(|run| run.table.prefetch_filter(hash)));
         let mut result = Ok(());
@@ -80,6 +81,15 @@ impl<'a> Reader<'a> {
         result.map(|()| merge)
     }
 
+    /// Returns the buffers' range deletions that overlap `bounds`.
+    fn list_deleted_ranges(&self, bounds: Bounds<'_>) -> Vec<KeyRange> {
+        let list_ranges = |(index, buffer): (_, &Arc<_>)| {
+            BufferCursor::new(buffer, self.get_buffer_limit(index), bounds).list_deleted_ranges()
+        };
+        self.version.buffers.iter().enumerate().flat_map(list_ranges).collect()
+    }
+
+    /// Reads no table inside a deleted range, whose blocks may be damaged.
     pub fn scan_rows(
         &self,
         start: &[u8],
@@ -89,10 +99,19 @@ impl<'a> Reader<'a> {
         let layout = &self.version.layout;
         let mut scan = Scan { reader: self, start, skipped_count: 0, seek_target: Vec::new() };
         let mut position = start.to_vec();
+        let deleted_ranges = self.list_deleted_ranges(Bounds::new(start, end));
         while &position[..] < end {
             let index = layout.find_partition(&position);
-            let bounds = layout.get_bounds(index).intersect(Bounds::new(&position, end));
-            if let Some(scan_end) = scan.visit_rows(self.merge_sources(index, bounds)?, bounds, visitor)? {
+            let mut bounds = layout.get_bounds(index).intersect(Bounds::new(&position, end));
+            let mut runs = &layout.get_partitions()[index].runs[..];
+            for deleted in deleted_ranges.iter().map(KeyRange::get_bounds) {
+                if deleted.contains(&position) {
+                    (bounds, runs) = (bounds.intersect(deleted), &[]);
+                } else if deleted.start > &position[..] {
+                    bounds = bounds.intersect(Bounds::new(&position, deleted.start));
+                }
+            }
+            if let Some(scan_end) = scan.visit_rows(self.merge_sources(runs, bounds)?, bounds, visitor)? {
                 return Ok(scan_end);
             }
             let reached = bounds.end.unwrap_or(end).max(&scan.seek_target);

@@ -15,6 +15,7 @@ use crate::buffer::{WriteBuffer, compute_change_bytes};
 use crate::cache::Caches;
 use crate::layout::Layout;
 use crate::manifest::{MANIFEST_NAME, Manifest};
+use crate::scrub::ScrubPosition;
 use crate::table::{Table, get_table_path, parse_table_name};
 
 /// Each with the hash of its key.
@@ -45,7 +46,14 @@ pub struct Store {
     retired_buffers: Mutex<Vec<Arc<WriteBuffer>>>,
     spare_buffer: Mutex<Option<WriteBuffer>>,
     next_table_id: AtomicU64,
-    hash_seed: u64,
+    pub hash_seed: u64,
+    pub scrub_position: Mutex<ScrubPosition>,
+}
+
+/// One hash serves the buffers, the filters and the row cache.
+#[inline]
+pub fn hash_key(seed: u64, key: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(key, seed)
 }
 
 /// Returns the stored manifest, after creating it if the directory has no file of an engine.
@@ -80,6 +88,8 @@ impl Store {
         for id in stored_ids.clone().filter(|id| !tables.contains_key(id)) {
             fs.remove_file(&get_table_path(directory, id))?;
         }
+        // The manifest may list a table whose file is lost.
+        let next_table_id = stored_ids.chain(tables.keys().copied()).max().map_or(1, |id| id.wrapping_add(1));
         let buffers = [Arc::new(WriteBuffer::new(1, options.buffer_bytes, 0)?)].into_iter().collect();
         let store = Store {
             fs,
@@ -93,17 +103,17 @@ impl Store {
             saved_layouts: Mutex::new(vec![layout]),
             retired_buffers: Mutex::default(),
             spare_buffer: Mutex::default(),
-            next_table_id: AtomicU64::new(stored_ids.max().map_or(1, |id| id.wrapping_add(1))),
+            next_table_id: AtomicU64::new(next_table_id),
             hash_seed: manifest.hash_seed,
+            scrub_position: Mutex::default(),
         };
         store.release_unused_resources()?;
         Ok(store)
     }
 
-    /// One hash serves the buffers, the filters and the row cache.
     #[inline]
     pub fn hash_key(&self, key: &[u8]) -> u64 {
-        xxhash_rust::xxh3::xxh3_64_with_seed(key, self.hash_seed)
+        hash_key(self.hash_seed, key)
     }
 
     pub fn allocate_table_id(&self) -> u64 {
@@ -207,6 +217,15 @@ impl Store {
         Ok(())
     }
 
+    /// Rewrites the manifest if the stored one is damaged.
+    pub fn scrub_manifest(&self) -> StorageResult<()> {
+        let saved_layouts = self.saved_layouts.lock();
+        if Manifest::load(&*self.fs, &self.directory).is_err() {
+            Manifest::new(self.hash_seed, &saved_layouts[0]).save(&*self.fs, &self.directory)?;
+        }
+        Ok(())
+    }
+
     /// Frees the buffers and removes the tables that no reader, layout or manifest refers to.
     pub fn release_unused_resources(&self) -> StorageResult<()> {
         let unused_buffers: Vec<_> =
@@ -226,7 +245,10 @@ impl Store {
         self.caches.reserve_memory(metadata_bytes + retired_bytes);
         for table in unused_tables {
             self.caches.remove_blocks(table.get_id(), table.get_block_count());
-            self.fs.remove_file(&get_table_path(&self.directory, table.get_id()))?;
+            match self.fs.remove_file(&get_table_path(&self.directory, table.get_id())) {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+                result => result?,
+            }
         }
         Ok(())
     }

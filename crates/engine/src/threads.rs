@@ -1,4 +1,4 @@
-//! The threads that flush and merge, paced by the I/O scheduler.
+//! The threads that flush, merge and scrub, paced by the I/O scheduler.
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -18,6 +18,10 @@ pub const FLUSH_DELAY: Duration = Duration::from_millis(10);
 /// A buffer with many tombstones is flushed once no flush has ended for this long.
 const TOMBSTONE_FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 
+/// From the start of the process to that of the first scrub pass, and the least time between the starts of two.
+const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(10);
+const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
+
 /// Dropping it abandons the work in progress, as a crash does.
 pub struct BackgroundThreads {
     store: Arc<Store>,
@@ -31,11 +35,19 @@ impl BackgroundThreads {
         merge_thread_count: usize,
     ) -> io::Result<Self> {
         let mut threads = BackgroundThreads { store: store.clone(), handles: Vec::new() };
-        for index in 0..=merge_thread_count.max(1) {
-            let class = if index == 0 { WriteClass::Flush } else { WriteClass::Compaction };
-            let name = if index == 0 { "flush".into() } else { format!("merge-{}", index - 1) };
+        let mut start_thread = |name: String, class, work| {
             let thread = BackgroundThread { store: store.clone(), scheduler: scheduler.clone(), class };
-            threads.handles.push(std::thread::Builder::new().name(name).spawn(move || thread.run())?);
+            let result = std::thread::Builder::new().name(name).spawn(move || thread.run(work));
+            result.map(|handle| threads.handles.push(handle))
+        };
+        start_thread("flush".into(), WriteClass::Flush, BackgroundThread::run_until_failure)?;
+        start_thread("scrub".into(), WriteClass::Compaction, BackgroundThread::scrub_until_failure)?;
+        for index in 0..merge_thread_count.max(1) {
+            start_thread(
+                format!("merge-{index}"),
+                WriteClass::Compaction,
+                BackgroundThread::run_until_failure,
+            )?;
         }
         Ok(threads)
     }
@@ -55,9 +67,9 @@ struct BackgroundThread {
 }
 
 impl BackgroundThread {
-    fn run(&self) {
+    fn run(&self, work: fn(&BackgroundThread) -> StorageResult<()>) {
         lower_thread_priority();
-        if catch_unwind(AssertUnwindSafe(|| self.run_until_failure())).is_err() {
+        if catch_unwind(AssertUnwindSafe(|| work(self))).is_err() {
             self.store.coordinator.record_failure(&io::Error::other("a background thread panicked").into());
         }
     }
@@ -90,6 +102,28 @@ impl BackgroundThread {
                 self.store.coordinator.wait_for_event(event_count, POLL_INTERVAL);
             }
         }
+    }
+
+    fn scrub_until_failure(&self) -> StorageResult<()> {
+        let (store, mut pass_at) = (&self.store, Instant::now() + FIRST_SCRUB_DELAY);
+        let scrub_chunk = || store.run_scrub(&mut |size_bytes| self.wait_for_budget(size_bytes));
+        loop {
+            self.sleep_until(pass_at)?;
+            pass_at = Instant::now() + SCRUB_INTERVAL;
+            while store.coordinator.run_unless_failed(scrub_chunk)? {
+                self.sleep_until(Instant::now() + store.compute_scrub_delay())?;
+            }
+        }
+    }
+
+    /// Fails as soon as background work has failed.
+    fn sleep_until(&self, deadline: Instant) -> StorageResult<()> {
+        while let Some(timeout) = deadline.checked_duration_since(Instant::now()) {
+            let event_count = self.store.coordinator.get_event_count();
+            self.store.coordinator.check_failure()?;
+            self.store.coordinator.wait_for_event(event_count, timeout);
+        }
+        Ok(())
     }
 
     /// A chunk takes well under a millisecond of CPU, and a merge leaves the core after each. A flush that

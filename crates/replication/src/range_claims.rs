@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
 use zonemeta_protocol::{PositionRange, ShardId};
-use zonemeta_storage::{Engine, StorageResult};
+use zonemeta_storage::{Engine, StorageError, StorageResult};
 
 use crate::replica_rows::load_replicas;
 
@@ -18,9 +18,15 @@ use crate::replica_rows::load_replicas;
 pub struct RangeClaims(Mutex<BTreeMap<ShardId, PositionRange>>);
 
 impl RangeClaims {
-    /// Blocks.
+    /// Blocks. Damage to the replicas' own rows is corruption here, because no peer has them.
     pub fn load(engine: &dyn Engine) -> StorageResult<RangeClaims> {
-        let descriptors = load_replicas(engine)?.into_iter().map(|(header, _)| header.descriptor);
+        let replicas = load_replicas(engine).map_err(|error| match error {
+            StorageError::DamagedRows(block) => {
+                StorageError::Corruption(format!("{block} holds replica headers"))
+            }
+            error => error,
+        });
+        let descriptors = replicas?.into_iter().map(|(header, _)| header.descriptor);
         Ok(RangeClaims(Mutex::new(descriptors.map(|descriptor| (descriptor.id, descriptor.range)).collect())))
     }
 

@@ -27,7 +27,9 @@ impl Terminator {
 
     pub fn handle_storage_error(&self, error: StorageError) -> ! {
         match error {
-            StorageError::Corruption(_) => self.abandon_disk(&error.to_string()),
+            StorageError::Corruption(_) | StorageError::DamagedRows(_) => {
+                self.abandon_disk(&error.to_string())
+            }
             _ => exit_with_error(error.into()),
         }
     }

@@ -47,7 +47,7 @@ pub fn open_engine(
     let reader = Arc::new(TieredEngine::open(Arc::new(fs.clone()), path, options)?);
     let result = reader.scan_fully(&[], &[u8::MAX], &mut |_, _| ScanStep::Continue);
     lock_mutex(&condition).has_damaged_block = match result {
-        Err(StorageError::Corruption(_)) => true,
+        Err(StorageError::DamagedRows(_)) => true,
         result => result.map(|_| false)?,
     };
     Ok(FaultyReader { reader, condition, random: Mutex::new(Random::new(seed)) })

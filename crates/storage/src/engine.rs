@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{StorageResult, WriteBatch};
+use crate::{KeySpan, StorageResult, WriteBatch};
 
 /// What a scan does after a row.
 pub enum ScanStep {
@@ -81,6 +81,11 @@ pub trait Engine: RowReader {
     /// Returns the approximate stored size of the rows in `start..end`, which may include superseded rows.
     /// Takes microseconds, and never waits for the disk.
     fn estimate_size_bytes(&self, start: &[u8], end: &[u8]) -> u64;
+    /// Returns the keys whose reads may fail with [`crate::StorageError::DamagedRows`], as far as reads and the
+    /// scrubber have found, in key order. Deleting a range ends its damage. Never waits for the disk.
+    fn list_damaged_spans(&self) -> Vec<KeySpan> {
+        Vec::new()
+    }
     /// Blocks until every earlier write is durable.
     fn flush(&self) -> StorageResult<()>;
     /// Returns how far background work is behind: 0 for not at all, 1 or more when the node must stop

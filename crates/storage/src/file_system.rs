@@ -14,6 +14,10 @@ pub trait FileSystem: Send + Sync {
     fn read_file(&self, path: &Path) -> io::Result<Vec<u8>>;
     /// Opens `path` for random reads. Fails with [`io::ErrorKind::NotFound`] if `path` is missing.
     fn open_reader(&self, path: &Path) -> io::Result<Box<dyn FileReader>>;
+    /// Like [`FileSystem::open_reader`], but reads bypass the page cache where the file system allows it.
+    fn open_direct_reader(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
+        self.open_reader(path)
+    }
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn remove_file(&self, path: &Path) -> io::Result<()>;
     /// Creates `path` and its missing ancestors, durably.
@@ -56,7 +60,8 @@ pub trait File: Send {
 
 pub trait FileReader: Send + Sync {
     fn get_length(&self) -> io::Result<u64>;
-    /// Fills `buffer`. Fails with [`io::ErrorKind::UnexpectedEof`] if the file ends first.
+    /// Fills `buffer`. Fails with [`io::ErrorKind::UnexpectedEof`] if the file ends first, and with
+    /// [`io::ErrorKind::InvalidData`] if the device or the file system cannot return the bytes.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Fills `buffer` if that needs no wait for the disk, and returns whether it did.
     fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool;

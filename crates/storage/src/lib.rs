@@ -7,6 +7,7 @@ mod log;
 pub mod memory;
 mod os_file_system;
 mod scheduler;
+mod spans;
 mod write_batch;
 
 pub use engine::*;
@@ -15,4 +16,5 @@ pub use file_system::*;
 pub use log::{LogOptions, LogPosition, SharedLog};
 pub use os_file_system::OsFileSystem;
 pub use scheduler::{IoScheduler, PACING_PRESSURE, RepairShare, RepairUsage, WriteBacklog, WriteClass};
+pub use spans::*;
 pub use write_batch::*;

@@ -30,6 +30,15 @@ fn get_parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
+/// Returns `length` bytes of `allocation` at an address that `O_DIRECT` accepts.
+fn align_buffer(allocation: &mut Vec<u8>, length: usize) -> &mut [u8] {
+    if allocation.len() < length + BLOCK_BYTES {
+        *allocation = vec![0; length + BLOCK_BYTES];
+    }
+    let start = allocation.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+    &mut allocation[start..start + length]
+}
+
 fn is_sync_unavailable(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::PermissionDenied | io::ErrorKind::InvalidInput)
 }
@@ -53,11 +62,16 @@ impl FileSystem for OsFileSystem {
     }
 
     fn open_reader(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
-        // Access times would cost journal writes. `O_NOATIME` is refused for a file of another user.
-        let file = add_path(fs::File::open(path), "open", path)?;
-        _ = rustix::fs::fcntl_setfl(&file, OFlags::NOATIME);
-        _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
-        Ok(Box::new(OsReader { file, path: path.into() }))
+        Ok(Box::new(OsReader::open(path)?))
+    }
+
+    fn open_direct_reader(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
+        let reader = OsReader::open(path)?;
+        let flags = rustix::fs::fcntl_getfl(&reader.file)?;
+        Ok(match rustix::fs::fcntl_setfl(&reader.file, flags | OFlags::DIRECT) {
+            Ok(()) => Box::new(DirectReader(reader)),
+            Err(_) => Box::new(reader),
+        })
     }
 
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -142,11 +156,7 @@ impl OsFile {
 
     fn write_direct(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.set_direct(true)?;
-        if self.aligned_buffer.len() < bytes.len() + BLOCK_BYTES {
-            self.aligned_buffer = vec![0; bytes.len() + BLOCK_BYTES];
-        }
-        let start = self.aligned_buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
-        let aligned_bytes = &mut self.aligned_buffer[start..start + bytes.len()];
+        let aligned_bytes = align_buffer(&mut self.aligned_buffer, bytes.len());
         aligned_bytes.copy_from_slice(bytes);
         self.file.write_all_at(aligned_bytes, offset)
     }
@@ -207,7 +217,7 @@ impl FileReader for OsReader {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        add_path(self.file.read_exact_at(buffer, offset), "read", &self.path)
+        self.classify_read_error(self.file.read_exact_at(buffer, offset))
     }
 
     /// An error, like a file system without `RWF_NOWAIT`, is left to the blocking read that follows.
@@ -231,7 +241,51 @@ impl FileReader for OsReader {
     }
 }
 
+/// A reader with `O_DIRECT`.
+struct DirectReader(OsReader);
+
+impl FileReader for DirectReader {
+    fn get_length(&self) -> io::Result<u64> {
+        self.0.get_length()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let skipped_bytes = offset as usize % BLOCK_BYTES;
+        let mut allocation = Vec::new();
+        let blocks =
+            align_buffer(&mut allocation, (skipped_bytes + buffer.len()).next_multiple_of(BLOCK_BYTES));
+        let length =
+            self.0.classify_read_error(self.0.file.read_at(blocks, offset - skipped_bytes as u64))?;
+        let bytes = blocks[..length].get(skipped_bytes..skipped_bytes + buffer.len());
+        buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn try_read_at(&self, _offset: u64, _buffer: &mut [u8]) -> bool {
+        false
+    }
+}
+
 impl OsReader {
+    fn open(path: &Path) -> io::Result<OsReader> {
+        // Access times would cost journal writes. `O_NOATIME` is refused for a file of another user.
+        let file = add_path(fs::File::open(path), "open", path)?;
+        _ = rustix::fs::fcntl_setfl(&file, OFlags::NOATIME);
+        _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
+        Ok(OsReader { file, path: path.into() })
+    }
+
+    /// Linux reports a bad sector, or a failed checksum of the device or the file system, by these numbers.
+    fn classify_read_error<T>(&self, result: io::Result<T>) -> io::Result<T> {
+        let result = result.map_err(|error| match Errno::from_io_error(&error) {
+            Some(Errno::IO | Errno::NODATA | Errno::ILSEQ | Errno::BADMSG | Errno::UCLEAN) => {
+                io::Error::new(io::ErrorKind::InvalidData, error)
+            }
+            _ => error,
+        });
+        add_path(result, "read", &self.path)
+    }
+
     /// Also true if the kernel lacks or refuses `cachestat`.
     fn may_be_cached(&self, offset: u64, length: u64) -> bool {
         let range = cachestat_range { off: offset, len: length };

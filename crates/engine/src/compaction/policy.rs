@@ -55,8 +55,20 @@ pub fn plan_range_merge(layout: &Layout, request: TombstoneRange) -> (Merge, Opt
     (Merge::Tombstones(part, request), remainder)
 }
 
+/// Returns the runs of a partition that are newer than any damaged one.
+fn get_mergeable_runs(layout: &Layout, index: usize) -> &[Run] {
+    let (runs, bounds) = (&layout.get_partitions()[index].runs, layout.get_bounds(index));
+    &runs[..runs.iter().take_while(|run| !run.table.has_damage(bounds)).count()]
+}
+
 pub fn compute_merge_pressure(layout: &Layout) -> f64 {
-    let run_count = layout.get_partitions().iter().map(|partition| partition.runs.len()).max().unwrap_or(0);
+    let run_count = layout.get_partitions().iter().enumerate().fold(0, |max_count, (index, partition)| {
+        if partition.runs.len() > max_count {
+            get_mergeable_runs(layout, index).len().max(max_count)
+        } else {
+            max_count
+        }
+    });
     let (low, high) = RUN_COUNT_LIMITS;
     ((run_count as f64 - low) / (high - low)).max(0.0)
 }
@@ -85,11 +97,16 @@ fn count_runs_with_growth(runs: &[Run], factor: u64) -> Option<usize> {
 }
 
 impl Planner<'_> {
-    fn is_available(&self, index: usize) -> bool {
-        !self.busy_ranges.iter().any(|range| range.get_bounds().overlaps(self.layout.get_bounds(index)))
+    fn is_busy(&self, index: usize) -> bool {
+        self.busy_ranges.iter().any(|range| range.get_bounds().overlaps(self.layout.get_bounds(index)))
     }
 
-    /// Iterates over the index and runs of each partition that is not being merged.
+    fn is_available(&self, index: usize) -> bool {
+        !self.is_busy(index)
+            && get_mergeable_runs(self.layout, index).len() == self.layout.get_partitions()[index].runs.len()
+    }
+
+    /// Iterates over the index and runs of each partition that is neither damaged nor being merged.
     fn iter_available(&self) -> impl Iterator<Item = (usize, &[Run])> {
         let partitions = self.layout.get_partitions().iter().map(|partition| &partition.runs[..]);
         partitions.enumerate().filter(|&(index, _)| self.is_available(index))
@@ -115,8 +132,9 @@ impl Planner<'_> {
     }
 
     fn plan_tier_merge(&self) -> Option<Merge> {
-        let due_partitions = self
-            .iter_available()
+        let due_partitions = (0..self.layout.get_partitions().len())
+            .filter(|&index| !self.is_busy(index))
+            .map(|index| (index, get_mergeable_runs(self.layout, index)))
             .filter_map(|(index, runs)| Some((Reverse(runs.len()), index, count_due_runs(runs)?)));
         let (_, index, run_count) = due_partitions.min()?;
         Some(Merge::Parts(vec![self.create_part(index, 0..run_count)]))

@@ -11,6 +11,8 @@ use super::packing::{BlockPacker, unpack_block};
 use crate::shared_slice::SharedSlice;
 
 const LENGTH_BYTES: usize = 4;
+/// The encoding and the checksum.
+const TRAILER_BYTES: usize = 5;
 const PLAIN_ENCODING: u8 = 0;
 const LZ4_ENCODING: u8 = 1;
 const PACKED_ENCODING: u8 = 2;
@@ -20,12 +22,35 @@ const MAX_LZ4_RATIO: usize = 256;
 /// Hashes and IDs do not compress, so after a block on which LZ4 saves less than an eighth, this many are not tried.
 const COMPRESSION_BACKOFF_BLOCK_COUNT: usize = 31;
 
+fn create_hasher(table_id: u64, offset: u64) -> crc32fast::Hasher {
+    crc32fast::Hasher::new_with_initial((table_id as u32).wrapping_mul(0x9E37_79B1) ^ offset as u32)
+}
+
 /// Returns the checksum of `bytes`, which are stored at `offset` of table `table_id`.
 pub fn compute_checksum(table_id: u64, offset: u64, bytes: &[u8]) -> u32 {
-    let location = (table_id as u32).wrapping_mul(0x9E37_79B1) ^ offset as u32;
-    let mut hasher = crc32fast::Hasher::new_with_initial(location);
+    let mut hasher = create_hasher(table_id, offset);
     hasher.update(bytes);
     hasher.finalize()
+}
+
+/// Returns a stored block without its checksum.
+#[inline]
+pub fn verify_checksum(table_id: u64, offset: u64, stored: &[u8]) -> Result<&[u8], MalformedError> {
+    let (covered, checksum) = stored.split_last_chunk().ok_or(MalformedError)?;
+    let is_intact = compute_checksum(table_id, offset, covered) == u32::from_le_bytes(*checksum);
+    is_intact.then_some(covered).ok_or(MalformedError)
+}
+
+/// Returns the length of the shortest prefix of `bytes` that is a stored block, for when the index is lost.
+pub fn find_block_end(table_id: u64, offset: u64, bytes: &[u8]) -> Option<usize> {
+    let (mut hasher, mut covered_length) = (create_hasher(table_id, offset), 0);
+    let mut trailers =
+        bytes.windows(TRAILER_BYTES).enumerate().filter(|(_, bytes)| bytes[0] <= PACKED_ENCODING);
+    let (position, _) = trailers.find(|&(position, trailer)| {
+        hasher.update(&bytes[std::mem::replace(&mut covered_length, position + 1)..=position]);
+        hasher.clone().finalize().to_le_bytes() == trailer[1..]
+    })?;
+    Some(position + TRAILER_BYTES)
 }
 
 #[derive(Default)]
@@ -106,11 +131,7 @@ pub fn read_block<T>(
     read: impl FnOnce(&[u8], &[u8]) -> Result<T, MalformedError>,
 ) -> Result<T, MalformedError> {
     thread_local!(static BUFFERS: RefCell<[Vec<u8>; 2]> = RefCell::default());
-    let (covered, checksum) = stored.split_last_chunk().ok_or(MalformedError)?;
-    if compute_checksum(table_id, offset, covered) != u32::from_le_bytes(*checksum) {
-        return Err(MalformedError);
-    }
-    match covered.split_last() {
+    match verify_checksum(table_id, offset, stored)?.split_last() {
         Some((&PLAIN_ENCODING, plain)) => split_block(plain).and_then(|(list, values)| read(list, values)),
         Some((&LZ4_ENCODING, compressed)) => {
             split_block(&decompress_block(compressed)?).and_then(|(list, values)| read(list, values))

@@ -7,12 +7,13 @@ use std::ops::Range;
 use smallvec::SmallVec;
 use zonemeta_storage::StorageResult;
 
-use super::Table;
 use super::block::{join_block, read_block, slice_value, split_block};
 use super::entries::{Entry, MalformedError, search_entries};
+use super::{Table, is_damage};
 use crate::CHUNK_BYTES;
 use crate::cache::Caches;
 use crate::cursor::Cursor;
+use crate::keys::Bounds;
 use crate::shared_slice::SharedSlice;
 
 /// A scan that advances through more blocks reads ahead instead of using the cache, which it would flood.
@@ -73,14 +74,19 @@ impl<'a> TableCursor<'a> {
         };
         self.block = caches.and_then(|caches| caches.get_block(table.get_id(), block_index));
         if self.block.is_none() {
+            table.check_block(block_index)?;
             let extent = table.index.get_extent(block_index);
             let stored = if caches.is_some() {
                 self.read_bytes(extent.clone())
             } else {
-                self.read_ahead(extent.clone())
-            }?;
+                // The lost bytes may belong to a later block.
+                self.read_ahead(extent.clone()).or_else(|error| {
+                    if is_damage(&error) { self.read_bytes(extent.clone()) } else { Err(error) }
+                })
+            };
+            let stored = stored.map_err(|error| table.classify_read_error(block_index, error))?;
             let block = read_block(table.get_id(), extent.start as u64, &stored, join_block)
-                .map_err(|MalformedError| table.describe_damage(block_index))?;
+                .map_err(|MalformedError| table.record_damage(block_index))?;
             caches.inspect(|caches| caches.insert_block(table.get_id(), block_index, block.clone()));
             self.block = Some(block);
         }
@@ -88,7 +94,7 @@ impl<'a> TableCursor<'a> {
     }
 
     /// Returns `extent`. Each read is four times the previous one, up to a chunk.
-    fn read_ahead(&mut self, extent: Range<usize>) -> StorageResult<SharedSlice> {
+    fn read_ahead(&mut self, extent: Range<usize>) -> io::Result<SharedSlice> {
         let (offset, chunk) = match self.chunk.take() {
             Some((offset, chunk)) if offset <= extent.start && extent.end <= offset + chunk.len() => {
                 (offset, chunk)
@@ -109,18 +115,18 @@ impl<'a> TableCursor<'a> {
         Ok(chunk.into_slice(extent.start - offset..extent.end - offset))
     }
 
-    fn read_bytes(&self, extent: Range<usize>) -> StorageResult<SharedSlice> {
+    fn read_bytes(&self, extent: Range<usize>) -> io::Result<SharedSlice> {
         SharedSlice::create_with(extent.len(), |buffer| {
             match self.access {
                 Access::Scan { may_block: true, .. } => {}
                 _ if self.table.reader.try_read_at(extent.start as u64, buffer) => return Ok(()),
                 Access::Scan { caches, .. } => {
                     caches.missed_reads.record_miss(&self.table.reader, extent);
-                    return Err(io::Error::from(io::ErrorKind::WouldBlock).into());
+                    return Err(io::ErrorKind::WouldBlock.into());
                 }
                 Access::Merge { missed_bytes } => missed_bytes.set(missed_bytes.get() + buffer.len()),
             }
-            self.table.read_at(extent.start, buffer)
+            self.table.reader.read_at(extent.start as u64, buffer)
         })
     }
 
@@ -142,7 +148,7 @@ impl<'a> TableCursor<'a> {
             self.entry = entry;
             Ok(true)
         };
-        move_to_entry().map_err(|MalformedError| self.table.describe_damage(self.block_index))
+        move_to_entry().map_err(|MalformedError| self.table.record_damage(self.block_index))
     }
 
     /// Continues in the following blocks unless `is_on_row`. Returns whether the cursor is within its bounds.
@@ -166,7 +172,11 @@ impl Cursor for TableCursor<'_> {
         let block_index = self.table.index.find_block(key);
         if block_index != self.block_index {
             self.sequential_count = 0;
-            self.load_block(block_index)?;
+            if let Err(error) = self.load_block(block_index) {
+                // A block is also loaded for keys outside the table or the cursor's bounds.
+                let is_outside = self.table.find_blocks(Bounds { start: key, end: self.end }).is_empty();
+                return if is_outside { Ok(false) } else { Err(error) };
+            }
         }
         self.key.clear();
         self.key.extend_from_slice(key);

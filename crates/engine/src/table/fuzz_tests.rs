@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use zonemeta_storage::StorageError;
 use zonemeta_storage::memory::MemoryFileSystem;
 
 use super::*;
@@ -82,8 +83,8 @@ fn survive_mutated_tables_with_valid_checksums() {
         let (fs, mut descriptor) = (fs.copy_image(), table.descriptor);
         let mutate = |contents: &mut Vec<u8>| descriptor = mutate_file(&table, contents, random);
         fs.damage_file(&get_table_path(directory, table.get_id()), mutate).unwrap();
-        let result = Table::open(&fs, directory, descriptor).and_then(|table| read_table(&table, random));
-        assert!(matches!(result, Ok(()) | Err(StorageError::Corruption(_))), "{result:?}");
+        let result = Table::open(&fs, directory, descriptor, 0).and_then(|table| read_table(&table, random));
+        assert!(matches!(result, Ok(()) | Err(StorageError::DamagedRows(_))), "{result:?}");
         error_count += usize::from(result.is_err());
     }
     assert!((1_000..199_000).contains(&error_count), "{error_count} of the mutations were detected");

@@ -60,6 +60,10 @@ impl BlockIndex {
             .ok_or(MalformedError)
     }
 
+    pub fn get_list(&self) -> &[u8] {
+        &self.list
+    }
+
     pub fn get_block_count(&self) -> usize {
         self.block_count
     }
@@ -81,6 +85,17 @@ impl BlockIndex {
     pub fn get_group_fence(&self, block_index: usize) -> &[u8] {
         let list = self.get_group_list(block_index / GROUP_BLOCK_COUNT);
         &list[Entry::default().decode_next(list).ok().flatten().expect(VALIDATED).suffix]
+    }
+
+    pub fn decode_fence(&self, block_index: usize) -> Vec<u8> {
+        let list = self.get_group_list(block_index / GROUP_BLOCK_COUNT);
+        let (mut entry, mut fence) = (Entry::default(), Vec::new());
+        for _ in 0..=block_index % GROUP_BLOCK_COUNT {
+            entry = entry.decode_next(list).ok().flatten().expect(VALIDATED);
+            fence.truncate(entry.shared_length);
+            fence.extend_from_slice(&list[entry.suffix.clone()]);
+        }
+        fence
     }
 
     /// Returns the number of blocks whose fence is below `key`, and whether the next fence equals `key`.

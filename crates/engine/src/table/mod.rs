@@ -4,28 +4,34 @@
 
 mod block;
 mod cursor;
+mod damage;
 mod entries;
 #[cfg(test)]
 mod fuzz_tests;
 mod index;
+mod metadata;
 mod packing;
 mod writer;
 
 use std::cell::RefCell;
-use std::io;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use sbbf_rs_safe::Filter;
 use serde::{Deserialize, Serialize};
-use zonemeta_storage::{FileReader, FileSystem, StorageError, StorageResult};
+use zonemeta_storage::{FileReader, FileSystem, StorageResult};
 
 use self::block::{compute_checksum, read_block, slice_value};
 pub use self::cursor::{Access, TableCursor};
+pub use self::damage::tolerate_missing_file;
+use self::damage::{is_damage, read_extent};
 use self::entries::{MalformedError, search_entries};
 use self::index::BlockIndex;
+use self::metadata::rebuild_metadata;
 pub use self::writer::TableWriter;
 use crate::cache::Caches;
 use crate::keys::Bounds;
@@ -59,6 +65,8 @@ pub struct Table {
     index: BlockIndex,
     last_key: Box<[u8]>,
     reader: Arc<dyn FileReader>,
+    /// Their indexes. Unset until the first, so that reads of an intact table take no lock.
+    damaged_blocks: OnceLock<Mutex<BTreeSet<usize>>>,
 }
 
 /// The outcome of a lookup in one table.
@@ -69,46 +77,55 @@ pub enum TableRead {
     WouldBlock,
 }
 
-fn convert_read_error(id: u64, error: io::Error) -> StorageError {
-    match error.kind() {
-        io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof => {
-            StorageError::Corruption(format!("table {id} is missing or truncated: {error}"))
-        }
-        _ => error.into(),
-    }
-}
-
 impl Table {
-    pub fn open(fs: &dyn FileSystem, directory: &Path, descriptor: TableDescriptor) -> StorageResult<Table> {
-        let TableDescriptor { id, data_bytes, .. } = descriptor;
-        let convert_error = |error| convert_read_error(id, error);
-        let reader = fs.open_reader(&get_table_path(directory, id)).map_err(convert_error)?;
-        let mut metadata = vec![0; reader.get_length()?.saturating_sub(data_bytes) as usize];
-        reader.read_at(data_bytes, &mut metadata).map_err(convert_error)?;
-        Table::parse_metadata(descriptor, &metadata, reader)
+    /// Damaged metadata is recomputed from the blocks. If that fails too, the whole table counts as damaged.
+    pub fn open(
+        fs: &dyn FileSystem,
+        directory: &Path,
+        descriptor: TableDescriptor,
+        hash_seed: u64,
+    ) -> StorageResult<Table> {
+        let reader: Arc<dyn FileReader> =
+            tolerate_missing_file(fs.open_reader(&get_table_path(directory, descriptor.id)))?.into();
+        let parse = |metadata: Vec<u8>| Table::parse_metadata(descriptor, &metadata, reader.clone());
+        let extent = descriptor.data_bytes as usize..reader.get_length()? as usize;
+        if let Some(table) = read_extent(&*reader, extent)?.and_then(parse) {
+            return Ok(table);
+        }
+        let table = rebuild_metadata(&*reader, &descriptor, hash_seed)?.and_then(parse);
+        Ok(table.unwrap_or_else(|| Table::create_unreadable(descriptor)))
     }
 
+    fn new(
+        descriptor: TableDescriptor,
+        index: BlockIndex,
+        filter: Filter,
+        last_key: &[u8],
+        reader: Arc<dyn FileReader>,
+    ) -> Table {
+        Table {
+            descriptor,
+            index,
+            filter,
+            last_key: last_key.into(),
+            reader,
+            damaged_blocks: OnceLock::new(),
+        }
+    }
+
+    /// Returns `None` if `metadata` is damaged.
     fn parse_metadata(
         descriptor: TableDescriptor,
         metadata: &[u8],
-        reader: Box<dyn FileReader>,
-    ) -> StorageResult<Table> {
+        reader: Arc<dyn FileReader>,
+    ) -> Option<Table> {
         let TableDescriptor { id, data_bytes, .. } = descriptor;
-        let parse = || {
-            (compute_checksum(id, data_bytes, metadata) == descriptor.metadata_checksum).then_some(())?;
-            let (index, remainder) = metadata.split_at_checked(descriptor.index_bytes as usize)?;
-            let (filter, last_key) = remainder.split_at_checked(descriptor.filter_bytes as usize)?;
-            let index =
-                BlockIndex::parse(index).ok().filter(|index| index.get_data_bytes() as u64 == data_bytes)?;
-            Some(Table {
-                descriptor,
-                index,
-                filter: Filter::from_bytes(filter)?,
-                last_key: last_key.into(),
-                reader: reader.into(),
-            })
-        };
-        parse().ok_or_else(|| StorageError::Corruption(format!("table {id} has damaged metadata")))
+        (compute_checksum(id, data_bytes, metadata) == descriptor.metadata_checksum).then_some(())?;
+        let (index, remainder) = metadata.split_at_checked(descriptor.index_bytes as usize)?;
+        let (filter, last_key) = remainder.split_at_checked(descriptor.filter_bytes as usize)?;
+        let index =
+            BlockIndex::parse(index).ok().filter(|index| index.get_data_bytes() as u64 == data_bytes)?;
+        Some(Table::new(descriptor, index, Filter::from_bytes(filter)?, last_key, reader))
     }
 
     pub fn get_id(&self) -> u64 {
@@ -117,6 +134,11 @@ impl Table {
 
     pub fn get_block_count(&self) -> usize {
         self.index.get_block_count()
+    }
+
+    /// Returns the file offsets of a block.
+    pub fn get_extent(&self, block_index: usize) -> Range<usize> {
+        self.index.get_extent(block_index)
     }
 
     pub fn get_memory_bytes(&self) -> usize {
@@ -168,14 +190,6 @@ impl Table {
         (bounds.start < key && bounds.ends_after(key)).then_some(key)
     }
 
-    fn read_at(&self, offset: usize, buffer: &mut [u8]) -> StorageResult<()> {
-        self.reader.read_at(offset as u64, buffer).map_err(|error| convert_read_error(self.get_id(), error))
-    }
-
-    fn describe_damage(&self, block_index: usize) -> StorageError {
-        StorageError::Corruption(format!("block {block_index} of table {} is damaged", self.get_id()))
-    }
-
     /// The caller has checked the filter.
     pub fn find_value(
         &self,
@@ -187,8 +201,23 @@ impl Table {
         if let Some(value) = caches.get_value(self.get_id(), hash, key) {
             return Ok(TableRead::Found(Some(value)));
         }
+        self.read_value(key, hash, caches, may_block).or_else(|error| {
+            // The first and the last block are also searched for keys outside the table.
+            let is_outside = self.find_blocks(Bounds::new(key, &[key, &[0]].concat())).is_empty();
+            if is_outside { Ok(TableRead::Absent) } else { Err(error) }
+        })
+    }
+
+    fn read_value(
+        &self,
+        key: &[u8],
+        hash: u64,
+        caches: &Caches,
+        may_block: bool,
+    ) -> StorageResult<TableRead> {
         thread_local!(static BUFFER: RefCell<Vec<u8>> = RefCell::default());
         let block_index = self.index.find_block(key);
+        self.check_block(block_index)?;
         let extent = self.index.get_extent(block_index);
         BUFFER.with_borrow_mut(|retained_buffer| {
             let mut large_buffer = Vec::new();
@@ -197,7 +226,8 @@ impl Table {
             buffer.resize(buffer.len().max(extent.len()), 0);
             let stored = &mut buffer[..extent.len()];
             if may_block {
-                self.read_at(extent.start, stored)?;
+                let result = self.reader.read_at(extent.start as u64, stored);
+                result.map_err(|error| self.classify_read_error(block_index, error))?;
             } else if !self.reader.try_read_at(extent.start as u64, stored) {
                 caches.missed_reads.record_miss(&self.reader, extent);
                 return Ok(TableRead::WouldBlock);
@@ -209,7 +239,7 @@ impl Table {
             read_block(self.get_id(), extent.start as u64, stored, |list, values| {
                 search_block(list, values, key, insert_row)
             })
-            .map_err(|MalformedError| self.describe_damage(block_index))
+            .map_err(|MalformedError| self.record_damage(block_index))
         })
     }
 }

@@ -1,12 +1,18 @@
-//! Damaged files give `StorageError::Corruption`, never wrong rows.
+//! Damaged files never give wrong rows, and a damaged table affects only the keys that it may hold.
 
 use std::path::{Path, PathBuf};
 
+use rand::RngExt;
+use rand::seq::IndexedRandom;
 use zonemeta_engine::TieredEngine;
-use zonemeta_storage::memory::MemoryFileSystem;
-use zonemeta_storage::{CachedRead, Engine, FileSystem, RowReader, StorageError, StorageResult};
+use zonemeta_storage::memory::{MemoryEngine, MemoryFileSystem};
+use zonemeta_storage::{
+    CachedRead, Engine, FileSystem, KeySpan, RowReader, StorageError, StorageResult, subtract_spans,
+};
 
-use crate::support::{DIRECTORY, finish_background_work, list_rows, open_engine, write_rows};
+use crate::support::{
+    DIRECTORY, Traffic, finish_background_work, list_range, list_rows, open_engine, run_seeds, write_rows,
+};
 
 const ROW_COUNT: u8 = 40;
 
@@ -31,44 +37,110 @@ fn assert_corruption<T>(result: StorageResult<T>) {
     assert!(matches!(error, Some(StorageError::Corruption(_))), "{error:?}");
 }
 
-/// Lookups must be right until one fails, and a full scan must fail.
-fn assert_damage_is_reported(fs: &MemoryFileSystem) {
-    assert_corruption(open_engine(fs).and_then(|engine| list_rows(&engine)));
-    assert_corruption(open_engine(fs).and_then(|engine| {
-        (0..ROW_COUNT).try_for_each(|key| {
-            let value = match engine.get_cached(&[key])? {
-                CachedRead::Ready(value) => value,
-                CachedRead::WouldBlock => engine.get(&[key])?,
-            };
-            assert_eq!(value.unwrap(), vec![1; key.into()]);
-            Ok(())
-        })
-    }));
+fn contains_key(spans: &[KeySpan], key: &[u8]) -> bool {
+    spans.iter().any(|(start, end)| &start[..] <= key && key < &end[..])
+}
+
+fn finish_scrub(engine: &TieredEngine) {
+    while engine.run_scrub(&mut |_| Ok(())).unwrap() {}
+}
+
+/// Replaces the damaged spans by the rows of `source`.
+fn repair_spans(engine: &TieredEngine, source: &dyn RowReader) {
+    for (start, end) in engine.list_damaged_spans() {
+        write_rows(engine, |builder| {
+            builder.delete_range(&start, &end);
+            list_range(source, &start, &end)
+                .unwrap()
+                .iter()
+                .for_each(|[key, value]| builder.put_row(key, value));
+        });
+    }
+    assert_eq!(engine.list_damaged_spans(), []);
+}
+
+/// Every lookup must be right, or fail inside a listed span. Returns the number that failed.
+fn count_damaged_rows(engine: &TieredEngine) -> usize {
+    let is_damaged = |&key: &u8| {
+        let result = engine.get_cached(&[key]).and_then(|read| match read {
+            CachedRead::Ready(value) => Ok(value),
+            CachedRead::WouldBlock => engine.get(&[key]),
+        });
+        match &result {
+            Err(StorageError::DamagedRows(_)) => assert!(contains_key(&engine.list_damaged_spans(), &[key])),
+            _ => assert_eq!(result.as_ref().unwrap().as_deref(), Some(&vec![1; key.into()][..])),
+        }
+        result.is_err()
+    };
+    let row_count = (0..ROW_COUNT).filter(is_damaged).count();
+    assert_eq!(matches!(list_rows(engine), Err(StorageError::DamagedRows(_))), row_count > 0);
+    row_count
 }
 
 #[test]
-fn report_every_flipped_bit_and_truncation() {
-    let (fs, paths) = create_disk(1);
-    for path in &paths {
-        for bit_index in 0..fs.read_file(path).unwrap().len() * 8 {
-            let [flipped, truncated] = [(); 2].map(|()| fs.copy_image());
-            flipped.flip_bit(path, bit_index).unwrap();
-            assert_damage_is_reported(&flipped);
-            if bit_index % 8 == 0 {
-                truncated.damage_file(path, |contents| contents.truncate(bit_index / 8)).unwrap();
-                assert_damage_is_reported(&truncated);
-            }
-        }
+fn lose_at_most_one_block_to_any_flipped_bit_of_a_table() {
+    let (fs, [path, _]) = create_disk(1);
+    let blocks = open_engine(&fs).unwrap().list_blocks();
+    for bit_index in 0..fs.read_file(&path).unwrap().len() * 8 {
+        let fs = fs.copy_image();
+        fs.flip_bit(&path, bit_index).unwrap();
+        let damaged = blocks.iter().filter(|block| block.extent.contains(&(bit_index / 8)));
+        let expected_spans: Vec<_> = damaged.map(|block| block.span.clone()).collect();
+        let expected_count = (0..ROW_COUNT).filter(|&key| contains_key(&expected_spans, &[key])).count();
+        assert_eq!(count_damaged_rows(&open_engine(&fs).unwrap()), expected_count, "bit {bit_index}");
+        let engine = open_engine(&fs).unwrap();
+        finish_scrub(&engine);
+        assert_eq!(engine.list_damaged_spans(), expected_spans);
     }
 }
 
 #[test]
-fn report_missing_files() {
+fn report_every_flipped_bit_and_the_loss_of_the_manifest() {
+    let (fs, [_, path]) = create_disk(1);
+    for bit_index in 0..fs.read_file(&path).unwrap().len() * 8 {
+        let [flipped, truncated] = [(); 2].map(|()| fs.copy_image());
+        flipped.flip_bit(&path, bit_index).unwrap();
+        truncated.damage_file(&path, |contents| contents.truncate(bit_index / 8)).unwrap();
+        [flipped, truncated].iter().for_each(|fs| assert_corruption(open_engine(fs)));
+    }
+    fs.remove_file(&path).unwrap();
+    assert_corruption(open_engine(&fs));
+}
+
+#[test]
+fn rewrite_damaged_metadata_and_manifest_from_memory() {
     let (fs, paths) = create_disk(1);
-    for path in paths {
+    let (engine, read_files) =
+        (open_engine(&fs).unwrap(), || paths.clone().map(|path| fs.read_file(&path).unwrap()));
+    let expected = read_files();
+    paths
+        .iter()
+        .zip(&expected)
+        .for_each(|(path, contents)| fs.flip_bit(path, contents.len() * 8 - 20).unwrap());
+    finish_scrub(&engine);
+    assert_eq!(read_files(), expected);
+}
+
+#[test]
+fn repair_a_truncated_or_missing_table() {
+    let (fs, [path, _]) = create_disk(1);
+    let source = open_engine(&fs).unwrap();
+    let data_bytes = source.collect_statistics().data_bytes as usize;
+    for length in (0..fs.read_file(&path).unwrap().len()).map(Some).chain([None]) {
         let fs = fs.copy_image();
-        fs.remove_file(&path).unwrap();
-        assert_corruption(open_engine(&fs));
+        match length {
+            Some(length) => fs.damage_file(&path, |contents| contents.truncate(length)).unwrap(),
+            None => fs.remove_file(&path).unwrap(),
+        }
+        let engine = open_engine(&fs).unwrap();
+        assert_eq!(
+            count_damaged_rows(&engine),
+            if length >= Some(data_bytes) { 0 } else { ROW_COUNT.into() }
+        );
+        finish_scrub(&engine);
+        repair_spans(&engine, &source);
+        engine.flush().unwrap();
+        assert_eq!(count_damaged_rows(&open_engine(&fs).unwrap()), 0);
     }
 }
 
@@ -79,18 +151,60 @@ fn report_a_block_from_another_table() {
     let older_contents = fs.read_file(&older_path).unwrap();
     fs.damage_file(&fs.list_files()[1], |contents| contents[..150].copy_from_slice(&older_contents[..150]))
         .unwrap();
-    assert_damage_is_reported(&fs);
+    assert!(count_damaged_rows(&open_engine(&fs).unwrap()) > 0);
 }
 
 #[test]
-fn report_damage_found_by_a_merge() {
+fn keep_merging_and_admitting_writes_above_a_damaged_run() {
     let (fs, [table_path, _]) = create_disk(1);
     fs.flip_bit(&table_path, 100).unwrap();
     let engine = open_engine(&fs).unwrap();
-    (0..8).for_each(|_| flush_rows(&engine, 1).unwrap());
-    assert_corruption(finish_background_work(&engine));
-    assert_corruption(engine.get_write_pressure());
-    assert_corruption(engine.flush());
+    for _ in 0..100 {
+        flush_rows(&engine, 1).and_then(|()| finish_background_work(&engine)).unwrap();
+    }
+    let statistics = engine.collect_statistics();
+    assert_eq!(engine.list_damaged_spans().len(), 1);
+    assert_eq!(engine.get_write_pressure().unwrap(), 0.0);
+    assert!(statistics.max_run_count < 20, "{statistics:?}");
+    assert_eq!(fs.list_files().len(), statistics.table_count + 1);
+}
+
+#[test]
+fn serve_all_other_rows_until_repair_and_all_rows_after_it() {
+    run_seeds(300, |random| {
+        let (fs, traffic, model) =
+            (MemoryFileSystem::default(), Traffic::generate(random), MemoryEngine::default());
+        let engine = open_engine(&fs).unwrap();
+        for _ in 0..12 {
+            for _ in 0..random.random_range(1..60) {
+                let batches = [traffic.generate_batch(random)];
+                engine.write(&batches).and_then(|()| model.write(&batches)).unwrap();
+            }
+            engine.flush().unwrap();
+            if let Some(block) = engine.list_blocks().choose(random) {
+                let offset = random.random_range(block.extent.clone());
+                fs.damage_file(&block.path, |contents| contents[offset] = contents[offset].wrapping_add(1))
+                    .unwrap();
+            }
+            finish_background_work(&engine).unwrap();
+            finish_scrub(&engine);
+            if random.random() {
+                repair_spans(&engine, &model);
+            }
+            let damaged_spans = engine.list_damaged_spans();
+            for key in
+                (0..50).map(|_| traffic.generate_key(random)).filter(|key| !contains_key(&damaged_spans, key))
+            {
+                assert_eq!(engine.get(&key).unwrap(), model.get(&key).unwrap());
+            }
+            for (start, end) in subtract_spans(vec![(Vec::new(), vec![255; 100])], damaged_spans) {
+                assert_eq!(
+                    list_range(&engine, &start, &end).unwrap(),
+                    list_range(&model, &start, &end).unwrap()
+                );
+            }
+        }
+    });
 }
 
 #[test]
@@ -123,7 +237,10 @@ fn survive_arbitrary_manifest_contents() {
             };
             fs.damage_file(&manifest_path, set_byte).unwrap();
             let result = open_engine(&fs).and_then(|engine| flush_rows(&engine, 2).and(list_rows(&engine)));
-            assert!(matches!(result, Ok(_) | Err(StorageError::Corruption(_))), "{result:?}");
+            assert!(
+                matches!(result, Ok(_) | Err(StorageError::Corruption(_) | StorageError::DamagedRows(_))),
+                "{result:?}"
+            );
             error_count += usize::from(result.is_err());
         }
     }

@@ -1,0 +1,75 @@
+//! Reads all stored bytes from the device in turn, so that damage is found while peers still have the rows.
+
+use std::time::Duration;
+
+use zonemeta_storage::{KeySpan, StorageResult, subtract_spans};
+
+use crate::keys::KeyRange;
+use crate::store::Store;
+use crate::table::{get_table_path, tolerate_missing_file};
+use crate::{CHUNK_BYTES, Pace};
+
+/// Four reads per second. A pass over 30 GB then takes eight hours.
+const MIN_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
+const MAX_PASS_DURATION: Duration = Duration::from_secs(24 * 3600);
+
+/// The progress of a pass. It visits tables by descending ID, so that later ones do not prolong it.
+#[derive(Clone, Copy)]
+pub struct ScrubPosition {
+    table_id: u64,
+    block_index: usize,
+}
+
+impl Default for ScrubPosition {
+    fn default() -> ScrubPosition {
+        ScrubPosition { table_id: u64::MAX, block_index: 0 }
+    }
+}
+
+impl Store {
+    /// Verifies the next chunk. Returns false at the end of a pass; the next call starts another.
+    pub fn run_scrub(&self, pace: &mut Pace<'_>) -> StorageResult<bool> {
+        let mut position = self.scrub_position.lock();
+        let layout = self.get_layout();
+        let tables = layout.iter_runs().map(|run| &run.table);
+        let table =
+            tables.filter(|table| table.get_id() <= position.table_id).max_by_key(|table| table.get_id());
+        let Some(table) = table.cloned() else {
+            *position = ScrubPosition::default();
+            return self.scrub_manifest().map(|()| false);
+        };
+        drop(layout);
+        let table_id = table.get_id();
+        let first_index = if table_id == position.table_id { position.block_index } else { 0 };
+        let reader =
+            tolerate_missing_file(self.fs.open_direct_reader(&get_table_path(&self.directory, table_id)))?;
+        *position = ScrubPosition { table_id, block_index: table.scrub_blocks(&*reader, first_index, pace)? };
+        if position.block_index == table.get_block_count() {
+            *position = ScrubPosition { table_id: table_id.saturating_sub(1), block_index: 0 };
+            table.scrub_metadata((&*self.fs, &self.directory), &*reader, pace)?;
+        }
+        Ok(true)
+    }
+
+    /// Returns the time between two calls of [`Store::run_scrub`] within a pass.
+    pub fn compute_scrub_delay(&self) -> Duration {
+        let required_rate = self.get_layout().get_size_bytes() as f64 / MAX_PASS_DURATION.as_secs_f64();
+        Duration::from_secs_f64(CHUNK_BYTES as f64 / required_rate.max(MIN_BYTES_PER_SECOND))
+    }
+
+    /// Returns the keys that damaged blocks cover and no range deletion has replaced.
+    pub fn list_damaged_spans(&self) -> Vec<KeySpan> {
+        let convert_range = |range: KeyRange| (range.start, range.end.expect("the range has an end"));
+        let (version, mut spans) = (self.version.load(), Vec::new());
+        for (index, partition) in version.layout.get_partitions().iter().enumerate() {
+            let bounds = version.layout.get_bounds(index);
+            let ranges = partition.runs.iter().flat_map(|run| run.table.list_damaged_ranges(bounds));
+            spans.extend(ranges.map(convert_range));
+        }
+        if spans.is_empty() {
+            return spans;
+        }
+        let deleted_ranges = version.buffers.iter().flat_map(|buffer| buffer.list_deleted_ranges());
+        subtract_spans(spans, deleted_ranges.map(convert_range).collect())
+    }
+}

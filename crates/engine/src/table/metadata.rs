@@ -1,0 +1,124 @@
+//! Builds a table's index, filter and last key from its rows: while it is written, or when the stored ones are damaged.
+
+use sbbf_rs_safe::Filter;
+use zonemeta_storage::{FileReader, StorageResult};
+
+use super::block::{compute_checksum, find_block_end, read_block};
+use super::entries::{Entry, MalformedError};
+use super::index::IndexBuilder;
+use super::{TableDescriptor, is_damage};
+use crate::CHUNK_BYTES;
+use crate::keys::{count_common_bytes, find_directory};
+use crate::store::hash_key;
+
+/// About 0.13% false positives.
+const SMALL_FILTER_BITS_PER_KEY: usize = 16;
+/// About 0.54%. A lookup meets few large tables, and they hold nearly all keys.
+const LARGE_FILTER_BITS_PER_KEY: usize = 12;
+const MIN_LARGE_TABLE_ROW_COUNT: usize = 300_000;
+/// Bounds the search for the end of a block. It exceeds the largest row.
+const MAX_BLOCK_BYTES: usize = 16 << 20;
+
+#[derive(Default)]
+pub struct MetadataBuilder {
+    hash_seed: u64,
+    index: IndexBuilder,
+    fence: Vec<u8>,
+    is_block_open: bool,
+    pub last_key: Vec<u8>,
+    pub row_count: usize,
+    data_bytes: u64,
+    /// Those of keys and directories.
+    hashes: Vec<u64>,
+}
+
+impl MetadataBuilder {
+    pub fn new(hash_seed: u64) -> MetadataBuilder {
+        MetadataBuilder { hash_seed, ..MetadataBuilder::default() }
+    }
+
+    /// Keys ascend.
+    #[inline]
+    pub fn add_key(&mut self, key: &[u8], hash: u64) {
+        if !std::mem::replace(&mut self.is_block_open, true) {
+            let fence_length = count_common_bytes(&self.last_key, key) + 1;
+            let fence = key.get(..fence_length).filter(|_| self.row_count > 0);
+            fence.unwrap_or(key).clone_into(&mut self.fence);
+        }
+        if let Some(directory) = find_directory(key).filter(|directory| !self.last_key.starts_with(directory))
+        {
+            self.hashes.push(hash_key(self.hash_seed, directory));
+        }
+        key.clone_into(&mut self.last_key);
+        self.row_count += 1;
+        self.hashes.push(hash);
+    }
+
+    pub fn finish_block(&mut self, stored_bytes: usize) {
+        self.index.add_block(&self.fence, stored_bytes);
+        self.data_bytes += stored_bytes as u64;
+        self.is_block_open = false;
+    }
+
+    /// Returns the descriptor of table `id`, and its encoded metadata.
+    pub fn encode_metadata(&self, id: u64) -> (TableDescriptor, Vec<u8>) {
+        let is_large = self.row_count >= MIN_LARGE_TABLE_ROW_COUNT;
+        let bits_per_key = if is_large { LARGE_FILTER_BITS_PER_KEY } else { SMALL_FILTER_BITS_PER_KEY };
+        let mut filter = Filter::new(bits_per_key, self.hashes.len());
+        self.hashes.iter().for_each(|&hash| _ = filter.insert_hash(hash));
+        let metadata = [&self.index.list, filter.as_bytes(), &self.last_key].concat();
+        let descriptor = TableDescriptor {
+            id,
+            row_count: self.row_count as u64,
+            data_bytes: self.data_bytes,
+            index_bytes: self.index.list.len() as u32,
+            filter_bytes: filter.as_bytes().len() as u32,
+            metadata_checksum: compute_checksum(id, self.data_bytes, &metadata),
+        };
+        (descriptor, metadata)
+    }
+
+    fn add_listed_keys(&mut self, list: &[u8]) -> Result<(), MalformedError> {
+        let (mut previous, mut key) = (Entry::default(), Vec::new());
+        while let Some(entry) = previous.decode_next(list)? {
+            key.truncate(entry.shared_length);
+            key.extend_from_slice(&list[entry.suffix.clone()]);
+            self.add_key(&key, hash_key(self.hash_seed, &key));
+            previous = entry;
+        }
+        Ok(())
+    }
+}
+
+/// Recomputes the encoded metadata from the blocks, which their checksums delimit. Returns `None` if one is damaged.
+/// The caller compares the result with the descriptor's checksum.
+pub fn rebuild_metadata(
+    reader: &dyn FileReader,
+    descriptor: &TableDescriptor,
+    hash_seed: u64,
+) -> StorageResult<Option<Vec<u8>>> {
+    let (mut builder, mut buffer, mut position) = (MetadataBuilder::new(hash_seed), Vec::new(), 0);
+    while builder.data_bytes < descriptor.data_bytes {
+        let (offset, remainder) = (builder.data_bytes, &buffer[position..]);
+        if let Some(length) = find_block_end(descriptor.id, offset, remainder) {
+            let add_keys = |list: &[u8], _: &[u8]| builder.add_listed_keys(list);
+            let Ok(()) = read_block(descriptor.id, offset, &remainder[..length], add_keys) else {
+                return Ok(None);
+            };
+            builder.finish_block(length);
+            position += length;
+            continue;
+        }
+        let length = (2 * remainder.len()).clamp(CHUNK_BYTES, MAX_BLOCK_BYTES);
+        let length = length.min((descriptor.data_bytes - offset) as usize);
+        if length <= remainder.len() {
+            return Ok(None);
+        }
+        (buffer, position) = (vec![0; length], 0);
+        match reader.read_at(offset, &mut buffer) {
+            Err(error) if is_damage(&error) => return Ok(None),
+            result => result?,
+        }
+    }
+    Ok((builder.row_count > 0).then(|| builder.encode_metadata(descriptor.id).1))
+}
