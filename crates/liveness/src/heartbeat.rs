@@ -14,13 +14,22 @@ pub struct Heartbeat {
     pub cluster_id: ClusterId,
     pub from: NodeId,
     pub to: NodeId,
+    /// Set by the receiver's host: how long the datagram waited in the socket. It affects only the delay estimate.
+    #[serde(skip)]
+    pub socket_delay: Duration,
     pub(crate) sender: Witness,
+    /// Consecutive within one incarnation.
+    pub(crate) round: u64,
     /// On the sender's clock. The receiver only echoes it.
     pub(crate) sent_at: MonotonicTime,
     pub(crate) wall_ms: u64,
     /// Whether the sender's workers and log make progress, and the receiver's frames reach it.
     pub(crate) is_healthy: bool,
     pub(crate) is_draining: bool,
+    /// See [`crate::LivenessView::is_lossy`].
+    pub(crate) is_lossy: bool,
+    /// The gaps that loss has left in the receiver's recent heartbeats to the sender.
+    pub(crate) gap_count: u8,
     /// Whether a replica of the sender needs the receiver, which then keeps the sender as a peer.
     pub(crate) is_needed: bool,
     pub(crate) disk: DiskCondition,
@@ -35,6 +44,8 @@ pub struct Heartbeat {
 pub(crate) struct Echo {
     pub nonce: u64,
     pub sent_at: MonotonicTime,
+    /// The time from the arrival of the echoed heartbeat until this one was sent.
+    pub hold_time: Duration,
     /// The support's epoch, and its duration from the arrival of the echoed heartbeat.
     pub support: Option<(u64, Duration)>,
 }

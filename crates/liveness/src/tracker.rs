@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use zonemeta_protocol::{ClusterId, MonotonicTime, NodeId, Now};
 
-use crate::peer::Peer;
+use crate::peer::{Grantor, Peer};
 use crate::{
     DiskCondition, DiskHistory, HEARTBEAT_INTERVAL, Heartbeat, LivenessView, MAX_PEER_COUNT, STALL_TIMEOUT,
     SUPPORT_DURATION, Witness, WitnessList, WorkerReport,
@@ -14,6 +15,12 @@ use crate::{
 /// A node starts after this many heartbeat intervals, which exceeds [`SUPPORT_DURATION`] by more than the
 /// drift margin. Counting rounds instead of time keeps a pause from consuming the wait for objections.
 const STARTUP_ROUND_COUNT: u64 = (SUPPORT_DURATION.as_millis() / HEARTBEAT_INTERVAL.as_millis()) as u64 + 3;
+/// A link is lossy from this many gaps in 3.2 s of heartbeats. A loss of 20% reaches it in about a second, and a loss
+/// of 1% rarely.
+const LOSSY_GAP_COUNT: u8 = 4;
+/// A node withholds support from lossy peers only this long after it was lossy itself. Loss everywhere then causes no
+/// election when it ends.
+const LOSS_RECOVERY_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub struct LivenessOutput {
@@ -45,6 +52,8 @@ pub struct Liveness {
     last_epoch: u64,
     workers: Vec<WorkerHealth>,
     is_draining: bool,
+    is_lossy: bool,
+    loss_recovered_at: MonotonicTime,
     round_count: u64,
     next_round_at: MonotonicTime,
     objection: Option<String>,
@@ -72,6 +81,8 @@ impl Liveness {
             last_epoch: position.incarnation.nonce,
             workers: vec![WorkerHealth::default(); worker_count],
             is_draining: false,
+            is_lossy: false,
+            loss_recovered_at: MonotonicTime::default(),
             round_count: 0,
             next_round_at: MonotonicTime::default(),
             objection: None,
@@ -101,17 +112,21 @@ impl Liveness {
     }
 
     fn accept_heartbeat(&mut self, now: MonotonicTime, heartbeat: &Heartbeat) {
+        self.exclude_pause(now);
         let has_capacity = self.peers.len() < MAX_PEER_COUNT || self.peers.contains_key(&heartbeat.from);
         if heartbeat.is_needed && has_capacity && heartbeat.from != self.node_id {
             add_peer(&mut self.peers, heartbeat.from, now);
         }
-        let last_epoch = self.is_started().then_some(&mut self.last_epoch);
+        let is_network_healthy = now >= self.loss_recovered_at;
+        let grantor =
+            self.is_started().then_some(Grantor { last_epoch: &mut self.last_epoch, is_network_healthy });
         if let Some(peer) = self.peers.get_mut(&heartbeat.from) {
-            peer.handle_heartbeat(now, heartbeat, self.position.incarnation.nonce, last_epoch);
+            peer.handle_heartbeat(now, heartbeat, self.position.incarnation.nonce, grantor);
         }
     }
 
     pub fn handle_report(&mut self, now: Now, report: WorkerReport) {
+        self.exclude_pause(now.monotonic);
         self.position.log_sequence = self.position.log_sequence.max(report.log_sequence);
         self.workers[report.worker_index] =
             WorkerHealth { progressed_at: report.unsynced_since.or(Some(now.monotonic)), disk: report.disk };
@@ -131,11 +146,13 @@ impl Liveness {
             return LivenessOutput { objection: self.objection.clone(), ..LivenessOutput::default() };
         }
         let mut output = LivenessOutput::default();
-        self.peers.values_mut().for_each(|peer| peer.expire_grant(now.monotonic));
+        self.exclude_pause(now.monotonic);
+        self.peers.values_mut().for_each(|peer| peer.check_deadlines(now.monotonic));
         if now.monotonic >= self.next_round_at {
             self.next_round_at = now.monotonic + HEARTBEAT_INTERVAL;
             self.round_count += 1;
             self.update_peers(now.monotonic);
+            self.update_loss(now.monotonic);
             output.heartbeats = self.build_heartbeats(now);
         }
         let mut view = self.build_view();
@@ -149,7 +166,29 @@ impl Liveness {
     }
 
     pub fn get_deadline(&self) -> MonotonicTime {
-        self.peers.values().filter_map(Peer::get_grant_expiry).fold(self.next_round_at, MonotonicTime::min)
+        self.peers.values().filter_map(Peer::get_deadline).fold(self.next_round_at, MonotonicTime::min)
+    }
+
+    /// An overdue round shows that this thread did not run. That time is no evidence against a peer.
+    fn exclude_pause(&mut self, now: MonotonicTime) {
+        if self.round_count > 0 && now > self.next_round_at {
+            let duration = now - std::mem::replace(&mut self.next_round_at, now);
+            self.peers.values_mut().for_each(|peer| peer.exclude_pause(duration));
+        }
+    }
+
+    /// Loss in another zone affects about half of a node's links, and loss at the node all of them.
+    fn update_loss(&mut self, now: MonotonicTime) {
+        let gap_counts = || self.peers.values().filter_map(|peer| peer.count_gaps(now));
+        let is_widespread = |min_count| {
+            4 * gap_counts().filter(|&count| count >= min_count).count() > 3 * gap_counts().count()
+        };
+        // The lower threshold gives hysteresis, and lets the node notice loss everywhere before any peer is lossy.
+        let has_loss = is_widespread(LOSSY_GAP_COUNT / 2);
+        self.is_lossy = has_loss && (self.is_lossy || is_widespread(LOSSY_GAP_COUNT));
+        if has_loss {
+            self.loss_recovered_at = now + LOSS_RECOVERY_TIME;
+        }
     }
 
     /// No restored peer is dropped, with its witnesses, before every worker has said what it needs.
@@ -160,7 +199,7 @@ impl Liveness {
         for &node_id in self.needed_peers.iter().flatten().flatten() {
             add_peer(&mut self.peers, node_id, now);
         }
-        self.peers.retain(|_, peer| peer.is_retained(now) || peer.get_grant_expiry().is_some());
+        self.peers.retain(|_, peer| peer.is_retained(now) || peer.get_deadline().is_some());
     }
 
     fn is_started(&self) -> bool {
@@ -179,6 +218,7 @@ impl Liveness {
             is_started: self.is_started(),
             generation: self.view.generation,
             is_draining: self.is_draining,
+            is_lossy: self.is_lossy,
             disk: self.get_disk_condition(),
             peers: self.peers.values().map(Peer::get_view).collect(),
         }
@@ -194,15 +234,19 @@ impl Liveness {
             cluster_id: self.cluster_id,
             from: self.node_id,
             to,
+            socket_delay: Duration::ZERO,
             sender: self.position,
+            round: self.round_count,
             sent_at: now.monotonic,
             wall_ms: now.wall_ms,
             is_healthy: is_healthy && peer.is_receiving_frames(now.monotonic),
             is_draining: self.is_draining,
+            is_lossy: self.is_lossy,
+            gap_count: peer.count_inbound_gaps(),
             is_needed: self.needed_peers.iter().flatten().any(|node_ids| node_ids.contains(&to)),
             disk,
             witnesses: peer.get_witnesses().clone(),
-            echo: peer.build_echo(),
+            echo: peer.build_echo(now.monotonic),
         };
         self.peers.iter().filter(|(_, peer)| peer.is_retained(now.monotonic)).map(build_heartbeat).collect()
     }

@@ -1,5 +1,7 @@
 //! The immutable summary of liveness that workers read.
 
+use std::time::Duration;
+
 use zonemeta_protocol::{MonotonicTime, NodeId};
 
 use crate::{DiskCondition, Incarnation, WitnessList};
@@ -17,19 +19,31 @@ pub struct PeerView {
     /// The incarnation that most recently passed the witness check in both directions. Frames from any other
     /// are dropped.
     pub incarnation: Option<Incarnation>,
+    /// Whether heartbeats and frames pass in both directions, and the peer's workers and log make progress.
+    pub is_live: bool,
+    /// Since when the peer has been live and not lossy.
+    pub healthy_since: Option<MonotonicTime>,
+    /// How often `healthy_since` has ended in this incarnation, without a long healthy period in between.
+    pub failure_count: u8,
+    /// The network's round trip time, without the time spent in either host. It ignores a burst.
+    pub round_trip: Duration,
+    /// The part of `round_trip` that is due to queues. Zero unless the peer is live.
+    pub queueing_delay: Duration,
     /// The epoch under which this node supports the peer. Only a later view ends it: a worker never judges
     /// its expiry by the clock, because the liveness thread may have extended it meanwhile.
     pub granted_epoch: Option<u64>,
-    /// When `granted_epoch` began.
-    pub granted_since: MonotonicTime,
     /// The peer's support for this node, which may have expired.
     pub received_support: Option<Support>,
-    /// When the latest heartbeat that extended `granted_epoch` arrived.
+    /// Whether the epoch of `received_support` had not ended at the peer's latest heartbeat.
+    pub is_supporting: bool,
+    /// When the latest heartbeat that showed the peer to be live arrived.
     pub heard_at: MonotonicTime,
     /// The peer's wall clock minus the local monotonic clock.
     pub wall_offset_ms: i64,
     /// Whether the peer is about to stop.
     pub is_draining: bool,
+    /// See [`LivenessView::is_lossy`].
+    pub is_lossy: bool,
     pub disk: DiskCondition,
     pub witnesses: WitnessList,
 }
@@ -43,6 +57,8 @@ pub struct LivenessView {
     pub generation: u64,
     /// Whether this node is about to stop.
     pub is_draining: bool,
+    /// Whether nearly all of this node's links lose packets, so that the fault is its own.
+    pub is_lossy: bool,
     pub disk: DiskCondition,
     /// Sorted by node ID.
     pub peers: Vec<PeerView>,
@@ -51,12 +67,15 @@ pub struct LivenessView {
 impl LivenessView {
     /// Whether the two views may share a generation.
     pub(crate) fn is_equivalent(&self, other: &LivenessView) -> bool {
-        let summarize_node = |view: &LivenessView| (view.is_started, view.is_draining, view.disk.is_slow);
+        let summarize_node =
+            |view: &LivenessView| (view.is_started, view.is_draining, view.is_lossy, view.disk.is_slow);
         let summarize_peer = |peer: &PeerView| {
             let received_epoch = peer.received_support.map(|support| support.epoch);
             (
                 peer.node_id,
                 peer.incarnation,
+                peer.is_live,
+                peer.is_lossy,
                 peer.granted_epoch,
                 received_epoch,
                 peer.is_draining,
@@ -71,8 +90,7 @@ impl LivenessView {
         self.peers.binary_search_by_key(&node_id, |peer| peer.node_id).ok().map(|index| &self.peers[index])
     }
 
-    /// Returns the peer if this node supports it.
     pub fn find_live_peer(&self, node_id: NodeId) -> Option<&PeerView> {
-        self.find_peer(node_id).filter(|peer| peer.granted_epoch.is_some())
+        self.find_peer(node_id).filter(|peer| peer.is_live)
     }
 }

@@ -196,6 +196,54 @@ fn start_only_after_support_from_before_restart_has_expired() {
 }
 
 #[test]
+fn keep_epoch_at_long_round_trips_and_detect_failure_fast_afterwards() {
+    for round_trip_ms in [300, 600, 2000] {
+        let mut pair = Pair::new();
+        pair.run_for(3 * round_trip_ms + 1000, |_| Some(round_trip_ms / 2));
+        let epoch = pair.find_granted_epoch();
+        pair.run_for(5000, |_| Some(round_trip_ms / 2));
+        assert!(epoch.is_some() && pair.find_granted_epoch() == epoch, "at {round_trip_ms} ms");
+        assert_eq!(pair.get_peer_view(GRANTOR).round_trip, Duration::from_millis(round_trip_ms));
+        pair.run_connected(60_000);
+        pair.run_for(550, |_| None);
+        assert!(!pair.get_peer_view(GRANTOR).is_live, "after {round_trip_ms} ms");
+    }
+}
+
+#[test]
+fn promise_no_more_than_restart_waits_despite_long_failure_timeout() {
+    let mut pair = Pair::start();
+    pair.run_for(8000, |_| Some(1000));
+    pair.run_connected(1500);
+    assert!(pair.find_held_epoch().is_some());
+    pair.run_for(SUPPORT_DURATION.as_millis() as u64, |_| None);
+    assert!(pair.get_peer_view(GRANTOR).is_live);
+    assert_eq!(pair.find_held_epoch(), None);
+}
+
+#[test]
+fn tolerate_longer_silence_after_recovering_from_shorter_one() {
+    let mut pair = Pair::start();
+    let epoch = pair.find_granted_epoch();
+    for silence_ms in [300, 500, 800] {
+        pair.run_for(silence_ms, |_| None);
+        pair.run_connected(1000);
+        assert_eq!(pair.find_granted_epoch(), epoch, "after {silence_ms} ms");
+    }
+}
+
+#[test]
+fn count_no_local_pause_against_peer() {
+    let mut pair = Pair::start();
+    let epoch = pair.find_granted_epoch();
+    pair.time_ms += 5000;
+    pair.run_connected(500);
+    assert_eq!(pair.find_held_epoch(), epoch);
+    pair.run_for(550, |_| None);
+    assert_eq!(pair.find_granted_epoch(), None);
+}
+
+#[test]
 fn count_no_pause_toward_startup() {
     let mut node = Node::new(ClusterId(1), 0, DiskHistory::default(), 0, 0);
     for time in [Duration::ZERO, Duration::from_secs(60)] {

@@ -12,7 +12,6 @@ use zonemeta_liveness::Heartbeat;
 use zonemeta_protocol::{MonotonicTime, NodeId, NodeInfo};
 use zonemeta_transport::read_monotonic_clock;
 
-use crate::congestion::{Congestion, Path, TransitTimes};
 use crate::heartbeat_codec::HeartbeatCodec;
 use crate::host::Environment;
 use crate::process::spawn_thread;
@@ -43,8 +42,6 @@ pub(crate) struct HeartbeatSocket {
     codec: HeartbeatCodec,
     environment: Arc<Environment>,
     destinations: BTreeMap<NodeId, Destination>,
-    /// One for each of `destinations`.
-    paths: BTreeMap<NodeId, Path>,
     resolution_requests: Sender<NodeInfo>,
     resolutions: Receiver<(NodeId, SocketAddr)>,
     /// In order of send time, because every injected delay is the same.
@@ -74,7 +71,6 @@ impl HeartbeatSocket {
             codec,
             environment,
             destinations: BTreeMap::new(),
-            paths: BTreeMap::new(),
             resolution_requests,
             resolutions,
             delayed: VecDeque::new(),
@@ -97,7 +93,6 @@ impl HeartbeatSocket {
         });
         self.destinations.retain(|_, destination| now - destination.refreshed_at < DESTINATION_TIMEOUT);
         self.destinations.insert(peer_id, Destination { address, delay, refreshed_at: now });
-        self.paths.retain(|peer_id, _| self.destinations.contains_key(peer_id));
         Some((address?, delay))
     }
 
@@ -106,13 +101,9 @@ impl HeartbeatSocket {
         self.has_unread_datagrams = false;
         for _ in 0..MAX_DATAGRAMS_PER_ROUND {
             let Ok(size_bytes) = self.socket.recv(&mut self.buffer) else { return };
-            match self.codec.decode_datagram::<(Heartbeat, TransitTimes)>(&self.buffer[..size_bytes]) {
-                Some((heartbeat, times)) => {
-                    if let Some(path) = self.paths.get_mut(&heartbeat.from)
-                        && let Some(arrival_ns) = read_arrival_time_ns(&self.socket)
-                    {
-                        path.record_arrival(read_monotonic_clock(), arrival_ns, times);
-                    }
+            match self.codec.decode_datagram::<Heartbeat>(&self.buffer[..size_bytes]) {
+                Some(mut heartbeat) => {
+                    heartbeat.socket_delay = measure_socket_delay(&self.socket).unwrap_or_default();
                     handle_heartbeat(heartbeat)
                 }
                 None => _ = self.environment.metrics.refused_heartbeats.inc(),
@@ -131,9 +122,7 @@ impl HeartbeatSocket {
             let Some((address, delay)) = self.find_destination(now, heartbeat.to) else {
                 continue;
             };
-            let sent_ns = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos() as i64;
-            let times = self.paths.entry(heartbeat.to).or_default().take_transit_times(sent_ns);
-            let datagram = self.codec.encode_datagram(&(heartbeat, times));
+            let datagram = self.codec.encode_datagram(heartbeat);
             if delay.is_zero() {
                 _ = self.socket.send_to(&datagram, address);
             } else {
@@ -145,13 +134,6 @@ impl HeartbeatSocket {
         }
     }
 
-    pub fn measure_congestion(&self) -> Congestion {
-        let now = read_monotonic_clock();
-        Congestion(
-            self.paths.iter().filter_map(|(&id, path)| Some((id, path.find_queueing_delay(now)?))).collect(),
-        )
-    }
-
     /// Returns when datagrams are due to be read or sent, and no later than `deadline`.
     pub fn wait_for_round(&self, deadline: MonotonicTime) {
         let deadline = self.delayed.front().map_or(deadline, |&(send_at, ..)| send_at.min(deadline));
@@ -161,13 +143,14 @@ impl HeartbeatSocket {
     }
 }
 
-/// Returns when the kernel received the datagram that was read last, which is up to [`RECEIVE_INTERVAL`] earlier.
+/// Returns how long ago the kernel received the datagram that was read last, usually up to [`RECEIVE_INTERVAL`].
 /// The first call enables the timestamps.
-fn read_arrival_time_ns(socket: &UdpSocket) -> Option<i64> {
+fn measure_socket_delay(socket: &UdpSocket) -> Option<Duration> {
     let mut time = libc::timespec::default();
     // SAFETY: the request writes one `timespec`.
     let is_known = unsafe { libc::ioctl(socket.as_raw_fd(), GET_ARRIVAL_TIME, &mut time) } == 0;
-    is_known.then(|| time.tv_sec * 1_000_000_000 + time.tv_nsec)
+    let arrived_at = is_known.then(|| UNIX_EPOCH + Duration::new(time.tv_sec as u64, time.tv_nsec as u32))?;
+    SystemTime::now().duration_since(arrived_at).ok()
 }
 
 /// A peer whose name fails to resolve keeps its previous address.

@@ -7,6 +7,7 @@ use crossbeam_channel::Receiver;
 use zonemeta_liveness::{Liveness, WorkerReport};
 use zonemeta_transport::read_clocks;
 
+use crate::congestion::Congestion;
 use crate::heartbeat_socket::HeartbeatSocket;
 use crate::host::Host;
 use crate::termination::Terminator;
@@ -47,7 +48,7 @@ pub(crate) fn run_liveness(
         }
         socket.send_heartbeats(&output.heartbeats);
         if !output.heartbeats.is_empty() {
-            let congestion = socket.measure_congestion();
+            let congestion = Congestion::from_view(&liveness.get_view());
             host.get_metrics().network_delay.set(congestion.get_local_delay().as_millis() as i64);
             *host.congestion.lock().unwrap() = Arc::new(congestion);
         }

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use zonemeta_liveness::PeerView;
 use zonemeta_protocol::MonotonicTime;
 
 use super::Replica;
@@ -21,6 +22,15 @@ const TRANSFER_INTERVAL: Duration = Duration::from_millis(100);
 const COMMITS_PER_OPTIONAL_TRANSFER: u32 = 16;
 /// The pause of a worker's transfers after one has timed out.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(2);
+/// Each repeated failure of a node multiplies the time for which it must be healthy before leaders return to it.
+const RETURN_DELAY_FACTOR: u32 = 4;
+const MAX_RETURN_DELAY_EXPONENT: u8 = 2;
+
+fn has_recovered(environment: &Environment, peer: &PeerView) -> bool {
+    let exponent = peer.failure_count.saturating_sub(1).min(MAX_RETURN_DELAY_EXPONENT);
+    let delay = environment.settings.leader_return_delay * RETURN_DELAY_FACTOR.pow(exponent.into());
+    peer.healthy_since.is_some_and(|healthy_since| environment.now.monotonic - healthy_since >= delay)
+}
 
 pub(super) struct Transfer {
     target: ReplicaId,
@@ -102,7 +112,7 @@ impl Replica {
                 true => peer.disk.sync_latency <= CONGESTED_SYNC_LATENCY,
                 false => !peer.disk.is_repairing && now >= environment.congested_until,
             };
-            is_target_suitable && now - peer.granted_since >= environment.settings.leader_return_delay
+            is_target_suitable && has_recovered(environment, peer)
         });
         is_bound
             && (is_stable || self.must_transfer(environment))

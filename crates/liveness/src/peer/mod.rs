@@ -1,0 +1,251 @@
+//! The heartbeat exchange with one peer.
+
+mod delay;
+mod detector;
+mod loss;
+
+use std::time::Duration;
+
+use zonemeta_protocol::{MonotonicTime, NodeId};
+
+use self::delay::DelayEstimator;
+use self::detector::FailureDetector;
+use self::loss::LossWindow;
+use crate::heartbeat::Echo;
+use crate::{
+    DATA_TIMEOUT, DRIFT_MARGIN, Heartbeat, Incarnation, PEER_RETENTION, PeerView, SUPPORT_DURATION, Support,
+    Witness, WitnessList,
+};
+
+/// The heartbeat that the next outgoing one echoes.
+#[derive(Clone, Copy)]
+struct Arrival {
+    incarnation: Incarnation,
+    sent_at: MonotonicTime,
+    received_at: MonotonicTime,
+    socket_delay: Duration,
+}
+
+/// Support that this node has granted. Its expiry is the latest that the holder can have been promised. The epoch
+/// lasts at least that long, even if the peer restarts, because the earlier process may be paused rather than dead.
+#[derive(Clone, Copy)]
+struct Grant {
+    incarnation: Incarnation,
+    support: Support,
+}
+
+/// The state of the local node that support depends on.
+pub(crate) struct Grantor<'a> {
+    pub last_epoch: &'a mut u64,
+    /// False while the node loses packets and for a while afterwards. A lossy peer is then no worse a leader.
+    pub is_network_healthy: bool,
+}
+
+pub(crate) struct Peer {
+    /// The fields that heartbeats set. [`Peer::get_view`] derives the others.
+    view: PeerView,
+    arrival: Option<Arrival>,
+    /// The latest local send time that `view.incarnation` has echoed. It orders the peer's incarnations.
+    echoed_time: MonotonicTime,
+    grant: Option<Grant>,
+    /// Whether the peer gets no support although it is live, so that its followers elect other leaders.
+    is_support_withheld: bool,
+    detector: FailureDetector,
+    delay: DelayEstimator,
+    inbound_loss: LossWindow,
+    /// As the peer reported it.
+    outbound_gap_count: u8,
+    /// An echo of an earlier time answers a heartbeat from before the peer was last dropped.
+    added_at: MonotonicTime,
+    /// The latest time at which a replica on either side needed the other node.
+    needed_at: MonotonicTime,
+    frame_received_at: MonotonicTime,
+}
+
+impl Peer {
+    pub fn new(node_id: NodeId, witnesses: WitnessList, now: MonotonicTime) -> Peer {
+        Peer {
+            view: PeerView { node_id, witnesses, ..PeerView::default() },
+            arrival: None,
+            echoed_time: MonotonicTime::default(),
+            grant: None,
+            is_support_withheld: false,
+            detector: FailureDetector::default(),
+            delay: DelayEstimator::default(),
+            inbound_loss: LossWindow::default(),
+            outbound_gap_count: 0,
+            added_at: now,
+            needed_at: now,
+            frame_received_at: MonotonicTime::default(),
+        }
+    }
+
+    pub fn get_view(&self) -> PeerView {
+        let is_live = self.detector.get_deadline().is_some();
+        PeerView {
+            is_live,
+            granted_epoch: self.grant.map(|grant| grant.support.epoch),
+            healthy_since: self.detector.get_healthy_time(),
+            failure_count: self.detector.get_failure_count(),
+            heard_at: self.detector.get_heard_time(),
+            round_trip: self.delay.get_round_trip(),
+            queueing_delay: if is_live { self.delay.get_queueing_delay() } else { Duration::ZERO },
+            ..self.view.clone()
+        }
+    }
+
+    pub fn get_witnesses(&self) -> &WitnessList {
+        &self.view.witnesses
+    }
+
+    /// Returns when [`Peer::check_deadlines`] is due, or `None` if the peer is neither live nor supported.
+    pub fn get_deadline(&self) -> Option<MonotonicTime> {
+        self.detector.get_deadline().into_iter().chain(self.find_epoch_end()).min()
+    }
+
+    fn find_epoch_end(&self) -> Option<MonotonicTime> {
+        let grant = self.grant?;
+        let is_renewable = !self.is_support_withheld && self.view.incarnation == Some(grant.incarnation);
+        self.detector.get_deadline().filter(|_| is_renewable).max(Some(grant.support.expires_at))
+    }
+
+    /// Counts the gaps in the recent heartbeats of both directions. Returns `None` if the peer has been silent for
+    /// longer than loss explains.
+    pub fn count_gaps(&self, now: MonotonicTime) -> Option<u8> {
+        let arrival = self.arrival?;
+        (now - arrival.received_at < DATA_TIMEOUT)
+            .then(|| self.inbound_loss.count_gaps().saturating_add(self.outbound_gap_count))
+    }
+
+    /// A new connection delivers its first frame after four round trips.
+    pub fn is_receiving_frames(&self, now: MonotonicTime) -> bool {
+        now - self.frame_received_at < DATA_TIMEOUT + 4 * self.delay.get_round_trip()
+    }
+
+    /// The local process did not run for `duration`.
+    pub fn exclude_pause(&mut self, duration: Duration) {
+        self.detector.exclude_pause(duration);
+        self.frame_received_at = self.frame_received_at + duration;
+    }
+
+    pub fn record_need(&mut self, now: MonotonicTime) {
+        self.needed_at = now;
+    }
+
+    pub fn is_retained(&self, now: MonotonicTime) -> bool {
+        now - self.needed_at < PEER_RETENTION
+    }
+
+    pub fn check_deadlines(&mut self, now: MonotonicTime) {
+        self.detector.check_deadline(now);
+        if self.find_epoch_end().is_some_and(|end| end <= now) {
+            self.grant = None;
+        }
+    }
+
+    pub fn handle_frame_sender(&mut self, now: MonotonicTime, sender: Witness) {
+        self.view.witnesses.record_witness(sender);
+        self.frame_received_at = now;
+    }
+
+    /// The caller has checked the witnesses in `heartbeat`. `nonce` is the local incarnation's. `grantor` is
+    /// `None` until the node has started.
+    pub fn handle_heartbeat(
+        &mut self,
+        now: MonotonicTime,
+        heartbeat: &Heartbeat,
+        nonce: u64,
+        grantor: Option<Grantor>,
+    ) {
+        self.check_deadlines(now);
+        let incarnation = heartbeat.sender.incarnation;
+        if !self.record_arrival(now, heartbeat) {
+            return;
+        }
+        let is_current = |echo: &Echo| echo.nonce == nonce && (self.added_at..=now).contains(&echo.sent_at);
+        let Some(echo) = heartbeat.echo.filter(is_current) else { return };
+        if self.view.incarnation != Some(incarnation) {
+            if self.view.incarnation.is_some() && echo.sent_at <= self.echoed_time {
+                return;
+            }
+            self.view.incarnation = Some(incarnation);
+            self.detector = FailureDetector::default();
+            self.frame_received_at = now;
+        }
+        if echo.sent_at > self.echoed_time {
+            self.echoed_time = echo.sent_at;
+            let host_delay = echo.hold_time.saturating_add(heartbeat.socket_delay);
+            self.delay.record_round_trip(now, (now - echo.sent_at).saturating_sub(host_delay));
+        }
+        self.update_view(now, heartbeat, echo);
+        if let Some(grantor) = grantor
+            && heartbeat.is_healthy
+            && self.is_receiving_frames(now)
+        {
+            self.detector.record_echo(now, echo.sent_at, self.delay.get_round_trip(), heartbeat.is_lossy);
+            self.is_support_withheld = heartbeat.is_lossy && grantor.is_network_healthy;
+            self.grant_support(now, incarnation, grantor.last_epoch);
+        }
+    }
+
+    /// Returns false if a later heartbeat has overtaken this one.
+    fn record_arrival(&mut self, now: MonotonicTime, heartbeat: &Heartbeat) -> bool {
+        let &Heartbeat { sender: Witness { incarnation, .. }, sent_at, socket_delay, .. } = heartbeat;
+        let previous = self.arrival.filter(|previous| previous.incarnation == incarnation);
+        if previous.is_none() {
+            self.inbound_loss = LossWindow::default();
+        }
+        self.inbound_loss.record_arrival(heartbeat.round);
+        if previous.is_some_and(|previous| previous.sent_at > sent_at) {
+            return false;
+        }
+        self.arrival = Some(Arrival { incarnation, sent_at, received_at: now, socket_delay });
+        self.outbound_gap_count = heartbeat.gap_count;
+        true
+    }
+
+    fn update_view(&mut self, now: MonotonicTime, heartbeat: &Heartbeat, echo: Echo) {
+        self.view.witnesses.record_witness(heartbeat.sender);
+        self.view.wall_offset_ms = (heartbeat.wall_ms as i64).saturating_sub((now.0 / 1_000_000) as i64);
+        self.view.disk = heartbeat.disk;
+        self.view.is_draining = heartbeat.is_draining;
+        self.view.is_lossy = heartbeat.is_lossy;
+        if let Some((epoch, duration)) = echo.support {
+            let expires_at = echo.sent_at + duration.min(SUPPORT_DURATION).mul_f64(1.0 - DRIFT_MARGIN);
+            self.view.received_support = Some(Support { epoch, expires_at });
+        }
+        self.view.is_supporting = echo.support.is_some();
+    }
+
+    /// No promise exceeds [`SUPPORT_DURATION`], however long the failure timeout is. That bounds the wait after a
+    /// restart.
+    fn grant_support(&mut self, now: MonotonicTime, incarnation: Incarnation, last_epoch: &mut u64) {
+        let Some(deadline) = self.detector.get_deadline().filter(|_| !self.is_support_withheld) else {
+            return;
+        };
+        let expires_at = deadline.min(now + SUPPORT_DURATION);
+        let grant = self.grant.get_or_insert_with(|| {
+            *last_epoch = last_epoch.wrapping_add(1);
+            Grant { incarnation, support: Support { epoch: *last_epoch, expires_at } }
+        });
+        if grant.incarnation == incarnation {
+            grant.support.expires_at = grant.support.expires_at.max(expires_at);
+        }
+    }
+
+    pub fn count_inbound_gaps(&self) -> u8 {
+        self.inbound_loss.count_gaps()
+    }
+
+    pub fn build_echo(&self, now: MonotonicTime) -> Option<Echo> {
+        let arrival = self.arrival?;
+        let grant = self.grant.filter(|grant| grant.incarnation == arrival.incarnation);
+        Some(Echo {
+            nonce: arrival.incarnation.nonce,
+            sent_at: arrival.sent_at,
+            hold_time: now - arrival.received_at + arrival.socket_delay,
+            support: grant
+                .map(|Grant { support, .. }| (support.epoch, support.expires_at - arrival.received_at)),
+        })
+    }
+}
