@@ -45,7 +45,25 @@ pub enum NodeHealth {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskSpace {
     pub total_bytes: u64,
+    /// The free space above the level at which the node refuses puts.
     pub available_bytes: u64,
+}
+
+impl DiskSpace {
+    /// Copies leave this much to new writes: a tenth of the disk, or 16 GiB if that is less.
+    fn compute_write_reserve(self) -> u64 {
+        (self.total_bytes / 10).min(16 << 30)
+    }
+
+    /// Returns the space that copies may take.
+    pub(crate) fn compute_spare_bytes(self) -> u64 {
+        self.available_bytes.saturating_sub(self.compute_write_reserve())
+    }
+
+    /// Whether writes have used half of their reserve, so that copies must give their space back.
+    pub(crate) fn is_low(self) -> bool {
+        self.available_bytes < self.compute_write_reserve() / 2
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

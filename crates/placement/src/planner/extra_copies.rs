@@ -6,7 +6,7 @@ use zonemeta_protocol::{ChangeReason, NodeMode, ShardChange};
 use super::cluster::{Cluster, Shard};
 use super::divide_or_zero;
 use super::plan::Plan;
-use super::repair::is_target_lost;
+use super::repair::{is_low_on_space, is_target_lost};
 use super::replicas::Replicas;
 use crate::ZONE_COUNT;
 
@@ -14,10 +14,13 @@ use crate::ZONE_COUNT;
 const NEW_PEER_PRICE: f64 = 0.3;
 
 pub fn drop_extra_copies(cluster: &Cluster, plan: &mut Plan) {
+    // A node that is low on space drops one copy per round, because it frees the space only seconds later.
+    let mut relieved_nodes = FxHashSet::default();
     for (shard_index, shard) in cluster.shards.iter().enumerate() {
         let (Some(node_id), Some(load)) = (shard.descriptor.extra_copy, shard.load) else { continue };
         let is_lost = cluster.find_node(node_id).map(|node| &cluster.nodes[node]).is_none_or(|node| {
-            if load.is_extra_copy_complete { node.is_leaving } else { is_target_lost(node) }
+            let is_lost = if load.is_extra_copy_complete { node.is_leaving } else { is_target_lost(node) };
+            is_lost || is_low_on_space(node) && relieved_nodes.insert(node_id)
         });
         let change = ShardChange::SetExtraCopy(None);
         if load.are_voters_caught_up && cluster.count_live_voters(shard) == ZONE_COUNT {

@@ -17,10 +17,17 @@ pub fn is_target_lost(target: &Node) -> bool {
     !target.is_active() || target.is_down_for(TARGET_DOWN_DELAY)
 }
 
+pub fn is_low_on_space(node: &Node) -> bool {
+    node.state.disk.is_some_and(crate::DiskSpace::is_low)
+}
+
 pub fn cancel_moves(cluster: &Cluster, plan: &mut Plan) {
     for (shard_index, shard) in cluster.shards.iter().enumerate() {
         if let Some(pending) = shard.descriptor.pending_move
-            && cluster.find_node(pending.to).is_none_or(|target| is_target_lost(&cluster.nodes[target]))
+            && cluster
+                .find_node(pending.to)
+                .map(|target| &cluster.nodes[target])
+                .is_none_or(|target| is_target_lost(target) || is_low_on_space(target))
         {
             plan.add_change(shard_index, ShardChange::CancelMove, ChangeReason::TargetUnavailable);
         }

@@ -9,7 +9,7 @@ use super::cluster::{Cluster, Shard};
 use super::peers::Peers;
 use super::plan::Plan;
 use super::{compute_penalty, divide_or_zero};
-use crate::ZONE_COUNT;
+use crate::{DiskSpace, ZONE_COUNT};
 
 /// Indexed by `COUNT`, `WORK` and `BYTES`.
 type Amounts = [f64; 3];
@@ -27,8 +27,6 @@ const MIN_DIFFERENCE: f64 = 0.02;
 const MIN_DIFFERENCE_PER_SHARD_WORK: f64 = 0.25;
 /// Bytes are balanced in a zone once one of its disks is this full.
 const MIN_BALANCED_DISK_USE: f64 = 0.3;
-/// A copy leaves 5% of its target's disk free, or this much if that is less.
-const MAX_DISK_RESERVE_BYTES: u64 = 8 << 30;
 /// How many of a zone's emptiest nodes are tried as targets, besides those that are already peers.
 const DISTANT_TARGET_COUNT: usize = 4;
 /// Prefers existing peers among targets that are otherwise equal.
@@ -63,9 +61,6 @@ fn get_amounts(shard: &Shard) -> Amounts {
 
 impl<'a> Replicas<'a> {
     pub fn new(cluster: &'a Cluster<'a>) -> Self {
-        let get_spare_bytes = |disk: crate::DiskSpace| {
-            disk.available_bytes.saturating_sub((disk.total_bytes / 20).min(MAX_DISK_RESERVE_BYTES))
-        };
         let node_count = cluster.nodes.len();
         let mut replicas = Replicas {
             cluster,
@@ -75,7 +70,7 @@ impl<'a> Replicas<'a> {
             spare_bytes: cluster
                 .nodes
                 .iter()
-                .map(|node| node.state.disk.map_or(u64::MAX, get_spare_bytes))
+                .map(|node| node.state.disk.map_or(u64::MAX, DiskSpace::compute_spare_bytes))
                 .collect(),
             is_move_source: vec![false; node_count],
             emptiest_nodes: Default::default(),

@@ -112,3 +112,26 @@ fn start_no_copy_while_repair_is_paused() {
     model.run_rounds(1_000);
     assert_eq!((model.iter_replicas(NodeId(1)).count(), model.iter_replicas(node_id).count()), (49, 0));
 }
+
+#[test]
+fn leave_space_for_writes_and_drop_extra_copies_as_data_grows() {
+    const GIB: u64 = 1 << 30;
+    let mut model = Model::new([2; 3], 16, 8);
+    model.shards.iter_mut().for_each(|shard| shard.size_bytes = GIB);
+    model.disk_bytes = model.list_active_nodes().into_iter().map(|node_id| (node_id, 70 * GIB)).collect();
+    let count_extra_copies =
+        |model: &Model| model.input.map.iter_groups().filter_map(|shard| shard.extra_copy).count();
+    let find_min_free_bytes = |model: &Model| {
+        model.input.nodes.values().filter_map(|node| Some(node.disk?.available_bytes)).min().unwrap()
+    };
+    model.stop_nodes(&model.list_zone(0));
+    model.run_rounds(1_100);
+    let copy_count = count_extra_copies(&model);
+    assert!(copy_count >= 40 && find_min_free_bytes(&model) >= 7 * GIB, "{copy_count} copies");
+    for _ in 0..100 {
+        model.shards.iter_mut().for_each(|shard| shard.size_bytes += GIB / 400);
+        model.run_round();
+        assert!(find_min_free_bytes(&model) > 2 * GIB);
+    }
+    assert!(count_extra_copies(&model) < copy_count / 2);
+}
