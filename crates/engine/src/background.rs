@@ -13,13 +13,15 @@ use crate::Pace;
 use crate::compaction::{Merge, TombstoneRange, compute_merge_pressure, plan_merge, plan_range_merge};
 use crate::flush::flush_buffer;
 use crate::keys::KeyRange;
+use crate::space::SpaceBudget;
 use crate::store::Store;
 
 /// Further requests are dropped. The next scan of their range repeats them.
 const MAX_REQUESTED_MERGE_COUNT: usize = 256;
 /// The write buffers' worth of memory that adds no write pressure, and the amount that stops admission.
 const BUFFER_COUNT_LIMITS: (f64, f64) = (2.0, 5.0);
-/// Merges are saved in the manifest by the next flush, when none is left, or after this many.
+/// Merges are saved in the manifest by the next flush, when none is left, or after this many. Their inputs keep
+/// their space until then.
 const MAX_UNSAVED_MERGE_COUNT: usize = 32;
 
 #[derive(Default)]
@@ -27,11 +29,12 @@ pub struct Coordinator {
     /// Buffers up to this ID must be flushed.
     requested_buffer_id: AtomicU64,
     durable_buffer_id: AtomicU64,
+    pub free_space_target: AtomicU64,
     flush_lock: Mutex<()>,
     requested_merges: Mutex<VecDeque<TombstoneRange>>,
     merges: Mutex<MergeState>,
-    /// The first background error, and whether it is corruption. It ends all background work.
-    failure: OnceLock<(String, bool)>,
+    /// The first background error, and its kind unless it is corruption. It ends all background work.
+    failure: OnceLock<(String, Option<io::ErrorKind>)>,
     /// Counts the events that a thread may wait for.
     event_count: Mutex<u64>,
     event: Condvar,
@@ -40,6 +43,8 @@ pub struct Coordinator {
 #[derive(Default)]
 struct MergeState {
     busy_ranges: Vec<KeyRange>,
+    /// The most space that the merges in progress can take.
+    busy_bytes: u64,
     unsaved_count: usize,
     /// Requested merges alternate with the others, so that neither kind starves.
     is_request_next: bool,
@@ -77,15 +82,19 @@ impl Coordinator {
     pub fn check_failure(&self) -> StorageResult<()> {
         match self.failure.get() {
             None => Ok(()),
-            Some((reason, true)) => Err(StorageError::Corruption(reason.clone())),
-            Some((reason, false)) => Err(io::Error::other(reason.clone()).into()),
+            Some((reason, None)) => Err(StorageError::Corruption(reason.clone())),
+            Some((reason, Some(kind))) => Err(io::Error::new(*kind, reason.clone()).into()),
         }
     }
 
     pub fn record_failure(&self, error: &StorageError) {
         self.failure.get_or_init(|| match error {
-            StorageError::Corruption(reason) => (reason.clone(), true),
-            _ => (format!("the engine's background work failed: {error}"), false),
+            StorageError::Corruption(reason) => (reason.clone(), None),
+            _ => {
+                let kind =
+                    if error.is_out_of_space() { io::ErrorKind::StorageFull } else { io::ErrorKind::Other };
+                (format!("the engine's background work failed: {error}"), Some(kind))
+            }
         });
         self.wake_threads();
     }
@@ -112,16 +121,7 @@ impl Store {
             || self.coordinator.requested_buffer_id.load(Ordering::Acquire) >= version.buffers[0].id
     }
 
-    /// Returns whether the tombstones of the first buffer would soon cost scans more than a flush.
-    pub fn has_many_buffered_tombstones(&self) -> bool {
-        let buffer = &self.version.load().buffers[0];
-        let (key_count, tombstone_count) = buffer.count_rows();
-        tombstone_count >= self.options.min_tombstone_span_count
-            && (tombstone_count * 4 >= key_count
-                || buffer.skipped_count.load(Ordering::Relaxed) >= key_count * 4)
-    }
-
-    /// Flushes the oldest buffer if that is due, and returns whether it was.
+    /// Flushes the oldest buffer if that is due and the disk has room, and returns whether it did.
     pub fn run_flush(&self, pace: &mut Pace<'_>) -> StorageResult<bool> {
         let _guard = self.coordinator.flush_lock.lock();
         self.coordinator.run_unless_failed(|| {
@@ -129,8 +129,15 @@ impl Store {
                 return Ok(false);
             }
             let buffer = self.version.load().buffers.last().cloned().expect("a version has a buffer");
+            if self.measure_space()?.spare_bytes < buffer.get_size_bytes() as u64 {
+                return Ok(false);
+            }
             self.freeze_buffer(buffer.id)?;
-            flush_buffer(self, &buffer, pace)?;
+            let is_unflushed = || self.version.load().buffers.iter().any(|other| other.id == buffer.id);
+            match flush_buffer(self, &buffer, pace) {
+                Err(error) if error.is_out_of_space() && is_unflushed() => return Ok(false),
+                result => result?,
+            }
             self.coordinator.durable_buffer_id.store(buffer.id, Ordering::Release);
             self.coordinator.wake_threads();
             drop(buffer);
@@ -141,29 +148,36 @@ impl Store {
     /// Runs the most urgent merge, and returns whether there was one.
     pub fn run_merge(&self, pace: &mut Pace<'_>) -> StorageResult<bool> {
         self.coordinator.run_unless_failed(|| {
-            let merge = self.reserve_merge();
+            let space = self.measure_space()?;
+            let merge = self.reserve_merge(space);
+            let size_bytes = merge.as_ref().map_or(0, Merge::sum_input_bytes);
             let range = merge.as_ref().map(|merge| merge.get_bounds().to_range());
-            match merge.map_or(Ok(()), |merge| merge.run(self, pace)) {
+            let has_progressed = match merge.map(|merge| merge.run(self, pace)).transpose() {
                 // The planner now avoids the damaged run.
-                Err(StorageError::DamagedRows(_)) => {}
-                result => result?,
-            }
+                Err(StorageError::DamagedRows(_)) => true,
+                Err(error) if error.is_out_of_space() => false,
+                result => result?.is_some(),
+            };
             let mut state = self.coordinator.merges.lock();
             state.busy_ranges.retain(|other| Some(other) != range.as_ref());
-            state.unsaved_count += usize::from(range.is_some());
-            if state.unsaved_count >= if range.is_some() { MAX_UNSAVED_MERGE_COUNT } else { 1 } {
+            state.busy_bytes -= size_bytes;
+            state.unsaved_count += usize::from(has_progressed);
+            if state.unsaved_count
+                >= if has_progressed && !space.is_scarce { MAX_UNSAVED_MERGE_COUNT } else { 1 }
+            {
                 state.unsaved_count = 0;
                 drop(state);
                 self.save_manifest()?;
             }
-            self.release_unused_resources().map(|()| range.is_some())
+            self.release_unused_resources().map(|()| has_progressed)
         })
     }
 
-    fn reserve_merge(&self) -> Option<Merge> {
+    fn reserve_merge(&self, mut space: SpaceBudget) -> Option<Merge> {
         let mut state = self.coordinator.merges.lock();
         // A merge publishes its layout before it releases its range, so this layout has every finished merge.
         let layout = self.get_layout();
+        space.spare_bytes = space.spare_bytes.saturating_sub(state.busy_bytes);
         let busy_ranges = &state.busy_ranges;
         let plan_request = || {
             let is_available = |request: &TombstoneRange| {
@@ -175,15 +189,16 @@ impl Store {
             drop(requests);
             let (merge, remainder) = plan_range_merge(&layout, request);
             remainder.into_iter().for_each(|request| self.coordinator.request_merge(request));
-            Some(merge)
+            Some(merge).filter(|merge| merge.sum_input_bytes() <= space.spare_bytes)
         };
-        let plan_other = || plan_merge(&layout, &self.options, busy_ranges);
+        let plan_other = || plan_merge(&layout, &self.options, busy_ranges, space);
         let merge = if state.is_request_next {
             plan_request().or_else(plan_other)
         } else {
             plan_other().or_else(plan_request)
         }?;
         state.is_request_next = !state.is_request_next;
+        state.busy_bytes += merge.sum_input_bytes();
         state.busy_ranges.push(merge.get_bounds().to_range());
         Some(merge)
     }

@@ -16,6 +16,7 @@ mod reader;
 mod scrub;
 mod shared_slice;
 mod snapshot;
+mod space;
 mod store;
 mod table;
 mod threads;
@@ -207,6 +208,15 @@ impl Engine for TieredEngine {
         self.store.list_damaged_spans()
     }
 
+    /// One table for the output of a merge, and one for the rewrite that frees its shared inputs.
+    fn estimate_merge_reserve_bytes(&self) -> u64 {
+        2 * space::compute_max_table_bytes(&self.store.get_layout(), &self.store.options)
+    }
+
+    fn set_free_space_target(&self, target_bytes: u64) {
+        self.store.coordinator.free_space_target.store(target_bytes, std::sync::atomic::Ordering::Relaxed);
+    }
+
     fn flush(&self) -> StorageResult<()> {
         let (buffer_id, coordinator) = (self.store.request_flush(), &self.store.coordinator);
         if self.threads.is_some() && !coordinator.is_durable(buffer_id) {
@@ -223,7 +233,9 @@ impl Engine for TieredEngine {
             }
             match self.threads {
                 Some(_) => coordinator.wait_for_event(event_count, POLL_INTERVAL),
-                None => _ = self.run_flush(&mut |_| Ok(()))?,
+                None if self.run_flush(&mut |_| Ok(()))? || self.run_merge(&mut |_| Ok(()))? => {}
+                None if coordinator.is_durable(buffer_id) => {}
+                None => return Err(std::io::Error::from(std::io::ErrorKind::StorageFull).into()),
             }
         }
     }

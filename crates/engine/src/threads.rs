@@ -15,7 +15,7 @@ use crate::{SharedScheduler, lower_thread_priority};
 pub const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The workers of a node ask for a flush within a few milliseconds, and should share it.
 pub const FLUSH_DELAY: Duration = Duration::from_millis(10);
-/// A buffer with many tombstones is flushed once no flush has ended for this long.
+/// A buffer is flushed early only once no flush has ended for this long.
 const TOMBSTONE_FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 
 /// From the start of the process to that of the first scrub pass, and the least time between the starts of two.
@@ -81,9 +81,7 @@ impl BackgroundThread {
             let pace = &mut |size_bytes| self.wait_for_budget(size_bytes);
             let has_worked = match self.class {
                 WriteClass::Flush => {
-                    if worked_at.elapsed() > TOMBSTONE_FLUSH_INTERVAL
-                        && self.store.has_many_buffered_tombstones()
-                    {
+                    if worked_at.elapsed() > TOMBSTONE_FLUSH_INTERVAL && self.store.is_early_flush_useful()? {
                         self.store.request_flush();
                     }
                     self.store.coordinator.check_failure()?;

@@ -1,5 +1,7 @@
 //! What the machine offers: cores, memory, file descriptors and the data directory.
 
+pub(crate) mod reserve_file;
+
 use std::fs::{File, TryLockError};
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -21,6 +23,11 @@ const MIN_HUGE_PAGE_MEMORY_BYTES: usize = 1 << 30;
 const CACHE_MEMORY_DIVISOR: usize = 4;
 const BUFFER_MEMORY_DIVISOR: usize = 16;
 const RETAINED_LOG_MEMORY_DIVISOR: usize = 8;
+/// The unreleased log, flushes and merges each need free space of a few times `checkpoint_bytes`, which is therefore at
+/// most this fraction of the disk. That affects disks below 6 GiB.
+const CHECKPOINT_DISK_DIVISOR: u64 = 128;
+const MIN_CHECKPOINT_BYTES: u64 = 256 << 10;
+const MIN_SEGMENTS_PER_CHECKPOINT: u64 = 6;
 const MAX_CLIENT_COUNT: u64 = 16_384;
 /// A killed process holds its lock until the kernel has finished its writes.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -40,6 +47,13 @@ pub(crate) fn build_node_settings(config: &NodeConfig) -> NodeSettings {
     settings
 }
 
+pub(crate) fn limit_disk_use(settings: &mut NodeSettings, disk_bytes: u64) {
+    let max_checkpoint_bytes = (disk_bytes / CHECKPOINT_DISK_DIVISOR).max(MIN_CHECKPOINT_BYTES);
+    settings.checkpoint_bytes = settings.checkpoint_bytes.min(max_checkpoint_bytes);
+    settings.log.segment_bytes =
+        settings.log.segment_bytes.min(max_checkpoint_bytes / MIN_SEGMENTS_PER_CHECKPOINT);
+}
+
 fn limit_memory(settings: &mut NodeSettings, memory_bytes: usize) {
     settings.retained_log_bytes = settings.retained_log_bytes.min(memory_bytes / RETAINED_LOG_MEMORY_DIVISOR);
     // The inverse of the write buffer size in `build_engine_options`.
@@ -53,9 +67,11 @@ pub(crate) fn build_engine_options(
     hash_seed: u64,
 ) -> EngineOptions {
     let default_cache_bytes = || compute_usable_memory(config) / CACHE_MEMORY_DIVISOR;
+    let buffer_bytes = settings.checkpoint_bytes * 3 / 2;
     EngineOptions {
         cache_bytes: config.cache_mib.map_or_else(default_cache_bytes, |cache_mib| cache_mib << 20),
-        buffer_bytes: settings.checkpoint_bytes as usize * 3 / 2,
+        buffer_bytes: buffer_bytes as usize,
+        partition_bytes: EngineOptions::default().partition_bytes.min(2 * buffer_bytes),
         hash_seed,
         ..EngineOptions::default()
     }

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use zonemeta_client::Client;
 use zonemeta_engine::TieredEngine;
 use zonemeta_node::{Opened, open_node};
-use zonemeta_storage::{Engine, OsFileSystem};
+use zonemeta_storage::{Engine, FileSystem, OsFileSystem};
 use zonemeta_transport::{Identity, TlsContext};
 
 use crate::NodeConfig;
@@ -22,8 +22,9 @@ use crate::log_limiter::LogLimiter;
 use crate::member::{NodeSockets, run_member};
 use crate::metrics::Metrics;
 use crate::process::{exit_with_error, install_handlers};
+use crate::resources::reserve_file::{create_reserve_file, release_reserve_if_full};
 use crate::resources::{
-    build_engine_options, build_node_settings, configure_huge_pages, lock_data_directory,
+    build_engine_options, build_node_settings, configure_huge_pages, limit_disk_use, lock_data_directory,
     raise_descriptor_limit,
 };
 
@@ -76,7 +77,10 @@ fn load_credentials(config: &NodeConfig) -> anyhow::Result<(Option<TlsContext>, 
 }
 
 fn open_and_serve(environment: Arc<Environment>, sockets: NodeSockets, client: Client) -> anyhow::Result<()> {
-    let settings = build_node_settings(&environment.config);
+    let mut settings = build_node_settings(&environment.config);
+    let directory = &environment.config.data_directory;
+    limit_disk_use(&mut settings, OsFileSystem.get_space(directory)?.total_bytes);
+    release_reserve_if_full(directory)?;
     let hash_seed = u64::from_le_bytes(generate_secret()?);
     let engine_options = build_engine_options(&environment.config, &settings, hash_seed);
     environment.metrics.set_worker_count(settings.worker_count);
@@ -91,7 +95,11 @@ fn open_and_serve(environment: Arc<Environment>, sockets: NodeSockets, client: C
             .with_context(|| format!("cannot open data_directory {:?}", settings.data_directory))?;
         match opened {
             Opened::Joining(joiner) => join_cluster(joiner, &environment, &sockets.listener)?,
-            Opened::Member(node) => return run_member(*node, environment, sockets, client),
+            Opened::Member(node) => {
+                create_reserve_file(directory)
+                    .with_context(|| format!("cannot reserve space in {directory:?}"))?;
+                return run_member(*node, environment, sockets, client);
+            }
         }
     }
 }

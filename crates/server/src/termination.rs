@@ -7,6 +7,7 @@ use zonemeta_node::Disk;
 use zonemeta_storage::StorageError;
 
 use crate::process::{exit_with_error, restart_process};
+use crate::resources::reserve_file::release_reserve_file;
 
 pub(crate) struct Terminator {
     disk: Mutex<Disk>,
@@ -30,8 +31,16 @@ impl Terminator {
             StorageError::Corruption(_) | StorageError::DamagedRows(_) => {
                 self.abandon_disk(&error.to_string())
             }
+            _ if error.is_out_of_space() && self.release_reserve() => restart_process(),
             _ => exit_with_error(error.into()),
         }
+    }
+
+    /// Returns whether the reserve file existed. If so, other callers block until the process is replaced.
+    fn release_reserve(&self) -> bool {
+        let disk = self.disk.lock().unwrap();
+        let is_released = disk.get_disk_directory().parent().is_some_and(release_reserve_file);
+        is_released.then(|| std::mem::forget(disk)).is_some()
     }
 
     /// Stops the other threads, abandons the disk's contents and restarts the node, which then rejoins.

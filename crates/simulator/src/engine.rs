@@ -124,6 +124,14 @@ impl Engine for FaultyReader<TieredEngine> {
         self.reader.estimate_size_bytes(start, end)
     }
 
+    fn estimate_merge_reserve_bytes(&self) -> u64 {
+        self.reader.estimate_merge_reserve_bytes()
+    }
+
+    fn set_free_space_target(&self, target_bytes: u64) {
+        self.reader.set_free_space_target(target_bytes);
+    }
+
     fn flush(&self) -> StorageResult<()> {
         let faults = self.get_faults();
         if faults.failure == Some(EngineFailure::Io) {

@@ -86,7 +86,13 @@ pub trait Engine: RowReader {
     fn list_damaged_spans(&self) -> Vec<KeySpan> {
         Vec::new()
     }
-    /// Blocks until every earlier write is durable.
+    /// Returns the free disk space with which merges can always reclaim deleted rows. Never waits for the disk.
+    fn estimate_merge_reserve_bytes(&self) -> u64 {
+        0
+    }
+    /// While less than `target_bytes` is free, the engine reclaims space at the cost of more writes.
+    fn set_free_space_target(&self, _target_bytes: u64) {}
+    /// Blocks until every earlier write is durable, which may have to wait for disk space.
     fn flush(&self) -> StorageResult<()>;
     /// Returns how far background work is behind: 0 for not at all, 1 or more when the node must stop
     /// admitting writes. Fails if background work has failed. Never waits for the disk.

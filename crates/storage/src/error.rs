@@ -19,6 +19,13 @@ pub enum StorageError {
     Io(#[from] std::io::Error),
 }
 
+impl StorageError {
+    pub fn is_out_of_space(&self) -> bool {
+        use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, StorageError::Io(error) if matches!(error.kind(), StorageFull | QuotaExceeded))
+    }
+}
+
 impl From<DecodeError> for StorageError {
     fn from(error: DecodeError) -> StorageError {
         StorageError::Corruption(error.to_string())

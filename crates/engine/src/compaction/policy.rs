@@ -8,6 +8,7 @@ use super::{Merge, MergePart, TombstoneRange};
 use crate::EngineOptions;
 use crate::keys::{Bounds, KeyRange};
 use crate::layout::{Layout, Run, sum_run_bytes};
+use crate::space::{SpaceBudget, compute_max_table_bytes};
 
 /// The newest runs are merged once they are this many times the largest of them. A row is therefore rewritten
 /// once each time that the engine grows by this factor.
@@ -21,6 +22,8 @@ const GARBAGE_DIVISOR: u64 = 5;
 const UNUSED_DIVISOR: u64 = 16;
 /// Either may also take this many write buffers, because a small engine's space matters less than its writes.
 const MIN_WASTE_BUFFER_COUNT: u64 = 4;
+/// While space is scarce, each may take only this fraction.
+const SCARCE_WASTE_DIVISOR: u64 = 100;
 /// Range deletions and merges of tombstones add partitions. Above this multiple, small ones are merged.
 const MAX_PARTITION_COUNT_FACTOR: usize = 4;
 
@@ -28,18 +31,42 @@ struct Planner<'a> {
     layout: &'a Layout,
     options: &'a EngineOptions,
     busy_ranges: &'a [KeyRange],
+    space: SpaceBudget,
 }
 
-/// Returns the most urgent merge outside `busy_ranges`.
-pub fn plan_merge(layout: &Layout, options: &EngineOptions, busy_ranges: &[KeyRange]) -> Option<Merge> {
-    let planner = Planner { layout, options, busy_ranges };
+impl Merge {
+    /// Bounds the size of the output.
+    pub fn sum_input_bytes(&self) -> u64 {
+        match self {
+            Merge::Parts(parts) => parts.iter().map(|part| sum_run_bytes(&part.inputs)).sum(),
+            Merge::Tombstones(part, _) => sum_run_bytes(&part.inputs),
+        }
+    }
+}
+
+/// Returns the most urgent merge outside `busy_ranges` that `space` allows.
+pub fn plan_merge(
+    layout: &Layout,
+    options: &EngineOptions,
+    busy_ranges: &[KeyRange],
+    space: SpaceBudget,
+) -> Option<Merge> {
+    let planner = Planner { layout, options, busy_ranges, space };
+    let has_room = |merge: &Merge| merge.sum_input_bytes() <= space.spare_bytes;
+    let plan_unused_merge = |slack| planner.plan_unused_merge(slack).filter(has_room);
+    // Any other merge frees its inputs only once the partitions that share their tables are merged too.
+    if planner.is_space_critical()
+        && let Some(merge) = plan_unused_merge(0)
+    {
+        return Some(merge);
+    }
     // Merges for space go first when waste is twice its allowance, so that tier merges cannot starve them.
     let plan_space_merge =
-        |slack| planner.plan_garbage_merge(slack).or_else(|| planner.plan_unused_merge(slack));
+        |slack| planner.plan_garbage_merge(slack).filter(has_room).or_else(|| plan_unused_merge(slack));
     plan_space_merge(2)
-        .or_else(|| planner.plan_tier_merge())
+        .or_else(|| planner.plan_tier_merge().filter(has_room))
         .or_else(|| plan_space_merge(1))
-        .or_else(|| planner.plan_partition_merge())
+        .or_else(|| planner.plan_partition_merge().filter(has_room))
 }
 
 /// Returns a merge within the first partition of `request`, and the remainder of `request`.
@@ -126,7 +153,15 @@ impl Planner<'_> {
         self.create_part(index, 0..self.layout.get_partitions()[index].runs.len())
     }
 
+    /// Whether a merge could leave too little space to rewrite a whole table.
+    fn is_space_critical(&self) -> bool {
+        self.space.spare_bytes < 2 * compute_max_table_bytes(self.layout, self.options)
+    }
+
     fn compute_allowance(&self, divisor: u64) -> u64 {
+        if self.space.is_scarce {
+            return self.layout.get_size_bytes() / SCARCE_WASTE_DIVISOR;
+        }
         (self.layout.get_size_bytes() / divisor)
             .max(MIN_WASTE_BUFFER_COUNT * self.options.buffer_bytes as u64)
     }
@@ -151,7 +186,8 @@ impl Planner<'_> {
             (partitions[index].garbage_bytes * 1000 / sum_run_bytes(runs).max(1), index)
         };
         let (permille, index) = self.iter_available().map(compute_permille).max()?;
-        (permille * GARBAGE_DIVISOR >= 1000).then(|| Merge::Parts(vec![self.create_full_part(index)]))
+        let divisor = if self.space.is_scarce { SCARCE_WASTE_DIVISOR } else { GARBAGE_DIVISOR };
+        (permille * divisor >= 1000).then(|| Merge::Parts(vec![self.create_full_part(index)]))
     }
 
     /// Rewrites a run of the table that frees the most space per byte written.
@@ -171,7 +207,8 @@ impl Planner<'_> {
             // Small runs are merged along, because each would otherwise become a file of its own.
             let max_bytes = 2 * runs[run_index].size_bytes + self.options.partition_bytes / 16;
             let end = (run_index + 1..=runs.len()).rfind(|&end| sum_run_bytes(&runs[..end]) <= max_bytes);
-            let run_indexes = end.map_or(run_index..run_index + 1, |end| 0..end);
+            let run_indexes =
+                end.filter(|_| !self.is_space_critical()).map_or(run_index..run_index + 1, |end| 0..end);
             Some(Merge::Parts(vec![self.create_part(index, run_indexes)]))
         })
     }

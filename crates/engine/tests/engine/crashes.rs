@@ -85,9 +85,9 @@ fn keep_reporting_a_failed_flush() {
     let fs = MemoryFileSystem::default();
     let engine = open_engine(&fs).unwrap();
     write_rows(&engine, |builder| builder.put_row(b"key", b"value"));
-    fs.set_capacity(0);
+    fs.fail_after(Some(2));
     assert!(matches!(engine.flush(), Err(StorageError::Io(_))));
-    fs.set_capacity(MemoryFileSystem::DEFAULT_CAPACITY_BYTES);
+    fs.fail_after(None);
     assert!(matches!(engine.flush(), Err(StorageError::Io(_))));
     assert!(matches!(engine.get_write_pressure(), Err(StorageError::Io(_))));
 }

@@ -5,4 +5,5 @@ mod corruption;
 mod crashes;
 mod differential;
 mod maintenance;
+mod space;
 mod support;

@@ -1,0 +1,59 @@
+//! Background work on a disk that is nearly or entirely full.
+
+use std::path::Path;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use zonemeta_engine::TieredEngine;
+use zonemeta_storage::memory::MemoryFileSystem;
+use zonemeta_storage::{Engine, FileSystem};
+
+use crate::support::{DIRECTORY, finish_background_work, list_rows, open_engine, write_rows};
+
+fn measure_used_bytes(fs: &MemoryFileSystem) -> u64 {
+    let space = fs.get_space(Path::new(DIRECTORY)).unwrap();
+    space.total_bytes - space.available_bytes
+}
+
+/// Consecutive indexes are spread over the key space.
+fn encode_key(index: u32) -> [u8; 4] {
+    index.wrapping_mul(0x9E37_79B9).to_be_bytes()
+}
+
+fn put_rows(engine: &TieredEngine, indexes: std::ops::Range<u32>, value_bytes: usize) {
+    let (mut random, mut value) = (SmallRng::seed_from_u64(0), vec![0; value_bytes]);
+    for index in indexes {
+        random.fill_bytes(&mut value);
+        write_rows(engine, |builder| builder.put_row(&encode_key(index), &value));
+        finish_background_work(engine).unwrap();
+    }
+}
+
+#[test]
+fn postpone_a_flush_until_there_is_space() {
+    let fs = MemoryFileSystem::default();
+    let engine = open_engine(&fs).unwrap();
+    fs.set_capacity(measure_used_bytes(&fs) + 8000);
+    put_rows(&engine, 0..400, 200);
+    assert!(engine.get_write_pressure().unwrap() >= 1.0);
+    assert_eq!((fs.list_files().len(), list_rows(&engine).unwrap().len()), (1, 400));
+    fs.set_capacity(MemoryFileSystem::DEFAULT_CAPACITY_BYTES);
+    engine.flush().unwrap();
+    assert_eq!(list_rows(&open_engine(&fs).unwrap()).unwrap().len(), 400);
+}
+
+#[test]
+fn reclaim_a_tenth_of_the_rows_within_the_merge_reserve() {
+    let fs = MemoryFileSystem::default();
+    let engine = open_engine(&fs).unwrap();
+    put_rows(&engine, 0..5000, 200);
+    engine.flush().unwrap();
+    let used_bytes = measure_used_bytes(&fs);
+    fs.set_capacity(used_bytes + engine.estimate_merge_reserve_bytes());
+    engine.set_free_space_target(u64::MAX);
+    (0..500).for_each(|index| write_rows(&engine, |builder| builder.delete_row(&encode_key(index * 10))));
+    engine.flush().and_then(|()| finish_background_work(&engine)).unwrap();
+    let remaining_bytes = measure_used_bytes(&fs);
+    assert!(remaining_bytes < used_bytes * 93 / 100, "{remaining_bytes} of {used_bytes} bytes remain");
+    assert_eq!(list_rows(&engine).unwrap().len(), 4500);
+}
