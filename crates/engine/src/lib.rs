@@ -102,6 +102,11 @@ impl TieredEngine {
         self.store.run_merge(pace)
     }
 
+    /// Makes a flush due if the buffered deletions are worth one. The flush thread does this when it is idle.
+    pub fn request_early_flush(&self) -> StorageResult<()> {
+        self.store.request_early_flush()
+    }
+
     /// Verifies the next chunk of stored bytes. Returns false at the end of a pass over all of them.
     pub fn run_scrub(&self, pace: &mut Pace<'_>) -> StorageResult<bool> {
         self.store.run_scrub(pace)

@@ -33,15 +33,18 @@ impl Store {
         })
     }
 
-    /// Returns whether the first buffer should be flushed although it is not full: its tombstones would soon cost
-    /// scans more than a flush, or its deletions may free scarce space.
-    pub fn is_early_flush_useful(&self) -> StorageResult<bool> {
+    /// Requests a flush if the first buffer's tombstones would soon cost scans more than a flush, or if its
+    /// deletions may free scarce space.
+    pub fn request_early_flush(&self) -> StorageResult<()> {
         let buffer = self.version.load().buffers[0].clone();
         let (key_count, tombstone_count) = buffer.count_rows();
         let has_many_tombstones = tombstone_count >= self.options.min_tombstone_span_count
             && (tombstone_count * 4 >= key_count
                 || buffer.skipped_count.load(Ordering::Relaxed) >= key_count * 4);
         let has_deletions = tombstone_count > 0 || !buffer.list_deleted_ranges().is_empty();
-        Ok(has_many_tombstones || has_deletions && self.measure_space()?.is_scarce)
+        if has_many_tombstones || has_deletions && self.measure_space()?.is_scarce {
+            self.request_flush();
+        }
+        Ok(())
     }
 }

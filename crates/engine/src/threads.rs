@@ -81,8 +81,8 @@ impl BackgroundThread {
             let pace = &mut |size_bytes| self.wait_for_budget(size_bytes);
             let has_worked = match self.class {
                 WriteClass::Flush => {
-                    if worked_at.elapsed() > TOMBSTONE_FLUSH_INTERVAL && self.store.is_early_flush_useful()? {
-                        self.store.request_flush();
+                    if worked_at.elapsed() > TOMBSTONE_FLUSH_INTERVAL {
+                        self.store.request_early_flush()?;
                     }
                     self.store.coordinator.check_failure()?;
                     self.store.is_flush_due() && {
