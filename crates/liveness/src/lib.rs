@@ -11,6 +11,7 @@
 
 mod heartbeat;
 mod peer;
+mod suspension;
 mod tracker;
 mod view;
 mod witness;
@@ -18,6 +19,7 @@ mod witness;
 use std::time::Duration;
 
 pub use heartbeat::*;
+pub use suspension::*;
 pub use tracker::*;
 pub use view::*;
 pub use witness::*;

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use zonemeta_protocol::DiskId;
 
-const MAX_WITNESS_COUNT: usize = 4;
+/// Keeps a heartbeat within one packet.
+const MAX_WITNESS_COUNT: usize = 24;
 const MAX_HISTORY_LENGTH: usize = 256;
 
 /// One run of a node on one disk.
@@ -24,9 +25,10 @@ pub struct Witness {
     pub log_sequence: u64,
 }
 
-/// The highest position seen in each of a peer's latest incarnations, oldest first.
+/// The highest position seen in a peer's last two incarnations, and in the last one on each of its earlier disks.
+/// Oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WitnessList(SmallVec<[Witness; MAX_WITNESS_COUNT]>);
+pub struct WitnessList(SmallVec<[Witness; 4]>);
 
 impl WitnessList {
     pub fn iter(&self) -> impl Iterator<Item = &Witness> {
@@ -37,6 +39,12 @@ impl WitnessList {
         match self.0.iter_mut().find(|known| known.incarnation == witness.incarnation) {
             Some(known) => known.log_sequence = known.log_sequence.max(witness.log_sequence),
             None => {
+                let incarnations: Vec<Incarnation> = self.iter().map(|known| known.incarnation).collect();
+                self.0.retain(|Witness { incarnation: known, .. }| {
+                    !incarnations
+                        .iter()
+                        .any(|other| other.disk_id == known.disk_id && other.number > known.number)
+                });
                 if self.0.len() >= MAX_WITNESS_COUNT {
                     self.0.remove(0);
                 }

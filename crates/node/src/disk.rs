@@ -11,12 +11,14 @@ use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use zonemeta_liveness::DiskHistory;
+use zonemeta_liveness::{DiskHistory, Incarnation};
 use zonemeta_protocol::{ClusterMap, DiskId, NodeId, codec};
 use zonemeta_storage::{DiskSpace, FileSystem, StorageError, StorageResult};
 
 /// Covers the identity and map files, the log records and the rows.
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
+/// Later versions have only added kinds of records and rows.
+const MIN_FORMAT_VERSION: u32 = 4;
 const IDENTITY_FILE_NAME: &str = "identity";
 const MAP_FILE_NAME: &str = "map";
 const DISK_DIRECTORY_PREFIX: &str = "disk-";
@@ -44,6 +46,16 @@ pub struct Disk {
     pub(crate) identity: Identity,
     /// The ID that [`Disk::abandon`] switches to.
     spare_disk_id: DiskId,
+}
+
+fn format_directory_name(disk_id: DiskId) -> String {
+    format!("{DISK_DIRECTORY_PREFIX}{:016x}", disk_id.0)
+}
+
+/// Any other name belongs to the operator.
+fn is_disk_directory_name(name: &str) -> bool {
+    let disk_id = name.strip_prefix(DISK_DIRECTORY_PREFIX).and_then(|id| u64::from_str_radix(id, 16).ok());
+    disk_id.is_some_and(|id| name == format_directory_name(DiskId(id)))
 }
 
 impl Disk {
@@ -86,9 +98,11 @@ impl Disk {
             .filter(|(checksum, body)| u32::from_le_bytes(**checksum) == crc32fast::hash(body))
             .ok_or_else(|| StorageError::Corruption(format!("{} fails its checksum", path.display())))?;
         let (version, encoded_value): (u32, _) = codec::decode_prefix(body)?;
-        if version != FORMAT_VERSION {
-            let message =
-                format!("{} has version {version}; this build reads {FORMAT_VERSION}", path.display());
+        if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
+            let message = format!(
+                "{} has version {version}; this build reads {MIN_FORMAT_VERSION} to {FORMAT_VERSION}",
+                path.display()
+            );
             return Err(StorageError::UnsupportedFormat(message));
         }
         Ok(codec::decode(encoded_value)?)
@@ -134,16 +148,18 @@ impl Disk {
         self.identity.disk_id
     }
 
+    pub fn get_incarnation(&self) -> Option<Incarnation> {
+        self.identity.history.get_latest_start().map(|start| start.incarnation)
+    }
+
     /// Returns the directory of the log and the engine.
     pub fn get_disk_directory(&self) -> PathBuf {
-        self.directory.join(format!("{DISK_DIRECTORY_PREFIX}{:016x}", self.identity.disk_id.0))
+        self.directory.join(format_directory_name(self.identity.disk_id))
     }
 
     pub(crate) fn list_abandoned_directories(&self) -> StorageResult<Vec<PathBuf>> {
         let names = self.fs.list_directory(&self.directory)?.into_iter();
-        let paths = names
-            .filter(|name| name.starts_with(DISK_DIRECTORY_PREFIX))
-            .map(|name| self.directory.join(name));
+        let paths = names.filter(|name| is_disk_directory_name(name)).map(|name| self.directory.join(name));
         Ok(paths.filter(|path| *path != self.get_disk_directory()).collect())
     }
 

@@ -19,7 +19,7 @@ pub struct ConnectionId(pub u64);
 
 impl ConnectionId {
     /// Reserved for requests that a worker makes of its own shards. They get no response.
-    pub(crate) const LOCAL: ConnectionId = ConnectionId(u64::MAX);
+    pub const LOCAL: ConnectionId = ConnectionId(u64::MAX);
 }
 
 #[derive(Debug)]

@@ -7,9 +7,10 @@ use std::sync::atomic::AtomicUsize;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use zonemeta_liveness::Liveness;
+use zonemeta_liveness::{Liveness, Suspensions};
 use zonemeta_replication::{
-    Environment, LogReplay, RangeClaims, Tombstones, create_initial_replicas, has_replicas,
+    Environment, LogReplay, RangeClaims, RollbackChecks, Tombstones, UnsplitRanges, create_initial_replicas,
+    has_replicas,
 };
 use zonemeta_storage::{Engine, FileSystem, SharedLog, StorageError, StorageResult};
 
@@ -106,6 +107,8 @@ fn recover_node(
     replay.replay_splits(create_environment(Arc::default(), 0))?;
     let claims = Arc::new(RangeClaims::load(&*engine)?);
     let (peers, tombstones) = (replay.take_witnesses(), Arc::new(Tombstones::load(&*engine)?));
+    let stored_suspensions = std::mem::take(&mut replay.suspensions);
+    let coverage = Arc::new(std::mem::take(&mut replay.coverage));
     let assignment = Arc::new(WorkerAssignment::balance_shards(&map.get_map(), node_id, worker_count));
     let mut replicas: Vec<Vec<_>> = (0..worker_count).map(|_| Vec::new()).collect();
     for replica in replay.recover_replicas(&*engine)? {
@@ -116,6 +119,8 @@ fn recover_node(
     disk.write_identity()?;
     let liveness =
         Liveness::new(genesis.map.cluster_id, node_id, disk.identity.history.clone(), peers, worker_count);
+    let suspensions = Suspensions::new(node_id, incarnation.nonce, stored_suspensions);
+    let (suspension_view, unsplit_ranges) = (suspensions.build_view(), Arc::<UnsplitRanges>::default());
     let context = Arc::new(NodeContext {
         settings: settings.clone(),
         genesis,
@@ -123,6 +128,7 @@ fn recover_node(
         assignment: assignment.clone(),
         disk: disk.clone(),
         incarnation,
+        suspensions: suspensions.into(),
         incomplete_worker_count: AtomicUsize::new(worker_count),
         write_validator: Default::default(),
     });
@@ -130,6 +136,12 @@ fn recover_node(
         let mut environment = create_environment(liveness.get_view(), rng.random());
         environment.claims = claims.clone();
         environment.tombstones = tombstones.clone();
+        environment.rollback = RollbackChecks::new(
+            incarnation.nonce,
+            suspension_view.clone(),
+            unsplit_ranges.clone(),
+            coverage.clone(),
+        );
         Worker::new(index, context.clone(), environment, position, replicas)
     };
     let workers = replicas.into_iter().enumerate().map(create_worker).collect();

@@ -1,7 +1,7 @@
 //! The unit that one node sends to another. It batches the messages of all shards.
 
 use serde::{Deserialize, Serialize};
-use zonemeta_liveness::Witness;
+use zonemeta_liveness::{ArbitrationMessage, Witness};
 use zonemeta_replication::ShardMessage;
 
 use crate::WorkerAssignment;
@@ -24,6 +24,7 @@ pub(crate) enum FrameBody {
         messages: Vec<ShardMessage>,
     },
     Join(JoinMessage),
+    Arbitration(ArbitrationMessage),
 }
 
 impl PeerFrame {

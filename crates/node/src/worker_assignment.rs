@@ -60,6 +60,7 @@ impl WorkerAssignment {
             | RequestBody::ExchangeRegistry(_)
             | RequestBody::GetMap { .. }
             | RequestBody::ListCachedBuckets { .. }
+            | RequestBody::WaiveNode { .. }
             | RequestBody::GetCachedBucket { .. } => 0,
         }
     }

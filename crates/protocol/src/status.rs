@@ -16,6 +16,8 @@ pub struct ReplicaStatus {
     /// Excludes a voter whose disk is known to be replaced.
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+    /// Nodes that are down, and without which the replica cannot rule out a lost write.
+    pub awaited_nodes: Vec<NodeId>,
     /// The result of the replica's latest completed verification.
     pub verification: Option<ReplicaDigest>,
 }

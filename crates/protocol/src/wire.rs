@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Covers client messages, peer messages and heartbeats.
-pub const WIRE_VERSION: u32 = 4;
+pub const WIRE_VERSION: u32 = 5;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
@@ -66,6 +66,10 @@ pub enum RequestBody {
     RecoverReplica(Box<RecoveryOrder>),
     /// From a node: its map without shards. Returns `Map`: the receiver's, likewise.
     ExchangeRegistry(Arc<ClusterMap>),
+    /// Returns `Done`. The receiver stops waiting for `node_id` to rule out a lost write.
+    WaiveNode {
+        node_id: NodeId,
+    },
     /// Returns `CachedBuckets`: up to 1,000 entries of the node's copy of the catalog, by name. Fewer mark its end.
     ListCachedBuckets {
         start_after: String,

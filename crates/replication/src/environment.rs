@@ -11,7 +11,8 @@ use zonemeta_protocol::{ClusterMap, DiskId, MonotonicTime, NodeId, Now, ShardId,
 use zonemeta_storage::{Engine, StorageResult};
 
 use crate::{
-    ChildReplica, JobOutput, LogRecord, RangeClaims, RepairPacer, ReplicaId, ShardMessage, Tombstones,
+    ChildReplica, JobOutput, LogRecord, RangeClaims, RepairPacer, ReplicaId, RollbackChecks, ShardMessage,
+    Tombstones,
 };
 
 #[derive(Clone, Debug)]
@@ -71,6 +72,7 @@ pub struct Environment {
     pub is_drained: bool,
 
     pub tombstones: Arc<Tombstones>,
+    pub rollback: RollbackChecks,
     /// Set when [`crate::Replica::iter_peer_nodes`] may have changed.
     pub are_peers_stale: bool,
 
@@ -121,6 +123,7 @@ impl Environment {
             write_pressure: 0.0,
             is_drained: false,
             tombstones: Arc::default(),
+            rollback: RollbackChecks::default(),
             are_peers_stale: true,
             messages: Vec::new(),
             jobs: Vec::new(),

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use raft::prelude::{Entry, EntryType, HardState};
 use serde::{Deserialize, Serialize};
-use zonemeta_liveness::WitnessList;
+use zonemeta_liveness::{StoredSuspensions, SuspensionKey, WitnessList};
 use zonemeta_protocol::{NodeId, ShardId};
 
 use crate::ReplicaId;
@@ -80,4 +80,8 @@ pub enum LogRecord {
     Witnesses(Vec<(NodeId, WitnessList)>),
     /// Tests that the disk of an idle worker still completes writes.
     Probe,
+    /// Replaces the previous record of this kind.
+    Suspensions(StoredSuspensions),
+    /// Earlier records hold all that these replicas have sent on the suspended link.
+    Coverage(SuspensionKey, Vec<(ShardId, ReplicaId)>),
 }

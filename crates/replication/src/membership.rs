@@ -42,6 +42,13 @@ pub(crate) struct Member {
     pub role: Role,
 }
 
+impl Member {
+    /// False for a voter that a quorum recovery named while its node was down. No such replica ever exists.
+    pub fn has_disk(&self) -> bool {
+        self.disk_id != DiskId::default()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum MembershipChange {
     AddLearner {

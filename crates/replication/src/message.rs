@@ -9,6 +9,7 @@ use zonemeta_storage::WriteBatch;
 use crate::ReplicaId;
 use crate::log_record::{EntryId, StoredEntry};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
+use crate::rollback::RollbackMessage;
 
 /// The context by which raft-rs marks the vote request of a transfer.
 const TRANSFER_CONTEXT: &[u8] = b"CampaignTransfer";
@@ -87,6 +88,7 @@ pub(crate) enum Body {
     MissingVoter,
     /// Answers `MissingVoter`, with the sender's header.
     CreateVoter(Box<ReplicaHeader>),
+    Rollback(Box<RollbackMessage>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use zonemeta_liveness::WitnessList;
+use zonemeta_liveness::{StoredSuspensions, WitnessList};
 use zonemeta_protocol::{NodeId, ShardId, codec};
 use zonemeta_storage::{Engine, StorageError, StorageResult};
 
@@ -11,7 +11,7 @@ use crate::command::Command;
 use crate::log_record::{LogChange, LogRecord, ReplicaRecord, VoteState};
 use crate::log_store::LogStore;
 use crate::replica_rows::{self, AppliedState, ReplicaHeader};
-use crate::{Environment, RangeClaims, Replica, ReplicaId, Tombstones};
+use crate::{CoveredReplicas, Environment, RangeClaims, Replica, ReplicaId, Tombstones};
 
 /// No log gets this long, and index arithmetic below it cannot overflow.
 const MAX_LOG_INDEX: u64 = 1 << 62;
@@ -60,6 +60,8 @@ impl RecoveredReplica {
 pub struct LogReplay {
     replicas: BTreeMap<(ShardId, ReplicaId), (VoteState, LogStore)>,
     witnesses: BTreeMap<NodeId, WitnessList>,
+    pub suspensions: StoredSuspensions,
+    pub coverage: CoveredReplicas,
 }
 
 impl LogReplay {
@@ -71,6 +73,8 @@ impl LogReplay {
                 LogRecord::Replica(record) => self.replay_record(record)?,
                 LogRecord::Witnesses(witnesses) => self.witnesses = witnesses.into_iter().collect(),
                 LogRecord::Probe => {}
+                LogRecord::Suspensions(suspensions) => self.suspensions = suspensions,
+                LogRecord::Coverage(key, replicas) => self.coverage.entry(key).or_default().extend(replicas),
             }
         }
         Ok(())

@@ -1,8 +1,5 @@
-//! Faults that destroy synced data, within the limits of the guarantees:
-//!
-//! - One disk is damaged at a time, or lost with its node, until every shard has three voters on other disks.
-//! - A log silently loses synced batches only if a running peer has witnessed one of them. That peer and its
-//!   heartbeats to the node are then exempt from faults until the node has abandoned the disk.
+//! Faults that destroy synced data. One disk is damaged at a time, or lost with its node, until every shard has
+//! three current voters again. Neither the moment nor the other faults are restricted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,7 +8,10 @@ use zonemeta_storage::memory::{EngineFailure, MemoryFileSystem};
 use zonemeta_storage::{BLOCK_BYTES, FileSystem};
 
 use crate::disk::VirtualDisk;
+use crate::faults::FaultEvent;
+use crate::machine::Machine;
 use crate::process::StopKind;
+use crate::scenario::{ZONE_COUNT, get_zone};
 use crate::time::{MILLISECOND, SECOND};
 use crate::world::{CheckResult, World, get_node_id, get_node_index};
 
@@ -21,7 +21,6 @@ struct DamagedDisk {
     process_number: u32,
     /// False if the damage may be harmless, such as a flipped bit in padding.
     must_be_abandoned: bool,
-    witness: Option<usize>,
     /// The shards that have had a leader with three intact voters since the damage was dealt with.
     repaired_shards: BTreeSet<ShardId>,
 }
@@ -52,10 +51,6 @@ impl Damage {
         let mut voters = replica.voter_halves.iter().flatten();
         voters.all(|voter| self.disk_ids.get(&get_node_index(voter.node_id)) == Some(&voter.disk_id))
     }
-
-    pub fn is_witness(&self, node: usize) -> bool {
-        self.current.as_ref().is_some_and(|damaged| damaged.witness == Some(node))
-    }
 }
 
 impl World {
@@ -69,7 +64,8 @@ impl World {
         let Some(damaged) = self.damage.current.as_mut().filter(|damaged| damaged.node == node) else {
             return Err(format!("node {} discarded an undamaged disk at startup", get_node_id(node)));
         };
-        (damaged.must_be_abandoned, damaged.witness, self.network.protected_hosts) = (false, None, None);
+        damaged.must_be_abandoned = false;
+        damaged.repaired_shards.clear();
         self.damage.images.remove(&node);
         self.activity.add_count("disks_replaced", 1);
         Ok(())
@@ -84,7 +80,7 @@ impl World {
         let machine = &self.machines[damaged.node];
         let has_restarted = !damaged.must_be_abandoned
             && machine.process_number > damaged.process_number
-            && machine.get_member().is_some()
+            && self.is_disk_accepted(damaged.node)
             && !machine.disk.has_damaged_block();
         if has_restarted || machine.conditions.is_switched_off {
             // A leader can promote a learner until it notices the damage.
@@ -104,7 +100,6 @@ impl World {
         }
         if self.invariants.list_shard_ids().all(|shard_id| damaged.repaired_shards.contains(&shard_id)) {
             tracing::info!("the damage to node {} is repaired", get_node_id(damaged.node));
-            self.network.protected_hosts = None;
         } else {
             self.damage.current = Some(damaged);
         }
@@ -112,6 +107,10 @@ impl World {
 
     pub fn save_disk_image(&mut self) {
         let node = self.random.draw_index(self.machines.len());
+        self.save_image_of_node(node);
+    }
+
+    fn save_image_of_node(&mut self, node: usize) {
         if self.machines[node].get_member().is_some() && !self.damage.is_damaged(node) {
             let image = self.machines[node].disk.copy_image();
             image.fs.set_capacity(MemoryFileSystem::DEFAULT_CAPACITY_BYTES);
@@ -122,27 +121,18 @@ impl World {
 
     pub fn choose_damage_target(&mut self) -> Option<usize> {
         let node = self.random.draw_index(self.machines.len());
-        (self.invariants.is_bootstrapped
-            && self.damage.is_repaired()
-            && self.machines[node].get_member().is_some())
-        .then_some(node)
+        self.may_damage_disk(node).then_some(node)
     }
 
-    fn record_damage(
-        &mut self,
-        node: usize,
-        process_number: u32,
-        must_be_abandoned: bool,
-        witness: Option<usize>,
-    ) {
-        self.network.protected_hosts = witness.map(|witness| [node, witness]);
-        self.damage.current = Some(DamagedDisk {
-            node,
-            process_number,
-            must_be_abandoned,
-            witness,
-            repaired_shards: BTreeSet::new(),
-        });
+    fn may_damage_disk(&self, node: usize) -> bool {
+        self.invariants.is_bootstrapped
+            && self.damage.is_repaired()
+            && self.machines[node].get_member().is_some()
+    }
+
+    fn record_damage(&mut self, node: usize, process_number: u32, must_be_abandoned: bool) {
+        self.damage.current =
+            Some(DamagedDisk { node, process_number, must_be_abandoned, repaired_shards: BTreeSet::new() });
     }
 
     /// Returns the number of the process that it stopped.
@@ -155,7 +145,7 @@ impl World {
     pub fn wipe_disk(&mut self, node: usize) -> bool {
         let process_number = self.power_off_node(node);
         self.machines[node].disk = VirtualDisk::new(self.random.draw_seed());
-        self.record_damage(node, process_number, true, None);
+        self.record_damage(node, process_number, true);
         true
     }
 
@@ -163,7 +153,7 @@ impl World {
     pub fn lose_node(&mut self, node: usize) -> bool {
         let is_allowed = self.decommission_node(node);
         if is_allowed {
-            self.record_damage(node, self.machines[node].process_number, true, None);
+            self.record_damage(node, self.machines[node].process_number, true);
             self.switch_off_node(node);
         }
         is_allowed
@@ -173,13 +163,37 @@ impl World {
         self.machines[node]
             .disk
             .update_engine_faults(|faults| faults.failure = Some(EngineFailure::Corruption));
-        self.record_damage(node, self.machines[node].process_number, true, None);
+        self.record_damage(node, self.machines[node].process_number, true);
         true
     }
 
     pub fn roll_back_disk(&mut self, node: usize) -> bool {
         let Some(image) = self.damage.images.remove(&node) else { return false };
-        self.replace_disk(node, |_, _| image, true)
+        self.replace_disk(node, |_, _| image)
+    }
+
+    /// Saves the disk of `node`, and hides from all but one other zone what it commits next.
+    pub fn prepare_unwitnessed_rollback(&mut self, node: usize) -> bool {
+        self.save_image_of_node(node);
+        let partner_zone = (get_zone(node) + 1 + self.random.draw_index(2)) % ZONE_COUNT;
+        let end_time = self.get_time() + self.random.draw_log_uniform(100 * MILLISECOND..=4 * SECOND);
+        for other in (0..self.machines.len())
+            .filter(|&other| ![get_zone(node), partner_zone].contains(&get_zone(other)))
+        {
+            self.isolate_node(other, self.get_time(), end_time);
+        }
+        self.schedule_fault_event(end_time, FaultEvent::RollBackUnwitnessed { node, partner_zone });
+        true
+    }
+
+    /// Restores the saved disk, and cuts off the zone that has the other copy of its lost entries.
+    pub fn roll_back_unwitnessed(&mut self, node: usize, partner_zone: usize) {
+        if self.is_injecting_faults() && self.may_damage_disk(node) && self.roll_back_disk(node) {
+            let end_time = self.get_time() + self.random.draw_uniform(SECOND..=5 * SECOND);
+            for partner in (0..self.machines.len()).filter(|&other| get_zone(other) == partner_zone) {
+                self.isolate_node(partner, self.get_time(), end_time);
+            }
+        }
     }
 
     pub fn roll_back_engine(&mut self, node: usize) -> bool {
@@ -187,11 +201,11 @@ impl World {
         let restore_engine = |_: &mut World, disk: VirtualDisk| {
             disk.restore_engine(&image).expect("a copied image has no injected failure")
         };
-        self.replace_disk(node, restore_engine, false)
+        self.replace_disk(node, restore_engine)
     }
 
     pub fn corrupt_file(&mut self, node: usize) -> bool {
-        self.replace_disk(node, World::damage_random_file, false)
+        self.replace_disk(node, World::damage_random_file)
     }
 
     fn damage_random_file(&mut self, disk: VirtualDisk) -> VirtualDisk {
@@ -215,57 +229,31 @@ impl World {
         disk
     }
 
-    /// Powers off `node`, and replaces its disk with the result of `damage` if the rules allow.
+    /// Powers off `node`, and replaces its disk with the result of `damage`.
     fn replace_disk(
         &mut self,
         node: usize,
         damage: impl FnOnce(&mut World, VirtualDisk) -> VirtualDisk,
-        must_lose_batches: bool,
     ) -> bool {
-        let disk = &self.get_member(node).disk;
-        let (disk_id, directory) = (disk.get_disk_id(), disk.get_disk_directory().join("log"));
+        let directory = self.get_member(node).disk.get_disk_directory().join("log");
         let process_number = self.power_off_node(node);
-        let machine = &self.machines[node];
-
-        let synced_sequence = machine.disk.read_log_sequence(&directory).expect("the log is undamaged");
-        let disk = damage(self, machine.disk.copy_image());
-        let (must_be_abandoned, witness) = match disk.read_log_sequence(&directory) {
-            Err(_) => (true, None),
-            Ok(sequence) if sequence < synced_sequence => match self.find_witness(node, disk_id, sequence) {
-                None => return false,
-                witness => (true, witness),
-            },
-            Ok(_) if must_lose_batches => return false,
-            Ok(_) => (false, None),
-        };
+        let disk = damage(self, self.machines[node].disk.copy_image());
+        self.record_damage(node, process_number, disk.read_log_sequence(&directory).is_err());
         self.machines[node].disk = disk;
-        self.record_damage(node, process_number, must_be_abandoned, witness);
         true
     }
 
-    /// Returns a peer that has seen the disk beyond `log_sequence`, and whose liveness thread keeps running.
-    fn find_witness(&mut self, node: usize, disk_id: DiskId, log_sequence: u64) -> Option<usize> {
-        let is_witness = |&peer: &usize| {
-            let machine = &self.machines[peer];
-            let conditions = &machine.conditions;
-            let paused_until = conditions.process_paused_until.max(conditions.liveness_paused_until);
-            let is_running = paused_until.max(conditions.draining_until) < self.get_time()
-                && !machine.may_report_io_error();
-            let Some(member) = machine.get_member().filter(|_| is_running) else {
-                return false;
-            };
-            // A peer that shares no shard with the node is about to forget it.
-            let mut replicas = member.workers.iter().flat_map(|thread| thread.worker.inspect_replicas());
-            if !replicas.any(|replica| replica.descriptor.nodes.contains(&get_node_id(node))) {
-                return false;
-            }
-            let view = member.liveness.liveness.get_view();
-            let mut witnesses =
-                view.find_peer(get_node_id(node)).into_iter().flat_map(|peer| peer.witnesses.iter());
-            witnesses
-                .any(|witness| witness.incarnation.disk_id == disk_id && witness.log_sequence > log_sequence)
+    /// Whether the node's replicas are current, and no peer can still object to its disk.
+    fn is_disk_accepted(&self, node: usize) -> bool {
+        let incarnation = self.machines[node].get_member().and_then(|member| member.disk.get_incarnation());
+        let has_accepted = |(other, machine): (usize, &Machine)| {
+            let view = machine.get_member().map(|member| member.liveness.liveness.get_view());
+            machine.conditions.is_switched_off
+                || !self.damage.disk_ids.contains_key(&other)
+                || view.is_some_and(|view| {
+                    view.find_peer(get_node_id(node)).is_none_or(|peer| peer.incarnation == incarnation)
+                })
         };
-        let witnesses: Vec<usize> = (0..self.machines.len()).filter(is_witness).collect();
-        (!witnesses.is_empty()).then(|| self.random.choose_item(&witnesses))
+        self.is_node_ready(node) && self.machines.iter().enumerate().all(has_accepted)
     }
 }

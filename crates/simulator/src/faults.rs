@@ -82,6 +82,7 @@ static ADDITIONAL_FAULTS: &[(f64, Fault)] = &[
     (0.075, define_fault("node_addition", Cluster(World::add_node))),
     (0.075, define_fault("decommission", Cluster(World::decommission_random_node))),
     (0.02, define_fault("isolation_with_restart", Cluster(World::isolate_node_and_restart_followers))),
+    (0.03, define_fault("unwitnessed_rollback", Damage(World::prepare_unwitnessed_rollback))),
     (0.04, define_fault("isolation_with_drift", Cluster(World::isolate_node_with_slow_clock))),
 ];
 
@@ -91,6 +92,7 @@ pub enum FaultEvent {
     BlockLinks(Vec<Link>),
     UnblockLinks(Vec<Link>),
     StopIfDrained { node: usize, process_number: u32 },
+    RollBackUnwitnessed { node: usize, partner_zone: usize },
     EndIoErrors { node: usize },
     RestoreCapacity { node: usize },
     EndWritePressure { node: usize },
@@ -109,6 +111,9 @@ impl World {
             FaultEvent::BlockLinks(links) => self.network.block_links(&links),
             FaultEvent::UnblockLinks(links) => self.network.unblock_links(&links),
             FaultEvent::StopIfDrained { node, process_number } => self.stop_if_drained(node, process_number),
+            FaultEvent::RollBackUnwitnessed { node, partner_zone } => {
+                self.roll_back_unwitnessed(node, partner_zone)
+            }
             FaultEvent::EndIoErrors { node } => self.end_io_errors(node),
             FaultEvent::RestoreCapacity { node } => {
                 self.machines[node].disk.fs.set_capacity(MemoryFileSystem::DEFAULT_CAPACITY_BYTES);
@@ -153,8 +158,7 @@ impl World {
                 true
             }
             Nodes(inject) => {
-                let mut nodes = self.choose_node_group();
-                nodes.retain(|&node| !self.damage.is_witness(node));
+                let nodes = self.choose_node_group();
                 for &node in &nodes {
                     tracing::info!("FAULT {fault:?} on node {} until {end_time} ns", get_node_id(node));
                     inject(self, node, end_time);

@@ -63,7 +63,7 @@ impl World {
         }
     }
 
-    fn is_node_ready(&self, node: usize) -> bool {
+    pub fn is_node_ready(&self, node: usize) -> bool {
         let member = self.machines[node].get_member();
         member
             .is_some_and(|member| member.workers.iter().all(|thread| thread.worker.get_statistics().is_ready))
@@ -85,11 +85,19 @@ impl World {
                 lines.push(format!("{shard:?}"));
                 lines.extend(replicas.iter().map(|(node_id, status)| {
                     let ReplicaStatus {
-                        descriptor, term, is_serving, applied_index, voters, learners, ..
+                        descriptor,
+                        term,
+                        is_serving,
+                        applied_index,
+                        voters,
+                        learners,
+                        awaited_nodes,
+                        ..
                     } = status;
                     format!(
                         "  node {node_id}: generation={} term={term} is_serving={is_serving} \
-                         applied_index={applied_index} voters={voters:?} learners={learners:?}",
+                         applied_index={applied_index} voters={voters:?} learners={learners:?} \
+                         awaited_nodes={awaited_nodes:?}",
                         descriptor.generation
                     )
                 }));

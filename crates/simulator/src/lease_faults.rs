@@ -22,8 +22,7 @@ impl World {
 
     /// The restarted followers have forgotten the support on which the isolated node's leases rest.
     pub fn isolate_node_and_restart_followers(&mut self) -> bool {
-        let (_, mut followers) = self.isolate_random_node();
-        followers.retain(|&node| !self.damage.is_witness(node));
+        let (_, followers) = self.isolate_random_node();
         for node in followers {
             let delay = self.random.draw_log_uniform(MILLISECOND..=MAX_RESTART_DELAY);
             self.kill_process(node, StopKind::Crash, self.faults_end_time.min(self.get_time() + delay));

@@ -14,6 +14,7 @@ mod lease_faults;
 mod machine;
 mod network;
 mod operator;
+mod outage;
 mod partitions;
 mod phases;
 mod process;

@@ -48,8 +48,6 @@ pub struct Network {
     pub reordering: TimedProbability,
     /// A message arrives up to seconds late, possibly at a later process.
     pub delay: TimedProbability,
-    /// Heartbeats between these two hosts are exempt from all faults.
-    pub protected_hosts: Option<[usize; 2]>,
 }
 
 impl Network {
@@ -62,7 +60,6 @@ impl Network {
             duplication: TimedProbability::default(),
             reordering: TimedProbability::default(),
             delay: TimedProbability::default(),
-            protected_hosts: None,
         }
     }
 
@@ -85,11 +82,7 @@ impl Network {
     /// Returns when a message sent at `time` arrives, or `None` if it is lost.
     pub fn draw_delivery_time(&mut self, link: Link, time: Nanos, random: &mut Random) -> Option<Nanos> {
         let delivery_time = time + random.draw_uniform(self.latency / 2..=self.latency);
-        let is_protected = link.channel == Channel::Heartbeat
-            && self
-                .protected_hosts
-                .is_some_and(|hosts| hosts.contains(&link.from) && hosts.contains(&link.to));
-        if link.from != link.to && !is_protected {
+        if link.from != link.to {
             if self.get_state(link).block_count > 0 || self.loss.draw_bool(time, random) {
                 return None;
             } else if self.delay.draw_bool(time, random) {

@@ -3,7 +3,10 @@
 use std::collections::VecDeque;
 
 use zonemeta_client::Options;
-use zonemeta_protocol::{ClusterChange, Error, ErrorCode, NodeMode, Output, PlacementRequest};
+use zonemeta_node::{ConnectionId, Input};
+use zonemeta_protocol::{
+    ClusterChange, Error, ErrorCode, NodeMode, Output, PlacementRequest, Request, RequestBody,
+};
 
 use crate::clients::Caller;
 use crate::process::StopKind;
@@ -112,6 +115,22 @@ impl World {
         registered_version.is_some_and(|version| version < map.version)
     }
 
+    /// Tells every running node not to wait for `waived`.
+    pub fn waive_node(&mut self, waived: usize) {
+        for node in 0..self.machines.len() {
+            if self.machines[node].get_member().is_some() {
+                let body = RequestBody::WaiveNode { node_id: get_node_id(waived) };
+                let (connection, request) = (ConnectionId::LOCAL, Request { id: 0, timeout_ms: 1000, body });
+                let received_at = self.read_node_time(node).monotonic;
+                self.send_to_worker(
+                    node,
+                    0,
+                    Input::Request { connection, request, size_bytes: 16, received_at },
+                );
+            }
+        }
+    }
+
     /// Sends the next change, and switches off a decommissioned node as soon as any map reports it as removed.
     pub fn run_operator(&mut self) -> CheckResult {
         if let Some(change) = self.operator.changes.front().filter(|_| !self.operator.is_waiting) {
@@ -122,10 +141,14 @@ impl World {
             self.submit_operation(client, operation, Options::default(), Caller::Operator);
         }
         for node in 0..self.machines.len() {
-            if self.operator.roles[node] == Role::Decommissioning
-                && !self.damage.is_witness(node)
-                && self.is_unregistered(node)
+            // A lost node is the one damaged disk, so no other has been rolled back.
+            if self.damage.is_damaged(node)
+                && self.machines[node].conditions.is_switched_off
+                && !self.is_injecting_faults()
             {
+                self.waive_node(node);
+            }
+            if self.operator.roles[node] == Role::Decommissioning && self.is_unregistered(node) {
                 tracing::info!("node {} is decommissioned", get_node_id(node));
                 self.activity.add_count("nodes_decommissioned", 1);
                 self.operator.roles[node] = Role::Retired;

@@ -7,14 +7,10 @@ use zonemeta_client::Options;
 use zonemeta_protocol::{Condition, ErrorCode, ListObjects, Operation, Output, ShardVerification};
 
 use crate::faults::{FaultEvent, MAX_CLOCK_ERROR_MS};
-use crate::process::StopKind;
-use crate::scenario::get_zone;
 use crate::time::{MILLISECOND, Nanos, ORIGIN_WALL_MS, SECOND};
 use crate::workload::{KEYS, STABLE_BUCKET, TRANSIENT_BUCKET};
 use crate::world::{CheckResult, Event, World};
 
-/// The guaranteed time from the loss of a zone until every shard accepts writes.
-const FAILOVER_TIMEOUT: Nanos = 10 * SECOND;
 /// From the end of the faults until every shard has a serving leader and three voters.
 const RECOVERY_TIMEOUT: Nanos = 30 * SECOND;
 const FINAL_OPERATION_TIMEOUT: Nanos = 15 * SECOND;
@@ -56,27 +52,7 @@ impl World {
         self.queue.schedule_at(0, Event::CheckInvariants);
     }
 
-    /// Two zones must serve every shard, whatever state the earlier faults left them in.
-    fn run_zone_outage(&mut self) -> CheckResult {
-        let is_applicable = self.damage.is_repaired() && self.invariants.is_bootstrapped;
-        let Some(zone) = self.scenario.final_outage_zone.filter(|_| is_applicable) else { return Ok(()) };
-        tracing::info!("FAULT final outage of zone {zone}");
-        self.faults.add_count("final_zone_outage", 1);
-        let start_time = self.get_time();
-        for node in (0..self.machines.len()).filter(|&node| get_zone(node) == zone) {
-            self.kill_process(node, StopKind::PowerLoss, start_time);
-            self.machines[node].conditions.powered_off_until = Nanos::MAX;
-        }
-        // Leases from before the outage expire within the first second.
-        let is_available = |world: &World| world.invariants.available_at > start_time + SECOND;
-        if !self.run_until(start_time + FAILOVER_TIMEOUT, is_available)? {
-            return Err(format!("no service without zone {zone}: {}", self.describe_unhealthy_state()));
-        }
-        self.machines.iter_mut().for_each(|machine| machine.conditions.powered_off_until = 0);
-        Ok(())
-    }
-
-    fn wait_for_recovery(&mut self) -> CheckResult {
+    pub fn wait_for_recovery(&mut self) -> CheckResult {
         tracing::info!("faults have ended");
         let start_time = self.get_time();
         let is_recovered =

@@ -72,7 +72,9 @@ impl Role {
             | RequestBody::GetCachedBucket { .. }
             | RequestBody::ListCachedBuckets { .. }
             | RequestBody::GetReplicas { .. } => Role::ReadOnly,
-            RequestBody::InspectReplica { .. } | RequestBody::RecoverReplica(_) => Role::Administrator,
+            RequestBody::InspectReplica { .. }
+            | RequestBody::RecoverReplica(_)
+            | RequestBody::WaiveNode { .. } => Role::Administrator,
             RequestBody::ExchangeRegistry(_) => Role::Node,
             RequestBody::Shard(_, request) => get_required_role(request),
         })

@@ -39,6 +39,9 @@ impl Worker {
             let job = Job::new(false, |engine| engine.flush().map(|()| JobResult::Done));
             self.outbox.effects.push(Effect::Run(job));
         }
+        if is_first_part {
+            self.restate_suspensions();
+        }
         self.write_witnesses();
     }
 }

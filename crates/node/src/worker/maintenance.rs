@@ -47,6 +47,7 @@ impl Worker {
         self.update_write_pressure()?;
         self.batching.handle_tick(self.node.settings.busy_message_count);
         self.outbox.adjust_limits(now);
+        self.tick_rollback_checks();
         self.send_report();
         if self.environment.view.is_started {
             self.tick_shards()?;
@@ -91,6 +92,7 @@ impl Worker {
                 .transpose()?;
         }
         self.check_memberships();
+        self.refresh_rollback_checks();
         self.write_witnesses();
         if self.index != 0 {
             return Ok(());

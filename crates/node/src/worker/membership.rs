@@ -80,8 +80,10 @@ impl Worker {
     /// A replica's own descriptor decides whether it should vote, because the map may be older.
     fn is_voter_missing(&self) -> bool {
         let node_id = self.environment.node_id;
-        let is_incomplete =
-            |replica: &Replica| replica.get_descriptor().nodes.contains(&node_id) && !replica.is_voter();
+        let is_incomplete = |replica: &Replica| {
+            replica.get_descriptor().nodes.contains(&node_id)
+                && !(replica.is_voter() && replica.is_current(&self.environment))
+        };
         self.iter_replicas().any(is_incomplete)
             || self.environment.map.iter_groups().any(|group| {
                 group.nodes.contains(&node_id)

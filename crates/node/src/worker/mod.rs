@@ -11,17 +11,18 @@ mod peers;
 mod quorum_recovery;
 mod repair;
 mod requests;
+mod rollback;
 mod statistics;
 mod write_validation;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zonemeta_controller::CatalogCache;
-use zonemeta_liveness::{Incarnation, LivenessView, Witness};
+use zonemeta_liveness::{Incarnation, LivenessView, Suspensions, Witness};
 use zonemeta_protocol::{MonotonicTime, NodeId, Now, ReplicaStatus, ShardId};
 use zonemeta_replication::{Environment, RecoveredReplica, Replica, ShardMessage};
 use zonemeta_storage::{LogPosition, StorageResult};
@@ -29,6 +30,7 @@ use zonemeta_storage::{LogPosition, StorageResult};
 use self::control::ControlLink;
 use self::discovery::Discovery;
 use self::maintenance::Maintenance;
+use self::rollback::SuspensionLog;
 pub use self::statistics::WorkerStatistics;
 use self::write_validation::WriteValidator;
 use crate::admission::{Outbox, RequestQueue};
@@ -48,6 +50,7 @@ pub(crate) struct NodeContext {
     pub assignment: Arc<WorkerAssignment>,
     pub disk: Disk,
     pub incarnation: Incarnation,
+    pub suspensions: Mutex<Suspensions>,
     /// The workers that do not hold all of their voters yet.
     pub incomplete_worker_count: AtomicUsize,
     pub write_validator: WriteValidator,
@@ -81,6 +84,7 @@ pub struct Worker {
     write_validator: WriteValidator,
     control: ControlLink,
     discovery: Discovery,
+    suspension_log: SuspensionLog,
     maintenance: Maintenance,
     is_flushing_snapshots: bool,
 }
@@ -105,6 +109,7 @@ impl Worker {
             syncs: SyncMonitor::default(),
             batching: Batching::new(node.settings.worker_count),
             discovery: Discovery::default(),
+            suspension_log: SuspensionLog::default(),
             maintenance: Maintenance::default(),
             requests: RequestQueue::new(node.settings.round_cost),
             write_validator: node.write_validator.clone(),
@@ -214,6 +219,7 @@ impl Worker {
         self.syncs.record_sync(self.environment.now.monotonic, number, latency);
         self.batching.handle_log_synced();
         self.release_children(number);
+        self.release_arbitration_messages(number);
         for shard_id in std::mem::take(&mut self.unsynced_shards) {
             let is_unsynced = self.update_shard(shard_id, |shard, environment, _| {
                 shard.replica.handle_log_synced(environment, number);

@@ -33,6 +33,7 @@ impl Worker {
                 self.outbox.effects.push(Effect::Send { to: from, frame });
             }
             FrameBody::Join(_) => {}
+            FrameBody::Arbitration(message) => self.handle_arbitration_message(from, message),
         }
         Ok(())
     }
@@ -57,6 +58,10 @@ impl Worker {
         if replica.is_some_and(|replica| replica.reject_removed_sender(&mut self.environment, &message)) {
             return Ok(());
         }
+        let Some(message) = self.environment.handle_survey_message(replica, message) else {
+            self.advance_survey(shard_id);
+            return Ok(());
+        };
         let local_id = replica.map(Replica::get_replica_id);
         if local_id == Some(message.to) {
             if message.is_removal() {
@@ -91,7 +96,9 @@ impl Worker {
                 size_bytes += message.estimate_size_bytes();
                 batch.push(message);
             }
-            self.send_frame(to, batch);
+            if self.environment.rollback.suspensions.find_link(to).is_none() {
+                self.send_frame(to, batch);
+            }
         }
         drop(pending);
         self.environment.messages = messages;

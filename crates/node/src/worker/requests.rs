@@ -51,6 +51,7 @@ impl Worker {
             }
             RequestBody::RecoverReplica(order) => self.recover_replica(&order)?,
             RequestBody::ExchangeRegistry(registry) => self.exchange_registry(registry),
+            RequestBody::WaiveNode { node_id } => self.waive_node(node_id),
             RequestBody::InspectReplica { shard_id } => Ok(self.inspect_replica(shard_id)),
             RequestBody::Ping | RequestBody::SetWriteInterval { .. } => Ok(Reply::Pong),
             RequestBody::GetMap { start, max_shard_count } => {

@@ -46,6 +46,7 @@ fn rule_5_elects_no_candidate_before_its_own_vote_is_synced() {
 #[test]
 fn rule_5_lets_candidate_that_lost_its_vote_in_crash_lead_each_term_once() {
     let (mut cluster, nodes @ [leader, successor, third]) = Cluster::start();
+    cluster.is_waiving_nodes = true;
     let (start, term) = (cluster.time, cluster.get_term(leader));
     cluster.network.hold_packets(move |header| header.from == third && header.kind == Kind::PreVote);
     let votes = cluster.network.copy_packets(|header| {

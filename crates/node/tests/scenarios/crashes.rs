@@ -166,6 +166,7 @@ fn keep_log_until_engine_is_flushed() {
 #[test]
 fn keep_unapplied_entry_of_idle_worker_while_other_worker_releases_log() {
     let (mut cluster, [leader, successor, third]) = Cluster::start_with(0, checkpoint_often);
+    cluster.is_waiving_nodes = true;
     cluster.network.isolate_replica(SHARD, successor);
     cluster.put_value(SHARD, "key", 1);
     cluster.put_values(ShardId(2), 15, 1);
@@ -184,6 +185,7 @@ fn apply_no_log_entry_to_partial_snapshot_after_restart() {
             force_snapshots(settings);
         }
     });
+    cluster.is_waiving_nodes = true;
     assert_eq!(leader, NodeId(1));
     cluster.put_value(SHARD, "unchanged", 1);
     restart_after_missed_writes(&mut cluster, third);

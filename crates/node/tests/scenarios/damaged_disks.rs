@@ -75,6 +75,7 @@ fn rule_14_detects_disk_from_before_restart() {
 #[test]
 fn rule_14_resumes_after_one_voter_has_answered() {
     let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.is_waiving_nodes = true;
     cluster.put_value(SHARD, "key", 1);
     cluster[leader].power_off();
     // The successor's frames arrive, but not the heartbeats that carry its witnesses.
@@ -98,6 +99,7 @@ fn rule_14_resumes_after_one_voter_has_answered() {
 #[test]
 fn rule_14_checks_answer_that_arrives_after_resumption() {
     let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.is_waiving_nodes = true;
     // Only the leader witnesses the third node's next writes, and the successor has all of their entries.
     cluster.network.hold_packets(move |header| header.from == third && header.to == successor);
     let old_disk = cluster[third].disk.copy_image();

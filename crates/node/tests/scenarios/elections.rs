@@ -39,7 +39,7 @@ fn rule_1_elects_third_voter_when_successor_cannot_campaign() {
 
 #[test]
 fn rule_1_retries_campaigns_with_jitter() {
-    let (mut cluster, [leader, successor, _]) = Cluster::start();
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
     let rule = cluster.network.hold_messages(SHARD, Kind::PreVote);
     cluster[leader].power_off();
     cluster.run_for(4 * SECOND);
@@ -47,7 +47,7 @@ fn rule_1_retries_campaigns_with_jitter() {
     let start = cluster.time;
     cluster.run_for(8 * SECOND);
     let requests = cluster.list_packets(start, |header| {
-        header.is_message(SHARD, Kind::PreVote) && header.from == successor && header.to == leader
+        header.is_message(SHARD, Kind::PreVote) && header.from == successor && header.to == third
     });
     let intervals: BTreeSet<_> = requests.windows(2).map(|pair| pair[1].sent_at - pair[0].sent_at).collect();
     assert!(intervals.len() > 2, "the intervals are {intervals:?}");
@@ -102,6 +102,7 @@ fn rule_1_rebinds_followers_after_epoch_change() {
 fn elect_idle_follower_that_alone_has_latest_write() {
     for lagging_index in [1, 2] {
         let (mut cluster, nodes) = Cluster::start();
+        cluster.is_waiving_nodes = true;
         let (leader, lagging, current) = (nodes[0], nodes[lagging_index], nodes[3 - lagging_index]);
         let isolation = cluster.network.isolate_node(lagging);
         cluster.put_value(SHARD, "key", 1);
@@ -203,6 +204,7 @@ fn elect_leaders_between_two_restarted_nodes_while_third_is_isolated() {
             [[0, 1, 2], [0, 2, 1], [1, 2, 0]].map(|order| order.map(|i| NODE_IDS[i]))
         {
             let (mut cluster, _) = Cluster::start_with(seed, |settings| settings.shards_per_node = 2);
+            cluster.is_waiving_nodes = true;
             let (start, map) = (cluster.time, cluster.get_map());
             for time_ms in 0..=800 + downtime_ms {
                 match time_ms {

@@ -57,6 +57,7 @@ fn keep_promise_of_voter_that_restarts_during_campaign() {
     // The restart falls at each point between two campaigns.
     for delay_ms in (0..1200).step_by(150) {
         let (mut cluster, [leader, successor, third]) = Cluster::start();
+        cluster.is_waiving_nodes = true;
         cluster.put_value(SHARD, "key", 1);
         cluster.network.cut_link(leader, successor);
         cluster.wait_for_message(SHARD, Kind::PreVote);

@@ -43,6 +43,7 @@ fn rule_3_needs_both_halves_of_joint_configuration_for_lease() {
 #[test]
 fn rule_3_removes_learner_instead_of_leader_whose_original_disk_returned() {
     let (mut cluster, [preferred, successor, third]) = Cluster::start();
+    cluster.is_waiving_nodes = true;
     cluster.put_value(SHARD, "key", 1);
     cluster[preferred].power_off();
     let original_disk = cluster[preferred].disk.copy_image();

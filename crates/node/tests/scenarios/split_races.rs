@@ -108,6 +108,7 @@ fn erase_the_child_range_when_a_snapshot_skips_the_split() {
 /// the split, so only the leader has a child.
 fn split_on_one_node() -> (Cluster, [NodeId; 3]) {
     let (mut cluster, [leader, successor, third]) = start_with_lagging_node();
+    cluster.is_waiving_nodes = true;
     cluster.submit_split(leader);
     cluster.wait_for_message(SHARD, Kind::AppendResponse);
     cluster[successor].power_off();

@@ -218,7 +218,8 @@ impl Replica {
     }
 
     fn start_campaign(&mut self, environment: &mut Environment) {
-        let is_eligible = self.node.raft.promotable() && !self.header.is_installing;
+        let is_eligible =
+            self.node.raft.promotable() && !self.header.is_installing && self.is_current(environment);
         if !is_eligible || !self.has_live_quorum(environment) {
             self.election.campaign_at = None;
             return;

@@ -14,6 +14,7 @@ mod quorum_recovery;
 mod reconfiguration;
 mod removal;
 mod replacement;
+mod rollback;
 mod snapshot_receiver;
 mod snapshot_sender;
 mod split;
@@ -80,6 +81,7 @@ pub struct Replica {
 impl Replica {
     pub fn new(environment: &mut Environment, recovered: RecoveredReplica) -> Replica {
         let RecoveredReplica { header, applied, vote_state, mut log, is_in_shared_log } = recovered;
+        environment.rollback.register_replica(&header.descriptor, header.replica_id);
         let hard_state = HardState {
             term: vote_state.term,
             vote: vote_state.vote,
@@ -182,6 +184,9 @@ impl Replica {
         environment: &mut Environment,
         message: ShardMessage,
     ) -> StorageResult<()> {
+        if !self.admit_message(environment, &message.body) {
+            return Ok(());
+        }
         let from = message.from;
         match message.body {
             Body::Raft(message) => self.handle_raft_message(environment, from, message),
@@ -200,6 +205,7 @@ impl Replica {
                 self.handle_snapshot_refusal(environment, snapshot_id, &split_entries)
             }
             Body::MissingVoter => self.handle_missing_voter(environment, from),
+            Body::Rollback(_) => unreachable!("Environment::handle_survey_message takes these"),
             // The worker handles these, because they concern the replica's existence.
             Body::CreateVoter(_) | Body::CheckMembership | Body::Removed { .. } => {}
         }

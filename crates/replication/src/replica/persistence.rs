@@ -111,6 +111,9 @@ impl Replica {
     }
 
     fn send_raft_messages(&mut self, environment: &mut Environment, messages: Vec<Message>) {
+        if messages.is_empty() || !self.is_surveyed(environment) {
+            return;
+        }
         for message in messages {
             let to = ReplicaId(message.to);
             let mut message = RaftMessage::from_raft(message);

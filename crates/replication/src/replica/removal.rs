@@ -98,7 +98,10 @@ impl Replica {
     pub fn iter_peer_nodes<'a>(&'a self, environment: &'a Environment) -> impl Iterator<Item = NodeId> {
         let members = self.header.membership.members.iter().map(|member| member.id.get_node_id());
         let mapped = self.find_excluding_descriptor(environment).into_iter().flat_map(|mapped| &mapped.nodes);
-        members.chain(self.header.descriptor.iter_replica_nodes()).chain(mapped.copied())
+        members
+            .chain(self.header.descriptor.iter_replica_nodes())
+            .chain(mapped.copied())
+            .chain(self.iter_surveyed_nodes(environment))
     }
 
     /// Replaces the replica's rows by a tombstone. Its log records stay until the next checkpoint, which flushes

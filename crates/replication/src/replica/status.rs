@@ -136,6 +136,7 @@ impl Replica {
             applied_index: self.applied.entry.index,
             voters,
             learners,
+            awaited_nodes: self.list_awaited_nodes(environment),
             verification: self.verification,
         }
     }

@@ -38,6 +38,9 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Cluster {
     pub time: Duration,
     pub network: Network,
+    /// Whether an operator waives every wait for a node that is down. It lets two replicas form a quorum where
+    /// neither could rule out a rollback.
+    pub is_waiving_nodes: bool,
     machines: Vec<Machine>,
     map: Option<Arc<ClusterMap>>,
     /// Every change to the initial map.
@@ -84,6 +87,7 @@ impl Cluster {
         Cluster {
             time: Duration::ZERO,
             network: Network::default(),
+            is_waiving_nodes: false,
             machines: machines.into(),
             map: None,
             map_delta: MapDelta::default(),
@@ -135,6 +139,9 @@ impl Cluster {
             if let Some(node) = machine.get_node() {
                 self.map = Some(node.map.get_map());
             }
+        }
+        if self.is_waiving_nodes {
+            self.waive_down_nodes();
         }
         self.check_leases();
     }

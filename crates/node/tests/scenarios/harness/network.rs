@@ -25,7 +25,7 @@ macro_rules! define_kinds {
 define_kinds! {
     Append, AppendResponse, Heartbeat, HeartbeatResponse, PreVote, PreVoteResponse, Vote, VoteResponse,
     TimeoutNow, CheckLeader, Release, RequestSnapshot, SnapshotOffer, SnapshotChunk, SnapshotAcknowledgement,
-    SnapshotEnd, SnapshotRefusal, MissingVoter, CreateVoter, CheckMembership, Removed, Proposal, Request,
+    SnapshotEnd, SnapshotRefusal, MissingVoter, CreateVoter, CheckMembership, Removed, Rollback, Arbitration, Proposal, Request,
     Response
 }
 
@@ -138,7 +138,8 @@ impl Network {
     pub(super) fn send_frame(&mut self, sent_at: Duration, from: NodeId, to: NodeId, frame: &PeerFrame) {
         let header = Header { sent_at, from, to, kind: Kind::Keepalive, shard_id: None };
         let bytes = codec::encode(frame);
-        if let Some(kind) = parse_kind(&describe_start(frame), "PeerFrame(Join(") {
+        let text = describe_start(frame);
+        if let Some(kind) = parse_kind(&text, "PeerFrame(Join(").or_else(|| parse_kind(&text, "PeerFrame(")) {
             return self.send_packet(Header { kind, ..header }, bytes);
         }
         let (variant, sender, messages): ReplicationFrame = codec::decode(&bytes).unwrap();

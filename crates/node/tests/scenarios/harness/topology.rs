@@ -1,7 +1,7 @@
 //! Changes to the nodes' maps. These machines have no client, so the scenario stands in for the controller.
 
-use zonemeta_node::NodeSettings;
-use zonemeta_protocol::{MapDelta, NodeId, NodeInfo, ShardDescriptor, ShardId};
+use zonemeta_node::{ConnectionId, Input, NodeSettings};
+use zonemeta_protocol::{MapDelta, NodeId, NodeInfo, Request, RequestBody, ShardDescriptor, ShardId};
 
 use super::machine::Machine;
 use super::{Cluster, NODE_IDS};
@@ -9,6 +9,18 @@ use super::{Cluster, NODE_IDS};
 impl Cluster {
     pub fn list_node_ids(&self) -> Vec<NodeId> {
         self.machines.iter().map(|machine| machine.settings.node_id).collect()
+    }
+
+    pub(super) fn waive_down_nodes(&mut self) {
+        for machine in &mut self.machines {
+            let Some(view) = machine.get_node().map(|node| node.liveness.get_view()) else { continue };
+            for peer in view.peers.iter().filter(|peer| view.find_live_peer(peer.node_id).is_none()) {
+                let body = RequestBody::WaiveNode { node_id: peer.node_id };
+                let (connection, request) = (ConnectionId::LOCAL, Request { id: 0, timeout_ms: 1000, body });
+                let received_at = machine.read_clocks(self.time).monotonic;
+                machine.send_input(0, Input::Request { connection, request, size_bytes: 16, received_at });
+            }
+        }
     }
 
     /// Registers and starts an empty node in the zone of `zone_member`, and waits until it is ready.

@@ -1,0 +1,249 @@
+//! Proof that two nodes have formed no quorum since some moment, which a rolled-back disk cannot forge.
+//!
+//! A node *suspends* its link to a silent peer: it records that durably, and sends the peer no shard message.
+//! Up to three *arbiters*, one per zone, then hold the suspension. The node resumes the link only after so many
+//! of them have durably revoked it that no majority holds it. Whoever finds a majority that holds a suspension
+//! therefore knows that the link has not resumed before the question.
+//!
+//! docs/rollback.md has the protocol, and journal/old-disks.md the alternatives.
+
+mod arbiter;
+mod link;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId};
+
+use self::arbiter::{Action, Arbiter, Verdict};
+use self::link::{Link, Phase};
+use crate::{KEEPALIVE_INTERVAL, LivenessView};
+
+/// A peer is silent once it has no support, and no frame of it has arrived for this long.
+const SILENCE_TIMEOUT: Duration = KEEPALIVE_INTERVAL.saturating_mul(3);
+const RETRY_INTERVAL: Duration = Duration::from_millis(150);
+/// Bounds the messages that wait for a hung log.
+const MAX_QUEUED_MESSAGE_COUNT: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SuspensionKey {
+    /// The node that sends nothing to `peer_id`.
+    pub node_id: NodeId,
+    pub peer_id: NodeId,
+    /// Never repeats.
+    id: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspension {
+    pub key: SuspensionKey,
+    arbiters: Vec<NodeId>,
+}
+
+impl Suspension {
+    fn get_confirmation_quorum(&self) -> usize {
+        self.arbiters.len() / 2 + 1
+    }
+
+    /// Intersects every confirmation quorum.
+    fn get_revocation_quorum(&self) -> usize {
+        self.arbiters.len() + 1 - self.get_confirmation_quorum()
+    }
+}
+
+/// What a node stores in its log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredSuspensions {
+    local: Vec<Suspension>,
+    held_keys: BTreeSet<SuspensionKey>,
+}
+
+/// May pass between any two nodes, and may be lost, duplicated, reordered or delayed without limit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArbitrationMessage {
+    key: SuspensionKey,
+    /// Of the incarnation that sent the request.
+    nonce: u64,
+    body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Body {
+    Request(Action),
+    Response(Verdict),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SuspendedLink {
+    pub suspension: Suspension,
+    /// The arbiters whose revocation the link is waiting for.
+    pub awaited_arbiters: Vec<NodeId>,
+}
+
+/// What workers read.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SuspensionView {
+    pub links: Vec<SuspendedLink>,
+    /// Suspensions, of any node, that were still in force when this process started.
+    pub confirmed_keys: BTreeSet<SuspensionKey>,
+    /// The nodes that an operator has told this one not to wait for.
+    pub waived_nodes: BTreeSet<NodeId>,
+}
+
+impl SuspensionView {
+    pub fn find_link(&self, peer_id: NodeId) -> Option<&SuspendedLink> {
+        self.links.iter().find(|link| link.suspension.key.peer_id == peer_id)
+    }
+}
+
+/// The question whether another node's suspension is in force.
+#[derive(Default)]
+struct Inquiry {
+    holders: BTreeSet<NodeId>,
+    send_at: MonotonicTime,
+}
+
+/// The suspensions of one node, and those that it holds for others.
+pub struct Suspensions {
+    node_id: NodeId,
+    nonce: u64,
+    last_id: u64,
+    links: BTreeMap<NodeId, Link>,
+    heard_at: BTreeMap<NodeId, MonotonicTime>,
+    arbiter: Arbiter,
+    inquiries: BTreeMap<SuspensionKey, Inquiry>,
+    confirmed_keys: BTreeSet<SuspensionKey>,
+    waived_nodes: BTreeSet<NodeId>,
+    messages: Vec<(NodeId, ArbitrationMessage)>,
+}
+
+impl Suspensions {
+    /// `nonce` is the incarnation's.
+    pub fn new(node_id: NodeId, nonce: u64, stored: StoredSuspensions) -> Suspensions {
+        let restore_link = |suspension: Suspension| {
+            (suspension.key.peer_id, Link::new(suspension, Phase::Restored, MonotonicTime::default()))
+        };
+        Suspensions {
+            node_id,
+            nonce,
+            last_id: nonce,
+            links: stored.local.into_iter().map(restore_link).collect(),
+            heard_at: BTreeMap::new(),
+            arbiter: Arbiter::new(stored.held_keys, nonce),
+            inquiries: BTreeMap::new(),
+            confirmed_keys: BTreeSet::new(),
+            waived_nodes: BTreeSet::new(),
+            messages: Vec::new(),
+        }
+    }
+
+    /// Call when a frame of `peer_id` has arrived.
+    pub fn record_contact(&mut self, now: MonotonicTime, peer_id: NodeId) {
+        self.heard_at.insert(peer_id, now);
+        self.waived_nodes.remove(&peer_id);
+        if let Some(link) = self.links.get_mut(&peer_id) {
+            link.start_revocation(now);
+        }
+    }
+
+    /// Stops waiting for `node_id`, until a frame of it arrives. Returns false if its frames are arriving.
+    pub fn waive_node(&mut self, now: MonotonicTime, node_id: NodeId) -> bool {
+        let is_silent = self.heard_at.get(&node_id).is_none_or(|&time| now - time >= 2 * KEEPALIVE_INTERVAL);
+        self.waived_nodes.extend(is_silent.then_some(node_id));
+        is_silent
+    }
+
+    /// Call repeatedly, until the key is among [`SuspensionView::confirmed_keys`] or no longer needed.
+    pub fn request_confirmation(&mut self, now: MonotonicTime, suspension: &Suspension) {
+        let inquiry = self.inquiries.entry(suspension.key).or_default();
+        if inquiry.holders.len() >= suspension.get_confirmation_quorum() {
+            self.confirmed_keys.insert(suspension.key);
+        } else if now >= inquiry.send_at {
+            inquiry.send_at = now + RETRY_INTERVAL;
+            for &arbiter in &suspension.arbiters {
+                self.send_message(arbiter, suspension.key, self.nonce, Body::Request(Action::Query));
+            }
+        }
+    }
+
+    pub fn handle_message(&mut self, now: MonotonicTime, from: NodeId, message: ArbitrationMessage) {
+        let ArbitrationMessage { key, nonce, body } = message;
+        match body {
+            Body::Request(action) if action == Action::Query || from == key.node_id => {
+                let verdict = self.arbiter.handle_action(key, action);
+                self.send_message(from, key, nonce, Body::Response(verdict));
+            }
+            Body::Response(verdict) if nonce == self.nonce => {
+                if let Some(link) = self.links.get_mut(&key.peer_id).filter(|link| link.suspension.key == key)
+                {
+                    link.handle_verdict(now, from, verdict);
+                    if link.phase == Phase::Restored && link.is_held() {
+                        self.confirmed_keys.insert(key);
+                    }
+                } else if let Some(inquiry) =
+                    self.inquiries.get_mut(&key).filter(|_| verdict == Verdict::Held)
+                {
+                    inquiry.holders.insert(from);
+                }
+            }
+            Body::Request(_) | Body::Response(_) => {}
+        }
+    }
+
+    /// Call at each tick and after each message.
+    pub fn update_links(&mut self, now: MonotonicTime, view: &LivenessView, map: &ClusterMap) {
+        self.heard_at.retain(|&peer_id, _| view.find_peer(peer_id).is_some());
+        for peer_id in view.peers.iter().map(|peer| peer.node_id) {
+            let is_silent = now - *self.heard_at.entry(peer_id).or_insert(now) >= SILENCE_TIMEOUT;
+            if is_silent && view.find_live_peer(peer_id).is_none() && !self.links.contains_key(&peer_id) {
+                self.last_id = self.last_id.wrapping_add(1);
+                let key = SuspensionKey { node_id: self.node_id, peer_id, id: self.last_id };
+                let suspension = Suspension { key, arbiters: Vec::new() };
+                self.links.insert(peer_id, Link::new(suspension, Phase::Probing, now));
+            }
+        }
+        for (peer_id, mut link) in std::mem::take(&mut self.links) {
+            if view.find_peer(peer_id).is_none() {
+                link.start_revocation(now);
+            }
+            link.update_phase(now, map, |id| self.waived_nodes.contains(&id) || map.find_node(id).is_none());
+            if link.phase != Phase::Resumed {
+                for (to, action) in link.take_due_actions(now, map) {
+                    self.send_message(to, link.suspension.key, self.nonce, Body::Request(action));
+                }
+                self.links.insert(peer_id, link);
+            }
+        }
+    }
+
+    fn send_message(&mut self, to: NodeId, key: SuspensionKey, nonce: u64, body: Body) {
+        if self.messages.len() < MAX_QUEUED_MESSAGE_COUNT {
+            self.messages.push((to, ArbitrationMessage { key, nonce, body }));
+        }
+    }
+
+    /// Call only while the current [`Suspensions::build_stored_state`] is durable.
+    pub fn take_messages(&mut self) -> Vec<(NodeId, ArbitrationMessage)> {
+        std::mem::take(&mut self.messages)
+    }
+
+    fn iter_suspended_links(&self) -> impl Iterator<Item = &Link> {
+        self.links.values().filter(|link| link.is_suspended())
+    }
+
+    pub fn build_stored_state(&self) -> StoredSuspensions {
+        StoredSuspensions {
+            local: self.iter_suspended_links().map(|link| link.suspension.clone()).collect(),
+            held_keys: self.arbiter.held_keys.clone(),
+        }
+    }
+
+    pub fn build_view(&self) -> SuspensionView {
+        SuspensionView {
+            links: self.iter_suspended_links().map(Link::build_view).collect(),
+            confirmed_keys: self.confirmed_keys.clone(),
+            waived_nodes: self.waived_nodes.clone(),
+        }
+    }
+}

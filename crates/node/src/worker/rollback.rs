@@ -1,0 +1,150 @@
+//! Runs the node's link suspensions and the surveys of the worker's replicas. Worker 0 stores the suspensions and
+//! exchanges the messages with arbiters.
+
+use std::sync::MutexGuard;
+
+use zonemeta_liveness::{ArbitrationMessage, StoredSuspensions, Suspensions};
+use zonemeta_protocol::{NodeId, Rejection, Reply, ShardId};
+use zonemeta_replication::LogRecord;
+
+use super::{NodeContext, Worker};
+use crate::peer_frame::FrameBody;
+use crate::{Effect, PeerFrame};
+
+#[derive(Default)]
+pub(super) struct SuspensionLog {
+    /// `None` until this process has written it.
+    state: Option<StoredSuspensions>,
+    unsynced_write_number: Option<u64>,
+}
+
+impl NodeContext {
+    fn lock_suspensions(&self) -> MutexGuard<'_, Suspensions> {
+        self.suspensions.lock().expect("a panic aborts the process")
+    }
+}
+
+impl Worker {
+    /// Call before the report to liveness takes `senders`, directly after the shards have advanced.
+    pub(super) fn tick_rollback_checks(&mut self) {
+        let now = self.environment.now.monotonic;
+        let mut suspensions = self.node.lock_suspensions();
+        self.senders.iter().for_each(|&(node_id, _)| suspensions.record_contact(now, node_id));
+        for suspension in self.environment.rollback.iter_unconfirmed_suspensions() {
+            if self.environment.view.find_live_peer(suspension.key.node_id).is_none() {
+                suspensions.request_confirmation(now, suspension);
+            }
+        }
+        drop(suspensions);
+        self.update_suspensions();
+        self.record_coverage();
+        self.shards.values().for_each(|shard| shard.replica.discard_stale_bound(&mut self.environment));
+        if self.environment.view.is_started {
+            for shard_id in self.environment.rollback.list_surveyed_shards() {
+                self.advance_survey(shard_id);
+            }
+        }
+    }
+
+    pub(super) fn advance_survey(&mut self, shard_id: ShardId) {
+        self.update_shard(shard_id, |shard, environment, _| shard.replica.advance_survey(environment));
+    }
+
+    /// Repeats the delegations, which may be lost, and forgets the surveys of replicas that have left.
+    pub(super) fn refresh_rollback_checks(&mut self) {
+        self.delegate_states();
+        let mut checks = std::mem::take(&mut self.environment.rollback);
+        checks.retain_replicas(|shard_id, replica_id| match self.shards.get(&shard_id) {
+            Some(shard) => shard.replica.get_replica_id() <= replica_id,
+            None => {
+                let mapped = self.environment.find_mapped_shard(shard_id);
+                mapped.is_none_or(|shard| shard.has_replica_on(self.environment.node_id))
+            }
+        });
+        self.environment.rollback = checks;
+    }
+
+    pub(super) fn handle_arbitration_message(&mut self, from: NodeId, message: ArbitrationMessage) {
+        self.node.lock_suspensions().handle_message(self.environment.now.monotonic, from, message);
+        self.update_suspensions();
+    }
+
+    pub(super) fn waive_node(&mut self, node_id: NodeId) -> Result<Reply, Rejection> {
+        if node_id == self.environment.node_id
+            || !self.node.lock_suspensions().waive_node(self.environment.now.monotonic, node_id)
+        {
+            let message = format!("node_id is {node_id}, which is live; expected a node that is down");
+            return Err(Rejection::InvalidArgument(message));
+        }
+        tracing::warn!(node_id = node_id.0, "an operator has waived the wait for a node");
+        Ok(Reply::Done)
+    }
+
+    fn update_suspensions(&mut self) {
+        if self.index == 0 {
+            let environment = &self.environment;
+            let mut suspensions = self.node.lock_suspensions();
+            suspensions.update_links(environment.now.monotonic, &environment.view, &environment.map);
+            let has_changed = self.suspension_log.state != Some(suspensions.build_stored_state());
+            drop(suspensions);
+            if has_changed {
+                self.write_suspensions();
+            }
+            self.send_arbitration_messages();
+        }
+        let view = self.node.lock_suspensions().build_view();
+        let previous = std::mem::replace(&mut self.environment.rollback.suspensions, view);
+        if previous.links.len() < self.environment.rollback.suspensions.links.len() {
+            self.delegate_states();
+        }
+    }
+
+    fn write_suspensions(&mut self) {
+        let state = self.node.lock_suspensions().build_stored_state();
+        // A suspension ends with its peer, so the peers must be stored no later.
+        self.write_witnesses();
+        self.environment.append_log_record(&LogRecord::Suspensions(state.clone()));
+        let unsynced_write_number = Some(self.environment.log_write_number);
+        self.suspension_log = SuspensionLog { state: Some(state), unsynced_write_number };
+    }
+
+    /// Call once per checkpoint.
+    pub(super) fn restate_suspensions(&mut self) {
+        self.environment.restate_coverage();
+        if self.index == 0 {
+            self.write_suspensions();
+        }
+    }
+
+    pub(super) fn release_arbitration_messages(&mut self, synced_number: u64) {
+        if self.suspension_log.unsynced_write_number.take_if(|number| *number <= synced_number).is_some() {
+            self.send_arbitration_messages();
+        }
+    }
+
+    fn send_arbitration_messages(&mut self) {
+        if self.suspension_log.unsynced_write_number.is_none() {
+            for (to, message) in self.node.lock_suspensions().take_messages() {
+                self.outbox
+                    .effects
+                    .push(Effect::Send { to, frame: PeerFrame(FrameBody::Arbitration(message)) });
+            }
+        }
+    }
+
+    fn record_coverage(&mut self) {
+        if !self.environment.rollback.suspensions.links.is_empty() {
+            let current = self.shards.iter().filter(|(_, shard)| shard.replica.is_current(&self.environment));
+            let keys: Vec<_> = current.map(|(&id, shard)| (id, shard.replica.get_replica_id())).collect();
+            self.environment.record_coverage(&keys);
+        }
+    }
+
+    fn delegate_states(&mut self) {
+        for link in self.environment.rollback.suspensions.links.clone() {
+            for shard in self.shards.values() {
+                shard.replica.delegate_state(&mut self.environment, &link.suspension);
+            }
+        }
+    }
+}

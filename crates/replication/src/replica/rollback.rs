@@ -1,0 +1,150 @@
+//! A replica's part in the [rollback check](crate::rollback).
+
+use zonemeta_liveness::Suspension;
+use zonemeta_protocol::{NodeId, codec};
+
+use super::Replica;
+use crate::Environment;
+use crate::command::Command;
+use crate::message::{Body, Kind};
+use crate::rollback::{
+    Bound, Configuration, DelegatedState, LogEnd, ReplicaKey, RollbackMessage, VoterState,
+};
+
+impl Replica {
+    fn get_key(&self) -> ReplicaKey {
+        (self.get_shard_id(), self.header.replica_id)
+    }
+
+    pub(super) fn is_surveyed(&self, environment: &Environment) -> bool {
+        environment.rollback.find_bound(self.get_key()).is_some()
+    }
+
+    /// Whether the records written so far cover everything that a rollback can have erased.
+    pub fn is_current(&self, environment: &Environment) -> bool {
+        environment.rollback.find_bound(self.get_key()).is_some_and(|bound| self.has_reached_bound(bound))
+    }
+
+    fn has_reached_bound(&self, bound: Bound) -> bool {
+        let log = self.node.store();
+        let log_end: LogEnd = (log.find_term(log.get_last_index()).unwrap_or(0), log.get_last_index());
+        log_end >= bound.log_end && self.node.raft.term >= bound.term
+    }
+
+    /// Returns whether the replica may handle `body`.
+    pub(super) fn admit_message(&mut self, environment: &Environment, body: &Body) -> bool {
+        let Some(bound) = environment.rollback.find_bound(self.get_key()) else { return false };
+        if self.node.raft.term < bound.term {
+            self.node.raft.become_follower(bound.term, raft::INVALID_ID);
+        }
+        let Body::Raft(message) = body else { return true };
+        match message.kind {
+            // raft-rs refuses a pre-vote for an earlier term, which teaches the candidate the current one.
+            Kind::PreVote if message.term < self.node.raft.term => true,
+            Kind::Vote if message.term <= bound.term => false,
+            Kind::PreVote | Kind::Vote => {
+                self.has_reached_bound(bound) || (message.log_term, message.index) >= bound.log_end
+            }
+            // The leader counts on an entry that the disk has lost. Its node's objection to the disk follows.
+            Kind::Heartbeat => {
+                message.term < self.node.raft.term
+                    || message.commit_index <= self.node.raft.raft_log.last_index()
+            }
+            _ => true,
+        }
+    }
+
+    /// Call at each tick while the shard has a survey, and after each of its messages.
+    pub fn advance_survey(&mut self, environment: &mut Environment) {
+        if self.is_surveyed(environment)
+            || !environment.advance_survey(self.get_key(), Some(self.build_voter_state(environment)))
+        {
+            return;
+        }
+        let bound = environment.rollback.find_bound(self.get_key()).expect("the survey is complete");
+        tracing::debug!(shard_id = self.get_shard_id().0, ?bound, "surveyed the other voters");
+        self.node.raft.become_follower(bound.term, raft::INVALID_ID);
+        self.election = Default::default();
+        self.handle_liveness_change(environment);
+    }
+
+    /// Discards a bound that no log may satisfy any more: its source has restarted, or is waived.
+    pub fn discard_stale_bound(&self, environment: &mut Environment) {
+        let (checks, key) = (&mut environment.rollback, self.get_key());
+        if self.election.binding.is_some() {
+            return;
+        }
+        let Some(bound) = checks.find_bound(key).filter(|&bound| !self.has_reached_bound(bound)) else {
+            return;
+        };
+        let incarnation = environment.view.find_live_peer(bound.source).and_then(|peer| peer.incarnation);
+        if incarnation.is_some_and(|incarnation| incarnation.nonce != bound.source_nonce)
+            || checks.suspensions.waived_nodes.contains(&bound.source)
+        {
+            checks.discard_answer(key, bound.source);
+        }
+    }
+
+    pub(crate) fn build_voter_state(&self, environment: &Environment) -> VoterState {
+        let log = &self.node.raft.raft_log;
+        let mut membership = self.header.membership.clone();
+        let mut unsplit_range = self.header.descriptor.range.clone();
+        let first_index = log.first_index().max(self.applied.entry.index + 1);
+        let entries = log.entries(first_index, None, raft::GetEntriesContext::empty(false));
+        for entry in entries.expect("the entries from first_index on are retained") {
+            match codec::decode(&entry.data) {
+                Ok(Command::Split { start, .. }) => unsplit_range.end = unsplit_range.end.min(start),
+                Ok(Command::ChangeMembership(change))
+                    if entry.index <= log.committed && !self.header.is_installing =>
+                {
+                    membership.apply_change(change);
+                }
+                _ => {}
+            }
+        }
+        let generation = self.header.descriptor.generation;
+        let commit_index = if self.header.is_installing { self.applied.entry.index } else { log.committed };
+        VoterState {
+            nonce: environment.rollback.nonce,
+            term: self.node.raft.term,
+            log_end: (log.last_term(), log.last_index()),
+            configuration: Some(Configuration { commit_index, generation, membership, unsplit_range }),
+        }
+    }
+
+    /// Lets the other members answer for this replica, should the suspended peer return after this node has failed.
+    pub fn delegate_state(&self, environment: &mut Environment, suspension: &Suspension) {
+        let (peer_id, members) = (suspension.key.peer_id, &self.header.membership.members);
+        if !self.is_current(environment) || members.iter().all(|member| member.id.get_node_id() != peer_id) {
+            return;
+        }
+        let (replica_id, state) = (self.header.replica_id, self.build_voter_state(environment));
+        let delegated = DelegatedState { suspension: suspension.clone(), replica_id, state };
+        for member in members {
+            if Self::find_live_member(environment, member).is_some() {
+                let message = RollbackMessage::Delegation(delegated.clone());
+                environment.send_rollback_message(self.get_key(), member.id, message);
+            }
+        }
+    }
+
+    /// Returns the nodes without which this replica cannot form a quorum with another live voter.
+    pub fn list_awaited_nodes(&self, environment: &Environment) -> Vec<NodeId> {
+        let checks = &environment.rollback;
+        let mut node_ids: Vec<NodeId> = checks.iter_awaited_nodes(self.get_key()).collect();
+        let bound = checks.find_bound(self.get_key()).filter(|&bound| !self.has_reached_bound(bound));
+        node_ids.extend(bound.map(|bound| bound.source));
+        let voters = self.header.membership.iter_voters();
+        let links = voters.filter_map(|voter| checks.suspensions.find_link(voter.id.get_node_id()));
+        node_ids.extend(links.flat_map(|link| &link.awaited_arbiters));
+        node_ids.retain(|&id| id != environment.node_id && environment.view.find_live_peer(id).is_none());
+        node_ids.sort_unstable();
+        node_ids.dedup();
+        node_ids
+    }
+
+    /// A survey may need voters that the replica's own membership lacks.
+    pub(super) fn iter_surveyed_nodes(&self, environment: &Environment) -> impl Iterator<Item = NodeId> {
+        environment.rollback.iter_awaited_nodes(self.get_key())
+    }
+}

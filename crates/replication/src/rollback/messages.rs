@@ -1,0 +1,161 @@
+//! The questions of a survey, and their answers.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{DiskId, NodeId, ShardId};
+
+use super::{DelegatedState, ReplicaKey, VoterState};
+use crate::message::Body;
+use crate::{Environment, Replica, ReplicaId, ShardMessage};
+
+const QUERY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum RollbackMessage {
+    Query(Query),
+    Answer { nonce: u64, state: VoterState, delegated_states: Vec<DelegatedState> },
+    Delegation(DelegatedState),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Query {
+    nonce: u64,
+    /// The receiver's disk in the latest membership that the sender knows, if that has the receiver.
+    disk_id: Option<DiskId>,
+    /// The shard's generation in that membership.
+    generation: u64,
+}
+
+impl Environment {
+    /// Call with each message before its dispatch. `local` is the worker's replica of the shard, with any ID.
+    /// Returns the message unless it belongs to a survey.
+    pub fn handle_survey_message(
+        &mut self,
+        local: Option<&Replica>,
+        message: ShardMessage,
+    ) -> Option<ShardMessage> {
+        let (key, from) = ((message.shard_id, message.to), message.from);
+        let is_missing = local.map(Replica::get_replica_id) < Some(message.to)
+            && message.to != ReplicaId::address_any(self.node_id)
+            && !self.tombstones.is_removed(key.0, key.1);
+        if is_missing && self.rollback.find_bound(key).is_none() {
+            self.rollback.surveys.entry(key).or_default();
+        }
+        if let Some(survey) = self.rollback.surveys.get_mut(&key) {
+            survey.senders.insert(from);
+        }
+        let remaining = match message.body {
+            Body::Rollback(body) => {
+                self.handle_rollback_message(local, key, from, *body);
+                None
+            }
+            _ => Some(message),
+        };
+        if is_missing {
+            self.advance_survey(key, None);
+        }
+        remaining
+    }
+
+    fn handle_rollback_message(
+        &mut self,
+        local: Option<&Replica>,
+        key: ReplicaKey,
+        from: ReplicaId,
+        message: RollbackMessage,
+    ) {
+        match message {
+            RollbackMessage::Query(query) => self.answer_query(local, key, from, query),
+            RollbackMessage::Answer { nonce, state, delegated_states } => {
+                if let Some(survey) =
+                    self.rollback.surveys.get_mut(&key).filter(|_| nonce == self.rollback.nonce)
+                {
+                    survey.states.insert(from, state);
+                    let delegated = delegated_states.into_iter().map(|state| (state.replica_id, state));
+                    survey.delegated_states.extend(delegated);
+                    survey.delegated_states.retain(|id, _| !survey.states.contains_key(id));
+                }
+            }
+            RollbackMessage::Delegation(delegated) => {
+                let subject = (key.0, delegated.suspension.key.peer_id, from.get_node_id());
+                // The earliest state of a suspension has the lowest bound.
+                let known = self.rollback.delegated_states.get(&subject);
+                if known.is_none_or(|known| {
+                    (&known.suspension, known.replica_id) != (&delegated.suspension, from)
+                }) {
+                    self.rollback.delegated_states.insert(subject, delegated);
+                }
+            }
+        }
+    }
+
+    fn answer_query(&mut self, local: Option<&Replica>, key: ReplicaKey, from: ReplicaId, query: Query) {
+        let (shard_id, asking_node) = (key.0, from.get_node_id());
+        let delegated_states = &mut self.rollback.delegated_states;
+        // The asking node may have forgotten its suspensions.
+        delegated_states
+            .retain(|&(id, _, delegating_node), _| (id, delegating_node) != (shard_id, asking_node));
+        let subjects = (shard_id, asking_node, NodeId(0))..=(shard_id, asking_node, NodeId(u16::MAX));
+        let delegated_states = delegated_states.range(subjects).map(|(_, state)| state.clone()).collect();
+        let state = match local.filter(|replica| replica.get_replica_id() >= key.1) {
+            Some(replica) => replica.build_voter_state(self),
+            None if self.may_have_left_shard(key, query) => return,
+            None => VoterState::default(),
+        };
+        let answer = RollbackMessage::Answer { nonce: query.nonce, state, delegated_states };
+        self.send_rollback_message(key, from, answer);
+    }
+
+    /// A replica that has left knows nothing of the later voters, so its answer would hide them.
+    fn may_have_left_shard(&self, (shard_id, replica_id): ReplicaKey, query: Query) -> bool {
+        if query.disk_id.is_none_or(|disk_id| disk_id == self.disk_id) {
+            return self.tombstones.is_removed(shard_id, replica_id);
+        }
+        self.find_mapped_shard(shard_id)
+            .is_some_and(|shard| shard.generation > query.generation && !shard.nodes.contains(&self.node_id))
+    }
+
+    /// Searches the whole map.
+    pub fn find_mapped_shard(&self, shard_id: ShardId) -> Option<&zonemeta_protocol::ShardDescriptor> {
+        self.map.iter_groups().find(|shard| shard.id == shard_id)
+    }
+
+    /// Completes the replica's survey, or asks for what it lacks. Returns whether this call has completed it.
+    pub(crate) fn advance_survey(&mut self, key: ReplicaKey, local_state: Option<VoterState>) -> bool {
+        let Some(survey) = self.rollback.surveys.get_mut(&key) else { return false };
+        survey.states.extend(local_state.map(|state| (key.1, state)));
+        survey.accept_delegated_states(&self.rollback.suspensions.confirmed_keys);
+        let is_complete = self.rollback.complete_survey(key);
+        self.send_queries(key);
+        is_complete
+    }
+
+    /// Voters that have answered are asked again, because they may have learned of a later membership since.
+    fn send_queries(&mut self, key: ReplicaKey) {
+        let Some(survey) = self.rollback.surveys.get_mut(&key) else { return };
+        let (now, nonce) = (self.now.monotonic, self.rollback.nonce);
+        let configuration = survey.find_latest_configuration();
+        let generation = configuration.map_or(0, |configuration| configuration.generation);
+        let membership =
+            configuration.map(|configuration| configuration.membership.clone()).unwrap_or_default();
+        let mut queries = Vec::new();
+        for id in membership.members.iter().map(|member| member.id).chain(survey.senders.iter().copied()) {
+            let is_due =
+                survey.queried_at.get(&id).is_none_or(|&queried_at| now - queried_at >= QUERY_INTERVAL);
+            if is_due && self.view.find_live_peer(id.get_node_id()).is_some() {
+                survey.queried_at.insert(id, now);
+                let disk_id = membership.find_member(id).map(|member| member.disk_id);
+                queries.push((id, Query { nonce, disk_id, generation }));
+            }
+        }
+        for (to, query) in queries {
+            self.send_rollback_message(key, to, RollbackMessage::Query(query));
+        }
+    }
+
+    pub(crate) fn send_rollback_message(&mut self, key: ReplicaKey, to: ReplicaId, message: RollbackMessage) {
+        let (shard_id, from) = key;
+        self.send_message(ShardMessage { shard_id, from, to, body: Body::Rollback(Box::new(message)) });
+    }
+}

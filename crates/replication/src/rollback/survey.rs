@@ -1,0 +1,123 @@
+//! Collects the states of a shard's other voters, until they cover all that one replica can have forgotten.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use zonemeta_liveness::{Suspension, SuspensionKey, SuspensionView};
+use zonemeta_protocol::{MonotonicTime, NodeId, PositionRange};
+
+use crate::ReplicaId;
+use crate::membership::{Member, Membership, Role};
+
+/// The term and the index of a log's last entry. The higher log is the more up to date.
+pub(crate) type LogEnd = (u64, u64);
+
+/// The default describes a replica that has never existed, or whose disk is lost.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct VoterState {
+    /// Of the voter's incarnation.
+    pub nonce: u64,
+    pub term: u64,
+    pub log_end: LogEnd,
+    pub configuration: Option<Configuration>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Configuration {
+    pub commit_index: u64,
+    pub generation: u64,
+    /// As of `commit_index`.
+    pub membership: Membership,
+    /// What remains after every split in the log, committed or not.
+    pub unsplit_range: PositionRange,
+}
+
+/// A voter's state at some time during a suspension by its node. It stands in for the voter's answer to the
+/// suspended peer, as long as the suspension is in force.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DelegatedState {
+    pub suspension: Suspension,
+    pub replica_id: ReplicaId,
+    pub state: VoterState,
+}
+
+/// An upper bound of what a replica voted for and acknowledged before its process started.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Bound {
+    pub term: u64,
+    pub log_end: LogEnd,
+    /// The node that reported `log_end`, and the nonce of its incarnation.
+    pub source: NodeId,
+    pub source_nonce: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Survey {
+    pub states: BTreeMap<ReplicaId, VoterState>,
+    /// Those whose suspension is not confirmed yet.
+    pub delegated_states: BTreeMap<ReplicaId, DelegatedState>,
+    /// Replicas that have sent a message. They may know a later membership.
+    pub senders: BTreeSet<ReplicaId>,
+    pub queried_at: BTreeMap<ReplicaId, MonotonicTime>,
+}
+
+impl Survey {
+    pub fn accept_delegated_states(&mut self, confirmed_keys: &BTreeSet<SuspensionKey>) {
+        let confirmed =
+            self.delegated_states.extract_if(.., |_, state| confirmed_keys.contains(&state.suspension.key));
+        for (replica_id, delegated) in confirmed {
+            self.states.entry(replica_id).or_insert(delegated.state);
+        }
+    }
+
+    fn iter_configurations(&self) -> impl Iterator<Item = &Configuration> {
+        self.states.values().filter_map(|state| state.configuration.as_ref())
+    }
+
+    pub fn find_latest_configuration(&self) -> Option<&Configuration> {
+        self.iter_configurations().max_by_key(|configuration| configuration.commit_index)
+    }
+
+    pub fn find_unsplit_range(&self) -> Option<&PositionRange> {
+        let ranges = self.iter_configurations().map(|configuration| &configuration.unsplit_range);
+        ranges.min_by_key(|range| &range.end)
+    }
+
+    /// Returns the voters whose state is still needed, or `None` while no membership is known.
+    ///
+    /// Each majority of each half must contain another voter whose state is known. `is_covered` selects the
+    /// nodes to which the replica has sent nothing that its disk lacks.
+    pub fn list_awaited_voters(
+        &self,
+        local_id: ReplicaId,
+        suspensions: &SuspensionView,
+        is_covered: impl Fn(NodeId) -> bool,
+    ) -> Option<Vec<Member>> {
+        let membership = &self.find_latest_configuration()?.membership;
+        let mut awaited = Vec::new();
+        for excluded in [Role::Incoming, Role::Outgoing] {
+            let half: Vec<Member> = membership.iter_half(excluded).copied().collect();
+            let is_local_voter = half.iter().any(|voter| voter.id == local_id);
+            let is_known = |voter: &Member| {
+                let node_id = voter.id.get_node_id();
+                voter.id == local_id
+                    || !voter.has_disk()
+                    || self.states.contains_key(&voter.id)
+                    || suspensions.waived_nodes.contains(&node_id)
+                    || is_local_voter && is_covered(node_id)
+            };
+            let unknown: Vec<Member> = half.iter().copied().filter(|voter| !is_known(voter)).collect();
+            if unknown.len() + usize::from(is_local_voter) > half.len() / 2 {
+                awaited.extend(unknown);
+            }
+        }
+        Some(awaited)
+    }
+
+    pub fn compute_bound(&self) -> Bound {
+        let term = self.states.values().map(|state| state.term).max().unwrap_or(0);
+        let log_ends = self.states.iter().map(|(id, state)| (state.log_end, id.get_node_id(), state.nonce));
+        let (log_end, source, source_nonce) = log_ends.max().unwrap_or_default();
+        Bound { term, log_end, source, source_nonce }
+    }
+}

@@ -1,0 +1,102 @@
+//! The zone outage that follows the random faults, and the waits that docs/guarantees.md allows in it.
+
+use zonemeta_protocol::NodeId;
+
+use crate::process::StopKind;
+use crate::scenario::{ZONE_COUNT, get_zone};
+use crate::time::{MILLISECOND, Nanos, SECOND};
+use crate::world::{CheckResult, World, get_node_index};
+
+/// The guaranteed time from the loss of a zone until every shard accepts writes.
+const FAILOVER_TIMEOUT: Nanos = 10 * SECOND;
+/// From this far into an outage, survivors may restart.
+const RESTART_DELAY: Nanos = 5 * SECOND;
+/// A node that failed this long before an outage may return during it, if each zone has several nodes.
+const EARLIER_FAILURE_DELAY: Nanos = 3 * SECOND;
+
+impl World {
+    pub fn run_zone_outage(&mut self) -> CheckResult {
+        let Some(zone) = self.scenario.final_outage_zone else { return Ok(()) };
+        let is_recovered =
+            !self.damage.is_repaired() || !self.invariants.is_bootstrapped || self.random.draw_bool(0.3);
+        let (lost, survivors): (Vec<usize>, _) =
+            (0..self.machines.len()).partition(|&node| get_zone(node) == zone);
+        if is_recovered {
+            self.wait_for_recovery()?;
+            self.stop_survivor_before_outage(&survivors)?;
+        }
+        tracing::info!("FAULT final outage of zone {zone}");
+        self.faults.add_count("final_zone_outage", 1);
+        for &node in &lost {
+            self.kill_process(node, StopKind::PowerLoss, self.get_time());
+            self.machines[node].conditions.powered_off_until = Nanos::MAX;
+        }
+        if let Err(failure) = self.wait_for_service(zone) {
+            // The outage has overlapped a survivor's restart or the end of its partition.
+            if is_recovered || !self.is_waiting_for_zone(zone) {
+                return Err(failure);
+            }
+            self.activity.add_count("outages_with_waiver", 1);
+            lost.iter().for_each(|&node| self.waive_node(node));
+            self.wait_for_service(zone)?;
+        }
+        // An arbiter that is switched off as a survivor restarts is one more failure.
+        if self.operator.is_finished() && self.random.draw_bool(0.6) {
+            self.restart_survivors(&survivors)?;
+            self.wait_for_service(zone)?;
+        }
+        self.machines.iter_mut().for_each(|machine| machine.conditions.powered_off_until = 0);
+        Ok(())
+    }
+
+    fn stop_survivor_before_outage(&mut self, survivors: &[usize]) -> CheckResult {
+        let count_nodes = |zone| {
+            (0..self.machines.len())
+                .filter(|&node| get_zone(node) == zone && self.operator.is_active(node))
+                .count()
+        };
+        if (0..ZONE_COUNT).all(|zone| count_nodes(zone) > 1) && self.random.draw_bool(0.7) {
+            tracing::info!("FAULT power loss before the outage");
+            self.faults.add_count("power_loss_before_outage", 1);
+            let (node, outage_time) =
+                (self.random.choose_item(survivors), self.get_time() + EARLIER_FAILURE_DELAY);
+            let restart_time = outage_time + self.random.draw_uniform(MILLISECOND..=2 * SECOND);
+            self.kill_process(node, StopKind::PowerLoss, restart_time);
+            self.run_until(outage_time, |_| false)?;
+        }
+        Ok(())
+    }
+
+    fn restart_survivors(&mut self, survivors: &[usize]) -> CheckResult {
+        self.run_until(self.get_time() + RESTART_DELAY - SECOND, |_| false)?;
+        tracing::info!("FAULT power loss during the outage");
+        self.faults.add_count("power_loss_during_outage", 1);
+        for &node in survivors {
+            if self.random.draw_bool(0.6) {
+                let restart_time = self.get_time() + self.random.draw_log_uniform(MILLISECOND..=4 * SECOND);
+                self.kill_process(node, StopKind::PowerLoss, restart_time);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes at least a second, within which earlier leases expire.
+    fn wait_for_service(&mut self, lost_zone: usize) -> CheckResult {
+        let start_time = self.get_time();
+        let is_available = |world: &World| world.invariants.available_at > start_time + SECOND;
+        if self.run_until(start_time + FAILOVER_TIMEOUT, is_available)? {
+            return Ok(());
+        }
+        Err(format!("no service without zone {lost_zone}: {}", self.describe_unhealthy_state()))
+    }
+
+    /// Whether the status of every shard without a leader names a node of `zone`.
+    fn is_waiting_for_zone(&self, zone: usize) -> bool {
+        let is_in_zone = |&node_id: &NodeId| get_zone(get_node_index(node_id)) == zone;
+        self.list_replicas().values().all(|replicas| {
+            replicas
+                .iter()
+                .any(|(_, status)| status.is_serving || status.awaited_nodes.iter().any(is_in_zone))
+        })
+    }
+}
