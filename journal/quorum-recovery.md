@@ -41,9 +41,23 @@ Its replica then covers a child that the map already has. Refusing would leave b
 
 The simulator does not run recoveries, because its checker rejects any lost write.
 
-## Two returning replicas can serve old data
+## Returning former voters
 
-This stays. The two are a majority of the configuration that they know, and they see exactly what they would see if the third
-zone were down and nothing had been recovered. Any rule that stops them, such as waiting for the survivor or the
-controller, also stops two zones that restart while the third is down, which breaks promise 4. `admin recover` cannot fence
-them, because they are unreachable when it runs. The procedure therefore has the operator stop or empty the lost nodes.
+**Wrong guess:** that nothing can stop two returning voters, because they see what they would see if the third zone were down.
+That holds only while they reach no informed node. On real processes they served old data and acknowledged writes beside a
+reachable recovered shard: only a recovered replica could tell them, and they asked none before their election. If the survivor
+was down, they learned of it from the controller a second later. A child of a split that only they knew was never fenced, and
+its report took its range back in every map.
+
+| Option | Why not |
+|---|---|
+| Wait for the third voter, or for the controller | Stops service during a zone outage, and the former voters may be a quorum of the former controller too |
+| Recovered nodes notify the lost ones until they acknowledge | Needs a durable list in every recovered shard and its snapshots, and races with the election after a pause |
+| Clients refuse answers of an earlier era | The returning node's own client has the old map |
+| After an absence, ask the peers and two nodes per zone first | Chosen |
+
+The check drops shard messages, so it needs no rule in elections or leases. Its timeout of 400 ms starts at the first answer and
+ends within the wait that every start has anyway; 600 ms dropped the first pre-votes. Pauses and isolations under 4 s skip it, because the command waits 5 s before it
+counts a node as lost. The four `quorum_recovery::fence_*` scenarios for former voters each fail without it.
+
+Maps now ignore a descriptor that starts within one of a later era, and a recovered descriptor removes the boundaries of lost splits.

@@ -85,12 +85,9 @@ impl Topology {
         if self.known_generations.get(&descriptor.id) == Some(&descriptor.generation) {
             return false;
         }
-        let known = match descriptor.id {
-            ShardId::CONTROLLER => &self.map.controller,
-            _ => &self.map.shards[self.map.find_shard_index(&descriptor.range.start)],
-        };
-        let is_newer =
-            known.range.start != descriptor.range.start || known.generation < descriptor.generation;
+        let known = self.map.get_group_at(descriptor.id, &descriptor.range.start);
+        let is_child = known.range.start != descriptor.range.start && known.get_era() <= descriptor.get_era();
+        let is_newer = is_child || known.generation < descriptor.generation;
         if !is_newer {
             self.known_generations.insert(descriptor.id, descriptor.generation);
         }

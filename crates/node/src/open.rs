@@ -126,6 +126,7 @@ fn recover_node(
         genesis,
         map: map.clone(),
         assignment: assignment.clone(),
+        recovery_fence: Default::default(),
         disk: disk.clone(),
         incarnation,
         suspensions: suspensions.into(),

@@ -6,6 +6,7 @@ use zonemeta_replication::ShardMessage;
 
 use crate::WorkerAssignment;
 use crate::join::JoinMessage;
+use crate::worker::FenceMessage;
 
 /// A frame ends with the message that takes it past this size.
 pub(crate) const TARGET_PEER_FRAME_BYTES: usize = 256 << 10;
@@ -25,6 +26,7 @@ pub(crate) enum FrameBody {
     },
     Join(JoinMessage),
     Arbitration(ArbitrationMessage),
+    Fence(FenceMessage),
 }
 
 impl PeerFrame {

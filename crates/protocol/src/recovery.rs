@@ -1,8 +1,16 @@
 //! The explicit recovery of a shard that has lost its quorum for good.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{DiskId, NodeId, Position, ShardDescriptor, ShardId};
+
+/// The *era* is the part of a generation, a term or a replica number above these bits. Each recovery raises it.
+pub const ERA_SHIFT: u32 = 32;
+/// A node counts as lost only after it has been silent for this long. After a shorter pause it resumes without
+/// asking for recoveries.
+pub const MIN_RECOVERY_SILENCE: Duration = Duration::from_secs(5);
 
 /// A node's answer to [`crate::RequestBody::InspectReplica`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

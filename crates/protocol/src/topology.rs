@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, NodeId, NodeInfo, Position, PositionRange, ShardId};
+use crate::{ClusterId, ERA_SHIFT, NodeId, NodeInfo, Position, PositionRange, ShardId};
 
 /// Replaces the voter on `from` by one on `to`, a node of the same zone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +66,11 @@ pub struct Reconfiguration {
 }
 
 impl ShardDescriptor {
+    /// A descriptor supersedes every one of an earlier era that starts within its range.
+    pub fn get_era(&self) -> u64 {
+        self.generation >> ERA_SHIFT
+    }
+
     /// Returns the node that campaigns first when `leader` fails.
     pub fn get_successor(&self, leader: Option<NodeId>) -> Option<NodeId> {
         self.nodes.iter().copied().find(|&node_id| Some(node_id) != leader)
@@ -171,6 +176,14 @@ impl ClusterMap {
         self.shards.partition_point(|shard| shard.range.start <= *position).saturating_sub(1)
     }
 
+    /// Returns the controller if `shard_id` names it, and otherwise the shard that contains `start`.
+    pub fn get_group_at(&self, shard_id: ShardId, start: &Position) -> &ShardDescriptor {
+        match shard_id {
+            ShardId::CONTROLLER => &self.controller,
+            _ => &self.shards[self.find_shard_index(start)],
+        }
+    }
+
     /// Returns this map's descriptor of the shard that `other` describes.
     pub fn find_current_descriptor(&self, other: &ShardDescriptor) -> Option<&ShardDescriptor> {
         let shard = self.shards.get(self.find_shard_index(&other.range.start));
@@ -182,8 +195,8 @@ impl ClusterMap {
         std::iter::once(&self.controller).chain(&self.shards)
     }
 
-    /// Merges a committed descriptor of any age. Shards never merge, so boundaries are only added, and the
-    /// order of calls does not matter. Returns whether the map has changed.
+    /// Merges a committed descriptor of any age. The order of calls does not matter: shards never merge, so only a
+    /// recovery removes a boundary, that of a split that it has lost. Returns whether the map has changed.
     pub fn merge_descriptor(&mut self, mut descriptor: ShardDescriptor) -> bool {
         if descriptor.id == ShardId::CONTROLLER {
             let is_newer = descriptor.generation > self.controller.generation;
@@ -192,10 +205,16 @@ impl ClusterMap {
             }
             return is_newer;
         }
+        if self.get_group_at(descriptor.id, &descriptor.range.start).get_era() > descriptor.get_era() {
+            return false;
+        }
         let shard_count = self.shards.len();
         let index = self.insert_boundary(&descriptor.range.start, descriptor.id);
         if let Some(next_id) = descriptor.next_id {
             self.insert_boundary(&descriptor.range.end, next_id);
+        }
+        if descriptor.get_era() > self.shards[index].get_era() {
+            self.remove_lost_children(index, &descriptor);
         }
         let known = &mut self.shards[index];
         let is_newer = descriptor.generation > known.generation;
@@ -204,6 +223,18 @@ impl ClusterMap {
             *known = descriptor;
         }
         is_newer || self.shards.len() > shard_count
+    }
+
+    /// Extends the shard at `index` over those that `recovered`, its new descriptor, supersedes.
+    fn remove_lost_children(&mut self, index: usize, recovered: &ShardDescriptor) {
+        let is_lost = |shard: &&ShardDescriptor| {
+            shard.range.start < recovered.range.end && shard.get_era() < recovered.get_era()
+        };
+        let lost_count = self.shards[index + 1..].iter().take_while(is_lost).count();
+        let last_child = self.shards.drain(index + 1..=index + lost_count).next_back();
+        if let Some(child) = last_child {
+            (self.shards[index].range.end, self.shards[index].next_id) = (child.range.end, child.next_id);
+        }
     }
 
     /// Returns the index of the shard that starts at `start`. A new one is assumed to be on its parent's nodes.

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
-use zonemeta_protocol::{PositionRange, ShardId};
+use zonemeta_protocol::{Position, PositionRange, ShardId};
 use zonemeta_storage::{Engine, StorageError, StorageResult};
 
 use crate::replica_rows::load_replicas;
@@ -32,6 +32,10 @@ impl RangeClaims {
 
     pub(crate) fn lock_ranges(&self) -> MutexGuard<'_, BTreeMap<ShardId, PositionRange>> {
         self.0.lock().expect("a panic aborts the process")
+    }
+
+    pub fn list_starts(&self) -> Vec<(ShardId, Position)> {
+        self.lock_ranges().iter().map(|(&shard_id, range)| (shard_id, range.start.clone())).collect()
     }
 
     /// True from the moment that a split creates the shard, before its worker has it.

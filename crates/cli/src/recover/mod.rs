@@ -10,8 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, future, stream};
 use zonemeta_client::Options;
 use zonemeta_protocol::{
-    ClusterMap, Error, ErrorCode, MissedSplit, NodeId, NodeInspection, Operation, Output, RecoveryOrder,
-    Reply, RequestBody, ShardDescriptor, ShardId,
+    ClusterMap, Error, ErrorCode, MIN_RECOVERY_SILENCE, MissedSplit, NodeId, NodeInspection, Operation,
+    Output, RecoveryOrder, Reply, RequestBody, ShardDescriptor, ShardId,
 };
 
 use self::plan::{Survey, list_missed_children};
@@ -19,8 +19,6 @@ use self::report::{Outcome, ShardReport};
 use crate::session::Session;
 use crate::status::iter_groups;
 
-/// A node that does not answer for this long counts as lost.
-const DEFAULT_INSPECTION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A recovered shard serves once a second zone has its snapshot. The command waits this long for that.
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -78,7 +76,7 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
 }
 
 async fn call_node(session: &Session, node_id: NodeId, body: RequestBody) -> Result<Reply, Error> {
-    let options = Options::with_timeout(session.timeout.unwrap_or(DEFAULT_INSPECTION_TIMEOUT));
+    let options = Options::with_timeout(session.timeout.unwrap_or_default().max(MIN_RECOVERY_SILENCE));
     match session.client.execute(Operation::CallNode { node_id, body: Box::new(body) }, options).await? {
         Output::Reply(reply) => Ok(*reply),
         output => unreachable!("CallNode returned {output:?}"),
@@ -94,7 +92,7 @@ async fn inspect_node(
     match call_node(session, node_id, RequestBody::InspectReplica { shard_id }).await {
         Ok(Reply::Inspection(inspection)) => Ok(Some(*inspection)),
         Ok(_) => bail!("node {node_id} sent a malformed reply; expected an inspection"),
-        Err(error) if error.code == ErrorCode::RetryLater => Ok(None),
+        Err(error) if matches!(error.code, ErrorCode::RetryLater | ErrorCode::OutcomeUnknown) => Ok(None),
         Err(error) => Err(error.into()),
     }
 }

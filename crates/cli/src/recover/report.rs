@@ -11,7 +11,7 @@ use crate::status::{format_node_ids, format_shard_id};
 const SHARD_LOSS: &str = "\
 May be lost: every write after the stated log index, also if it was acknowledged. Such objects return to an
 earlier version, reappear or disappear, and their request IDs have no outcome. No version is used again.
-Keep the lost nodes stopped, or wipe them: until their replicas reach a recovered one, they can serve old data.";
+The lost nodes must be stopped, not merely cut off. If one returns, it erases its replicas of these shards.";
 const CONTROLLER_LOSS: &str = "\
 May be lost in the controller: bucket creations and deletions, node registrations and operator settings after
 the stated log index. Repeat them. The objects of a lost bucket become unreachable.";

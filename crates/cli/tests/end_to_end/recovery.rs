@@ -2,12 +2,13 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::cluster::DevCluster;
 use crate::faults::BucketModel;
 use crate::http::get_array;
-use crate::process::{CommandOutput, wait_until};
+use crate::process::{CommandOutput, send_signal, wait_until};
 
 /// A node that does not answer within the timeout counts as lost.
 fn run_recover(cluster: &DevCluster, arguments: &[&str]) -> CommandOutput {
@@ -44,4 +45,35 @@ fn recover_every_shard_and_controller_after_loss_of_two_zones() {
     model.check_keys(&client);
     model.overwrite_keys(&client);
     client.create_bucket();
+}
+
+#[test]
+fn serve_no_old_data_after_hung_voters_of_recovered_shard_resume() {
+    let mut cluster = DevCluster::start(6);
+    cluster.wait_until_replicated();
+    let client = cluster.connect_http(0);
+    let bucket = client.create_bucket();
+    client.put_object(&bucket, "key", json!({})).expect_version();
+    cluster.wait_until_replicated();
+    // Every node's own client learns the bucket and the earlier leader.
+    (0..6).for_each(|index| _ = cluster.connect_http(index).get_object(&bucket, "key").expect_version());
+    let located = client.call_operation("locate_key", json!({ "bucket": bucket, "key": "key" })).body;
+    let status = cluster.run_cli(&["status", "--json"]).expect_json();
+    let shard = get_array(&status["shards"]).iter().find(|shard| shard["id"] == located["shard_id"]).unwrap();
+    let mut voters = get_array(&shard["voters"]).to_vec();
+    voters.sort_by_key(|voter| *voter == shard["leader"]);
+    let [survivor, lost @ ..] = [0, 1, 2].map(|index| voters[index].as_u64().unwrap() as usize - 1);
+
+    lost.iter().for_each(|&index| send_signal(cluster.nodes[index].pid, Signal::STOP));
+    let version = wait_until(|| {
+        let output = cluster.run_cli(&["admin", "recover", "--accept-data-loss"]);
+        let response =
+            cluster.connect_http(survivor).put_object(&bucket, "key", json!({ "timeout_ms": 5000 }));
+        response.body["version"].as_u64().ok_or(format!("{output:?}"))
+    });
+    cluster.kill_node(survivor);
+    lost.iter().for_each(|&index| send_signal(cluster.nodes[index].pid, Signal::CONT));
+    for index in lost.into_iter().cycle().take(200) {
+        assert_eq!(cluster.connect_http(index).get_object(&bucket, "key").expect_version(), version);
+    }
 }

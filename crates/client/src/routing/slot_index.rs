@@ -5,7 +5,7 @@ use zonemeta_protocol::{Position, SLOT_COUNT, ShardDescriptor};
 /// The index is built again once the map has gained this many shards.
 const MAX_ADDED_COUNT: usize = 16;
 
-/// Shards are only ever inserted, so an index of an older map is off by at most the number of added shards.
+/// An index of an older map is off by at most the number of added shards, unless a recovery has removed some.
 #[derive(Default)]
 pub(super) struct SlotIndex {
     /// For each interval of `1 << shift` slots and for the end, the number of shards that start below it.
@@ -38,9 +38,14 @@ impl SlotIndex {
         self.update_index(shards);
         let interval = get_slot(position) >> self.shift;
         let [start, end] = [interval, interval + 1].map(|index| self.lower_counts[index] as usize);
-        let candidates = &shards[start..end + (shards.len() - self.shard_count)];
-        &shards
-            [(start + candidates.partition_point(|shard| shard.range.start <= *position)).saturating_sub(1)]
+        let candidates =
+            shards.get(start..end + shards.len().saturating_sub(self.shard_count)).unwrap_or_default();
+        let index = start + candidates.partition_point(|shard| shard.range.start <= *position);
+        let found = shards.get(index.saturating_sub(1)).filter(|shard| shard.range.contains(position));
+        found.unwrap_or_else(|| {
+            self.shard_count = 0;
+            &shards[shards.partition_point(|shard| shard.range.start <= *position).saturating_sub(1)]
+        })
     }
 }
 

@@ -18,6 +18,7 @@ const WITNESS_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct Maintenance {
     pub tick_at: MonotonicTime,
+    pub unfenced_until: MonotonicTime,
     slow_tick_at: MonotonicTime,
     witnesses_written_at: MonotonicTime,
     is_measuring_space: bool,
@@ -44,6 +45,7 @@ impl Worker {
         let now = self.environment.now.monotonic;
         self.maintenance.tick_at = now + HEARTBEAT_INTERVAL;
         self.environment.map = self.node.map.get_map();
+        self.tick_recovery_fence()?;
         self.update_write_pressure()?;
         self.batching.handle_tick(self.node.settings.busy_message_count);
         self.outbox.adjust_limits(now);

@@ -9,6 +9,7 @@ mod maintenance;
 mod membership;
 mod peers;
 mod quorum_recovery;
+mod recovery_fence;
 mod repair;
 mod requests;
 mod rollback;
@@ -30,6 +31,7 @@ use zonemeta_storage::{LogPosition, StorageResult};
 use self::control::ControlLink;
 use self::discovery::Discovery;
 use self::maintenance::Maintenance;
+pub(crate) use self::recovery_fence::{FenceMessage, RecoveryFence};
 use self::rollback::SuspensionLog;
 pub use self::statistics::WorkerStatistics;
 use self::write_validation::WriteValidator;
@@ -48,6 +50,7 @@ pub(crate) struct NodeContext {
     pub genesis: Arc<Genesis>,
     pub map: Arc<SharedMap>,
     pub assignment: Arc<WorkerAssignment>,
+    pub recovery_fence: Mutex<RecoveryFence>,
     pub disk: Disk,
     pub incarnation: Incarnation,
     pub suspensions: Mutex<Suspensions>,

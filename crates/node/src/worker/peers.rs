@@ -21,10 +21,11 @@ impl Worker {
                 }
                 self.record_sender(from, sender);
                 self.batching.count_messages(messages.len());
-                if self.environment.view.is_started {
+                if self.environment.view.is_started && !self.is_fenced() {
                     messages.into_iter().try_for_each(|message| self.handle_message(from, message))?;
                 }
             }
+            FrameBody::Fence(message) => self.handle_fence_message(from, message),
             FrameBody::Join(JoinMessage::Request { nonce, .. })
                 if self.environment.map.find_node(from).is_some() =>
             {

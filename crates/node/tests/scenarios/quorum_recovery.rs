@@ -1,8 +1,8 @@
 //! The explicit recovery of a shard that has lost two voters.
 
 use zonemeta_protocol::{
-    BucketId, MissedSplit, NodeId, NodeInspection, RecoveryOrder, Rejection, Reply, RequestBody, ShardChange,
-    ShardId, ShardRequest, WriteOutcome,
+    BucketId, ClusterMap, MIN_RECOVERY_SILENCE, MissedSplit, NodeId, NodeInfo, NodeInspection, RecoveryOrder,
+    Rejection, Reply, RequestBody, ShardChange, ShardId, ShardRequest, WriteOutcome,
 };
 
 use crate::harness::*;
@@ -100,6 +100,89 @@ fn recover_from_extra_copy_and_fence_earlier_quorum_when_it_returns() {
     cluster.run_for(3 * SECOND);
     assert_eq!(NODE_IDS.map(|node_id| cluster.find_replica(node_id, SHARD)), [None, None, None]);
     cluster.assert_shard_recovery(SHARD);
+}
+
+/// Loses two voters by `stop_nodes`, and recovers the shard onto added nodes. Returns the former voters, then the
+/// survivor.
+fn recover_without_two_voters(stop_nodes: impl FnOnce(&mut Cluster, [NodeId; 2])) -> (Cluster, [NodeId; 3]) {
+    let (mut cluster, nodes @ [leader, successor, third]) = Cluster::start();
+    let added = [leader, successor].map(|node_id| cluster.add_node(node_id));
+    cluster.put_values(SHARD, 5, 1);
+    cluster.run_for(SECOND);
+    // A node stores its map when the registry changes.
+    let mut registry = ClusterMap::clone(&cluster.get_map());
+    registry.version += 1;
+    registry.nodes.push(NodeInfo { id: NodeId(6), ..registry.nodes[0].clone() });
+    for node_id in NODE_IDS {
+        cluster.call_worker(node_id, RequestBody::ExchangeRegistry(registry.clone().into())).unwrap();
+    }
+    cluster.add_node(NODE_IDS[0]);
+    stop_nodes(&mut cluster, [leader, successor]);
+    cluster.run_for(MIN_RECOVERY_SILENCE);
+    let inspected_nodes = vec![third];
+    let order =
+        RecoveryOrder { inspected_nodes, ..build_order(&mut cluster, SHARD, [third, added[0], added[1]]) };
+    assert_eq!(send_order(&mut cluster, third, order), Ok(Reply::RecoveryStarted));
+    cluster.put_values(SHARD, 5, 2);
+    cluster.run_for(SECOND);
+    (cluster, nodes)
+}
+
+/// The harness fails if one of `former_voters` holds a lease at any time.
+#[track_caller]
+fn assert_fenced(cluster: &mut Cluster, former_voters: [NodeId; 2], shard_id: ShardId) {
+    cluster.assert_throughout(3 * SECOND, "no former voter serves", |cluster| {
+        former_voters.iter().filter_map(|&id| cluster.find_replica(id, shard_id)).all(|r| !r.is_serving)
+    });
+    assert_eq!(former_voters.map(|node_id| cluster.find_replica(node_id, shard_id)), [None, None]);
+    cluster.assert_acknowledged_values();
+}
+
+#[test]
+fn fence_former_voters_that_restart_while_survivor_is_down() {
+    let (mut cluster, [leader, successor, third]) =
+        recover_without_two_voters(|cluster, lost| lost.into_iter().for_each(|id| cluster[id].power_off()));
+    cluster[third].power_off();
+    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].power_on());
+    assert_fenced(&mut cluster, [leader, successor], SHARD);
+}
+
+#[test]
+fn fence_former_voters_that_resume_from_pause() {
+    let (mut cluster, [leader, successor, third]) = recover_without_two_voters(|cluster, lost| {
+        lost.into_iter().for_each(|node_id| cluster[node_id].conditions.is_paused = true)
+    });
+    cluster[third].power_off();
+    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].conditions.is_paused = false);
+    assert_fenced(&mut cluster, [leader, successor], SHARD);
+}
+
+#[test]
+fn fence_former_voters_whose_isolation_ends() {
+    let (mut cluster, [leader, successor, third]) = recover_without_two_voters(|cluster, lost| {
+        lost.into_iter().for_each(|node_id| _ = cluster.network.isolate_node(node_id))
+    });
+    cluster[third].power_off();
+    cluster.network.remove_all_rules();
+    assert_fenced(&mut cluster, [leader, successor], SHARD);
+}
+
+#[test]
+fn fence_child_of_split_that_only_former_voters_know() {
+    let (mut cluster, [leader, successor, _]) = recover_without_two_voters(|cluster, lost| {
+        let lag = cluster.network.isolate_node(cluster.get_preferred_nodes(SHARD)[2]);
+        cluster.split_shard();
+        put_version(cluster, CHILD, "zz");
+        lost.into_iter().for_each(|node_id| cluster[node_id].conditions.is_paused = true);
+        cluster.network.remove_rule(lag);
+    });
+    let lost_child = cluster.find_replica(leader, CHILD).unwrap().descriptor;
+    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].conditions.is_paused = false);
+    cluster.publish_descriptor(SHARD);
+    assert_fenced(&mut cluster, [leader, successor], CHILD);
+    let mut map = ClusterMap::clone(&cluster.get_map());
+    assert!(!map.merge_descriptor(lost_child.clone()));
+    assert_eq!(map.get_group_at(CHILD, &lost_child.range.start).id, SHARD);
 }
 
 #[test]

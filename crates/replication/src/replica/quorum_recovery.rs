@@ -8,7 +8,8 @@
 use bytes::Bytes;
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_range};
 use zonemeta_protocol::{
-    MissedSplit, NodeInspection, RecoveryOrder, ReplicaInspection, ShardDescriptor, ShardId, VoterIdentity,
+    ERA_SHIFT, MissedSplit, NodeInspection, RecoveryOrder, ReplicaInspection, ShardDescriptor, ShardId,
+    VoterIdentity,
 };
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
@@ -18,8 +19,6 @@ use crate::membership::{Membership, Role};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
 use crate::{Environment, row_keys};
 
-/// The era is the part of a generation, a term or a replica number above these bits.
-const ERA_SHIFT: u32 = 32;
 /// A replica number has 48 bits.
 const MAX_ERA: u64 = u16::MAX as u64;
 
