@@ -14,6 +14,8 @@ pub trait Cursor {
     fn get_key(&self) -> &[u8];
     /// Returns `None` for a tombstone.
     fn get_value(&self) -> Option<&[u8]>;
+    /// Returns the sequence of the row's change. It may be `None` below the horizon, and for a scan.
+    fn get_sequence(&self) -> Option<u64>;
 }
 
 /// Skips the rows in ranges that a newer source has deleted.
@@ -50,6 +52,10 @@ impl Cursor for MaskedCursor<'_> {
 
     fn get_value(&self) -> Option<&[u8]> {
         self.source.get_value()
+    }
+
+    fn get_sequence(&self) -> Option<u64> {
+        self.source.get_sequence()
     }
 }
 
@@ -100,6 +106,10 @@ impl<'a> MergeCursor<'a> {
     pub fn get_row(&self) -> Option<MergedRow<'_>> {
         let &(_, index) = self.order.last()?;
         Some((self.sources[index].get_key(), self.sources[index].get_value(), index))
+    }
+
+    pub fn get_sequence(&self) -> Option<u64> {
+        self.sources[self.order.last()?.1].get_sequence()
     }
 
     pub fn advance(&mut self) -> StorageResult<()> {

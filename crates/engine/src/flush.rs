@@ -14,33 +14,53 @@ use crate::store::Store;
 use crate::table::TableWriter;
 
 /// One put in this many is looked up in the older filters, to estimate how much it supersedes.
-const GARBAGE_SAMPLE_INTERVAL: u64 = 16;
+pub const GARBAGE_SAMPLE_INTERVAL: u64 = 16;
 
 struct Flush<'a> {
     store: &'a Store,
-    writer: TableWriter<'a>,
+    writer: TableWriter<&'a Store>,
+    /// Changes from this sequence on keep it, and their tombstone.
+    horizon: u64,
     /// The start of each partition, with the size of its rows that the buffer supersedes.
     garbage: Vec<(&'a [u8], u64)>,
     tombstone_ranges: Vec<KeyRange>,
 }
 
+/// Returns the estimated size of the row with the key hash `hash`, if one of `runs` may have it.
+#[inline]
+pub fn find_older_row_bytes(runs: &[Run], hash: u64) -> Option<u64> {
+    runs.iter().find(|run| run.table.may_contain(hash)).map(|run| run.table.get_mean_row_bytes())
+}
+
 /// `buffer` is frozen and the oldest. Flushes do not run concurrently.
 pub fn flush_buffer(store: &Store, buffer: &WriteBuffer, pace: &mut Pace<'_>) -> StorageResult<()> {
     let deleted_ranges = buffer.list_deleted_ranges();
-    let delete_ranges =
-        |layout: &mut Layout| deleted_ranges.iter().for_each(|range| layout.delete_range(range.get_bounds()));
+    let delete_ranges = |layout: &mut Layout| {
+        deleted_ranges.iter().for_each(|(range, _)| layout.delete_range(range.get_bounds()))
+    };
     // Concurrent merges add no key, so a key that this layout lacks stays absent.
     let mut older = Layout::clone(&store.get_layout());
     delete_ranges(&mut older);
-    let mut flush =
-        Flush { store, writer: TableWriter::new(store), garbage: Vec::new(), tombstone_ranges: Vec::new() };
+    let horizon = store.choose_horizon(buffer.get_end_sequence());
+    let mut flush = Flush {
+        store,
+        horizon,
+        writer: TableWriter::new(store),
+        garbage: Vec::new(),
+        tombstone_ranges: Vec::new(),
+    };
     for (index, partition) in older.get_partitions().iter().enumerate() {
         flush.write_partition(buffer, older.get_bounds(index), &partition.runs, pace)?;
     }
     let table = flush.writer.finish_table(pace)?.map(Arc::new);
     store.edit_layout(table.as_ref(), true, |layout| {
         delete_ranges(layout);
-        table.iter().for_each(|table| layout.add_newest_table(table));
+        table.iter().for_each(|table| layout.add_newest_table(table, |_| true));
+        layout.history.next_sequence = buffer.get_end_sequence();
+        layout.history.raise_horizon(horizon);
+        for (range, sequence) in &deleted_ranges {
+            layout.history.add_replaced_range(range.clone(), *sequence);
+        }
         flush.garbage.iter().for_each(|&(start, size_bytes)| layout.add_garbage(start, size_bytes));
     });
     for range in flush.tombstone_ranges {
@@ -57,25 +77,23 @@ impl<'a> Flush<'a> {
         runs: &[Run],
         pace: &mut Pace<'_>,
     ) -> StorageResult<()> {
-        let find_older_row_bytes = |hash| {
-            runs.iter().find(|run| run.table.may_contain(hash)).map(|run| run.table.get_mean_row_bytes())
-        };
         let (mut span, mut garbage_bytes) = (TombstoneSpan::default(), 0);
         let mut cursor = BufferCursor::new(buffer, u32::MAX, bounds);
         let mut is_on_row = cursor.seek(bounds.start)?;
         while is_on_row {
             let (key, value) = (cursor.get_key(), cursor.get_value());
             let hash = self.store.hash_key(key);
+            let sequence = cursor.get_sequence().filter(|&sequence| sequence >= self.horizon);
             if value.is_some() {
                 self.finish_span(&mut span, key);
                 if hash.is_multiple_of(GARBAGE_SAMPLE_INTERVAL) {
-                    garbage_bytes += find_older_row_bytes(hash).unwrap_or(0) * GARBAGE_SAMPLE_INTERVAL;
+                    garbage_bytes += find_older_row_bytes(runs, hash).unwrap_or(0) * GARBAGE_SAMPLE_INTERVAL;
                 }
-                self.writer.add_row(key, hash, value, pace)?;
-            } else if let Some(row_bytes) = find_older_row_bytes(hash) {
+                self.writer.add_row(key, hash, value, sequence, pace)?;
+            } else if let Some(row_bytes) = find_older_row_bytes(runs, hash).or(sequence.and(Some(0))) {
                 garbage_bytes += row_bytes;
                 span.add_tombstone(key);
-                self.writer.add_row(key, hash, None, pace)?;
+                self.writer.add_row(key, hash, None, sequence, pace)?;
             }
             is_on_row = cursor.advance()?;
         }

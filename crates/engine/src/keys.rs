@@ -2,6 +2,7 @@
 
 use std::cmp::Ordering;
 
+use serde::{Deserialize, Serialize};
 use zonemeta_protocol::STRIPE_PREFIX_BYTES;
 
 /// A row key starts with its family and its stripe. The object key follows, with each byte increased by one.
@@ -106,7 +107,7 @@ impl<'a> Bounds<'a> {
 }
 
 /// Owned [`Bounds`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyRange {
     pub start: Vec<u8>,
     pub end: Option<Vec<u8>>,

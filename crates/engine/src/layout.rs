@@ -10,6 +10,7 @@ use std::sync::Arc;
 use crate::EngineOptions;
 use crate::keys::{Bounds, find_floor, get_head};
 use crate::table::Table;
+use crate::transfer::{ChangeHistory, Staging};
 
 #[derive(Clone)]
 pub struct Run {
@@ -44,6 +45,9 @@ pub struct Layout {
     /// In key order. The first starts at the empty key.
     partitions: Vec<Partition>,
     heads: Vec<u128>,
+    pub history: ChangeHistory,
+    /// Received tables that are not installed yet.
+    pub stagings: BTreeMap<u64, Arc<Staging>>,
 }
 
 impl Default for Layout {
@@ -54,7 +58,8 @@ impl Default for Layout {
 
 impl Layout {
     pub fn new(partitions: Vec<Partition>) -> Layout {
-        Layout { heads: partitions.iter().map(|partition| get_head(&partition.start)).collect(), partitions }
+        let heads = partitions.iter().map(|partition| get_head(&partition.start)).collect();
+        Layout { heads, partitions, history: ChangeHistory::default(), stagings: BTreeMap::new() }
     }
 
     pub fn get_partitions(&self) -> &[Partition] {
@@ -79,7 +84,7 @@ impl Layout {
 
     /// Returns a layout in which the other partitions are empty.
     pub fn select_partitions(&self, is_selected: impl Fn(Bounds<'_>) -> bool) -> Layout {
-        let mut layout = self.clone();
+        let mut layout = Layout { stagings: BTreeMap::new(), ..self.clone() };
         for index in (0..self.partitions.len()).filter(|&index| !is_selected(self.get_bounds(index))) {
             layout.partitions[index].runs.clear();
         }
@@ -106,6 +111,13 @@ impl Layout {
             entry.and_modify(|total| total.size_bytes += run.size_bytes).or_insert_with(|| run.clone());
         }
         tables
+    }
+
+    /// Returns the tables of runs and of stagings, by ID.
+    pub fn list_stored_tables(&self) -> BTreeMap<u64, Arc<Table>> {
+        let staged_tables = self.stagings.values().flat_map(|staging| staging.iter_tables());
+        let tables = self.iter_runs().map(|run| &run.table).chain(staged_tables);
+        tables.map(|table| (table.get_id(), table.clone())).collect()
     }
 
     pub fn estimate_size_bytes(&self, bounds: Bounds<'_>) -> u64 {
@@ -158,9 +170,10 @@ impl Layout {
         }
     }
 
-    pub fn add_newest_table(&mut self, table: &Arc<Table>) {
+    /// `table` has no row in the partitions that `is_selected` rejects.
+    pub fn add_newest_table(&mut self, table: &Arc<Table>, is_selected: impl Fn(Bounds<'_>) -> bool) {
         for index in 0..self.partitions.len() {
-            let run = Run::new(table, self.get_bounds(index));
+            let run = Run::new(table, self.get_bounds(index)).filter(|_| is_selected(self.get_bounds(index)));
             self.partitions[index].runs.splice(0..0, run);
         }
     }

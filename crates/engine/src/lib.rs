@@ -20,6 +20,7 @@ mod space;
 mod store;
 mod table;
 mod threads;
+mod transfer;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};

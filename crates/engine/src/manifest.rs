@@ -1,6 +1,7 @@
 //! The manifest: the one file that says which tables make up the engine. It is replaced atomically.
 //!
-//! It holds a magic number, the format version (`u32`), the encoded [`Manifest`], and a CRC-32 of all that.
+//! It holds a magic number, the format version (`u32`), the encoded [`Manifest`] and [`TransferState`], and a CRC-32
+//! of all that.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -13,16 +14,43 @@ use zonemeta_storage::{FileSystem, StorageError, StorageResult};
 use crate::keys::Bounds;
 use crate::layout::{Layout, Partition, Run, sum_run_bytes};
 use crate::table::{Table, TableDescriptor};
+use crate::transfer::{ChangeHistory, Staging};
 
 pub const MANIFEST_NAME: &str = "manifest";
 const MAGIC: &[u8; 8] = b"zmengine";
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
+/// Has no [`TransferState`], and no block with sequences.
+const PREVIOUS_FORMAT_VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     pub hash_seed: u64,
     tables: Vec<TableDescriptor>,
     partitions: Vec<PartitionDescriptor>,
+    #[serde(skip)]
+    transfer: TransferState,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct TransferState {
+    history: ChangeHistory,
+    /// By table ID.
+    max_sequences: BTreeMap<u64, u64>,
+    stagings: BTreeMap<u64, Staging<u64>>,
+}
+
+impl TransferState {
+    fn new(layout: &Layout) -> TransferState {
+        let descriptors = layout.iter_runs().map(|run| run.table.descriptor);
+        let describe_staging = |(&id, staging): (_, &Arc<Staging>)| {
+            Some((id, staging.convert_tables(|table| Some(table.get_id()))?))
+        };
+        TransferState {
+            history: layout.history.clone(),
+            max_sequences: descriptors.filter_map(|table| Some((table.id, table.max_sequence?))).collect(),
+            stagings: layout.stagings.iter().filter_map(describe_staging).collect(),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -46,14 +74,15 @@ impl Manifest {
         };
         Manifest {
             hash_seed,
-            tables: layout.list_tables().values().map(|run| run.table.descriptor).collect(),
+            tables: layout.list_stored_tables().values().map(|table| table.descriptor).collect(),
+            transfer: TransferState::new(layout),
             partitions: layout.get_partitions().iter().map(describe_partition).collect(),
         }
     }
 
     pub fn save(&self, fs: &dyn FileSystem, directory: &Path) -> StorageResult<()> {
         let mut contents = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
-        codec::encode_into(self, &mut contents);
+        codec::encode_into(&(self, &self.transfer), &mut contents);
         contents.extend(crc32fast::hash(&contents).to_le_bytes());
         Ok(fs.replace_file(&directory.join(MANIFEST_NAME), &contents)?)
     }
@@ -66,9 +95,13 @@ impl Manifest {
             .and_then(|(covered, _)| covered.strip_prefix(MAGIC)?.split_first_chunk())
             .ok_or_else(|| describe_damage("fails its checksum"))?;
         match u32::from_le_bytes(*version) {
-            FORMAT_VERSION => Ok(codec::decode(body)?),
+            FORMAT_VERSION => {
+                let (manifest, transfer) = codec::decode(body)?;
+                Ok(Manifest { transfer, ..manifest })
+            }
+            PREVIOUS_FORMAT_VERSION => Ok(codec::decode(body)?),
             version => Err(StorageError::UnsupportedFormat(format!(
-                "state engine {directory:?} has format version {version}, expected {FORMAT_VERSION}"
+                "state engine {directory:?} has format version {version}, expected {PREVIOUS_FORMAT_VERSION} or {FORMAT_VERSION}"
             ))),
         }
     }
@@ -80,7 +113,8 @@ impl Manifest {
             return Err(describe_damage("has unordered partitions"));
         }
         let mut tables = BTreeMap::new();
-        for &descriptor in &self.tables {
+        for mut descriptor in self.tables.iter().copied() {
+            descriptor.max_sequence = self.transfer.max_sequences.get(&descriptor.id).copied();
             tables.insert(descriptor.id, Arc::new(Table::open(fs, directory, descriptor, self.hash_seed)?));
         }
         let mut partitions = Vec::new();
@@ -96,6 +130,12 @@ impl Manifest {
             let garbage_bytes = sum_run_bytes(&runs).min(*garbage_bytes);
             partitions.push(Partition { start: start.clone(), runs, garbage_bytes });
         }
-        Ok(Layout::new(partitions))
+        let mut layout = Layout::new(partitions);
+        layout.history = self.transfer.history.clone();
+        for (&id, staging) in &self.transfer.stagings {
+            let staging = staging.convert_tables(|table_id| tables.get(table_id).cloned());
+            layout.stagings.extend(staging.map(|staging| (id, Arc::new(staging))));
+        }
+        Ok(layout)
     }
 }

@@ -70,6 +70,6 @@ impl Store {
             return spans;
         }
         let deleted_ranges = version.buffers.iter().flat_map(|buffer| buffer.list_deleted_ranges());
-        subtract_spans(spans, deleted_ranges.map(convert_range).collect())
+        subtract_spans(spans, deleted_ranges.map(|(range, _)| convert_range(range)).collect())
     }
 }

@@ -17,6 +17,7 @@ use crate::layout::Layout;
 use crate::manifest::{MANIFEST_NAME, Manifest};
 use crate::scrub::ScrubPosition;
 use crate::table::{Table, get_table_path, parse_table_name};
+use crate::transfer::StagingRegistry;
 
 /// Each with the hash of its key.
 type HashedChanges<'a> = SmallVec<[(RowChange<'a>, u64); 32]>;
@@ -47,6 +48,9 @@ pub struct Store {
     spare_buffer: Mutex<Option<WriteBuffer>>,
     next_table_id: AtomicU64,
     pub hash_seed: u64,
+    /// Flushes and merges keep the changes from this sequence on exportable.
+    pub retained_sequence: AtomicU64,
+    pub stagings: StagingRegistry,
     pub scrub_position: Mutex<ScrubPosition>,
 }
 
@@ -83,14 +87,20 @@ impl Store {
         let names = fs.list_directory(directory)?;
         let manifest = open_manifest(&*fs, directory, &names, options.hash_seed)?;
         let layout = Arc::new(manifest.open_layout(&*fs, directory)?);
-        let tables = layout.list_tables();
+        let tables = layout.list_stored_tables();
         let stored_ids = names.iter().filter_map(|name| parse_table_name(name));
         for id in stored_ids.clone().filter(|id| !tables.contains_key(id)) {
             fs.remove_file(&get_table_path(directory, id))?;
         }
         // The manifest may list a table whose file is lost.
         let next_table_id = stored_ids.chain(tables.keys().copied()).max().map_or(1, |id| id.wrapping_add(1));
-        let buffers = [Arc::new(WriteBuffer::new(1, options.buffer_bytes, 0)?)].into_iter().collect();
+        let mut buffer = WriteBuffer::new(1, options.buffer_bytes, 0)?;
+        buffer.first_sequence = layout.history.next_sequence;
+        let buffers = [Arc::new(buffer)].into_iter().collect();
+        // Merges must not drop retained changes before the caller has asked for them again.
+        let history = &layout.history;
+        let retained_sequence =
+            if history.horizon < history.next_sequence { history.horizon } else { u64::MAX };
         let store = Store {
             fs,
             directory: directory.into(),
@@ -99,12 +109,14 @@ impl Store {
             coordinator: Coordinator::default(),
             version: ArcSwap::from_pointee(Version { buffers, layout: layout.clone() }),
             write_lock: Mutex::default(),
-            tables: Mutex::new(tables.into_values().map(|run| run.table).collect()),
+            tables: Mutex::new(tables.into_values().collect()),
             saved_layouts: Mutex::new(vec![layout]),
             retired_buffers: Mutex::default(),
             spare_buffer: Mutex::default(),
             next_table_id: AtomicU64::new(next_table_id),
             hash_seed: manifest.hash_seed,
+            retained_sequence: AtomicU64::new(retained_sequence),
+            stagings: StagingRegistry::default(),
             scrub_position: Mutex::default(),
         };
         store.release_unused_resources()?;
@@ -175,6 +187,7 @@ impl Store {
         let mut buffer = spare_buffer
             .map_or_else(|| WriteBuffer::new(0, capacity_bytes, key_count + key_count / 8), Ok)?;
         buffer.id = version.buffers[0].id + 1;
+        buffer.first_sequence = version.buffers[0].get_end_sequence();
         let buffers = [Arc::new(buffer)].into_iter().chain(version.buffers.iter().cloned()).collect();
         self.version.store(Arc::new(Version { buffers, layout: version.layout.clone() }));
         Ok(())
@@ -228,6 +241,7 @@ impl Store {
 
     /// Frees the buffers and removes the tables that no reader, layout or manifest refers to.
     pub fn release_unused_resources(&self) -> StorageResult<()> {
+        self.remove_abandoned_tables()?;
         let unused_buffers: Vec<_> =
             self.retired_buffers.lock().extract_if(.., |buffer| Arc::strong_count(buffer) == 1).collect();
         let is_regular = |buffer: &WriteBuffer| buffer.capacity_bytes == self.options.buffer_bytes;

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use zonemeta_engine::{EngineOptions, TieredEngine};
 use zonemeta_storage::memory::{EngineFailure, EngineFaults, MemoryFileSystem};
 use zonemeta_storage::{
-    CachedRead, Engine, RowReader, RowVisitor, ScanEnd, ScanStep, StorageError, StorageResult, WriteBatch,
+    CachedRead, Engine, KeySpan, RowExport, RowReader, RowStaging, RowTransfer, RowVisitor, ScanEnd,
+    ScanStep, StorageError, StorageResult, WriteBatch,
 };
 
 use crate::random::Random;
@@ -81,9 +82,31 @@ impl<R: RowReader + ?Sized> RowReader for FaultyReader<R> {
         })?;
         Ok(resume_key.map_or(scan_end, ScanEnd::Incomplete))
     }
+}
 
-    fn restrict_rows(&self, spans: &[(Vec<u8>, Vec<u8>)]) -> StorageResult<()> {
-        self.reader.restrict_rows(spans)
+impl RowTransfer for FaultyReader<TieredEngine> {
+    fn get_change_sequence(&self) -> u64 {
+        self.reader.get_change_sequence()
+    }
+
+    fn retain_changes(&self, first_sequence: u64) {
+        self.reader.retain_changes(first_sequence);
+    }
+
+    fn create_export(&self) -> Box<dyn RowExport> {
+        self.reader.create_export()
+    }
+
+    fn open_staging(&self, id: u64, spans: Vec<KeySpan>) -> Box<dyn RowStaging> {
+        self.reader.open_staging(id, spans)
+    }
+
+    fn find_staging_progress(&self, id: u64) -> Option<Bytes> {
+        self.reader.find_staging_progress(id)
+    }
+
+    fn discard_staging(&self, id: u64) {
+        self.reader.discard_staging(id);
     }
 }
 

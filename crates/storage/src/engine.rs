@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::{KeySpan, StorageResult, WriteBatch};
+use crate::{KeySpan, RowTransfer, StorageResult, WriteBatch};
 
 /// What a scan does after a row.
 pub enum ScanStep {
@@ -34,12 +34,6 @@ pub trait RowReader: Send + Sync {
     /// Visits the rows in `start..end` in key order, as of one instant.
     fn scan(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<ScanEnd>;
 
-    /// Lets a snapshot free the memory and files of the rows outside `spans`, which are start and end keys. Later
-    /// reads of those rows are unspecified.
-    fn restrict_rows(&self, _spans: &[(Vec<u8>, Vec<u8>)]) -> StorageResult<()> {
-        Ok(())
-    }
-
     /// Like [`RowReader::scan`], but continues past the work limit. Returns whether `end` was reached.
     fn scan_fully(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<bool> {
         let mut start = start.to_vec();
@@ -60,7 +54,7 @@ pub enum CachedRead {
 }
 
 /// The engine has no log. After a crash it holds a prefix of its writes that includes all flushed ones.
-pub trait Engine: RowReader {
+pub trait Engine: RowReader + RowTransfer {
     /// Applies `batches` in order, atomically. Never waits for the disk.
     fn write(&self, batches: &[WriteBatch]) -> StorageResult<()>;
     /// Never waits for the disk.

@@ -17,6 +17,10 @@ const HUGE_PAGE_BYTES: usize = 2 << 20;
 pub struct VersionOffset(u32);
 
 impl VersionOffset {
+    pub fn get_value(self) -> u32 {
+        self.0
+    }
+
     pub fn is_below(self, limit: u32) -> bool {
         self.0 < limit
     }

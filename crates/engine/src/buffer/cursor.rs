@@ -19,6 +19,7 @@ pub struct BufferCursor<'a> {
     entries: Vec<OrderEntry>,
     next_leaf_start: Option<Vec<u8>>,
     row: (&'a [u8], Option<&'a [u8]>),
+    row_offset: u32,
 }
 
 impl<'a> BufferCursor<'a> {
@@ -35,6 +36,7 @@ impl<'a> BufferCursor<'a> {
             entries: Vec::new(),
             next_leaf_start: None,
             row: (&[], None),
+            row_offset: 0,
         }
     }
 
@@ -79,6 +81,7 @@ impl Cursor for BufferCursor<'_> {
         let key = arena.get_key(entry.first);
         let (offset, value) = arena.find_version(entry.first, self.limit);
         self.row = (key, value.filter(|_| !is_hidden(&self.deleted_ranges, key, Some(offset), self.limit)));
+        self.row_offset = offset.get_value();
         Ok(true)
     }
 
@@ -88,5 +91,9 @@ impl Cursor for BufferCursor<'_> {
 
     fn get_value(&self) -> Option<&[u8]> {
         self.row.1
+    }
+
+    fn get_sequence(&self) -> Option<u64> {
+        Some(self.buffer.compute_sequence(self.row_offset))
     }
 }

@@ -19,10 +19,14 @@ use crate::keys::{Bounds, KeyRange};
 
 /// Every lookup checks the deleted ranges one by one.
 const MAX_DELETED_RANGE_COUNT: usize = 256;
+/// This many bytes of a buffer share a change sequence, which keeps the stored sequences short.
+const SEQUENCE_BYTES: u32 = 1024;
 
 pub struct WriteBuffer {
     /// Ascends with each buffer of a process.
     pub id: u64,
+    /// The change sequence of the first write.
+    pub first_sequence: u64,
     /// The tombstones that scans have skipped in this buffer.
     pub skipped_count: AtomicUsize,
     pub capacity_bytes: usize,
@@ -80,7 +84,14 @@ impl WriteBuffer {
             deleted_ranges: Vec::new(),
             tombstone_count: 0,
         });
-        Ok(WriteBuffer { id, skipped_count: AtomicUsize::new(0), capacity_bytes, arena, index })
+        Ok(WriteBuffer {
+            id,
+            first_sequence: 0,
+            skipped_count: AtomicUsize::new(0),
+            capacity_bytes,
+            arena,
+            index,
+        })
     }
 
     /// Empties the buffer for reuse, because the kernel takes longer to clear a fresh page than writes take to fill it.
@@ -96,6 +107,16 @@ impl WriteBuffer {
 
     pub fn get_size_bytes(&self) -> usize {
         self.arena.get_length() as usize
+    }
+
+    /// Returns the change sequence of the write at `offset` of the arena.
+    pub fn compute_sequence(&self, offset: u32) -> u64 {
+        self.first_sequence + u64::from(offset / SEQUENCE_BYTES)
+    }
+
+    /// Returns a sequence above those of all writes so far.
+    pub fn get_end_sequence(&self) -> u64 {
+        self.compute_sequence(self.arena.get_length()) + 1
     }
 
     /// Returns the number of keys, and of tombstones written.
@@ -149,8 +170,12 @@ impl WriteBuffer {
         if is_hidden(&index.deleted_ranges, key, offset, limit) { Some(None) } else { value }
     }
 
-    pub fn list_deleted_ranges(&self) -> Vec<KeyRange> {
-        self.index.read().deleted_ranges.iter().map(|deleted| deleted.range.clone()).collect()
+    /// Returns each range with the sequence of its deletion.
+    pub fn list_deleted_ranges(&self) -> Vec<(KeyRange, u64)> {
+        let describe_range = |deleted: &DeletedRange| {
+            (deleted.range.clone(), self.compute_sequence(deleted.offset.get_value()))
+        };
+        self.index.read().deleted_ranges.iter().map(describe_range).collect()
     }
 
     pub fn estimate_size_bytes(&self, bounds: Bounds<'_>) -> u64 {

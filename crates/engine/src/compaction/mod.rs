@@ -51,6 +51,8 @@ impl Merge {
     pub fn run(self, store: &Store, pace: &mut Pace<'_>) -> StorageResult<()> {
         let missed_bytes = Cell::new(0);
         let pacer = &mut MergePacer::new(&missed_bytes, pace);
+        let horizon = store.choose_horizon(store.get_layout().history.next_sequence);
+        let keeps_tombstones = matches!(self, Merge::Parts(_));
         let parts = match self {
             Merge::Parts(parts) => parts,
             Merge::Tombstones(part, request) => part.find_deleted_parts(&request, &store.options, pacer)?,
@@ -59,11 +61,17 @@ impl Merge {
             return Ok(());
         }
         let mut writer = TableWriter::new(store);
+        let mut replaced_ranges = Vec::new();
         for part in &parts {
-            part.write_rows(store, &mut writer, pacer)?;
+            let dropped_sequence = part.write_rows(store, &mut writer, horizon, keeps_tombstones, pacer)?;
+            replaced_ranges.extend(dropped_sequence.map(|sequence| (part.range.clone(), sequence)));
         }
         let output = writer.finish_table(&mut |size_bytes| pacer.charge_bytes(size_bytes))?.map(Arc::new);
         store.edit_layout(output.as_ref(), false, |layout| {
+            layout.history.raise_horizon(horizon);
+            for (range, sequence) in replaced_ranges {
+                layout.history.add_replaced_range(range, sequence);
+            }
             for MergePart { range, inputs, garbage_bytes, .. } in &parts {
                 let output_bytes =
                     output.as_ref().map_or(0, |table| table.estimate_size_bytes(range.get_bounds()));
@@ -90,21 +98,31 @@ impl MergePart {
         Ok(merge)
     }
 
+    /// Unless it `keeps_tombstones` from `horizon` on for exports, returns the latest sequence of those dropped.
     fn write_rows(
         &self,
         store: &Store,
-        writer: &mut TableWriter<'_>,
+        writer: &mut TableWriter<&Store>,
+        horizon: u64,
+        keeps_tombstones: bool,
         pacer: &mut MergePacer<'_, '_>,
-    ) -> StorageResult<()> {
-        let mut merge = self.merge_inputs(pacer.missed_bytes)?;
+    ) -> StorageResult<Option<u64>> {
+        let (mut merge, mut dropped_sequence) = (self.merge_inputs(pacer.missed_bytes)?, None);
         while let Some((key, value, _)) = merge.get_row() {
             let hash = store.hash_key(key);
-            if value.is_some() || self.older_runs.iter().any(|run| run.table.may_contain(hash)) {
-                writer.add_row(key, hash, value, &mut |size_bytes| pacer.charge_bytes(size_bytes))?;
+            let sequence = merge.get_sequence().filter(|&sequence| sequence >= horizon);
+            if value.is_some()
+                || (keeps_tombstones && sequence.is_some())
+                || self.older_runs.iter().any(|run| run.table.may_contain(hash))
+            {
+                writer
+                    .add_row(key, hash, value, sequence, &mut |size_bytes| pacer.charge_bytes(size_bytes))?;
+            } else {
+                dropped_sequence = dropped_sequence.max(sequence);
             }
             merge.advance()?;
             pacer.count_row()?;
         }
-        Ok(())
+        Ok(dropped_sequence)
     }
 }

@@ -8,6 +8,7 @@ use std::cell::RefCell;
 use super::MAX_RETAINED_BUFFER_BYTES;
 use super::entries::{Entry, MalformedError, encode_entry};
 use super::packing::{BlockPacker, unpack_block};
+use super::sequences::{SEQUENCES_FLAG, append_trailer, split_trailer};
 use crate::shared_slice::SharedSlice;
 
 const LENGTH_BYTES: usize = 4;
@@ -44,8 +45,10 @@ pub fn verify_checksum(table_id: u64, offset: u64, stored: &[u8]) -> Result<&[u8
 /// Returns the length of the shortest prefix of `bytes` that is a stored block, for when the index is lost.
 pub fn find_block_end(table_id: u64, offset: u64, bytes: &[u8]) -> Option<usize> {
     let (mut hasher, mut covered_length) = (create_hasher(table_id, offset), 0);
-    let mut trailers =
-        bytes.windows(TRAILER_BYTES).enumerate().filter(|(_, bytes)| bytes[0] <= PACKED_ENCODING);
+    let mut trailers = bytes
+        .windows(TRAILER_BYTES)
+        .enumerate()
+        .filter(|(_, bytes)| bytes[0] & !SEQUENCES_FLAG <= PACKED_ENCODING);
     let (position, _) = trailers.find(|&(position, trailer)| {
         hasher.update(&bytes[std::mem::replace(&mut covered_length, position + 1)..=position]);
         hasher.clone().finalize().to_le_bytes() == trailer[1..]
@@ -57,6 +60,7 @@ pub fn find_block_end(table_id: u64, offset: u64, bytes: &[u8]) -> Option<usize>
 pub struct BlockBuilder {
     keys: Vec<u8>,
     values: Vec<u8>,
+    sequences: Vec<Option<u64>>,
     packer: BlockPacker,
     compressed: Vec<u8>,
     remaining_backoff_count: usize,
@@ -68,7 +72,8 @@ impl BlockBuilder {
     }
 
     #[inline]
-    pub fn add_row(&mut self, previous_key: &[u8], key: &[u8], value: Option<&[u8]>) {
+    pub fn add_row(&mut self, previous_key: &[u8], key: &[u8], value: Option<&[u8]>, sequence: Option<u64>) {
+        self.sequences.push(sequence);
         let previous_key = if self.keys.is_empty() { &[] } else { previous_key };
         encode_entry(&mut self.keys, previous_key, key, value.map(<[u8]>::len));
         self.values.extend_from_slice(value.unwrap_or_default());
@@ -91,11 +96,12 @@ impl BlockBuilder {
             output.extend_from_slice(compressed);
             encoding = LZ4_ENCODING;
         }
-        output.push(encoding);
+        append_trailer(&self.sequences, encoding, output);
         let checksum = compute_checksum(table_id, offset, &output[start..]);
         output.extend_from_slice(&checksum.to_le_bytes());
         self.keys.clear();
         self.values.clear();
+        self.sequences.clear();
     }
 
     /// Returns the LZ4 form if it saves an eighth of `stored_length`.
@@ -131,12 +137,12 @@ pub fn read_block<T>(
     read: impl FnOnce(&[u8], &[u8]) -> Result<T, MalformedError>,
 ) -> Result<T, MalformedError> {
     thread_local!(static BUFFERS: RefCell<[Vec<u8>; 2]> = RefCell::default());
-    match verify_checksum(table_id, offset, stored)?.split_last() {
-        Some((&PLAIN_ENCODING, plain)) => split_block(plain).and_then(|(list, values)| read(list, values)),
-        Some((&LZ4_ENCODING, compressed)) => {
+    match split_trailer(verify_checksum(table_id, offset, stored)?)? {
+        (PLAIN_ENCODING, plain, _) => split_block(plain).and_then(|(list, values)| read(list, values)),
+        (LZ4_ENCODING, compressed, _) => {
             split_block(&decompress_block(compressed)?).and_then(|(list, values)| read(list, values))
         }
-        Some((&PACKED_ENCODING, packed)) => BUFFERS.with_borrow_mut(|[list, values]| {
+        (PACKED_ENCODING, packed, _) => BUFFERS.with_borrow_mut(|[list, values]| {
             let result = unpack_block(packed, list, values).and_then(|()| read(list, values));
             for buffer in [list, values] {
                 buffer.clear();

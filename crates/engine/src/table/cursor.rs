@@ -9,6 +9,7 @@ use zonemeta_storage::StorageResult;
 
 use super::block::{join_block, read_block, slice_value, split_block};
 use super::entries::{Entry, MalformedError, search_entries};
+use super::sequences::decode_sequences;
 use super::{Table, is_damage};
 use crate::CHUNK_BYTES;
 use crate::cache::Caches;
@@ -23,7 +24,7 @@ const MAX_CACHED_BLOCK_COUNT: usize = 4;
 pub enum Access<'a> {
     /// Unless it `may_block`, a read that needs the disk fails with [`io::ErrorKind::WouldBlock`].
     Scan { caches: &'a Caches, may_block: bool },
-    /// Counts the bytes that the page cache lacked.
+    /// Counts the bytes that the page cache lacked, and decodes change sequences.
     Merge { missed_bytes: &'a Cell<usize> },
 }
 
@@ -39,6 +40,9 @@ pub struct TableCursor<'a> {
     /// The plain form of the current block.
     block: Option<SharedSlice>,
     entry: Entry,
+    /// The rows of the block up to and including the current one.
+    row_count: usize,
+    sequences: Vec<Option<u64>>,
     key: SmallVec<[u8; 96]>,
     /// The file offset and the stored blocks of the last read ahead.
     chunk: Option<(usize, SharedSlice)>,
@@ -55,6 +59,8 @@ impl<'a> TableCursor<'a> {
             end_block_index: None,
             block: None,
             entry: Entry::default(),
+            row_count: 0,
+            sequences: Vec::new(),
             key: SmallVec::new(),
             chunk: None,
         }
@@ -67,7 +73,7 @@ impl<'a> TableCursor<'a> {
     fn load_block(&mut self, block_index: usize) -> StorageResult<()> {
         let table = self.table;
         self.block_index = block_index;
-        self.entry = Entry::default();
+        (self.entry, self.row_count) = (Entry::default(), 0);
         let caches = match self.access {
             Access::Scan { caches, .. } if self.sequential_count < MAX_CACHED_BLOCK_COUNT => Some(caches),
             _ => None,
@@ -87,6 +93,10 @@ impl<'a> TableCursor<'a> {
             let stored = stored.map_err(|error| table.classify_read_error(block_index, error))?;
             let block = read_block(table.get_id(), extent.start as u64, &stored, join_block)
                 .map_err(|MalformedError| table.record_damage(block_index))?;
+            if matches!(self.access, Access::Merge { .. }) && table.descriptor.max_sequence.is_some() {
+                self.sequences =
+                    decode_sequences(&stored).map_err(|MalformedError| table.record_damage(block_index))?;
+            }
             caches.inspect(|caches| caches.insert_block(table.get_id(), block_index, block.clone()));
             self.block = Some(block);
         }
@@ -146,6 +156,7 @@ impl<'a> TableCursor<'a> {
             self.key.truncate(entry.shared_length);
             self.key.extend_from_slice(&list[entry.suffix.clone()]);
             self.entry = entry;
+            self.row_count += 1;
             Ok(true)
         };
         move_to_entry().map_err(|MalformedError| self.table.record_damage(self.block_index))
@@ -180,13 +191,23 @@ impl Cursor for TableCursor<'_> {
         }
         self.key.clear();
         self.key.extend_from_slice(key);
-        let is_on_row = self.move_in_block(|_, list| Ok(search_entries(list, key)?.entry))?;
+        let mut lower_count = 0;
+        let is_on_row = self.move_in_block(|_, list| {
+            let result = search_entries(list, key)?;
+            lower_count = result.lower_count;
+            Ok(result.entry)
+        })?;
+        self.row_count = lower_count + 1;
         self.finish_move(is_on_row)
     }
 
     fn advance(&mut self) -> StorageResult<bool> {
         let is_on_row = self.move_in_block(Entry::decode_next)?;
         self.finish_move(is_on_row)
+    }
+
+    fn get_sequence(&self) -> Option<u64> {
+        *self.sequences.get(self.row_count - 1)?
     }
 
     fn get_key(&self) -> &[u8] {

@@ -79,6 +79,23 @@ impl Entry {
     }
 }
 
+/// Calls `visit` with the key and the entry of each element of `list`.
+#[inline]
+pub fn visit_entries(
+    list: &[u8],
+    mut visit: impl FnMut(&[u8], &Entry) -> Result<(), MalformedError>,
+) -> Result<(), MalformedError> {
+    let (mut key, mut previous) = (Vec::new(), Entry::default());
+    while let Some(entry) = previous.decode_next(list)? {
+        key.get(..entry.shared_length).ok_or(MalformedError)?;
+        key.truncate(entry.shared_length);
+        key.extend_from_slice(&list[entry.suffix.clone()]);
+        visit(&key, &entry)?;
+        previous = entry;
+    }
+    Ok(())
+}
+
 pub struct SearchResult {
     /// The number of entries below the key.
     pub lower_count: usize,

@@ -25,7 +25,7 @@ fn write_table(store: &Store, random: &mut SmallRng) -> Table {
             .chain((0..random_count).map(|_| random.random()))
             .collect();
         let value = random.random_bool(0.8).then_some(&value[..]);
-        writer.add_row(&key, store.hash_key(&key), value, &mut |_| Ok(())).unwrap();
+        writer.add_row(&key, store.hash_key(&key), value, None, &mut |_| Ok(())).unwrap();
     }
     writer.finish_table(&mut |_| Ok(())).unwrap().unwrap()
 }

@@ -4,7 +4,7 @@ use sbbf_rs_safe::Filter;
 use zonemeta_storage::{FileReader, StorageResult};
 
 use super::block::{compute_checksum, find_block_end, read_block};
-use super::entries::{Entry, MalformedError};
+use super::entries::{MalformedError, visit_entries};
 use super::index::IndexBuilder;
 use super::{TableDescriptor, is_damage};
 use crate::CHUNK_BYTES;
@@ -69,6 +69,7 @@ impl MetadataBuilder {
         let metadata = [&self.index.list, filter.as_bytes(), &self.last_key].concat();
         let descriptor = TableDescriptor {
             id,
+            max_sequence: None,
             row_count: self.row_count as u64,
             data_bytes: self.data_bytes,
             index_bytes: self.index.list.len() as u32,
@@ -79,14 +80,10 @@ impl MetadataBuilder {
     }
 
     fn add_listed_keys(&mut self, list: &[u8]) -> Result<(), MalformedError> {
-        let (mut previous, mut key) = (Entry::default(), Vec::new());
-        while let Some(entry) = previous.decode_next(list)? {
-            key.truncate(entry.shared_length);
-            key.extend_from_slice(&list[entry.suffix.clone()]);
-            self.add_key(&key, hash_key(self.hash_seed, &key));
-            previous = entry;
-        }
-        Ok(())
+        visit_entries(list, |key, _| {
+            self.add_key(key, hash_key(self.hash_seed, key));
+            Ok(())
+        })
     }
 }
 

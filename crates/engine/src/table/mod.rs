@@ -3,6 +3,7 @@
 //! The manifest has the sizes and the checksum of that metadata, which stays in memory.
 
 mod block;
+mod chunk;
 mod cursor;
 mod damage;
 mod entries;
@@ -11,6 +12,7 @@ mod fuzz_tests;
 mod index;
 mod metadata;
 mod packing;
+mod sequences;
 mod writer;
 
 use std::cell::RefCell;
@@ -26,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use zonemeta_storage::{FileReader, FileSystem, StorageResult};
 
 use self::block::{compute_checksum, read_block, slice_value};
+pub use self::chunk::ChunkBuilder;
 pub use self::cursor::{Access, TableCursor};
 pub use self::damage::tolerate_missing_file;
 use self::damage::{is_damage, read_extent};
@@ -57,6 +60,9 @@ pub struct TableDescriptor {
     index_bytes: u32,
     filter_bytes: u32,
     metadata_checksum: u32,
+    /// The highest change sequence that a block stores. The manifest has it apart from the other fields.
+    #[serde(skip)]
+    pub max_sequence: Option<u64>,
 }
 
 pub struct Table {

@@ -1,16 +1,21 @@
 //! Writes a table in paced chunks.
 
+use std::ops::Deref;
+
 use zonemeta_storage::{File, StorageResult};
 
-use super::block::BlockBuilder;
+use super::block::{BlockBuilder, compute_checksum};
+use super::chunk::take_block;
+use super::entries::MalformedError;
 use super::metadata::MetadataBuilder;
 use super::{Table, get_table_path};
+use crate::keys::Bounds;
 use crate::store::Store;
 use crate::{CHUNK_BYTES, Pace};
 
 /// Dropping it removes the file of an unfinished table.
-pub struct TableWriter<'a> {
-    store: &'a Store,
+pub struct TableWriter<S: Deref<Target = Store>> {
+    store: S,
     id: u64,
     /// Created by the first write, so a table without rows has no file.
     file: Option<Box<dyn File>>,
@@ -18,9 +23,10 @@ pub struct TableWriter<'a> {
     pending: Vec<u8>,
     block: BlockBuilder,
     metadata: MetadataBuilder,
+    max_sequence: Option<u64>,
 }
 
-impl Drop for TableWriter<'_> {
+impl<S: Deref<Target = Store>> Drop for TableWriter<S> {
     fn drop(&mut self) {
         if self.file.take().is_some() {
             // If this fails, the next start removes the file.
@@ -29,16 +35,17 @@ impl Drop for TableWriter<'_> {
     }
 }
 
-impl<'a> TableWriter<'a> {
-    pub fn new(store: &'a Store) -> TableWriter<'a> {
+impl<S: Deref<Target = Store>> TableWriter<S> {
+    pub fn new(store: S) -> TableWriter<S> {
         TableWriter {
-            store,
             id: store.allocate_table_id(),
             file: None,
             written_bytes: 0,
             pending: Vec::new(),
             block: BlockBuilder::default(),
             metadata: MetadataBuilder::new(store.hash_seed),
+            max_sequence: None,
+            store,
         }
     }
 
@@ -49,15 +56,53 @@ impl<'a> TableWriter<'a> {
         key: &[u8],
         hash: u64,
         value: Option<&[u8]>,
+        sequence: Option<u64>,
         pace: &mut Pace<'_>,
     ) -> StorageResult<()> {
-        self.block.add_row(&self.metadata.last_key, key, value);
+        self.block.add_row(&self.metadata.last_key, key, value, sequence);
+        self.max_sequence = self.max_sequence.max(sequence);
         self.metadata.add_key(key, hash);
         if self.block.get_size_bytes() >= self.store.options.block_bytes {
             self.finish_block();
             self.write_pending(self.pending.len() / CHUNK_BYTES * CHUNK_BYTES, pace)?;
         }
         Ok(())
+    }
+
+    /// Appends the `blocks` of a chunk, and calls `visit_key` with each key and its hash. Returns false if one is
+    /// malformed, out of order or outside `bounds`. A table gets either rows or chunks.
+    pub fn add_chunk(
+        &mut self,
+        mut blocks: &[u8],
+        bounds: Bounds<'_>,
+        mut visit_key: impl FnMut(&[u8], u64),
+    ) -> StorageResult<bool> {
+        while !blocks.is_empty() {
+            let stored = take_block(&mut blocks, |key| {
+                let is_ascending = self.metadata.row_count == 0 || &self.metadata.last_key[..] < key;
+                if !is_ascending || !bounds.contains(key) {
+                    return Err(MalformedError);
+                }
+                let hash = self.store.hash_key(key);
+                self.metadata.add_key(key, hash);
+                visit_key(key, hash);
+                Ok(())
+            });
+            let Some((covered, _)) = stored.ok().and_then(<[u8]>::split_last_chunk::<4>) else {
+                return Ok(false);
+            };
+            let checksum = compute_checksum(self.id, self.get_size_bytes(), covered).to_le_bytes();
+            self.pending.extend_from_slice(covered);
+            self.pending.extend(checksum);
+            self.metadata.finish_block(covered.len() + checksum.len());
+        }
+        // The acknowledgements of chunks are paced instead.
+        self.write_pending(self.pending.len() / CHUNK_BYTES * CHUNK_BYTES, &mut |_| Ok(())).map(|()| true)
+    }
+
+    /// Returns the table's ID if it has a file, which the caller must then remove.
+    pub fn abandon_file(&mut self) -> Option<u64> {
+        self.file.take().map(|_| self.id)
     }
 
     fn get_size_bytes(&self) -> u64 {
@@ -95,7 +140,8 @@ impl<'a> TableWriter<'a> {
         if self.block.get_size_bytes() > 0 {
             self.finish_block();
         }
-        let (descriptor, metadata) = self.metadata.encode_metadata(self.id);
+        let (mut descriptor, metadata) = self.metadata.encode_metadata(self.id);
+        descriptor.max_sequence = self.max_sequence;
         self.pending.extend_from_slice(&metadata);
         self.write_pending(self.pending.len(), pace)?;
         self.file.as_mut().expect("the metadata was written").sync()?;

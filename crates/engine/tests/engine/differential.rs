@@ -9,9 +9,7 @@ use zonemeta_engine::TieredEngine;
 use zonemeta_storage::memory::{MemoryEngine, MemoryFileSystem};
 use zonemeta_storage::{CachedRead, Engine, RowReader, ScanStep, StorageResult};
 
-use crate::support::{
-    ENCODED_SLASH, Traffic, finish_background_work, list_range, list_rows, open_engine, run_seeds,
-};
+use crate::support::{ENCODED_SLASH, Traffic, finish_background_work, list_rows, open_engine, run_seeds};
 
 struct Comparison<'a> {
     engine: Arc<TieredEngine>,
@@ -61,22 +59,10 @@ impl Comparison<'_> {
         self.traffic.compare_readers(&*self.snapshots[0], &*self.snapshots[1], self.random);
     }
 
-    fn compare_restricted_snapshots(&mut self) {
-        let spans: Vec<_> = (0..3).map(|_| self.traffic.generate_range(self.random).into()).collect();
-        self.snapshots[0].restrict_rows(&spans).unwrap();
-        for (start, end) in &spans {
-            let [actual, expected] =
-                self.snapshots.each_ref().map(|reader| list_range(&**reader, start, end).unwrap());
-            assert_eq!(actual, expected, "span {start:?}..{end:?}");
-        }
-        self.snapshots = create_snapshots(&self.engine, &self.model);
-    }
-
     fn run_background_work(&mut self) {
         let (engine, step_count) = (self.engine.clone(), self.random.random_range(0..8));
         match self.random.random_range(0..100) {
             0 => self.snapshots = create_snapshots(&self.engine, &self.model),
-            30 => self.compare_restricted_snapshots(),
             1..4 if !self.is_flushing => engine.flush().unwrap(),
             4..14 if !self.is_flushing => {
                 self.is_flushing = true;

@@ -7,3 +7,4 @@ mod differential;
 mod maintenance;
 mod space;
 mod support;
+mod transfer;

@@ -7,9 +7,9 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zonemeta_engine::{EngineOptions, TieredEngine};
 use zonemeta_storage::memory::MemoryFileSystem;
-use zonemeta_storage::{Engine, RowReader, ScanEnd, ScanStep};
+use zonemeta_storage::{Engine, ExportSpan, RowReader, RowTransfer, ScanEnd, ScanStep};
 
-use crate::support::{ENCODED_SLASH, finish_background_work, list_range, list_rows, open_engine, write_rows};
+use crate::support::{ENCODED_SLASH, finish_background_work, list_rows, open_engine, write_rows};
 
 const ROW_COUNT: u32 = 20_000;
 const FLUSH_ROW_COUNT: usize = 200;
@@ -210,16 +210,22 @@ fn list_a_directory_without_reading_the_runs_that_lack_it() {
 }
 
 #[test]
-fn remove_the_tables_outside_a_restricted_snapshot() {
+fn remove_the_tables_outside_the_spans_of_an_export() {
     let fs = MemoryFileSystem::default();
     let engine = Arc::new(open_engine(&fs).unwrap());
     change_rows(&engine, 0..ROW_COUNT, true);
-    let (snapshot, file_count) = (engine.clone().create_snapshot(), fs.list_files().len());
+    let (mut export, file_count) = (engine.create_export(), fs.list_files().len());
     write_rows(&*engine, |builder| builder.delete_range(&[], &[255]));
     engine.flush().unwrap();
     let (start, end) = (0_u32.to_be_bytes(), 100_u32.to_be_bytes());
-    snapshot.restrict_rows(&[(start.into(), end.into())]).unwrap();
+    export
+        .select_spans(vec![ExportSpan { start: start.into(), end: end.into(), first_sequence: None }])
+        .unwrap();
     finish_background_work(&engine).unwrap();
     assert!(fs.list_files().len() < file_count / 2, "{:?} remain of {file_count} files", fs.list_files());
-    assert_eq!(list_range(&*snapshot, &start, &end).unwrap().len(), 100);
+    let receiver = open_engine(&MemoryFileSystem::default()).unwrap();
+    let mut staging = receiver.open_staging(1, vec![(start.into(), end.into())]);
+    assert!(export.read_chunks(1000, 1000).unwrap().iter().all(|chunk| staging.add_chunk(chunk).unwrap()));
+    staging.install_rows(&receiver, Default::default()).unwrap();
+    assert_eq!(list_rows(&receiver).unwrap().len(), 100);
 }

@@ -152,10 +152,6 @@ impl Replica {
         sender.part_number += 1;
         let (reader, chunk_bytes) = (sender.reader.clone(), environment.settings.snapshot_chunk_bytes);
         let job: ReplicaJob = Box::new(move |_| {
-            // The transfer outlasts several flushes, and would keep whole write buffers in memory.
-            if part_number == 0 {
-                reader.restrict_rows(&remaining_spans)?;
-            }
             let chunk = read_chunk(&*reader, remaining_spans, chunk_bytes)?;
             Ok(JobOutput(JobResult::ChunkRead { snapshot_id, chunk }))
         });

@@ -9,12 +9,13 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+use super::row_transfer::TransferState;
 use crate::{
     CachedRead, Engine, RowChange, RowReader, RowVisitor, ScanEnd, ScanStep, StorageError, StorageResult,
     WriteBatch,
 };
 
-type Rows = BTreeMap<Bytes, Bytes>;
+pub(super) type Rows = BTreeMap<Bytes, Bytes>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum EngineFailure {
@@ -45,10 +46,11 @@ impl EngineFaults {
 }
 
 /// Snapshots and flushes share the rows; the next write copies them.
-pub struct MemoryEngine(Mutex<State>);
+pub struct MemoryEngine(pub(super) Arc<Mutex<State>>);
 
-struct State {
-    rows: Arc<Rows>,
+pub(super) struct State {
+    pub transfer: TransferState,
+    pub rows: Arc<Rows>,
     flushed_rows: Arc<Rows>,
     /// One element per atomic write.
     unflushed_writes: Vec<Vec<WriteBatch>>,
@@ -69,11 +71,18 @@ impl MemoryEngine {
 
     fn from_rows(rows: Arc<Rows>, faults: EngineFaults, seed: u64) -> MemoryEngine {
         let random = SmallRng::seed_from_u64(seed);
-        let state = State { flushed_rows: rows.clone(), rows, unflushed_writes: Vec::new(), faults, random };
-        MemoryEngine(Mutex::new(state))
+        let state = State {
+            transfer: TransferState::default(),
+            flushed_rows: rows.clone(),
+            rows,
+            unflushed_writes: Vec::new(),
+            faults,
+            random,
+        };
+        MemoryEngine(Arc::new(Mutex::new(state)))
     }
 
-    fn lock_state(&self) -> MutexGuard<'_, State> {
+    pub(super) fn lock_state(&self) -> MutexGuard<'_, State> {
         self.0.lock().expect("no thread panicked while it held the engine's lock")
     }
 
@@ -91,7 +100,7 @@ impl MemoryEngine {
         let writes = std::mem::take(&mut state.unflushed_writes);
         let kept_count = if state.random.random() { 0 } else { state.random.random_range(0..=writes.len()) };
         for batches in &writes[..kept_count] {
-            apply_batches(Arc::make_mut(&mut state.flushed_rows), batches);
+            apply_batches(Arc::make_mut(&mut state.flushed_rows), batches, drop);
         }
         state.rows = state.flushed_rows.clone();
     }
@@ -99,35 +108,40 @@ impl MemoryEngine {
     /// Returns an independent engine with the flushed rows and the same faults.
     pub fn copy_image(&self) -> MemoryEngine {
         let mut state = self.lock_state();
-        MemoryEngine::from_rows(state.flushed_rows.clone(), state.faults, state.random.random())
+        let image = MemoryEngine::from_rows(state.flushed_rows.clone(), state.faults, state.random.random());
+        image.lock_state().transfer = state.transfer.clone();
+        image
     }
 }
 
 /// `batches` decode without error.
-fn apply_batches(rows: &mut Rows, batches: &[WriteBatch]) {
+fn apply_batches(rows: &mut Rows, batches: &[WriteBatch], mut record_change: impl FnMut(Bytes)) {
     for batch in batches {
         for change in batch.iter_changes().flatten() {
             match change {
                 RowChange::Put { key, value } => {
                     rows.insert(batch.0.slice_ref(key), batch.0.slice_ref(value));
+                    record_change(batch.0.slice_ref(key));
                 }
                 RowChange::Delete { key } => {
                     rows.remove(key);
+                    record_change(batch.0.slice_ref(key));
                 }
                 RowChange::DeleteRange { start, end } => {
                     let keys: Vec<Bytes> = iter_range(rows, start, end).map(|(key, _)| key.clone()).collect();
                     keys.iter().for_each(|key| drop(rows.remove(key)));
+                    keys.into_iter().for_each(&mut record_change);
                 }
             }
         }
     }
 }
 
-fn iter_range<'a>(
-    rows: &'a Rows,
+pub(super) fn iter_range<'a, T>(
+    rows: &'a BTreeMap<Bytes, T>,
     start: &[u8],
     end: &[u8],
-) -> std::collections::btree_map::Range<'a, Bytes, Bytes> {
+) -> std::collections::btree_map::Range<'a, Bytes, T> {
     rows.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end.max(start))))
 }
 
@@ -165,8 +179,10 @@ impl RowReader for MemoryEngine {
 impl Engine for MemoryEngine {
     fn write(&self, batches: &[WriteBatch]) -> StorageResult<()> {
         batches.iter().flat_map(WriteBatch::iter_changes).try_for_each(|change| change.map(drop))?;
-        let mut state = self.lock_state();
-        apply_batches(Arc::make_mut(&mut state.rows), batches);
+        let state = &mut *self.lock_state();
+        let (changes, sequence) = (Arc::make_mut(&mut state.transfer.changes), state.transfer.sequence);
+        apply_batches(Arc::make_mut(&mut state.rows), batches, |key| _ = changes.insert(key, sequence));
+        state.transfer.sequence += 1;
         state.unflushed_writes.push(batches.to_vec());
         Ok(())
     }

@@ -1,0 +1,194 @@
+//! Merges the sources of some key ranges into blocks, with all their rows or only the recent changes.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use zonemeta_storage::{ExportSpan, RowExport, StorageResult, TableChunk, WriteBatchBuilder};
+
+use super::ChangeHistory;
+use crate::buffer::{BufferCursor, WriteBuffer};
+use crate::cursor::{Cursor, MergeCursor};
+use crate::keys::Bounds;
+use crate::layout::{Layout, Run};
+use crate::store::{Store, Version};
+use crate::table::{Access, ChunkBuilder, TableCursor};
+
+/// A chunk ends after this many times its size in unchanged rows, which bounds the duration of a read.
+const MAX_SKIPPED_CHUNK_COUNT: usize = 4;
+
+pub struct Export {
+    store: Arc<Store>,
+    /// Once spans are selected, it has one buffer, all of whose rows are exported.
+    version: Arc<Version>,
+    /// Hides the later writes to the first buffer, until spans are selected.
+    limit: u32,
+    spans: VecDeque<ExportSpan>,
+}
+
+fn get_bounds(span: &ExportSpan) -> Bounds<'_> {
+    Bounds::new(&span.start, &span.end)
+}
+
+/// Divides `span` into the parts whose changes are known, and those that must be exported in full.
+fn divide_span(history: &ChangeHistory, span: &ExportSpan) -> Vec<ExportSpan> {
+    let first_sequence = span.first_sequence.filter(|&sequence| sequence >= history.horizon);
+    let (mut parts, mut start) = (Vec::new(), span.start.clone());
+    let mut add_part = |end: &[u8], first_sequence| {
+        let start = std::mem::replace(&mut start, end.to_vec());
+        parts.extend((&start[..] < end).then(|| ExportSpan { start, end: end.to_vec(), first_sequence }));
+    };
+    for replaced in
+        first_sequence.iter().flat_map(|&first| history.iter_replaced_parts(get_bounds(span), first))
+    {
+        add_part(replaced.start, first_sequence);
+        add_part(replaced.end.unwrap_or(&span.end), None);
+    }
+    add_part(&span.end, first_sequence);
+    parts
+}
+
+/// Iterates over the runs of partition `index` that may have a row of the export.
+fn iter_changed_runs(
+    layout: &Layout,
+    index: usize,
+    first_sequence: Option<u64>,
+) -> impl Iterator<Item = &Run> {
+    let runs = layout.get_partitions()[index].runs.iter();
+    runs.filter(move |run| run.table.descriptor.max_sequence >= first_sequence)
+}
+
+impl Export {
+    pub fn new(store: Arc<Store>) -> Export {
+        let version = store.version.load_full();
+        Export { limit: version.buffers[0].get_limit(), store, version, spans: VecDeque::new() }
+    }
+
+    /// Iterates over the buffers with their limits, oldest first.
+    fn iter_buffers(&self) -> impl Iterator<Item = (&WriteBuffer, u32)> {
+        let buffers = self.version.buffers.iter().enumerate().rev();
+        buffers.map(|(index, buffer)| (&**buffer, if index == 0 { self.limit } else { u32::MAX }))
+    }
+
+    fn copy_buffered_changes(&self, span: &ExportSpan, builder: &mut WriteBatchBuilder) -> StorageResult<()> {
+        for (buffer, limit) in self.iter_buffers() {
+            let mut cursor = BufferCursor::new(buffer, limit, get_bounds(span));
+            for range in cursor.list_deleted_ranges() {
+                let overlap = range.get_bounds().intersect(get_bounds(span));
+                builder.delete_range(overlap.start, overlap.end.unwrap_or(&span.end));
+            }
+            let mut is_on_row = cursor.seek(&span.start)?;
+            while is_on_row {
+                match cursor.get_value() {
+                    _ if cursor.get_sequence() < span.first_sequence => {}
+                    Some(value) => builder.put_row(cursor.get_key(), value),
+                    None => builder.delete_row(cursor.get_key()),
+                }
+                is_on_row = cursor.advance()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads from the first partition of `span` until `chunks` has `max_count`. Returns the key to continue at.
+    fn read_partition(
+        &self,
+        span: &ExportSpan,
+        chunk_bytes: usize,
+        max_count: usize,
+        chunks: &mut Vec<TableChunk>,
+    ) -> StorageResult<Vec<u8>> {
+        let (layout, missed_bytes) = (&self.version.layout, Cell::new(0));
+        let index = layout.find_partition(&span.start);
+        let bounds = layout.get_bounds(index).intersect(get_bounds(span));
+        let cursor = BufferCursor::new(&self.version.buffers[0], u32::MAX, bounds);
+        let (mut merge, deleted_ranges) = (MergeCursor::default(), cursor.list_deleted_ranges());
+        merge.add_source(cursor, bounds.start, &[])?;
+        for run in iter_changed_runs(layout, index, span.first_sequence) {
+            let cursor =
+                TableCursor::new(&run.table, bounds.end, Access::Merge { missed_bytes: &missed_bytes });
+            merge.add_source(cursor, bounds.start, &deleted_ranges)?;
+        }
+        let mut start = span.start.clone();
+        loop {
+            let blocks = self.read_blocks(&mut merge, span.first_sequence, chunk_bytes)?.into();
+            let next_key = merge.get_row().map(|(key, ..)| key);
+            let end = next_key.or(bounds.end).unwrap_or(&span.end).to_vec();
+            let is_replacement = span.first_sequence.is_none();
+            chunks.push(TableChunk { start, end: end.clone(), is_replacement, blocks });
+            if next_key.is_none() || chunks.len() == max_count {
+                return Ok(end);
+            }
+            start = end;
+        }
+    }
+
+    fn read_blocks(
+        &self,
+        merge: &mut MergeCursor<'_>,
+        first_sequence: Option<u64>,
+        chunk_bytes: usize,
+    ) -> StorageResult<Vec<u8>> {
+        let (mut builder, mut skipped_bytes) = (ChunkBuilder::new(self.store.options.block_bytes), 0);
+        while let Some((key, value, _)) = merge.get_row()
+            && builder.get_size_bytes() + skipped_bytes / MAX_SKIPPED_CHUNK_COUNT < chunk_bytes
+        {
+            let is_exported = if first_sequence.is_some() {
+                merge.get_sequence() >= first_sequence
+            } else {
+                value.is_some()
+            };
+            if is_exported {
+                builder.add_row(key, value);
+            } else {
+                skipped_bytes += key.len() + value.map_or(0, <[u8]>::len);
+            }
+            merge.advance()?;
+        }
+        Ok(builder.finish_chunk())
+    }
+}
+
+impl RowExport for Export {
+    /// A transfer outlasts several flushes, so it copies its buffered rows instead of keeping whole buffers.
+    fn select_spans(&mut self, spans: Vec<ExportSpan>) -> StorageResult<()> {
+        let mut history = self.version.layout.history.clone();
+        for (range, sequence) in self.iter_buffers().flat_map(|(buffer, _)| buffer.list_deleted_ranges()) {
+            history.add_replaced_range(range, sequence);
+        }
+        self.spans = spans.iter().flat_map(|span| divide_span(&history, span)).collect();
+        let mut builder = WriteBatchBuilder::default();
+        self.spans.iter().try_for_each(|span| self.copy_buffered_changes(span, &mut builder))?;
+        let mut buffer = self.store.build_buffer(builder.take_batch())?;
+        buffer.first_sequence = self.version.buffers[0].get_end_sequence();
+        let is_needed = |bounds: Bounds<'_>| spans.iter().any(|span| bounds.overlaps(get_bounds(span)));
+        let layout = Arc::new(self.version.layout.select_partitions(is_needed));
+        self.version = Arc::new(Version { buffers: [Arc::new(buffer)].into_iter().collect(), layout });
+        Ok(())
+    }
+
+    fn read_chunks(&mut self, chunk_bytes: usize, max_count: usize) -> StorageResult<Vec<TableChunk>> {
+        let mut chunks = Vec::new();
+        while let Some(mut span) = self.spans.pop_front_if(|_| chunks.len() < max_count) {
+            span.start = self.read_partition(&span, chunk_bytes, max_count, &mut chunks)?;
+            if span.start < span.end {
+                self.spans.push_front(span);
+            }
+        }
+        Ok(chunks)
+    }
+
+    fn estimate_remaining_bytes(&self) -> Option<u64> {
+        let Version { buffers, layout } = &*self.version;
+        let mut size_bytes = 0;
+        for span in &self.spans {
+            size_bytes += buffers[0].estimate_size_bytes(get_bounds(span));
+            for index in layout.find_partitions(get_bounds(span)) {
+                let bounds = layout.get_bounds(index).intersect(get_bounds(span));
+                let runs = iter_changed_runs(layout, index, span.first_sequence);
+                size_bytes += runs.map(|run| run.table.estimate_size_bytes(bounds)).sum::<u64>();
+            }
+        }
+        (!self.spans.is_empty()).then_some(size_bytes)
+    }
+}

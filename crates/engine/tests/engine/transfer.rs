@@ -1,0 +1,151 @@
+//! Exports rows from one engine and installs them in another, with interruptions on both sides.
+
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use zonemeta_engine::TieredEngine;
+use zonemeta_protocol::codec;
+use zonemeta_storage::memory::MemoryFileSystem;
+use zonemeta_storage::{Engine, ExportSpan, KeySpan, RowTransfer, TableChunk, WriteBatch};
+
+use crate::support::*;
+
+const STAGING_ID: u64 = 1;
+
+/// The end key of each range, and the first sequence that the receiver lacks in it.
+type Bases = Vec<(Vec<u8>, Option<u64>)>;
+
+fn get_all_keys() -> KeySpan {
+    (Vec::new(), vec![255; 100])
+}
+
+fn export_chunks(engine: &TieredEngine, bases: &Bases) -> Vec<TableChunk> {
+    let (mut export, mut start) = (engine.create_export(), Vec::new());
+    let build_span = |(end, first_sequence): (Vec<u8>, _)| ExportSpan {
+        start: std::mem::replace(&mut start, end.clone()),
+        end,
+        first_sequence,
+    };
+    export.select_spans(bases.iter().cloned().map(build_span).collect()).unwrap();
+    let mut chunks = Vec::new();
+    while export.estimate_remaining_bytes().is_some() {
+        chunks.extend(export.read_chunks(500, 3).unwrap());
+    }
+    chunks
+}
+
+fn write_random_batches(engines: &[&TieredEngine], traffic: Traffic, random: &mut SmallRng) {
+    for _ in 0..random.random_range(0..600) {
+        let batches = [traffic.generate_batch(random)];
+        for engine in engines {
+            engine.write(&batches).unwrap();
+            if random.random_bool(0.03) {
+                engine
+                    .flush()
+                    .and_then(|()| list_rows(*engine))
+                    .and_then(|_| finish_background_work(engine))
+                    .unwrap();
+            }
+        }
+    }
+}
+
+fn restart_engine(engine: TieredEngine, fs: &MemoryFileSystem) -> TieredEngine {
+    drop(engine);
+    fs.simulate_power_loss();
+    open_engine(fs).unwrap()
+}
+
+#[test]
+fn reach_the_rows_of_the_sender_through_interruptions() {
+    run_seeds(150, |random| {
+        let traffic = Traffic::generate(random);
+        let file_systems = [(); 2].map(|()| MemoryFileSystem::new(random.random()));
+        let [mut sender, mut receiver] = file_systems.each_ref().map(|fs| open_engine(fs).unwrap());
+        write_random_batches(&[&sender, &receiver], traffic, random);
+        let (old_rows, first_sequence) = (list_rows(&receiver).unwrap(), sender.get_change_sequence());
+        // Otherwise the tombstones are dropped, and the export must fall back to all rows.
+        if random.random_bool(0.8) {
+            sender.retain_changes(first_sequence);
+        }
+        let initial_bases = vec![(get_all_keys().1, random.random_bool(0.8).then_some(first_sequence))];
+        loop {
+            write_random_batches(&[&sender], traffic, random);
+            let progress = receiver.find_staging_progress(STAGING_ID);
+            let mut bases: Bases =
+                progress.map_or(initial_bases.clone(), |bytes| codec::decode(&bytes).unwrap());
+            let (chunks, sequence) = (export_chunks(&sender, &bases), sender.get_change_sequence());
+            let mut staging = receiver.open_staging(STAGING_ID, vec![get_all_keys()]);
+            let sent_count = random.random_range(0..=chunks.len() * 4 / 3);
+            for chunk in chunks.iter().take(sent_count) {
+                assert!(staging.add_chunk(chunk).unwrap());
+                bases.retain(|(end, _)| *end > chunk.end);
+                bases.insert(0, (chunk.end.clone(), Some(sequence)));
+                if random.random_bool(0.1) {
+                    staging.commit_chunks(&receiver, codec::encode(&bases).into()).unwrap();
+                }
+            }
+            assert!(list_rows(&receiver).unwrap() == old_rows, "staged rows are visible");
+            if sent_count >= chunks.len() {
+                break staging.install_rows(&receiver, WriteBatch::default()).unwrap();
+            }
+            sender.flush().and_then(|()| receiver.flush()).unwrap();
+            (sender, receiver) =
+                (restart_engine(sender, &file_systems[0]), restart_engine(receiver, &file_systems[1]));
+        }
+        let receiver = restart_engine(receiver, &file_systems[1]);
+        (0..50).for_each(|_| traffic.compare_readers(&receiver, &sender, random));
+        finish_background_work(&receiver).unwrap();
+        assert!(list_rows(&receiver).unwrap() == list_rows(&sender).unwrap());
+        assert_eq!(receiver.find_staging_progress(STAGING_ID), None);
+    });
+}
+
+#[test]
+fn export_only_the_changes_after_merges_and_a_restart() {
+    let fs = MemoryFileSystem::default();
+    let engine = open_engine(&fs).unwrap();
+    let put_rows = |indexes: std::ops::Range<u64>| {
+        for key in indexes.map(|index| index.wrapping_mul(0x9E37_79B9_7F4A_7C15)) {
+            write_rows(&engine, |builder| builder.put_row(&key.to_be_bytes(), &key.to_le_bytes()));
+            finish_background_work(&engine).unwrap();
+        }
+    };
+    put_rows(0..9000);
+    let first_sequence = engine.get_change_sequence();
+    engine.retain_changes(first_sequence);
+    put_rows(9000..12_000);
+    engine.flush().unwrap();
+    let engine = restart_engine(engine, &fs);
+    let [full_bytes, changed_bytes] = [None, Some(first_sequence)].map(|sequence| {
+        let chunks = export_chunks(&engine, &vec![(get_all_keys().1, sequence)]);
+        chunks.iter().map(|chunk| chunk.blocks.len()).sum::<usize>()
+    });
+    assert!(
+        changed_bytes * 10 < full_bytes * 3,
+        "{changed_bytes} of {full_bytes} bytes for a quarter of the rows"
+    );
+}
+
+#[test]
+fn reject_malformed_chunks_and_ignore_a_discarded_staging() {
+    let fs = MemoryFileSystem::default();
+    let [sender, receiver] = [&MemoryFileSystem::default(), &fs].map(|fs| open_engine(fs).unwrap());
+    write_rows(&sender, |builder| builder.put_row(b"key", b"value"));
+    let chunk = export_chunks(&sender, &vec![(get_all_keys().1, None)]).remove(0);
+    let open_staging = || receiver.open_staging(STAGING_ID, vec![get_all_keys()]);
+    for index in 0..chunk.blocks.len() {
+        let mut blocks = chunk.blocks.to_vec();
+        blocks[index] ^= 1;
+        assert!(!open_staging().add_chunk(&TableChunk { blocks: blocks.into(), ..chunk.clone() }).unwrap());
+    }
+    assert!(!open_staging().add_chunk(&TableChunk { end: b"key".into(), ..chunk.clone() }).unwrap());
+    assert!(!open_staging().add_chunk(&TableChunk { end: vec![255; 101], ..chunk.clone() }).unwrap());
+
+    let (mut staging, files) = (open_staging(), fs.list_files());
+    assert!(staging.add_chunk(&chunk).unwrap());
+    staging.commit_chunks(&receiver, Default::default()).unwrap();
+    receiver.discard_staging(STAGING_ID);
+    staging.install_rows(&receiver, WriteBatch::default()).unwrap();
+    finish_background_work(&receiver).unwrap();
+    assert_eq!((list_rows(&receiver).unwrap(), fs.list_files()), (Rows::new(), files));
+}
