@@ -18,6 +18,7 @@ mod session;
 mod status;
 mod uploads;
 mod verify;
+mod waive;
 
 use std::process::ExitCode;
 
@@ -101,6 +102,8 @@ enum AdminCommand {
     Verify(verify::VerifyArguments),
     /// Give shards that have lost their quorum for good a new one, from the most advanced survivor
     Recover(recover::RecoverArguments),
+    /// Let shards serve without the down nodes that they wait for
+    Waive(waive::WaiveArguments),
 }
 
 fn main() -> ExitCode {
@@ -168,6 +171,9 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
         Command::Admin(AdminCommand::Split(name)) => placement::split_shard(&session.await?, name).await,
         Command::Admin(AdminCommand::Recover(arguments)) => {
             recover::recover_shards(&session.await?, &arguments).await
+        }
+        Command::Admin(AdminCommand::Waive(arguments)) => {
+            waive::waive_nodes(&session.await?, &arguments).await
         }
         Command::Admin(AdminCommand::Verify(arguments)) => {
             verify::verify_shards(&session.await?, &arguments).await

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use raft::prelude::{Entry, EntryType, HardState};
 use serde::{Deserialize, Serialize};
 use zonemeta_liveness::{StoredSuspensions, SuspensionKey, WitnessList};
-use zonemeta_protocol::{NodeId, ShardId};
+use zonemeta_protocol::{NodeId, PositionRange, ShardId};
 
 use crate::ReplicaId;
 
@@ -83,5 +83,5 @@ pub enum LogRecord {
     /// Replaces the previous record of this kind.
     Suspensions(StoredSuspensions),
     /// Earlier records hold all that these replicas have sent on the suspended link.
-    Coverage(SuspensionKey, Vec<(ShardId, ReplicaId)>),
+    Coverage(SuspensionKey, Vec<((ShardId, ReplicaId), PositionRange)>),
 }

@@ -1,6 +1,6 @@
 //! The zone outage that follows the random faults, and the waits that docs/guarantees.md allows in it.
 
-use zonemeta_protocol::NodeId;
+use zonemeta_protocol::{NodeId, ShardDescriptor};
 
 use crate::process::StopKind;
 use crate::scenario::{ZONE_COUNT, get_zone};
@@ -9,7 +9,8 @@ use crate::world::{CheckResult, World, get_node_index};
 
 /// The guaranteed time from the loss of a zone until every shard accepts writes.
 const FAILOVER_TIMEOUT: Nanos = 10 * SECOND;
-/// From this far into an outage, survivors may restart.
+const MAX_MESSAGE_DELAY: Nanos = 4 * SECOND;
+/// Survivors may restart once the lost zone has been silent for this long.
 const RESTART_DELAY: Nanos = 5 * SECOND;
 /// A node that failed this long before an outage may return during it, if each zone has several nodes.
 const EARLIER_FAILURE_DELAY: Nanos = 3 * SECOND;
@@ -21,8 +22,11 @@ impl World {
             !self.damage.is_repaired() || !self.invariants.is_bootstrapped || self.random.draw_bool(0.3);
         let (lost, survivors): (Vec<usize>, _) =
             (0..self.machines.len()).partition(|&node| get_zone(node) == zone);
+        // Otherwise the outage may overlap a survivor's restart, or the end of its partition.
+        let mut stable_shards = Vec::new();
         if is_recovered {
             self.wait_for_recovery()?;
+            stable_shards = self.list_stable_shards();
             self.stop_survivor_before_outage(&survivors)?;
         }
         tracing::info!("FAULT final outage of zone {zone}");
@@ -31,19 +35,12 @@ impl World {
             self.kill_process(node, StopKind::PowerLoss, self.get_time());
             self.machines[node].conditions.powered_off_until = Nanos::MAX;
         }
-        if let Err(failure) = self.wait_for_service(zone) {
-            // The outage has overlapped a survivor's restart or the end of its partition.
-            if is_recovered || !self.is_waiting_for_zone(zone) {
-                return Err(failure);
-            }
-            self.activity.add_count("outages_with_waiver", 1);
-            lost.iter().for_each(|&node| self.waive_node(node));
-            self.wait_for_service(zone)?;
-        }
+        self.wait_for_service_or_waive(zone, &stable_shards)?;
         // An arbiter that is switched off as a survivor restarts is one more failure.
         if self.operator.is_finished() && self.random.draw_bool(0.6) {
+            let stable_shards = self.list_stable_shards();
             self.restart_survivors(&survivors)?;
-            self.wait_for_service(zone)?;
+            self.wait_for_service_or_waive(zone, &stable_shards)?;
         }
         self.machines.iter_mut().for_each(|machine| machine.conditions.powered_off_until = 0);
         Ok(())
@@ -56,6 +53,7 @@ impl World {
                 .count()
         };
         if (0..ZONE_COUNT).all(|zone| count_nodes(zone) > 1) && self.random.draw_bool(0.7) {
+            self.run_until(self.get_time().max(self.network.delay.end_time + MAX_MESSAGE_DELAY), |_| false)?;
             tracing::info!("FAULT power loss before the outage");
             self.faults.add_count("power_loss_before_outage", 1);
             let (node, outage_time) =
@@ -68,7 +66,8 @@ impl World {
     }
 
     fn restart_survivors(&mut self, survivors: &[usize]) -> CheckResult {
-        self.run_until(self.get_time() + RESTART_DELAY - SECOND, |_| false)?;
+        let silent_since = (self.get_time() - SECOND).max(self.network.delay.end_time + MAX_MESSAGE_DELAY);
+        self.run_until(silent_since + RESTART_DELAY, |_| false)?;
         tracing::info!("FAULT power loss during the outage");
         self.faults.add_count("power_loss_during_outage", 1);
         for &node in survivors {
@@ -90,13 +89,28 @@ impl World {
         Err(format!("no service without zone {lost_zone}: {}", self.describe_unhealthy_state()))
     }
 
-    /// Whether the status of every shard without a leader names a node of `zone`.
-    fn is_waiting_for_zone(&self, zone: usize) -> bool {
+    fn list_stable_shards(&self) -> Vec<ShardDescriptor> {
+        let shards = self.invariants.map.iter().flat_map(|map| map.iter_groups());
+        shards.filter(|shard| shard.pending_move.is_none()).cloned().collect()
+    }
+
+    /// A shard may wait only if it is not among `stable_shards`, and its status names a node of `zone`.
+    fn wait_for_service_or_waive(&mut self, zone: usize, stable_shards: &[ShardDescriptor]) -> CheckResult {
+        let Err(failure) = self.wait_for_service(zone) else { return Ok(()) };
         let is_in_zone = |&node_id: &NodeId| get_zone(get_node_index(node_id)) == zone;
-        self.list_replicas().values().all(|replicas| {
-            replicas
-                .iter()
-                .any(|(_, status)| status.is_serving || status.awaited_nodes.iter().any(is_in_zone))
-        })
+        for replicas in self.list_replicas().into_values() {
+            let statuses = || replicas.iter().map(|(_, status)| status);
+            let latest = statuses().map(|status| &status.descriptor).max_by_key(|shard| shard.generation);
+            let may_wait = latest.is_some_and(|shard| !stable_shards.contains(shard))
+                && statuses().any(|status| status.awaited_nodes.iter().any(is_in_zone));
+            if !may_wait && !statuses().any(|status| status.is_serving) {
+                return Err(failure);
+            }
+        }
+        self.activity.add_count("outages_with_waiver", 1);
+        (0..self.machines.len())
+            .filter(|&node| get_zone(node) == zone)
+            .for_each(|node| self.waive_node(node));
+        self.wait_for_service(zone)
     }
 }

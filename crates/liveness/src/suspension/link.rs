@@ -12,9 +12,9 @@ const CANDIDATES_PER_ZONE: usize = 2;
 /// The time that candidates get to answer.
 const PROBE_DURATION: Duration = Duration::from_millis(250);
 /// The link cannot resume while a single arbiter is down, so a short fault does not suspend it.
-const SINGLE_ARBITER_PROBE_DURATION: Duration = Duration::from_millis(2250);
+const SINGLE_ARBITER_SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// An arbiter that is silent for this long is replaced, if another node of its zone answers.
+/// An arbiter that is silent for this long is replaced, or dropped if the others are no majority.
 const ARBITER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,13 +82,19 @@ impl Link {
         }
     }
 
-    /// `is_lost` selects the nodes that will never answer.
-    pub fn update_phase(&mut self, now: MonotonicTime, map: &ClusterMap, is_lost: impl Fn(NodeId) -> bool) {
+    /// The peer has sent nothing for `silence`. `is_lost` selects the nodes that will never answer.
+    pub fn update_phase(
+        &mut self,
+        now: MonotonicTime,
+        silence: Duration,
+        map: &ClusterMap,
+        is_lost: impl Fn(NodeId) -> bool,
+    ) {
         let is_refusal = |verdict| matches!(verdict, Verdict::NotHeld { .. });
         match self.phase {
             Phase::Probing if now - self.created_at >= PROBE_DURATION && !self.verdicts.is_empty() => {
                 let arbiters = self.choose_arbiters(now, map);
-                if arbiters.len() > usize::from(now - self.created_at < SINGLE_ARBITER_PROBE_DURATION) {
+                if arbiters.len() > usize::from(silence < SINGLE_ARBITER_SILENCE_TIMEOUT) {
                     self.suspension.arbiters = arbiters;
                     (self.phase, self.send_at) = (Phase::Active, now);
                 }
@@ -111,7 +117,9 @@ impl Link {
     }
 
     fn has_better_arbiters(&self, now: MonotonicTime, map: &ClusterMap) -> bool {
-        self.choose_arbiters(now, map).iter().any(|id| !self.suspension.arbiters.contains(id))
+        let arbiters = self.choose_arbiters(now, map);
+        (1..self.suspension.get_confirmation_quorum()).contains(&arbiters.len())
+            || arbiters.iter().any(|id| !self.suspension.arbiters.contains(id))
     }
 
     /// Returns one responsive node per zone, or none at all without the third zone: the node then has no quorum
@@ -139,7 +147,7 @@ impl Link {
             return Vec::new();
         }
         let is_stable = match self.phase {
-            Phase::Probing => now - self.created_at > SINGLE_ARBITER_PROBE_DURATION,
+            Phase::Probing => now - self.created_at > SINGLE_ARBITER_SILENCE_TIMEOUT,
             Phase::Active => self.is_held(),
             _ => false,
         };

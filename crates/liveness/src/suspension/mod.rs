@@ -207,7 +207,10 @@ impl Suspensions {
             if view.find_peer(peer_id).is_none() {
                 link.start_revocation(now);
             }
-            link.update_phase(now, map, |id| self.waived_nodes.contains(&id) || map.find_node(id).is_none());
+            let silence = self.heard_at.get(&peer_id).map_or(Duration::ZERO, |&time| now - time);
+            link.update_phase(now, silence, map, |id| {
+                self.waived_nodes.contains(&id) || map.find_node(id).is_none()
+            });
             if link.phase != Phase::Resumed {
                 for (to, action) in link.take_due_actions(now, map) {
                     self.send_message(to, link.suspension.key, self.nonce, Body::Request(action));

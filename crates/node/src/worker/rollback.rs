@@ -37,7 +37,7 @@ impl Worker {
         }
         drop(suspensions);
         self.update_suspensions();
-        self.record_coverage();
+        self.environment.record_coverage(self.shards.values().map(|shard| &shard.replica));
         self.shards.values().for_each(|shard| shard.replica.discard_stale_bound(&mut self.environment));
         if self.environment.view.is_started {
             for shard_id in self.environment.rollback.list_surveyed_shards() {
@@ -129,14 +129,6 @@ impl Worker {
                     .effects
                     .push(Effect::Send { to, frame: PeerFrame(FrameBody::Arbitration(message)) });
             }
-        }
-    }
-
-    fn record_coverage(&mut self) {
-        if !self.environment.rollback.suspensions.links.is_empty() {
-            let current = self.shards.iter().filter(|(_, shard)| shard.replica.is_current(&self.environment));
-            let keys: Vec<_> = current.map(|(&id, shard)| (id, shard.replica.get_replica_id())).collect();
-            self.environment.record_coverage(&keys);
         }
     }
 

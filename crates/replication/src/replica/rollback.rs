@@ -12,7 +12,7 @@ use crate::rollback::{
 };
 
 impl Replica {
-    fn get_key(&self) -> ReplicaKey {
+    pub(crate) fn get_key(&self) -> ReplicaKey {
         (self.get_shard_id(), self.header.replica_id)
     }
 
@@ -87,6 +87,16 @@ impl Replica {
 
     pub(crate) fn build_voter_state(&self, environment: &Environment) -> VoterState {
         let log = &self.node.raft.raft_log;
+        VoterState {
+            nonce: environment.rollback.nonce,
+            term: self.node.raft.term,
+            log_end: (log.last_term(), log.last_index()),
+            configuration: Some(self.build_configuration()),
+        }
+    }
+
+    pub(crate) fn build_configuration(&self) -> Configuration {
+        let log = &self.node.raft.raft_log;
         let mut membership = self.header.membership.clone();
         let mut unsplit_range = self.header.descriptor.range.clone();
         let first_index = log.first_index().max(self.applied.entry.index + 1);
@@ -104,12 +114,7 @@ impl Replica {
         }
         let generation = self.header.descriptor.generation;
         let commit_index = if self.header.is_installing { self.applied.entry.index } else { log.committed };
-        VoterState {
-            nonce: environment.rollback.nonce,
-            term: self.node.raft.term,
-            log_end: (log.last_term(), log.last_index()),
-            configuration: Some(Configuration { commit_index, generation, membership, unsplit_range }),
-        }
+        Configuration { commit_index, generation, membership, unsplit_range }
     }
 
     /// Lets the other members answer for this replica, should the suspended peer return after this node has failed.

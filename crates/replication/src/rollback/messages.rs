@@ -99,7 +99,8 @@ impl Environment {
         let subjects = (shard_id, asking_node, NodeId(0))..=(shard_id, asking_node, NodeId(u16::MAX));
         let delegated_states = delegated_states.range(subjects).map(|(_, state)| state.clone()).collect();
         let state = match local.filter(|replica| replica.get_replica_id() >= key.1) {
-            Some(replica) => replica.build_voter_state(self),
+            Some(replica) if replica.get_replica_id() == key.1 => replica.build_voter_state(self),
+            Some(replacement) => VoterState { log_end: (0, 0), ..replacement.build_voter_state(self) },
             None if self.may_have_left_shard(key, query) => return,
             None => VoterState::default(),
         };

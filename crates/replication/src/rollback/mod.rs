@@ -16,7 +16,7 @@
 mod messages;
 mod survey;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use zonemeta_liveness::{Suspension, SuspensionKey, SuspensionView};
@@ -26,12 +26,13 @@ pub(crate) use self::messages::RollbackMessage;
 use self::survey::Survey;
 pub(crate) use self::survey::{Bound, Configuration, DelegatedState, LogEnd, VoterState};
 use crate::membership::Member;
-use crate::{Environment, LogRecord, ReplicaId};
+use crate::{Environment, LogRecord, Replica, ReplicaId};
 
 pub(crate) type ReplicaKey = (ShardId, ReplicaId);
 
-/// The replicas that were current during each suspension by this node.
-pub type CoveredReplicas = BTreeMap<SuspensionKey, BTreeSet<ReplicaKey>>;
+/// The replicas that were current during each suspension by this node, with their ranges. The children of their
+/// later splits are covered too.
+pub type CoveredReplicas = BTreeMap<SuspensionKey, BTreeMap<ReplicaKey, PositionRange>>;
 
 /// Ranges that no split had divided when the process started. The workers of a node share them.
 #[derive(Default)]
@@ -41,6 +42,10 @@ impl UnsplitRanges {
     fn lock_ranges(&self) -> MutexGuard<'_, BTreeMap<ShardId, PositionRange>> {
         self.0.lock().expect("a panic aborts the process")
     }
+}
+
+fn is_split_from(child: &PositionRange, parent: &PositionRange) -> bool {
+    parent.start < child.start && child.start < parent.end
 }
 
 /// The surveys of one worker. They also run for replicas that do not exist yet, which a rollback may have erased.
@@ -84,9 +89,9 @@ impl RollbackChecks {
 
     /// A shard that a split created after the process started has no past to forget.
     pub(crate) fn register_replica(&mut self, descriptor: &ShardDescriptor, replica_id: ReplicaId) {
-        let (key, start) = ((descriptor.id, replica_id), &descriptor.range.start);
+        let key = (descriptor.id, replica_id);
         let ranges = self.unsplit_ranges.lock_ranges();
-        if ranges.values().any(|range| range.start < *start && *start < range.end) {
+        if ranges.values().any(|range| is_split_from(&descriptor.range, range)) {
             self.surveys.remove(&key);
             self.bounds.insert(key, Bound::default());
         } else if !self.bounds.contains_key(&key) {
@@ -107,14 +112,17 @@ impl RollbackChecks {
     }
 
     fn list_awaited_voters(&self, key: ReplicaKey) -> Option<Vec<Member>> {
+        let survey = self.surveys.get(&key)?;
+        let range = survey.find_unsplit_range()?;
         let is_covered = |node_id| {
             self.recovered_coverage.iter().any(|(suspension, replicas)| {
                 suspension.peer_id == node_id
                     && self.suspensions.confirmed_keys.contains(suspension)
-                    && replicas.contains(&key)
+                    && (replicas.contains_key(&key)
+                        || replicas.values().any(|parent| is_split_from(range, parent)))
             })
         };
-        self.surveys.get(&key)?.list_awaited_voters(key.1, &self.suspensions, is_covered)
+        survey.list_awaited_voters(key.1, &self.suspensions, is_covered)
     }
 
     pub(crate) fn iter_awaited_nodes(&self, key: ReplicaKey) -> impl Iterator<Item = NodeId> + use<> {
@@ -154,13 +162,19 @@ impl RollbackChecks {
 }
 
 impl Environment {
-    /// Logs that `replicas` are current during each suspension. The worker must have stopped sending to the
+    /// Logs which of `replicas` are current during each suspension. The worker must have stopped sending to the
     /// suspended peers.
-    pub fn record_coverage(&mut self, replicas: &[(ShardId, ReplicaId)]) {
+    pub fn record_coverage<'a>(&mut self, replicas: impl Iterator<Item = &'a Replica> + Clone) {
         let keys: Vec<_> = self.rollback.suspensions.links.iter().map(|link| link.suspension.key).collect();
         for key in keys {
-            let covered = self.rollback.logged_coverage.entry(key).or_default();
-            let added: Vec<_> = replicas.iter().copied().filter(|&replica| covered.insert(replica)).collect();
+            let covered = self.rollback.logged_coverage.get(&key);
+            let added: Vec<_> = replicas
+                .clone()
+                .filter(|replica| covered.is_none_or(|covered| !covered.contains_key(&replica.get_key())))
+                .filter(|replica| replica.is_current(self))
+                .map(|replica| (replica.get_key(), replica.build_configuration().unsplit_range))
+                .collect();
+            self.rollback.logged_coverage.entry(key).or_default().extend(added.clone());
             if !added.is_empty() {
                 self.append_log_record(&LogRecord::Coverage(key, added));
             }

@@ -116,7 +116,12 @@ impl Survey {
 
     pub fn compute_bound(&self) -> Bound {
         let term = self.states.values().map(|state| state.term).max().unwrap_or(0);
-        let log_ends = self.states.iter().map(|(id, state)| (state.log_end, id.get_node_id(), state.nonce));
+        // A learner's log may end in entries that no voter has.
+        let voters =
+            self.find_latest_configuration().into_iter().flat_map(|latest| latest.membership.iter_voters());
+        let log_ends = voters
+            .filter_map(|voter| self.states.get_key_value(&voter.id))
+            .map(|(id, state)| (state.log_end, id.get_node_id(), state.nonce));
         let (log_end, source, source_nonce) = log_ends.max().unwrap_or_default();
         Bound { term, log_end, source, source_nonce }
     }

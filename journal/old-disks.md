@@ -1,0 +1,46 @@
+# An old disk must not vote
+
+## Problem
+
+Release 0.1.0 let a restarted node vote once any one peer had found no fault with its disk. Stop C, copy B's directory,
+write, kill A and B, restore B, start B and C: they elected a leader without the write, and issued its version again.
+One flipped bit in B's last log batch did the same. The docs called this a limit, and the simulator was built to avoid
+it: it rolled a disk back only while a witness was guaranteed to be reachable.
+
+## What cannot be had
+
+B and C see the same in "A died while B rebooted" and in "A and B committed without C, A died, and B was rolled back".
+A record that lets C vouch for a restarted B during an outage must make A and B unable to form a quorum without C's
+consent. So on three nodes there is a choice: either a survivor may restart during an outage, or A may replace C at the
+instant at which A returns. We chose the first. A time limit on the promise does not give both, because it would have to
+be under 10 s for the failover and over a reboot's minutes for the restart.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Wait for every peer's witness at a start | Not safe. Witnesses are persisted up to 1 s late, and a follower's witness of a leader precedes the leader's own sync. Syncing them adds a sync to each write |
+| Commit the set of counting voters in each shard's log | Reasoned through, not built. It needs a veto in raft-rs's commit and vote counting, one entry per shard at each change (9,600 at a zone's loss on 600 nodes), and outside witnesses per shard |
+| The controller as the outside witness | Its own voters need the same protection, so it would be a second mechanism |
+| Checksums per sector, to tell a torn last batch from a damaged one | Not needed: a dropped last batch is a rollback by one batch. The log format stays 1 |
+| A survey at each start, and suspensions per pair of nodes | Chosen. Nothing is added to a commit or a failover, and a suspension is one record per peer |
+
+The survey is the recovery protocol of Viewstamped Replication, applied to a node that may or may not have lost state.
+
+## Wrong guesses
+
+- **Arbiters that store only revocations** would need no traffic at a zone's loss. But a rebuilt arbiter then confirms
+  every old suspension. They hold suspensions instead, and a token stops a delayed request from undoing a revocation.
+- **A suspension alone excuses the peer.** A rolled-back node could suspend the link, restart again and pass. Each
+  replica must be logged as current during the suspension.
+- **Only recovered replicas need a survey.** A rollback can erase a whole replica, which a split or a snapshot then
+  creates again under the same ID.
+- **The bound can come from any member.** In seed 4 an extra copy had an entry that no voter had, and no log ever reached
+  the bound. In seed 138 the bound's source then lost its disk. Only voters count, and the answer of a source that has
+  restarted is discarded.
+
+## Cost
+
+Sixteen scenario tests failed under the new rule. Fifteen restart a node or end a partition just as another node fails,
+which now waits. They keep their assertions and run with an operator's waiver, and `rollbacks.rs` asserts the waits. The
+sixteenth counted pre-votes sent to a dead node, and now counts those to the live one.
