@@ -5,10 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use zonemeta_client::{ClientCore, ConnectionId, CoreSettings, Disconnect, Effect, OperationId, Options};
+use zonemeta_client::{
+    ClientCore, ConnectionId, CoreSettings, Disconnect, Effect, OperationId, Options, TrafficCounter,
+};
 use zonemeta_node::Input;
-use zonemeta_protocol::{Error, Now, Operation, Output, Request, Response};
+use zonemeta_protocol::{Error, ErrorCode, Now, Operation, Output, Request, Response};
 
+use crate::capacity::HANDSHAKE_MESSAGE_COUNT;
 use crate::network::{Channel, Link};
 use crate::scenario::{format_address, parse_address};
 use crate::threads::Message;
@@ -16,8 +19,12 @@ use crate::time::{Clock, MILLISECOND, Nanos, Wakeups};
 use crate::workload::Submission;
 use crate::world::{Event, World};
 
+const MAX_ENDPOINT_COUNT: usize = 18;
+
 pub enum ClientEvent {
     Wakeup,
+    /// Sends a request that waited for its connection's handshake.
+    Send(ConnectionId, Request),
     Response(ConnectionId, Response),
     Disconnect(ConnectionId, Disconnect),
 }
@@ -31,8 +38,18 @@ pub enum Caller {
     Reconfiguration,
     /// The result goes to `Clients::probe_results`.
     Probe,
-    /// The result is dropped.
-    Traffic,
+    /// The result is counted in `Clients::traffic_results`.
+    Traffic {
+        is_write: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ResultCounts {
+    pub succeeded: u64,
+    pub retry_later: u64,
+    /// Every other failure.
+    pub timed_out: u64,
 }
 
 /// A connection, open or closed. Nodes know it by its index.
@@ -43,6 +60,7 @@ struct Connection {
     id: ConnectionId,
     node: usize,
     process_number: u32,
+    established_time: Nanos,
 }
 
 struct Client {
@@ -61,6 +79,9 @@ pub struct Clients {
     connections: Vec<Connection>,
     /// With their finish times.
     pub probe_results: Vec<(Nanos, Result<Output, Error>)>,
+    /// Of lookups and of writes.
+    pub traffic_results: [ResultCounts; 2],
+    pub traffic: TrafficCounter,
 }
 
 impl Clients {
@@ -76,10 +97,20 @@ impl Clients {
 impl World {
     /// Returns the index of a new client on `host`.
     pub fn add_client(&mut self, host: usize) -> usize {
+        self.add_configured_client(host, CoreSettings::new)
+    }
+
+    /// `build_settings` takes the endpoints.
+    pub fn add_configured_client(
+        &mut self,
+        host: usize,
+        build_settings: fn(Vec<String>) -> CoreSettings,
+    ) -> usize {
         let mut endpoints: Vec<String> = (0..self.machines.len()).map(format_address).collect();
         self.random.shuffle_items(&mut endpoints);
+        endpoints.truncate(MAX_ENDPOINT_COUNT);
         self.clients.clients.push(Some(Client {
-            core: ClientCore::new(CoreSettings::new(endpoints), self.random.draw_seed()),
+            core: ClientCore::new(build_settings(endpoints), self.random.draw_seed()),
             host,
             wakeups: Wakeups::default(),
             callers: BTreeMap::new(),
@@ -123,6 +154,9 @@ impl World {
                 state.wakeups.remove_earliest();
                 state.core.handle_timers(now);
             }
+            ClientEvent::Send(connection, request) => {
+                self.run_client_effect(client, Effect::Send { connection, request })
+            }
             ClientEvent::Response(id, response) => state.core.handle_response(now, id, response),
             ClientEvent::Disconnect(id, disconnect) => {
                 state.connections.remove(&id);
@@ -134,6 +168,7 @@ impl World {
 
     fn run_client_effects(&mut self, client: usize) {
         while let Some(effect) = self.clients.get_client(client).core.poll_effect() {
+            self.clients.traffic.record_effect(&effect);
             self.run_client_effect(client, effect);
         }
         let (clock, time) = (self.get_client_clock(client), self.get_time());
@@ -158,14 +193,23 @@ impl World {
                 }
             }
             Effect::Close { connection } => drop(state.connections.remove(&connection)),
-            Effect::Finished { operation, result, .. } => {
+            Effect::Finished { operation, result, attempts } => {
                 let node = state.host;
                 match state.callers.remove(&operation).expect("an operation finishes once") {
                     Caller::Application(submission) => self.record_result(*submission, result),
                     Caller::Operator => self.operator.handle_result(result),
                     Caller::Reconfiguration => {}
                     Caller::Probe => self.clients.probe_results.push((self.queue.get_time(), result)),
-                    Caller::Traffic => {}
+                    Caller::Traffic { is_write } => {
+                        let counts = &mut self.clients.traffic_results[usize::from(is_write)];
+                        match result.map_err(|error| error.code) {
+                            Ok(_) | Err(ErrorCode::NoSuchKey) => counts.succeeded += 1,
+                            Err(ErrorCode::RetryLater) if !attempts.is_last_timed_out => {
+                                counts.retry_later += 1
+                            }
+                            Err(_) => counts.timed_out += 1,
+                        }
+                    }
                     Caller::Worker(worker) => {
                         self.send_to_worker(node, worker, Input::OperationResult(result))
                     }
@@ -175,7 +219,7 @@ impl World {
     }
 
     fn open_connection(&mut self, client: usize, id: ConnectionId, node: usize) {
-        let machine = &self.machines[node];
+        let machine = &mut self.machines[node];
         if machine.get_member().is_none() {
             let disconnect = Disconnect::NeverConnected("connection refused".into());
             let event = ClientEvent::Disconnect(id, disconnect);
@@ -184,13 +228,23 @@ impl World {
         let index = self.clients.connections.len();
         let state = self.clients.get_client(client);
         state.connections.insert(id, index);
-        let connection =
-            Connection { client, client_host: state.host, id, node, process_number: machine.process_number };
+        let (time, client_host) = (self.queue.get_time(), state.host);
+        let established_time = (self.network)
+            .start_handshake(Link { channel: Channel::Data, from: client_host, to: node }, time)
+            .inspect(|_| machine.processors[0].add_items(time, HANDSHAKE_MESSAGE_COUNT))
+            .unwrap_or(time);
+        let process_number = machine.process_number;
+        let connection = Connection { client, client_host, id, node, process_number, established_time };
         self.clients.connections.push(connection);
     }
 
     fn send_request(&mut self, connection_index: usize, request: Request) {
-        let Connection { client_host, node, .. } = self.clients.connections[connection_index];
+        let Connection { client, client_host, id, node, established_time, .. } =
+            self.clients.connections[connection_index];
+        if self.get_time() < established_time {
+            let event = ClientEvent::Send(id, request);
+            return self.queue.schedule_at(established_time, Event::Client { client, event });
+        }
         let link = Link { channel: Channel::Data, from: client_host, to: node };
         if let Some(time) = self.network.draw_delivery_time(link, self.get_time(), &mut self.random) {
             let message = Message::Request { connection_index, request };
@@ -209,8 +263,10 @@ impl World {
     }
 
     pub fn send_response(&mut self, connection_index: usize, response: Response) {
-        let id = self.clients.connections[connection_index].id;
+        let Connection { client_host, id, node, .. } = self.clients.connections[connection_index];
         self.send_to_client(connection_index, ClientEvent::Response(id, response));
+        let link = Link { channel: Channel::Data, from: client_host, to: node };
+        self.network.send_acknowledgement(link, self.get_time());
     }
 
     /// Resets the connections to the current process of `node`.

@@ -2,6 +2,7 @@
 //!
 //! A run is one thread and a function of its seed. docs/simulator.md describes the model and the checks.
 
+mod capacity;
 mod clients;
 mod damage;
 mod disk;
@@ -30,8 +31,10 @@ mod world;
 
 use std::panic::{self, AssertUnwindSafe};
 
+pub use clients::ResultCounts;
 pub use large_cluster::{
-    FailoverReport, LargeClusterEvent, LargeClusterOptions, LoadBalance, run_large_cluster,
+    CongestionOptions, CongestionReport, CongestionSecond, FailoverReport, LargeClusterEvent,
+    LargeClusterOptions, LoadBalance, run_congestion, run_large_cluster,
 };
 pub use report::{Counters, RunReport};
 

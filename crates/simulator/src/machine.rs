@@ -7,6 +7,7 @@ use zonemeta_liveness::{Heartbeat, Liveness, LivenessView, WorkerReport};
 use zonemeta_node::{Disk, Input, Joiner, LogWriter, Worker};
 use zonemeta_storage::Engine;
 
+use crate::capacity::ServiceQueue;
 use crate::disk::VirtualDisk;
 use crate::random::Random;
 use crate::time::{Clock, Nanos, SECOND, Wakeups};
@@ -23,7 +24,8 @@ pub struct Machine {
     /// Increases when a process stops.
     pub process_number: u32,
     pub process_start_time: Nanos,
-
+    /// By worker. The items are its inputs and effects.
+    pub processors: [ServiceQueue; MAX_WORKER_COUNT],
     pub conditions: Conditions,
 }
 
@@ -114,7 +116,7 @@ impl Machine {
             process: Process::Stopped,
             process_number: 0,
             process_start_time: 0,
-
+            processors: Default::default(),
             conditions: Conditions::default(),
         }
     }

@@ -1,5 +1,6 @@
 //! The links between hosts. Hosts are the machines, by index, followed by the application clients.
 
+use crate::capacity::{HANDSHAKE_PACKET_COUNT, HANDSHAKE_ROUND_TRIP_COUNT, MAX_PACKET_DELAY, ServiceQueue};
 use crate::random::Random;
 use crate::time::{MILLISECOND, Nanos, SECOND};
 
@@ -42,6 +43,8 @@ pub struct Network {
     host_count: usize,
     links: Vec<LinkState>,
     latency: Nanos,
+    /// By host. One queue serves the packets of both directions.
+    pub interfaces: Vec<ServiceQueue>,
     pub loss: TimedProbability,
     pub duplication: TimedProbability,
     /// A message is overtaken by those of the next few milliseconds.
@@ -56,6 +59,7 @@ impl Network {
             host_count,
             links: vec![LinkState::default(); 2 * host_count * host_count],
             latency,
+            interfaces: vec![ServiceQueue::default(); host_count],
             loss: TimedProbability::default(),
             duplication: TimedProbability::default(),
             reordering: TimedProbability::default(),
@@ -79,9 +83,40 @@ impl Network {
         links.iter().for_each(|&link| self.get_state(link).block_count -= 1);
     }
 
+    /// Adds packets to the queues at both ends of `link`. Returns their delay, or `None` if a queue is full.
+    fn queue_packets(&mut self, link: Link, time: Nanos, packet_count: u64) -> Option<Nanos> {
+        let host_count = match link.from == link.to {
+            true => 0,
+            false if self.get_state(link).block_count > 0 => 1,
+            false => 2,
+        };
+        [link.from, link.to][..host_count].iter().try_fold(0, |delay, &host| {
+            let interface = &mut self.interfaces[host];
+            (interface.get_delay(time) < MAX_PACKET_DELAY).then(|| {
+                interface.add_items(time, packet_count);
+                delay + interface.get_delay(time)
+            })
+        })
+    }
+
+    /// Sends a TCP acknowledgement that no data accompanies.
+    pub fn send_acknowledgement(&mut self, link: Link, time: Nanos) {
+        self.queue_packets(link, time, 1);
+    }
+
+    /// Returns when a connection that is dialed at `time` can carry requests, or `None` if the dial does not arrive.
+    pub fn start_handshake(&mut self, link: Link, time: Nanos) -> Option<Nanos> {
+        if self.get_state(link).block_count > 0 {
+            return None;
+        }
+        let delay = self.queue_packets(link, time, HANDSHAKE_PACKET_COUNT)?;
+        Some(time + HANDSHAKE_ROUND_TRIP_COUNT * (self.latency + 2 * delay))
+    }
+
     /// Returns when a message sent at `time` arrives, or `None` if it is lost.
     pub fn draw_delivery_time(&mut self, link: Link, time: Nanos, random: &mut Random) -> Option<Nanos> {
-        let delivery_time = time + random.draw_uniform(self.latency / 2..=self.latency);
+        let queueing_delay = self.queue_packets(link, time, 1)?;
+        let delivery_time = time + queueing_delay + random.draw_uniform(self.latency / 2..=self.latency);
         if link.from != link.to {
             if self.get_state(link).block_count > 0 || self.loss.draw_bool(time, random) {
                 return None;

@@ -56,6 +56,13 @@ impl World {
             self.schedule_thread_event(node, resume_time + delay, event);
             return Ok(());
         }
+        if let ThreadEvent::RunWorker(worker) = event
+            && let busy_until = self.machines[node].processors[worker].busy_until
+            && self.get_time() < busy_until
+        {
+            self.schedule_thread_event(node, busy_until, event);
+            return Ok(());
+        }
         let _span = tracing::info_span!("node", id = get_node_id(node).0).entered();
         let result = match event {
             ThreadEvent::JoinTick => self.run_joiner(node, None),
@@ -241,6 +248,7 @@ impl World {
         let (now, clock) = (self.read_node_time(node), self.machines[node].clock);
         let thread = &mut self.get_member(node).workers[worker];
         thread.wakeups.remove_earliest();
+        let input_count = thread.inputs.len();
         for input in thread.view.take().map(Input::Liveness).into_iter().chain(thread.inputs.drain(..)) {
             thread.worker.handle_input(now, input)?;
         }
@@ -251,6 +259,8 @@ impl World {
             false => clock.convert_deadline(thread.worker.get_deadline()),
         };
         self.wake_worker(node, worker, deadline.max(self.get_time() + MICROSECOND));
+        self.machines[node].processors[worker]
+            .add_items(self.queue.get_time(), (input_count + effects.len()) as u64);
         effects.into_iter().for_each(|effect| self.run_effect(node, worker, effect));
         Ok(())
     }

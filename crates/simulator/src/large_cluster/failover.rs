@@ -51,12 +51,12 @@ impl LargeCluster {
         self.is_controller_reachable = is_controller_reachable;
         self.run_for(CONTROLLER_OUTAGE_LEAD)?;
         let (old_leaders, probes, loss_time) =
-            (self.find_leaders(), self.build_probes()?, self.world.get_time());
+            (self.find_leaders(None), self.build_probes()?, self.world.get_time());
         self.set_zone_power(zone, false);
         let probe_count = probes.len();
         self.start_operations(probes);
         self.run_for(MEASUREMENT_DELAY)?;
-        let leaders = self.find_leaders();
+        let leaders = self.find_leaders(Some(zone));
         let balance = self.measure_balance(&leaders, Some(zone));
         let finish_times = self.finish_operations(probe_count)?.into_iter().map(|(time, _)| time);
         let writable_after = Duration::from_nanos(finish_times.max().unwrap_or(loss_time) - loss_time);
@@ -98,7 +98,7 @@ impl LargeCluster {
     }
 
     /// Returns one put for each shard.
-    fn build_probes(&self) -> Result<Vec<Operation>, String> {
+    pub(super) fn build_probes(&self) -> Result<Vec<Operation>, String> {
         let mut probes = BTreeMap::new();
         for flow in &self.traffic.flows {
             for (key, position, _) in self.traffic.iter_keys(flow) {
@@ -111,10 +111,12 @@ impl LargeCluster {
         Ok(probes.into_values().collect())
     }
 
-    /// Returns the node that serves each shard, and merges those nodes' descriptors into `map`.
-    pub(super) fn find_leaders(&mut self) -> Leaders {
+    /// Returns the surviving node that serves each shard, and merges those nodes' descriptors into `map`.
+    pub(super) fn find_leaders(&mut self, lost_zone: Option<usize>) -> Leaders {
         let (mut leaders, mut descriptors) = (Leaders::new(), Vec::new());
-        for (node, machine) in self.world.machines.iter().enumerate() {
+        for (node, machine) in
+            self.world.machines.iter().enumerate().filter(|&(node, _)| Some(get_zone(node)) != lost_zone)
+        {
             let now = self.world.read_node_time(node);
             let workers = machine.get_member().into_iter().flat_map(|member| &member.workers);
             for status in workers.flat_map(|thread| thread.worker.list_replicas(now)) {
@@ -132,7 +134,7 @@ impl LargeCluster {
         let deadline = self.world.get_time() + STEP_TIMEOUT;
         loop {
             self.run_for(250 * MILLISECOND)?;
-            let leaders = self.find_leaders();
+            let leaders = self.find_leaders(None);
             let mut shards = self.map.shards.iter();
             let Some(shard) =
                 shards.find(|shard| leaders.get(&shard.id) != Some(&get_node_index(shard.nodes[0])))
@@ -160,12 +162,16 @@ impl LargeCluster {
                 work[leader] += compute_leader_work(&load);
             }
         }
-        let [leader_ratio, work_ratio] = [leader_rates, work].map(|values| {
-            let values = select_survivors(values, lost_zone);
-            compute_top_share(&values, 1) * values.len() as f64
-        });
+        let [leader_ratio, work_ratio] =
+            [leader_rates, work].map(|values| compute_imbalance(values, lost_zone));
         LoadBalance { leader_ratio, work_ratio }
     }
+}
+
+/// Returns the highest value of a surviving node over their mean.
+pub(super) fn compute_imbalance(values: Vec<f64>, lost_zone: Option<usize>) -> f64 {
+    let values = select_survivors(values, lost_zone);
+    compute_top_share(&values, 1) * values.len() as f64
 }
 
 /// Returns the values of the surviving nodes, highest first.

@@ -1,6 +1,7 @@
 //! Measures failover in a cluster of hundreds of nodes. The controller first balances skewed traffic, and
 //! zones then lose power in turn, with the controller reachable or not.
 
+mod congestion;
 mod failover;
 mod precompute;
 mod traffic;
@@ -8,11 +9,12 @@ mod traffic;
 use std::sync::Arc;
 use std::time::Duration;
 
-use zonemeta_client::Options;
+use zonemeta_client::{CoreSettings, Options};
 use zonemeta_placement::plan_initial_map;
 use zonemeta_protocol::*;
 use zonemeta_storage::memory::EngineFaults;
 
+pub use congestion::{CongestionOptions, CongestionReport, CongestionSecond, run_congestion};
 pub use failover::{FailoverReport, LoadBalance};
 
 use crate::clients::Caller;
@@ -24,8 +26,9 @@ use crate::world::{CheckResult, Event, World};
 use traffic::Traffic;
 
 const CLIENT_COUNT: usize = 4;
+const MAX_CLIENT_HOST_COUNT: usize = 60;
 const SHARDS_PER_NODE: usize = 16;
-const TRAFFIC_INTERVAL: Nanos = 10 * MILLISECOND;
+const TRAFFIC_INTERVAL: Nanos = 2 * MILLISECOND;
 const MAP_UPDATE_INTERVAL: Nanos = 20 * SECOND;
 const MAP_CATCH_UP_TIME: Nanos = 2 * SECOND;
 /// For the bootstrap, for a request during setup, and for the return of a zone.
@@ -57,6 +60,9 @@ struct LargeCluster {
     /// Merged from the replicas' own descriptors by `find_leaders`.
     map: ClusterMap,
     traffic: Traffic,
+    traffic_options: Options,
+    /// Has no retry budget, because it sends one write to every shard at once.
+    probe_client: usize,
     key_rates: Vec<(Position, f64)>,
     is_controller_reachable: bool,
     /// Clients find moved shards through the nodes' maps, so these must be current before a failover.
@@ -68,14 +74,15 @@ pub fn run_large_cluster(
     options: LargeClusterOptions,
     report: &mut dyn FnMut(LargeClusterEvent),
 ) -> CheckResult {
-    let mut cluster = LargeCluster::start_nodes(&options)?;
-    cluster.start_traffic()?;
+    let mut cluster = LargeCluster::start_nodes(&options, CLIENT_COUNT)?;
+    cluster.create_buckets()?;
+    cluster.start_traffic(Options::default());
     let balancing_time = options.balancing_time.as_secs().saturating_mul(SECOND);
     cluster.maps_limited_until =
         cluster.world.get_time().saturating_add(balancing_time.saturating_sub(MAP_CATCH_UP_TIME));
     for elapsed_s in 0..=options.balancing_time.as_secs() {
         if elapsed_s % 5 == 0 {
-            let leaders = cluster.find_leaders();
+            let leaders = cluster.find_leaders(None);
             let balance = cluster.measure_balance(&leaders, None);
             let (elapsed, shard_count) = (Duration::from_secs(elapsed_s), cluster.map.shards.len());
             report(LargeClusterEvent::Balancing { elapsed, shard_count, balance });
@@ -93,7 +100,7 @@ pub fn run_large_cluster(
 }
 
 impl LargeCluster {
-    fn start_nodes(options: &LargeClusterOptions) -> Result<LargeCluster, String> {
+    fn start_nodes(options: &LargeClusterOptions, client_count: usize) -> Result<LargeCluster, String> {
         let mut random = Random::new(options.seed);
         let nodes: Vec<_> = (0..options.node_count).map(describe_node).collect();
         let mut map =
@@ -107,7 +114,7 @@ impl LargeCluster {
             initial_node_count: options.node_count,
             initial_map: options.is_precomputed.then(|| Arc::new(map.clone())),
             node_count: options.node_count,
-            client_count: CLIENT_COUNT,
+            client_count: client_count.min(MAX_CLIENT_HOST_COUNT),
             shards_per_node: SHARDS_PER_NODE,
             has_default_tunables: true,
             engine_faults: EngineFaults::default(),
@@ -124,11 +131,18 @@ impl LargeCluster {
                 .schedule_at(world.random.draw_uniform(0..=200 * MILLISECOND), Event::StartProcess { node });
         }
         let hosts = options.node_count..world.network.get_host_count();
-        world.workload.clients = hosts.map(|host| world.add_client(host)).collect();
+        world.workload.clients =
+            hosts.cycle().take(client_count).map(|host| world.add_client(host)).collect();
+        let probe_client = world.add_configured_client(options.node_count, |endpoints| CoreSettings {
+            has_retry_budget: false,
+            ..CoreSettings::new(endpoints)
+        });
         let mut cluster = LargeCluster {
             world,
             map,
             traffic,
+            traffic_options: Options::default(),
+            probe_client,
             key_rates,
             is_controller_reachable: true,
             maps_limited_until: 0,
@@ -183,20 +197,11 @@ impl LargeCluster {
         }
     }
 
-    fn submit_operation(&mut self, operation: Operation, timeout: Nanos, caller: Caller) {
-        let client = self.world.random.choose_item(&self.world.workload.clients);
-        self.world.submit_operation(
-            client,
-            operation,
-            Options::with_timeout(Duration::from_nanos(timeout)),
-            caller,
-        );
-    }
-
     fn start_operations(&mut self, operations: impl IntoIterator<Item = Operation>) {
-        operations
-            .into_iter()
-            .for_each(|operation| self.submit_operation(operation, STEP_TIMEOUT, Caller::Probe));
+        let options = Options::with_timeout(Duration::from_nanos(STEP_TIMEOUT));
+        for operation in operations {
+            self.world.submit_operation(self.probe_client, operation, options, Caller::Probe);
+        }
     }
 
     /// Waits for `count` operations from `start_operations`, and returns each one's finish time and output.

@@ -1,9 +1,10 @@
 //! Skewed, evenly paced traffic. Each initial shard has one stripe of keys with a log-normal rate, and 1% of
 //! them are ten times hotter.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand_distr::LogNormal;
+use zonemeta_client::Options;
 use zonemeta_protocol::limits::MAX_STRIPE_COUNT;
 use zonemeta_protocol::*;
 
@@ -21,7 +22,6 @@ const RATE_SIGMA: f64 = 0.5;
 const HOT_PROBABILITY: f64 = 0.01;
 const HOT_FACTOR: f64 = 10.0;
 const KEYS_PER_STRIPE: usize = 64;
-const OPERATION_TIMEOUT: Nanos = 5 * SECOND;
 
 /// The traffic of one initial shard. It visits its keys in turn.
 pub struct Flow {
@@ -44,6 +44,15 @@ pub struct Traffic {
 }
 
 impl Traffic {
+    /// Returns operations that make a client cache the map and every bucket.
+    pub fn build_bucket_lookups(&self) -> Vec<Operation> {
+        let buckets: BTreeSet<&String> = self.flows.iter().map(|flow| &flow.bucket).collect();
+        buckets
+            .into_iter()
+            .map(|bucket| Operation::LocateKey { bucket: bucket.clone(), key: "key".into() })
+            .collect()
+    }
+
     /// Iterates over the keys of `flow`, with their positions and their shares of its rate.
     pub fn iter_keys(&self, flow: &Flow) -> impl Iterator<Item = (&str, Position, f64)> {
         let (keys, layout) = (&self.keys[flow.stripe_index], flow.layout);
@@ -139,7 +148,7 @@ pub fn build_load(key_rates: &[(Position, f64)]) -> ShardLoad {
 
 impl LargeCluster {
     /// Creates the buckets, which a new cluster numbers from 1.
-    pub(super) fn start_traffic(&mut self) -> CheckResult {
+    pub(super) fn create_buckets(&mut self) -> CheckResult {
         let build_creation = |number: u32| ControlRequest::CreateBucket {
             name: format!("bucket-{number}"),
             stripe_count: MAX_STRIPE_COUNT,
@@ -160,8 +169,12 @@ impl LargeCluster {
             *bucket =
                 names.get(&layout.bucket_id).ok_or(format!("no bucket has ID {}", layout.bucket_id))?.clone();
         }
+        self.run_operations(self.traffic.build_bucket_lookups()).map(drop)
+    }
+
+    pub(super) fn start_traffic(&mut self, options: Options) {
+        self.traffic_options = options;
         self.world.queue.schedule_after(0, Event::SubmitOperations);
-        Ok(())
     }
 
     /// Submits the operations that become due in `interval`.
@@ -181,8 +194,10 @@ impl LargeCluster {
                 });
             }
         }
-        operations
-            .into_iter()
-            .for_each(|operation| self.submit_operation(operation, OPERATION_TIMEOUT, Caller::Traffic));
+        for operation in operations {
+            let client = self.world.random.choose_item(&self.world.workload.clients);
+            let caller = Caller::Traffic { is_write: matches!(operation, Operation::PutObject(_)) };
+            self.world.submit_operation(client, operation, self.traffic_options, caller);
+        }
     }
 }

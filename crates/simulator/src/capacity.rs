@@ -1,0 +1,40 @@
+//! The finite speed of a machine's network interface and of its workers' processors.
+
+use crate::time::{Nanos, SECOND};
+
+/// A packet that would wait longer is dropped.
+pub const MAX_PACKET_DELAY: Nanos = 2 * SECOND;
+/// A TCP and a TLS handshake and the exchange of greetings take this many round trips and packets, and as much
+/// processor time as this many messages.
+pub const HANDSHAKE_ROUND_TRIP_COUNT: u64 = 3;
+pub const HANDSHAKE_PACKET_COUNT: u64 = 10;
+pub const HANDSHAKE_MESSAGE_COUNT: u64 = 30;
+
+/// A first-in, first-out server with a constant time per item. It is infinitely fast by default.
+#[derive(Clone, Copy, Default)]
+pub struct ServiceQueue {
+    item_time: Nanos,
+    limited_until: Nanos,
+    pub busy_until: Nanos,
+    pub total_busy_time: Nanos,
+    pub total_item_count: u64,
+}
+
+impl ServiceQueue {
+    pub fn limit_speed(&mut self, item_time: Nanos, end_time: Nanos) {
+        (self.item_time, self.limited_until) = (item_time, end_time);
+    }
+
+    /// Returns the time from `time` until every queued item is served.
+    pub fn get_delay(&self, time: Nanos) -> Nanos {
+        self.busy_until.saturating_sub(time)
+    }
+
+    pub fn add_items(&mut self, time: Nanos, item_count: u64) {
+        self.total_item_count += item_count;
+        let start_time = self.busy_until.max(time);
+        let service_time = (item_count * self.item_time).min(self.limited_until.saturating_sub(start_time));
+        self.busy_until = start_time + service_time;
+        self.total_busy_time += service_time;
+    }
+}
