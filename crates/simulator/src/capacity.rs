@@ -1,6 +1,7 @@
 //! The finite speed of a machine's network interface and of its workers' processors.
 
-use crate::time::{Nanos, SECOND};
+use crate::time::{MICROSECOND, MILLISECOND, Nanos, SECOND};
+use crate::world::World;
 
 /// A packet that would wait longer is dropped.
 pub const MAX_PACKET_DELAY: Nanos = 2 * SECOND;
@@ -36,5 +37,22 @@ impl ServiceQueue {
         let service_time = (item_count * self.item_time).min(self.limited_until.saturating_sub(start_time));
         self.busy_until = start_time + service_time;
         self.total_busy_time += service_time;
+    }
+}
+
+impl World {
+    pub fn limit_packet_rate(&mut self, node: usize, end_time: Nanos) {
+        let packet_time = self.draw_item_time();
+        self.network.interfaces[node].limit_speed(packet_time, end_time);
+    }
+
+    pub fn limit_processor_speed(&mut self, node: usize, end_time: Nanos) {
+        let message_time = self.draw_item_time();
+        self.machines[node].processors.iter_mut().for_each(|queue| queue.limit_speed(message_time, end_time));
+    }
+
+    /// Ranges from a light load to a tenfold overload, at the message rate of a fault run.
+    fn draw_item_time(&mut self) -> Nanos {
+        self.random.draw_log_uniform(200 * MICROSECOND..=20 * MILLISECOND)
     }
 }

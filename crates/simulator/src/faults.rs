@@ -54,6 +54,8 @@ pub static FAULTS: &[Fault] = &[
     define_fault("liveness_pause", Nodes(|world, node, end| world.get_conditions(node).liveness_paused_until = end)),
     define_fault("worker_pause", Nodes(World::pause_worker)),
     define_fault("slow_disk", Nodes(|world, node, end| world.get_conditions(node).disk_slow_until = end)),
+    define_fault("slow_network", Nodes(World::limit_packet_rate)),
+    define_fault("slow_processor", Nodes(World::limit_processor_speed)),
     define_fault("hung_disk", Nodes(|world, node, end| world.get_conditions(node).disk_hung_until = end)),
     define_fault("io_error", Nodes(World::start_io_errors)),
     define_fault("full_disk", Nodes(World::fill_disk)),
