@@ -6,6 +6,7 @@ use std::time::Duration;
 use zonemeta_protocol::MonotonicTime;
 
 /// A disk is slow after this many consecutive syncs above the threshold, so that one stall moves no leader.
+/// Two suffice above [`SLOW_LARGE_SYNC_THRESHOLD`].
 const SLOW_SYNC_COUNT: u32 = 3;
 /// Above the 100 ms for which a saturated throttle can hold a small batch.
 const SLOW_SYNC_THRESHOLD: Duration = Duration::from_millis(150);
@@ -86,7 +87,8 @@ impl SyncMonitor {
         self.update_base_latency(size_bytes, latency);
         // The time since the submission includes the worker's own backlog, which is no fault of the disk.
         let is_slow = self.base_latency > SLOW_SYNC_THRESHOLD || latency > SLOW_LARGE_SYNC_THRESHOLD;
-        self.slow_sync_count = if is_slow { self.slow_sync_count + 1 } else { 0 };
+        let weight = if latency > SLOW_LARGE_SYNC_THRESHOLD { SLOW_SYNC_COUNT - 1 } else { 1 };
+        self.slow_sync_count = if is_slow { self.slow_sync_count + weight } else { 0 };
         if self.slow_sync_count >= SLOW_SYNC_COUNT {
             self.slow_until = now + SLOW_DISK_PENALTY;
         }

@@ -66,6 +66,16 @@ fn transfer_each_leader_once_from_slow_disk_and_once_back() {
 }
 
 #[test]
+fn move_all_leaders_within_four_seconds_from_disk_with_syncs_of_750_ms() {
+    let (mut cluster, [slow, ..]) = Cluster::start_with(0, |settings| settings.shards_per_node = 16);
+    cluster[slow].conditions.sync_latency = 750 * MILLISECOND;
+    let start = cluster.time;
+    cluster.write_until(100 * MILLISECOND, |cluster| cluster.count_leaders(slow) == 0);
+    assert!(cluster.time - start < 4 * SECOND, "the leaders left after {:?}", cluster.time - start);
+    assert!(cluster.write_for(100 * MILLISECOND, 5 * SECOND) < 20 * MILLISECOND);
+}
+
+#[test]
 fn move_no_leader_after_single_stall() {
     let (mut cluster, [leader, ..]) = Cluster::start();
     let terms = cluster.list_served_terms();

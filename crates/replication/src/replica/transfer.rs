@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use zonemeta_liveness::PeerView;
-use zonemeta_protocol::MonotonicTime;
+use zonemeta_protocol::{MonotonicTime, ShardId};
 
 use super::Replica;
 use super::flow_control::CONGESTED_SYNC_LATENCY;
@@ -17,6 +17,8 @@ use crate::{Environment, ReplicaId};
 const PHASE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The interval between two transfers from one worker.
 const TRANSFER_INTERVAL: Duration = Duration::from_millis(100);
+/// Every write to a leader with a slow disk is slow until its transfer, so these follow each other sooner.
+const SLOW_DISK_TRANSFER_INTERVAL: Duration = Duration::from_millis(10);
 /// A transfer pauses its shard for about four commits. Optional transfers are this many commits apart, so that under
 /// 1% of a worker's requests wait for one however slow the network is.
 const COMMITS_PER_OPTIONAL_TRANSFER: u32 = 16;
@@ -25,10 +27,23 @@ const FAILURE_BACKOFF: Duration = Duration::from_secs(2);
 /// Each repeated failure of a node multiplies the time for which it must be healthy before leaders return to it.
 const RETURN_DELAY_FACTOR: u32 = 4;
 const MAX_RETURN_DELAY_EXPONENT: u8 = 2;
+/// The shards of a recovered node return over a period of this many times `leader_return_delay`. Clients connect to a
+/// node at a rate proportional to its leader count, so this spreads their handshakes too.
+const RETURN_PERIOD_FACTOR: u32 = 2;
+/// Its multiples are spread evenly over the integers below 65,536.
+const FIBONACCI_HASH_FACTOR: u16 = 40_503;
 
-fn has_recovered(environment: &Environment, peer: &PeerView) -> bool {
+fn has_recovered(environment: &Environment, peer: &PeerView, shard_id: ShardId) -> bool {
     let exponent = peer.failure_count.saturating_sub(1).min(MAX_RETURN_DELAY_EXPONENT);
-    let delay = environment.settings.leader_return_delay * RETURN_DELAY_FACTOR.pow(exponent.into());
+    let base_delay = environment.settings.leader_return_delay;
+    let shard_hash = (shard_id.0 as u16).wrapping_mul(FIBONACCI_HASH_FACTOR);
+    let delay = match environment.view.disk.is_slow {
+        true => base_delay,
+        false => {
+            base_delay * RETURN_DELAY_FACTOR.pow(exponent.into())
+                + base_delay * RETURN_PERIOD_FACTOR * shard_hash.into() / u16::MAX.into()
+        }
+    };
     peer.healthy_since.is_some_and(|healthy_since| environment.now.monotonic - healthy_since >= delay)
 }
 
@@ -57,7 +72,9 @@ impl Replica {
         if environment.transfer_pacer.is_available(now)
             && let Some(target) = targets.iter().find(|target| self.can_transfer_to(environment, target.id))
         {
-            environment.transfer_pacer.reserve_time(now, TRANSFER_INTERVAL);
+            let interval =
+                if environment.view.disk.is_slow { SLOW_DISK_TRANSFER_INTERVAL } else { TRANSFER_INTERVAL };
+            environment.transfer_pacer.reserve_time(now, interval);
             self.set_transfer(environment, target.id, false);
         }
         !targets.is_empty()
@@ -112,7 +129,7 @@ impl Replica {
                 true => peer.disk.sync_latency <= CONGESTED_SYNC_LATENCY,
                 false => !peer.disk.is_repairing && now >= environment.congested_until,
             };
-            is_target_suitable && has_recovered(environment, peer)
+            is_target_suitable && has_recovered(environment, peer, self.get_shard_id())
         });
         is_bound
             && (is_stable || self.must_transfer(environment))
