@@ -1,8 +1,9 @@
 //! Node heartbeats, support epochs and disk witnesses.
 //!
 //! Each pair of nodes that share a shard exchanges [`Heartbeat`]s, whatever the number of shards. Nothing
-//! here waits for a disk or a worker. Heartbeats establish two things:
+//! here waits for a disk or a worker. Heartbeats establish three things:
 //!
+//! - **Liveness.** A peer has failed once it is silent for longer than the observed delay explains.
 //! - **Support.** A node that supports a peer promises, until the support expires, neither to vote nor to
 //!   campaign in shards where it has bound that peer's term to the support's epoch. Expired support never
 //!   resumes under the same epoch. Leaders build their read leases from these promises.
@@ -25,9 +26,8 @@ pub use view::*;
 pub use witness::*;
 
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
-/// Support lasts this long from when the supporter sent the latest heartbeat that the peer echoed. Up to
-/// three heartbeat intervals pass before the holder learns of an extension, which leaves 250 ms for delays
-/// after the drift margin.
+/// The longest promise of support, and the shortest failure timeout. Up to two heartbeat intervals pass before the
+/// holder learns of an extension, so after the drift margin a lease needs a round trip below about 300 ms.
 pub const SUPPORT_DURATION: Duration = Duration::from_millis(500);
 /// The holder shortens support by this fraction. Leases are safe while monotonic clock rates differ by less.
 /// A time daemon can slew `CLOCK_BOOTTIME` by 10% in either direction, and chrony's default limit is 8.3%.

@@ -34,8 +34,6 @@ pub struct PeerView {
     pub granted_epoch: Option<u64>,
     /// The peer's support for this node, which may have expired.
     pub received_support: Option<Support>,
-    /// Whether the epoch of `received_support` had not ended at the peer's latest heartbeat.
-    pub is_supporting: bool,
     /// When the latest heartbeat that showed the peer to be live arrived.
     pub heard_at: MonotonicTime,
     /// The peer's wall clock minus the local monotonic clock.

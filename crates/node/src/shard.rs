@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::{MonotonicTime, Rejection, ShardLoad, ShardRequest};
 use zonemeta_replication::row_sizes::estimate_range_bytes;
-use zonemeta_replication::{Environment, LeaderHint, ReadOutput, Replica};
+use zonemeta_replication::{ConfirmationRound, Environment, LeaderHint, ReadOutput, Replica, RoundStatus};
 use zonemeta_storage::StorageResult;
 
 use crate::admission::{Caller, Outbox};
@@ -28,13 +28,15 @@ pub(crate) struct Shard {
     /// Always of the replica's serving term when a request, a read or a proposal reaches it.
     service: Option<Service>,
     held: VecDeque<AdmittedRequest>,
+    /// Requests that arrived without a lease, and are evaluated once their round is confirmed.
+    unconfirmed: VecDeque<(ConfirmationRound, AdmittedRequest)>,
     /// Whether [`Shard::advance`] is due.
     pub is_dirty: bool,
 }
 
 impl Shard {
     pub fn new(replica: Replica) -> Shard {
-        Shard { replica, service: None, held: VecDeque::new(), is_dirty: false }
+        Shard { replica, service: None, held: VecDeque::new(), unconfirmed: VecDeque::new(), is_dirty: false }
     }
 
     pub fn is_leader(&self) -> bool {
@@ -55,6 +57,18 @@ impl Shard {
         outbox: &mut Outbox,
         admitted: AdmittedRequest,
     ) -> StorageResult<()> {
+        let is_confirmed = self.replica.has_lease(environment);
+        self.route_request(environment, outbox, admitted, is_confirmed)
+    }
+
+    /// `is_confirmed` says that this replica was the latest leader at an instant after the request arrived.
+    fn route_request(
+        &mut self,
+        environment: &Environment,
+        outbox: &mut Outbox,
+        admitted: AdmittedRequest,
+        is_confirmed: bool,
+    ) -> StorageResult<()> {
         self.drop_stale_service(outbox);
         let descriptor = self.replica.get_descriptor();
         if let Some(rejection) = check_range(&environment.map, descriptor, &admitted.request) {
@@ -70,15 +84,22 @@ impl Shard {
         if let Some(service) = &mut self.service
             && !service.is_blocked_by_split(&admitted.request)
             && !(admitted.caller.is_mutation && self.replica.is_transferring())
-            && self.replica.has_lease(environment)
         {
-            return service.handle_request(
-                environment,
-                &mut self.replica,
-                outbox,
-                admitted.caller,
-                admitted.request,
-            );
+            let round = if is_confirmed { None } else { self.replica.request_confirmation(environment) };
+            if is_confirmed || (round.is_some() && matches!(admitted.request, ShardRequest::Write(_))) {
+                let AdmittedRequest { caller, request, .. } = admitted;
+                return service.handle_request(
+                    environment,
+                    &mut self.replica,
+                    outbox,
+                    caller,
+                    request,
+                    round,
+                );
+            } else if let Some(round) = round {
+                self.unconfirmed.push_back((round, admitted));
+                return Ok(());
+            }
         }
         let leader = match self.replica.get_leader_hint(environment) {
             LeaderHint::Known(node_id) => Some(node_id),
@@ -130,10 +151,10 @@ impl Shard {
     pub fn handle_tick(&mut self, environment: &mut Environment, outbox: &mut Outbox) -> bool {
         let has_timer = self.replica.handle_tick(environment);
         let Some(service) = self.service.as_mut().filter(|service| service.has_callers()) else {
-            return has_timer || !self.held.is_empty();
+            return has_timer || !self.held.is_empty() || !self.unconfirmed.is_empty();
         };
         // Another replica may lead by now, and this one would never hear of it.
-        if !self.replica.has_lease(environment) {
+        if !self.replica.has_lease(environment) && !self.replica.probe_quorum(environment) {
             service.reject_callers(outbox);
         }
         true
@@ -142,7 +163,8 @@ impl Shard {
     /// Gives the state machine its tick.
     pub fn tick_machine(&mut self, environment: &Environment, outbox: &mut Outbox) -> StorageResult<()> {
         self.drop_stale_service(outbox);
-        let is_active = !self.replica.is_transferring() && self.replica.has_lease(environment);
+        let is_active = !self.replica.is_transferring()
+            && self.replica.is_serving(environment, environment.now.monotonic);
         let Some(service) = self.service.as_mut().filter(|_| is_active) else { return Ok(()) };
         service
             .call_machine(environment, &self.replica, outbox, |machine, context| machine.handle_tick(context))
@@ -157,6 +179,7 @@ impl Shard {
     ) -> StorageResult<()> {
         self.is_dirty = false;
         self.apply_entries(node, environment, outbox)?;
+        self.serve_confirmed_requests(environment, outbox)?;
         // Held requests share one fate, apart from their deadlines, so the first that is held again ends this.
         while let Some(admitted) = self.held.pop_front() {
             let held_count = self.held.len();
@@ -167,11 +190,30 @@ impl Shard {
             }
         }
         let Some(service) = &mut self.service else { return Ok(()) };
+        self.replica.start_requested_round(environment);
+        service.release_confirmed_writes(environment, &mut self.replica, outbox);
         service.propose_entries(environment, &mut self.replica, outbox);
         if self.replica.is_transferring() && !service.has_mutation_callers() {
             self.replica.order_transfer(environment);
         }
         self.apply_entries(node, environment, outbox)
+    }
+
+    fn serve_confirmed_requests(
+        &mut self,
+        environment: &Environment,
+        outbox: &mut Outbox,
+    ) -> StorageResult<()> {
+        while let Some(&(round, _)) = self.unconfirmed.front() {
+            let status = self.replica.get_round_status(environment, round);
+            if status == RoundStatus::Pending {
+                break;
+            }
+            while let Some((_, admitted)) = self.unconfirmed.pop_front_if(|(next, _)| *next == round) {
+                self.route_request(environment, outbox, admitted, status == RoundStatus::Confirmed)?;
+            }
+        }
+        Ok(())
     }
 
     /// Logs, sends and applies what the replica has ready, without proposing.
@@ -207,7 +249,7 @@ impl Shard {
     /// Answers every request before the replica is replaced.
     pub fn close(mut self, outbox: &mut Outbox) {
         self.service.iter_mut().for_each(|service| service.reject_callers(outbox));
-        for admitted in self.held {
+        for admitted in self.unconfirmed.into_iter().map(|(_, admitted)| admitted).chain(self.held) {
             outbox.answer_caller(admitted.caller, Err(Rejection::NotLeader { leader: None }));
         }
     }

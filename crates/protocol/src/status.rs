@@ -10,8 +10,10 @@ pub struct ReplicaStatus {
     pub shard_id: ShardId,
     pub descriptor: ShardDescriptor,
     pub term: u64,
-    /// Whether this replica is the leader, holds the lease and accepts requests.
+    /// Whether the replica leads, with the support of a quorum.
     pub is_serving: bool,
+    /// Whether it answers reads without a round trip to a follower.
+    pub has_lease: bool,
     pub applied_index: u64,
     /// Excludes a voter whose disk is known to be replaced.
     pub voters: Vec<NodeId>,

@@ -33,7 +33,7 @@ pub use message::ShardMessage;
 pub use range_claims::RangeClaims;
 pub use recovery::{LogReplay, RecoveredReplica};
 pub use repair::RepairPacer;
-pub use replica::{ChildReplica, JobOutput, LeaderHint, Replica};
+pub use replica::{ChildReplica, ConfirmationRound, JobOutput, LeaderHint, Replica, RoundStatus};
 pub use replica_rows::{create_initial_replicas, has_replicas};
 pub use rollback::{CoveredReplicas, RollbackChecks, UnsplitRanges};
 pub use state_machine::*;

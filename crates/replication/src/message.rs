@@ -54,6 +54,15 @@ pub(crate) enum Body {
     Release {
         term: u64,
     },
+    /// From a leader without a lease: has the receiver entered no term after `term`?
+    ConfirmLeader {
+        term: u64,
+        round_number: u64,
+    },
+    LeaderConfirmed {
+        term: u64,
+        round_number: u64,
+    },
     /// From a replica that has no usable rows, or does not exist yet.
     RequestSnapshot,
     /// Part 0 of a snapshot.

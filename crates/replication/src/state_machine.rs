@@ -67,8 +67,9 @@ impl MachineContext<'_> {
 
 /// An error from any method stops the node.
 pub trait StateMachine: Send {
-    /// Called only if the lease was valid at an instant after `request` arrived, so any applied state from
-    /// now on is a linearizable answer. `request` is untrusted input, but an object shard receives only
+    /// Called only for a leader. Its answer is sent only if a lease or a quorum has confirmed that since `request`
+    /// arrived, so any applied state from now on is a linearizable answer.
+    /// `request` is untrusted input, but an object shard receives only
     /// positions in its range.
     fn handle_request(
         &mut self,
@@ -97,6 +98,6 @@ pub trait StateMachine: Send {
         true
     }
 
-    /// Called about once a second while the replica holds the lease.
+    /// Called about once a second while a quorum supports the replica.
     fn handle_tick(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()>;
 }

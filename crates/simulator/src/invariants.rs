@@ -78,8 +78,7 @@ impl World {
         }
         let replicas = self.list_replicas();
         check_disjoint_ranges(&replicas)?;
-        let mut leases: Vec<_> =
-            replicas.values().flatten().filter(|(_, status)| status.is_serving).collect();
+        let mut leases: Vec<_> = replicas.values().flatten().filter(|(_, status)| status.has_lease).collect();
         leases.sort_by_key(|(_, status)| std::cmp::Reverse(status.term));
         leases.iter().try_for_each(|(node_id, status)| self.invariants.record_lease(*node_id, status))?;
         self.update_repair_state(&leases, &inspections);

@@ -6,6 +6,7 @@ fn build_replica(shard_id: u64, term: u64, is_serving: bool, voters: &[u16]) -> 
         descriptor: build_map().shards.remove(shard_id as usize - 1),
         term,
         is_serving,
+        has_lease: is_serving,
         applied_index: 10 * term,
         voters: voters.iter().copied().map(NodeId).collect(),
         learners: Vec::new(),

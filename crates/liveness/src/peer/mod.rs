@@ -214,7 +214,6 @@ impl Peer {
             let expires_at = echo.sent_at + duration.min(SUPPORT_DURATION).mul_f64(1.0 - DRIFT_MARGIN);
             self.view.received_support = Some(Support { epoch, expires_at });
         }
-        self.view.is_supporting = echo.support.is_some();
     }
 
     /// No promise exceeds [`SUPPORT_DURATION`], however long the failure timeout is. That bounds the wait after a

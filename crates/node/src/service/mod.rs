@@ -1,6 +1,7 @@
 //! A leader's state machine for one term and one range, with the requests that it has not answered yet.
 
 mod split;
+mod unconfirmed;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,11 +13,13 @@ use zonemeta_protocol::{
     Flow, MonotonicTime, Now, Reconfiguration, Rejection, Reply, ShardChange, ShardId, ShardRequest,
 };
 use zonemeta_replication::{
-    Environment, MachineContext, MachineEffects, MedianClock, ReadOutput, Replica, StateMachine, Ticket,
+    ConfirmationRound, Environment, MachineContext, MachineEffects, MedianClock, ReadOutput, Replica,
+    StateMachine, Ticket,
 };
 use zonemeta_storage::StorageResult;
 
 use self::split::{ProposedSplit, SplitRequest};
+use self::unconfirmed::{UnconfirmedWrite, UnconfirmedWrites};
 use crate::admission::{Caller, Outbox, Sample};
 use crate::effect::JobResult;
 use crate::load::LoadMeter;
@@ -38,6 +41,7 @@ pub(crate) struct Service {
     machine: Box<dyn StateMachine>,
     machine_effects: MachineEffects,
     callers: FxHashMap<Ticket, Caller>,
+    unconfirmed_writes: UnconfirmedWrites,
     next_ticket: u64,
     /// One for each proposal that is not applied yet, in order.
     pub proposal_samples: VecDeque<Sample>,
@@ -76,6 +80,7 @@ impl Service {
             machine,
             machine_effects: MachineEffects::default(),
             callers: FxHashMap::default(),
+            unconfirmed_writes: UnconfirmedWrites::new(),
             next_ticket: 0,
             proposal_samples: VecDeque::new(),
             current_flow: None,
@@ -94,7 +99,7 @@ impl Service {
         self.callers.values().any(|caller| caller.is_mutation)
     }
 
-    /// The lease must be valid at `environment.now`.
+    /// Leadership must have been confirmed since the request arrived, or the answer must wait for `pending_round`.
     pub fn handle_request(
         &mut self,
         environment: &Environment,
@@ -102,11 +107,15 @@ impl Service {
         outbox: &mut Outbox,
         caller: Caller,
         request: ShardRequest,
+        pending_round: Option<ConfirmationRound>,
     ) -> StorageResult<()> {
         let ticket = Ticket(self.next_ticket);
         self.next_ticket += 1;
         let flow = caller.charge.flow;
         self.callers.insert(ticket, caller);
+        if let Some(round) = pending_round {
+            self.unconfirmed_writes.insert(ticket, UnconfirmedWrite { round, response: None });
+        }
         let (log_index, build_reply): (_, BuildReply) = match request {
             ShardRequest::StartVerification => (Ok(replica.propose_verification()), |replica, log_index| {
                 Reply::VerificationStarted { log_index, nodes: replica.get_descriptor().nodes.clone() }
@@ -191,18 +200,17 @@ impl Service {
             effects: &mut self.machine_effects,
         };
         let result = call(&mut *self.machine, &mut context);
-        let MachineEffects { responses, reads, operations } = &mut self.machine_effects;
+        let mut responses = std::mem::take(&mut self.machine_effects.responses);
         for (log_index, ticket, build_reply) in
             self.replica_requests.extract_if(.., |(index, ..)| *index <= replica.get_applied_index())
         {
             responses.push((ticket, Ok(build_reply(replica, log_index))));
         }
         for (ticket, response) in responses.drain(..) {
-            // The caller is gone if it was rejected while the lease had lapsed.
-            if let Some(caller) = self.callers.remove(&ticket) {
-                outbox.answer_caller(caller, response);
-            }
+            self.answer_ticket(outbox, ticket, response);
         }
+        self.machine_effects.responses = responses;
+        let MachineEffects { reads, operations, .. } = &mut self.machine_effects;
         let (shard_id, service_id) = (replica.get_descriptor().id, self.id);
         let flow = self.current_flow.take();
         for read in reads.drain(..) {
@@ -218,6 +226,7 @@ impl Service {
 
     /// Rejects every unanswered request. A mutation may have been proposed, so its outcome is unknown.
     pub fn reject_callers(&mut self, outbox: &mut Outbox) {
+        self.unconfirmed_writes.clear();
         for (_, caller) in self.callers.drain() {
             let rejection = if caller.is_mutation {
                 Rejection::Indeterminate

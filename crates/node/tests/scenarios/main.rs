@@ -20,6 +20,7 @@ mod quorum_recovery;
 mod removal;
 mod replacement;
 mod slow_disks;
+mod slow_networks;
 mod split_overlaps;
 mod split_races;
 mod splits;

@@ -16,7 +16,7 @@ use super::Replica;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::{Environment, ReplicaId};
 
-/// The time that an election is given, apart from its log syncs.
+/// The time that an election is given, apart from its round trips and log syncs.
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 const MAX_JITTER_FACTOR: f64 = 1.5;
@@ -56,12 +56,15 @@ impl Election {
     }
 }
 
+fn find_granted_epoch(environment: &Environment, replica_id: ReplicaId) -> Option<u64> {
+    environment.view.find_peer(replica_id.get_node_id())?.granted_epoch
+}
+
 impl Replica {
     /// `leader` leads the current term.
     pub(super) fn bind_to_leader(&mut self, environment: &mut Environment, leader: ReplicaId) {
         let term = self.node.raft.term;
-        let epoch = environment.view.find_peer(leader.get_node_id()).and_then(|peer| peer.granted_epoch);
-        let binding = epoch.map(|epoch| Binding { leader, term, epoch });
+        let binding = find_granted_epoch(environment, leader).map(|epoch| Binding { leader, term, epoch });
         if self.election.binding.is_none_or(|previous| previous.term != term) {
             self.election.deferred_vote = None;
         }
@@ -72,13 +75,31 @@ impl Replica {
         }
     }
 
+    /// Whether to ignore a leader that has lost its support but still sends. Each of its messages would cancel the
+    /// pre-vote. If the first campaigns fail, that leader may be the only possible one.
+    pub(super) fn is_replacing_leader(
+        &self,
+        environment: &Environment,
+        leader: ReplicaId,
+        term: u64,
+    ) -> bool {
+        let is_supported = |id: ReplicaId| find_granted_epoch(environment, id).is_some();
+        self.election.campaign_at.is_some()
+            && self.election.campaign_count <= MAX_BACKOFF_EXPONENT
+            && term == self.node.raft.term
+            && !is_supported(leader)
+            && self
+                .header
+                .membership
+                .find_quorum_value(|voter| voter.id == self.header.replica_id || is_supported(voter.id))
+    }
+
     /// Ends the binding if its epoch has ended. An unbound replica starts its campaigns afresh, because the
     /// set of live voters has changed.
     pub(super) fn check_binding(&mut self, environment: &mut Environment) {
         match self.election.binding {
             Some(binding) => {
-                let peer = environment.view.find_peer(binding.leader.get_node_id());
-                if peer.and_then(|peer| peer.granted_epoch) != Some(binding.epoch) {
+                if find_granted_epoch(environment, binding.leader) != Some(binding.epoch) {
                     self.end_binding(environment);
                 }
             }
@@ -116,7 +137,7 @@ impl Replica {
         if message.is_transfer {
             // The leader of the previous term ordered this election, and gave up its lease before.
             self.election.binding.take_if(|binding| binding.term < message.term);
-        } else if self.has_lease(environment) {
+        } else if self.has_lease(environment) || self.is_campaign_needless(environment, from, &message) {
             return self.node.ping();
         }
         if let Some(binding) = self.election.binding {
@@ -134,6 +155,19 @@ impl Replica {
         if is_pre_vote && is_candidate_behind && is_undecided {
             self.start_campaign(environment);
         }
+    }
+
+    /// Whether this replica leads the candidate's term, and can go on serving once the candidate has bound again.
+    fn is_campaign_needless(
+        &self,
+        environment: &Environment,
+        candidate: ReplicaId,
+        request: &RaftMessage,
+    ) -> bool {
+        let peer = environment.view.find_live_peer(candidate.get_node_id());
+        request.kind == Kind::PreVote
+            && self.get_serving_term().is_some_and(|term| request.term <= term + 1)
+            && peer.is_some_and(|peer| peer.is_lossy || !environment.view.is_lossy)
     }
 
     pub(super) fn handle_vote_response(
@@ -243,12 +277,13 @@ impl Replica {
 
     fn compute_campaign_timeout(&self, environment: &Environment) -> Duration {
         let backoff = 1 << self.election.campaign_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
-        CAMPAIGN_TIMEOUT * backoff + self.estimate_election_sync_time(environment)
+        CAMPAIGN_TIMEOUT * backoff + self.estimate_election_time(environment)
     }
 
-    /// A vote can wait for one sync before its own.
-    pub(super) fn estimate_election_sync_time(&self, environment: &Environment) -> Duration {
+    /// The pre-vote and the vote take a round trip each, and a vote can wait for one sync before its own.
+    pub(super) fn estimate_election_time(&self, environment: &Environment) -> Duration {
         let peer_latencies = self.iter_live_voters(environment).map(|peer| peer.disk.sync_latency);
-        2 * peer_latencies.fold(environment.view.disk.sync_latency, Duration::max).min(Duration::from_secs(5))
+        let sync_latency = peer_latencies.fold(environment.view.disk.sync_latency, Duration::max);
+        2 * (sync_latency.min(Duration::from_secs(5)) + self.estimate_round_trip(environment))
     }
 }

@@ -5,13 +5,14 @@ use std::time::Duration;
 use zonemeta_protocol::MonotonicTime;
 
 use super::Replica;
+use super::confirmation::Rounds;
 use super::snapshot_sender::SnapshotSender;
 use super::transfer::Transfer;
 use crate::membership::Member;
 use crate::message::RaftMessage;
 use crate::{Environment, ReplicaId};
 
-/// A follower that is behind and has acknowledged nothing for this long gets a Raft heartbeat.
+/// A follower that is behind and has acknowledged nothing for this long, beyond the round trip, gets a Raft heartbeat.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// The committed entries that a follower may lack because the other follower acknowledged them first.
@@ -21,6 +22,8 @@ pub(super) struct Follower {
     pub member: Member,
     /// The support epoch to which the follower has bound this term.
     bound_epoch: Option<u64>,
+    /// The latest confirmation round that the follower has answered.
+    pub confirmed_round: u64,
     /// The follower's matched index when the retransmission timer started, and that time.
     waiting_since: Option<(u64, MonotonicTime)>,
     /// Whether the follower is down, or far behind the commit index.
@@ -49,6 +52,7 @@ pub(super) struct Leadership {
     pub followers: Vec<Follower>,
     /// A cached lower bound. Promises only get longer, so only a membership change resets it.
     lease_expires_at: MonotonicTime,
+    pub rounds: Rounds,
     pub transfer: Option<Transfer>,
 }
 
@@ -100,6 +104,15 @@ impl Replica {
         })
     }
 
+    /// Returns the longest round trip to a live voter.
+    pub(super) fn estimate_round_trip(&self, environment: &Environment) -> Duration {
+        self.iter_live_voters(environment).map(|peer| peer.round_trip).max().unwrap_or_default()
+    }
+
+    pub(super) fn compute_retransmission_timeout(&self, environment: &Environment) -> Duration {
+        RETRANSMISSION_TIMEOUT + self.estimate_round_trip(environment)
+    }
+
     pub(super) fn get_matched_index(&self, id: ReplicaId) -> u64 {
         self.node.raft.prs().get(id.0).map_or(0, |progress| progress.matched)
     }
@@ -123,6 +136,7 @@ impl Replica {
                 None => leadership.followers.push(Follower {
                     member,
                     bound_epoch: None,
+                    confirmed_round: 0,
                     waiting_since: None,
                     is_lagging: false,
                     is_paced: false,
@@ -183,6 +197,7 @@ impl Replica {
 
     /// Returns whether a live follower lacks an entry, the commit index or a binding.
     pub(super) fn retransmit_entries(&mut self, environment: &Environment) -> bool {
+        let timeout = self.compute_retransmission_timeout(environment);
         let Some(leadership) = &mut self.leadership else { return false };
         let (raft, now) = (&self.node.raft, environment.now.monotonic);
         let mut has_timed_out = false;
@@ -197,7 +212,7 @@ impl Replica {
             }
             match follower.waiting_since {
                 Some((matched, since)) if matched == progress.matched => {
-                    if now - since < RETRANSMISSION_TIMEOUT {
+                    if now - since < timeout {
                         continue;
                     }
                     has_timed_out = true;

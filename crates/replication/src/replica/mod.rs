@@ -4,6 +4,7 @@
 
 mod apply;
 mod catch_up;
+mod confirmation;
 mod creation;
 mod election;
 mod flow_control;
@@ -30,6 +31,7 @@ use raft::{Config, RaftState, RawNode, StateRole};
 use zonemeta_protocol::{ReplicaDigest, ShardDescriptor, ShardId, codec};
 use zonemeta_storage::StorageResult;
 
+pub use self::confirmation::{ConfirmationRound, RoundStatus};
 use self::creation::HeaderState;
 use self::election::Election;
 use self::flow_control::MAX_FOLLOWER_WRITE_PRESSURE;
@@ -192,6 +194,12 @@ impl Replica {
             Body::Raft(message) => self.handle_raft_message(environment, from, message),
             Body::CheckLeader { term } => self.handle_leader_check(environment, from, term),
             Body::Release { term } => self.handle_release(environment, from, term),
+            Body::ConfirmLeader { term, round_number } => {
+                self.handle_confirmation_request(environment, from, term, round_number)
+            }
+            Body::LeaderConfirmed { term, round_number } => {
+                self.handle_confirmation(from, term, round_number)
+            }
             Body::RequestSnapshot => self.handle_snapshot_request(environment, from),
             Body::SnapshotOffer(offer) => self.handle_snapshot_offer(environment, from, *offer)?,
             Body::SnapshotChunk { snapshot_id, part_number, batch, is_last } => {
@@ -215,6 +223,7 @@ impl Replica {
     fn handle_raft_message(&mut self, environment: &mut Environment, from: ReplicaId, message: RaftMessage) {
         match message.kind {
             Kind::PreVote | Kind::Vote => self.handle_vote_request(environment, from, message),
+            Kind::Append | Kind::Heartbeat if self.is_replacing_leader(environment, from, message.term) => {}
             Kind::Append | Kind::Heartbeat => self.handle_leader_message(environment, from, message),
             Kind::TimeoutNow => self.handle_transfer_order(environment, from, message),
             Kind::AppendResponse | Kind::HeartbeatResponse => {
@@ -304,6 +313,7 @@ impl Replica {
             return self.tick_campaign(environment);
         }
         self.retransmit_entries(environment)
+            | self.retransmit_round(environment)
             | self.tick_snapshots(environment)
             | self.tick_membership(environment)
             | self.tick_transfer(environment)

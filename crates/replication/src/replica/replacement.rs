@@ -18,10 +18,9 @@ impl Replica {
         let Some(change) = self.plan_membership_change(environment) else {
             return self.iter_promotions(environment).next().is_some();
         };
-        if self.get_serving_term().is_some()
+        if self.is_serving(environment, environment.now.monotonic)
             && !self.is_transferring()
             && !self.node.raft.has_pending_conf()
-            && self.has_lease(environment)
         {
             self.propose_command(&Command::ChangeMembership(change));
         }

@@ -121,8 +121,20 @@ impl Replica {
             && member.is_some_and(|member| self.header.membership.get_confirmed_role(member) == Role::Voter)
     }
 
+    /// Whether this replica leads with the support of a quorum, although it may have no lease.
     pub fn is_serving(&self, environment: &Environment, now: MonotonicTime) -> bool {
-        self.get_serving_term().is_some() && now < self.compute_lease_expiry(environment)
+        self.get_serving_term().is_some()
+            && self.is_support_recent(environment, self.compute_lease_expiry(environment), now)
+    }
+
+    /// On a slow network, support that is being renewed has expired by the time that it arrives.
+    pub(super) fn is_support_recent(
+        &self,
+        environment: &Environment,
+        expires_at: MonotonicTime,
+        now: MonotonicTime,
+    ) -> bool {
+        now < expires_at + 2 * self.estimate_round_trip(environment)
     }
 
     pub fn get_status(&self, environment: &Environment, now: MonotonicTime) -> ReplicaStatus {
@@ -133,6 +145,7 @@ impl Replica {
             descriptor: self.header.descriptor.clone(),
             term: self.node.raft.term,
             is_serving,
+            has_lease: is_serving && now < self.compute_lease_expiry(environment),
             applied_index: self.applied.entry.index,
             voters,
             learners,

@@ -13,7 +13,7 @@ use super::Replica;
 use super::flow_control::CONGESTED_SYNC_LATENCY;
 use crate::{Environment, ReplicaId};
 
-/// The time allowed for each of the two phases, apart from log syncs.
+/// The time allowed for each of the two phases, apart from round trips and log syncs.
 const PHASE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The interval between two transfers from one worker.
 const TRANSFER_INTERVAL: Duration = Duration::from_millis(100);
@@ -81,8 +81,7 @@ impl Replica {
     }
 
     fn set_transfer(&mut self, environment: &Environment, target: ReplicaId, is_ordered: bool) {
-        let deadline =
-            environment.now.monotonic + PHASE_TIMEOUT + self.estimate_election_sync_time(environment);
+        let deadline = environment.now.monotonic + PHASE_TIMEOUT + self.estimate_election_time(environment);
         if let Some(leadership) = &mut self.leadership {
             leadership.transfer =
                 Some(Transfer { target, started_at: environment.now.monotonic, deadline, is_ordered });
@@ -118,10 +117,11 @@ impl Replica {
         }
     }
 
-    fn can_transfer_to(&mut self, environment: &Environment, target: ReplicaId) -> bool {
+    fn can_transfer_to(&self, environment: &Environment, target: ReplicaId) -> bool {
         let now = environment.now.monotonic;
         let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(target));
-        let is_bound = follower.and_then(|follower| follower.find_promise_expiry(environment)) > Some(now);
+        let promise_expiry = follower.and_then(|follower| follower.find_promise_expiry(environment));
+        let is_bound = promise_expiry.is_some_and(|expiry| self.is_support_recent(environment, expiry, now));
         let peer = environment.view.find_live_peer(target.get_node_id());
         let is_stable = peer.is_some_and(|peer| {
             // When all disks become slow at once, the target's latency shows it before its flag does.
@@ -134,8 +134,7 @@ impl Replica {
         is_bound
             && (is_stable || self.must_transfer(environment))
             && self.is_caught_up(target)
-            && self.get_serving_term().is_some()
             && !self.node.raft.has_pending_conf()
-            && self.has_lease(environment)
+            && self.is_serving(environment, now)
     }
 }

@@ -126,7 +126,8 @@ impl Cluster {
 
     pub fn run_step(&mut self) {
         self.time += STEP;
-        for packet in std::mem::take(&mut self.network.in_flight) {
+        let is_due = |packet: &mut Packet| packet.header.sent_at + self.network.delay <= self.time;
+        for packet in self.network.in_flight.extract_if(.., is_due).collect::<Vec<_>>() {
             self[packet.header.to].inbox.push(packet);
         }
         for machine in &mut self.machines {
@@ -147,20 +148,22 @@ impl Cluster {
     }
 
     fn check_leases(&mut self) {
-        let mut leases = Vec::new();
+        let mut leaders = Vec::new();
         for node_id in self.list_node_ids() {
             let replicas = self.list_replicas(node_id);
             replicas.iter().for_each(|replica| self.publish_split(&replica.descriptor));
             let replicas = replicas.into_iter().filter(|replica| replica.is_serving);
-            leases.extend(replicas.map(|replica| (replica.shard_id, (replica.term, node_id))));
+            leaders.extend(
+                replicas.map(|replica| (replica.shard_id, (replica.term, node_id), replica.has_lease)),
+            );
         }
-        for &(shard_id, lease) in &leases {
+        for &(shard_id, lease, _) in &leaders {
             self.served_terms
                 .entry(shard_id)
                 .and_modify(|latest| *latest = lease.max(*latest))
                 .or_insert(lease);
         }
-        for (shard_id, lease) in leases {
+        for (shard_id, lease, _) in leaders.into_iter().filter(|&(.., has_lease)| has_lease) {
             let latest = self.served_terms[&shard_id];
             assert_eq!(lease, latest, "shard {shard_id} has a stale (term, leader) at {:?}", self.time);
         }
@@ -256,7 +259,7 @@ impl Cluster {
         self.find_replica(node_id, SHARD).map_or(0, |replica| replica.applied_index)
     }
 
-    /// Returns the node that holds the lease.
+    /// Returns the node that serves the latest term.
     pub fn find_leader(&self, shard_id: ShardId) -> Option<NodeId> {
         let &(_, node_id) = self.served_terms.get(&shard_id)?;
         self.find_replica(node_id, shard_id)?.is_serving.then_some(node_id)

@@ -24,6 +24,7 @@ macro_rules! define_kinds {
 
 define_kinds! {
     Fence, Append, AppendResponse, Heartbeat, HeartbeatResponse, PreVote, PreVoteResponse, Vote, VoteResponse,
+    ConfirmLeader, LeaderConfirmed, Relay,
     TimeoutNow, CheckLeader, Release, RequestSnapshot, SnapshotOffer, SnapshotChunk, SnapshotAcknowledgement,
     SnapshotEnd, SnapshotRefusal, MissingVoter, CreateVoter, CheckMembership, Removed, Rollback, Arbitration, Proposal, Request,
     Response
@@ -71,6 +72,8 @@ struct Rule {
 pub struct Network {
     /// Every packet sent, delivered or not.
     pub trace: Vec<Header>,
+    /// Added to the latency of every packet.
+    pub delay: Duration,
     pub(super) in_flight: Vec<Packet>,
     rules: BTreeMap<RuleId, Rule>,
     rule_count: usize,

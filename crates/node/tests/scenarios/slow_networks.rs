@@ -1,0 +1,156 @@
+//! Delay costs latency and never availability. Loss and pauses move a leader once.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use zonemeta_protocol::{NodeId, Rejection, ShardRequest};
+
+use crate::harness::*;
+
+const ROUND_TRIP: Duration = Duration::from_millis(600);
+
+/// Returns a cluster whose leaders have no lease, because the round trip is too long.
+fn start_without_leases() -> (Cluster, [NodeId; 3]) {
+    let (mut cluster, nodes) = Cluster::start();
+    cluster.put_value(SHARD, "key", 1);
+    cluster.network.delay = ROUND_TRIP / 2;
+    cluster.run_for(4 * SECOND);
+    assert!(!cluster.find_replica(nodes[0], SHARD).unwrap().has_lease);
+    (cluster, nodes)
+}
+
+fn lose_heartbeats(cluster: &mut Cluster, probability: f64, is_selected: impl Fn(&Header) -> bool + 'static) {
+    let rng = RefCell::new(SmallRng::seed_from_u64(1));
+    cluster.network.hold_packets(move |header| {
+        header.kind == Kind::NodeHeartbeat && is_selected(header) && rng.borrow_mut().random_bool(probability)
+    });
+}
+
+#[test]
+fn keep_leaders_when_round_trip_jumps() {
+    for round_trip_ms in [300, 450, 600, 1500] {
+        let (mut cluster, _) = Cluster::start_with(0, |settings| settings.shards_per_node = 2);
+        let terms = cluster.list_served_terms();
+        cluster.network.delay = round_trip_ms * MILLISECOND / 2;
+        cluster.run_for(SECOND);
+        cluster.write_for(200 * MILLISECOND, 8 * SECOND);
+        assert_eq!(cluster.list_served_terms(), terms, "at {round_trip_ms} ms");
+    }
+}
+
+#[test]
+fn read_and_write_in_one_round_trip_without_lease() {
+    let (mut cluster, _) = start_without_leases();
+    let start = cluster.time;
+    cluster.put_value(SHARD, "key", 2);
+    assert_eq!(cluster.get_value(SHARD, "key"), Some(2));
+    assert!(cluster.time - start < 2 * ROUND_TRIP + 20 * MILLISECOND, "took {:?}", cluster.time - start);
+}
+
+#[test]
+fn confirm_concurrent_reads_with_one_round_that_waits_for_no_sync() {
+    let (mut cluster, [leader, successor, third]) = start_without_leases();
+    [successor, third].into_iter().for_each(|node_id| cluster[node_id].conditions.sync_latency = SECOND / 2);
+    let start = cluster.time;
+    cluster.submit_put(leader, SHARD, "other", 1);
+    let reads: Vec<_> =
+        (0..20).map(|_| cluster.submit_request(leader, SHARD, cluster.build_get(SHARD, "key"))).collect();
+    reads.into_iter().for_each(|read| _ = cluster.wait_for_response(read).unwrap());
+    assert!(cluster.time - start < ROUND_TRIP + 10 * MILLISECOND, "took {:?}", cluster.time - start);
+    assert_eq!(cluster.list_packets(start, |header| header.is_message(SHARD, Kind::ConfirmLeader)).len(), 2);
+}
+
+#[test]
+fn retransmit_lost_confirmation_round() {
+    let (mut cluster, [leader, ..]) = start_without_leases();
+    let rule = cluster.network.hold_messages(SHARD, Kind::ConfirmLeader);
+    let read = cluster.submit_request(leader, SHARD, cluster.build_get(SHARD, "key"));
+    cluster.wait_for_message(SHARD, Kind::ConfirmLeader);
+    cluster.network.remove_rule(rule);
+    cluster.wait_for_response(read).unwrap();
+}
+
+#[test]
+fn answer_neither_read_nor_repeated_write_from_round_that_started_earlier() {
+    let (mut cluster, [leader, ..]) = start_without_leases();
+    let write = ShardRequest::Write(cluster.build_put(SHARD, "key", 2));
+    cluster.call_node(leader, SHARD, write.clone()).unwrap();
+    let first_read = cluster.submit_request(leader, SHARD, cluster.build_get(SHARD, "key"));
+    cluster.wait_for_message(SHARD, Kind::ConfirmLeader);
+    cluster.network.hold_messages(SHARD, Kind::ConfirmLeader);
+    let second_read = cluster.submit_request(leader, SHARD, cluster.build_get(SHARD, "key"));
+    let repeated_write = cluster.submit_request(leader, SHARD, write);
+    cluster.wait_for_response(first_read).unwrap();
+    assert_eq!(cluster.wait_for_response(second_read), Err(Rejection::NotLeader { leader: None }));
+    assert_eq!(cluster.wait_for_response(repeated_write), Err(Rejection::Indeterminate));
+}
+
+#[test]
+fn fail_over_and_return_leader_without_leases() {
+    let (mut cluster, [leader, successor, _]) = start_without_leases();
+    let term = cluster.get_term(leader);
+    cluster[leader].power_off();
+    assert!(cluster.wait_for_failover(SHARD, leader) < 5 * SECOND);
+    cluster.put_value(SHARD, "key", 2);
+    cluster[leader].power_on();
+    cluster.wait_until("the leader returns", |cluster| cluster.find_leader(SHARD) == Some(leader));
+    assert_eq!(cluster.get_term(successor), term + 2);
+    cluster.assert_acknowledged_values();
+}
+
+#[test]
+fn move_each_leader_once_from_lossy_node_and_once_back() {
+    for probability in [0.2, 0.4, 0.6] {
+        let (mut cluster, [lossy, ..]) = Cluster::start_with(0, |settings| settings.shards_per_node = 4);
+        let (leader_count, election_count) = (cluster.count_leaders(lossy), cluster.count_elections());
+        lose_heartbeats(&mut cluster, probability, move |header| header.has_endpoint(lossy));
+        cluster.run_for(2 * SECOND);
+        cluster
+            .assert_throughout(20 * SECOND, "the lossy node leads nothing", |c| c.count_leaders(lossy) == 0);
+        cluster.network.remove_all_rules();
+        let return_time = cluster.wait_until("leaders return", |c| c.count_leaders(lossy) == leader_count);
+        assert!(return_time > 3 * SECOND, "leaders returned after {return_time:?}");
+        assert_eq!(cluster.count_elections() - election_count, 2 * leader_count as u64, "at {probability}");
+    }
+}
+
+#[test]
+fn move_no_leader_while_every_link_is_lossy() {
+    let (mut cluster, _) = Cluster::start_with(0, |settings| settings.shards_per_node = 2);
+    let terms = cluster.list_served_terms();
+    lose_heartbeats(&mut cluster, 0.2, |_| true);
+    cluster.write_for(100 * MILLISECOND, 15 * SECOND);
+    cluster.network.remove_all_rules();
+    cluster.write_for(100 * MILLISECOND, 15 * SECOND);
+    assert_eq!(cluster.list_served_terms(), terms);
+}
+
+/// Pauses the node for 800 ms of every 8 s.
+fn pause_repeatedly(cluster: &mut Cluster, node_id: NodeId) {
+    for _ in 0..6 {
+        cluster[node_id].conditions.is_paused = true;
+        cluster.run_for(800 * MILLISECOND);
+        cluster[node_id].conditions.is_paused = false;
+        cluster.run_for(7200 * MILLISECOND);
+    }
+}
+
+#[test]
+fn stop_returning_leaders_to_node_that_pauses_repeatedly() {
+    let (mut cluster, [leader, successor, _]) = Cluster::start();
+    let term = cluster.get_term(leader);
+    pause_repeatedly(&mut cluster, leader);
+    assert_eq!((cluster.find_leader(SHARD), cluster.get_term(successor)), (Some(successor), term + 3));
+}
+
+#[test]
+fn elect_nobody_when_one_of_two_survivors_pauses() {
+    let (mut cluster, [first, _, third]) = Cluster::start_with(0, |settings| settings.shards_per_node = 4);
+    cluster[third].power_off();
+    cluster.run_for(2 * SECOND);
+    let terms = cluster.list_served_terms();
+    pause_repeatedly(&mut cluster, first);
+    assert_eq!(cluster.list_served_terms(), terms);
+}

@@ -1,0 +1,161 @@
+//! Confirms leadership without a lease.
+//!
+//! A quorum that is still in the leader's term after a request has arrived shows that no later leader had committed
+//! anything by then. The leader's applied state is then as good an answer as under a lease. All requests since the
+//! previous frame share one round, rounds overlap, and no clock is involved.
+//!
+//! This replaces the ReadIndex of raft-rs, whose responses wait for the follower's log sync.
+
+use std::collections::VecDeque;
+
+use zonemeta_liveness::DATA_TIMEOUT;
+use zonemeta_protocol::MonotonicTime;
+
+use super::Replica;
+use crate::message::{Body, Kind, RaftMessage};
+use crate::{Environment, ReplicaId};
+
+/// A round that had not started when it was requested.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ConfirmationRound {
+    term: u64,
+    number: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RoundStatus {
+    Pending,
+    Confirmed,
+    /// The term has ended, or no quorum answers.
+    Failed,
+}
+
+/// The rounds of one term, numbered from 1.
+#[derive(Default)]
+pub(super) struct Rounds {
+    /// A round confirms all earlier ones.
+    confirmed_number: u64,
+    /// The start times of the rounds after `confirmed_number`.
+    start_times: VecDeque<MonotonicTime>,
+    is_requested: bool,
+    sent_at: MonotonicTime,
+}
+
+impl Rounds {
+    fn get_started_number(&self) -> u64 {
+        self.confirmed_number + self.start_times.len() as u64
+    }
+
+    fn confirm_rounds(&mut self, last_number: u64) {
+        while self.confirmed_number < last_number && self.start_times.pop_front().is_some() {
+            self.confirmed_number += 1;
+        }
+    }
+}
+
+impl Replica {
+    /// Returns `None` if this replica does not lead, or reaches no quorum.
+    pub fn request_confirmation(&mut self, environment: &Environment) -> Option<ConfirmationRound> {
+        let term = self.get_serving_term().filter(|_| self.is_quorum_responsive(environment))?;
+        let rounds = &mut self.leadership.as_mut()?.rounds;
+        rounds.is_requested = true;
+        Some(ConfirmationRound { term, number: rounds.get_started_number() + 1 })
+    }
+
+    /// A lease confirms every round of its term, because it is valid at a later instant than their requests.
+    pub fn get_round_status(&mut self, environment: &Environment, round: ConfirmationRound) -> RoundStatus {
+        let confirmed_number = self.leadership.as_ref().map(|leadership| leadership.rounds.confirmed_number);
+        if self.get_serving_term() != Some(round.term) {
+            RoundStatus::Failed
+        } else if confirmed_number >= Some(round.number) || self.has_lease(environment) {
+            RoundStatus::Confirmed
+        } else if self.is_quorum_responsive(environment) {
+            RoundStatus::Pending
+        } else {
+            RoundStatus::Failed
+        }
+    }
+
+    /// Keeps one round in progress. Returns whether a quorum answers the rounds.
+    pub fn probe_quorum(&mut self, environment: &Environment) -> bool {
+        if let Some(leadership) = &mut self.leadership {
+            leadership.rounds.is_requested |= leadership.rounds.start_times.is_empty();
+        }
+        self.is_quorum_responsive(environment)
+    }
+
+    fn is_quorum_responsive(&self, environment: &Environment) -> bool {
+        let started_at =
+            self.leadership.as_ref().and_then(|leadership| leadership.rounds.start_times.front());
+        let timeout = DATA_TIMEOUT + self.estimate_round_trip(environment);
+        self.has_live_quorum(environment)
+            && started_at.is_none_or(|&started_at| environment.now.monotonic - started_at < timeout)
+    }
+
+    /// Starts the round that has been requested, if any. Call once per frame.
+    pub fn start_requested_round(&mut self, environment: &mut Environment) {
+        if let Some(leadership) = &mut self.leadership
+            && std::mem::take(&mut leadership.rounds.is_requested)
+        {
+            leadership.rounds.start_times.push_back(environment.now.monotonic);
+            self.send_latest_round(environment);
+        }
+    }
+
+    /// Returns whether a round is unconfirmed.
+    pub(super) fn retransmit_round(&mut self, environment: &mut Environment) -> bool {
+        let rounds = self.leadership.as_ref().map(|leadership| &leadership.rounds);
+        let Some(rounds) = rounds.filter(|rounds| !rounds.start_times.is_empty()) else { return false };
+        if environment.now.monotonic - rounds.sent_at >= self.compute_retransmission_timeout(environment) {
+            self.send_latest_round(environment);
+        }
+        true
+    }
+
+    fn send_latest_round(&mut self, environment: &mut Environment) {
+        let Some(leadership) = &mut self.leadership else { return };
+        leadership.rounds.sent_at = environment.now.monotonic;
+        let (term, round_number) = (self.node.raft.term, leadership.rounds.get_started_number());
+        for voter in self.header.membership.iter_voters() {
+            if Self::find_live_member(environment, voter).is_some() {
+                self.send_body(environment, voter.id, Body::ConfirmLeader { term, round_number });
+            }
+        }
+    }
+
+    /// The answer waits for no sync: a vote in a later term would have raised the term in memory first.
+    pub(super) fn handle_confirmation_request(
+        &mut self,
+        environment: &mut Environment,
+        from: ReplicaId,
+        term: u64,
+        round_number: u64,
+    ) {
+        if self.node.raft.term <= term {
+            self.send_body(environment, from, Body::LeaderConfirmed { term, round_number });
+        } else {
+            // raft-rs answers a heartbeat of an earlier term with the current one, which deposes the sender.
+            self.step_raft(
+                environment,
+                from,
+                RaftMessage { kind: Kind::Heartbeat, term, ..RaftMessage::default() },
+            );
+        }
+    }
+
+    pub(super) fn handle_confirmation(&mut self, from: ReplicaId, term: u64, round_number: u64) {
+        let Some(leadership) = self.leadership.as_mut().filter(|_| term == self.node.raft.term) else {
+            return;
+        };
+        if let Some(follower) = leadership.find_follower_mut(from) {
+            follower.confirmed_round = follower.confirmed_round.max(round_number);
+        }
+        let confirmed_number = self.header.membership.find_quorum_value(|member| {
+            if member.id == self.header.replica_id {
+                return u64::MAX;
+            }
+            leadership.find_follower(member.id).map_or(0, |follower| follower.confirmed_round)
+        });
+        leadership.rounds.confirm_rounds(confirmed_number);
+    }
+}
