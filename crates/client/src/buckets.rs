@@ -1,34 +1,18 @@
-//! The cache of catalog entries, and the coalescing of concurrent lookups.
+//! The cache of catalog entries, the coalescing of concurrent lookups, and prefetching.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use zonemeta_protocol::{CatalogEntry, ControlRequest, RequestBody};
+use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
+use zonemeta_protocol::{CatalogEntry, ControlRequest, Reply, RequestBody};
 
-use crate::Options;
-use crate::client_core::OperationKey;
+pub(crate) use crate::keys::Source;
+use crate::keys::{LookupKey, OperationKey};
 use crate::routing::{CallRequest, Owner, Router};
 
 const MAX_CACHED_BUCKET_COUNT: usize = 100_000;
-/// Long enough for one failover. The controller is asked next.
-const NODE_LOOKUP_OPTIONS: Options = Options::with_single_attempt(Duration::from_millis(400));
-/// A shared request is restarted while operations wait for it. The short timeout resets its backoff.
-pub(crate) const SHARED_CALL_OPTIONS: Options = Options::with_timeout(Duration::from_secs(1));
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Source {
-    /// Any node's copy of the catalog, which may be stale.
-    Node,
-    /// A linearizable read that starts after it is requested.
-    Controller,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct LookupKey {
-    pub name: String,
-    pub source: Source,
-}
+/// A pass over the catalog starts after one miss for every this many cached buckets, and after at least two.
+const CACHED_BUCKETS_PER_MISS: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Lookup {
@@ -43,6 +27,11 @@ pub(crate) struct Buckets {
     /// Only entries with a current bucket. A stale one is safe: its shards answer `BucketDeleted`.
     entries: FxHashMap<String, Arc<CatalogEntry>>,
     lookups: FxHashMap<LookupKey, Lookup>,
+    /// The lookups that found a bucket since the latest pass over the catalog ended.
+    miss_count: usize,
+    /// The last name of the current pass so far.
+    prefetch_cursor: String,
+    is_prefetching: bool,
 }
 
 impl Buckets {
@@ -78,16 +67,36 @@ impl Buckets {
     /// Requires that no lookup of `key` is outstanding.
     pub fn start_lookup(&mut self, router: &mut Router, key: LookupKey, waiters: Vec<OperationKey>) {
         let name = key.name.clone();
-        let (request, options) = match key.source {
-            Source::Node => {
-                (CallRequest::AnyNode(RequestBody::GetCachedBucket { name }), NODE_LOOKUP_OPTIONS)
-            }
-            Source::Controller => {
-                (CallRequest::from_control(ControlRequest::GetBucket { name }), SHARED_CALL_OPTIONS)
-            }
+        let request = match key.source {
+            Source::Node => CallRequest::AnyNode(RequestBody::GetCachedBucket { name }),
+            Source::Controller => CallRequest::from_control(ControlRequest::GetBucket { name }),
         };
-        router.start_call(request, options, Owner::BucketLookup(key.clone()));
+        router.start_shared_call(request, Owner::BucketLookup(key.clone()));
         self.lookups.insert(key, Lookup { waiters, later_waiters: Vec::new() });
+    }
+
+    /// Call when a lookup has found a bucket. A client that uses several buckets fetches a page of the catalog with
+    /// each miss, so that it does not pay a request for every bucket.
+    pub fn record_miss(&mut self, router: &mut Router) {
+        self.miss_count += 1;
+        let is_due = !self.prefetch_cursor.is_empty()
+            || self.miss_count >= 2 + self.entries.len() / CACHED_BUCKETS_PER_MISS;
+        if is_due && !self.is_prefetching && self.entries.len() < MAX_CACHED_BUCKET_COUNT / 4 {
+            self.is_prefetching = true;
+            let body = RequestBody::ListCachedBuckets { start_after: self.prefetch_cursor.clone() };
+            router.start_shared_call(CallRequest::AnyNode(body), Owner::CatalogPrefetch);
+        }
+    }
+
+    /// Takes the reply, if any, to the call of [`Owner::CatalogPrefetch`].
+    pub fn finish_prefetch(&mut self, reply: Option<Reply>) {
+        self.is_prefetching = false;
+        let Some(Reply::CachedBuckets(entries)) = reply else { return };
+        match entries.get(MAX_PAGE_ENTRIES as usize - 1) {
+            Some(last) => self.prefetch_cursor.clone_from(&last.name),
+            None => (self.prefetch_cursor, self.miss_count) = (String::new(), 0),
+        }
+        entries.into_iter().for_each(|entry| self.store_entry(&Arc::new(entry)));
     }
 
     pub fn remove_lookup(&mut self, key: &LookupKey) -> Lookup {

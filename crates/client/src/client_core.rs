@@ -7,16 +7,13 @@ use zonemeta_protocol::{
     CatalogEntry, ClusterMap, Error, ErrorCode, MonotonicTime, Now, Operation, Output, Reply, Response,
 };
 
-use crate::buckets::{Buckets, LookupKey, Source};
-use crate::effects::Timer;
+use crate::buckets::Buckets;
+use crate::effects::{ConnectionId, Disconnect, Effect, OperationId, Timer};
+use crate::keys::{LookupKey, OperationKey, Source};
+use crate::options::{CoreSettings, Options, RetryPolicy};
 use crate::routing::{CallResult, Failure, Owner, Router, build_retry_later};
 use crate::tasks::{self, Context, Event, Progress, Task, Wait};
 use crate::validation::{estimate_size_bytes, validate_operation};
-use crate::{ConnectionId, CoreSettings, Disconnect, Effect, OperationId, Options, RetryPolicy};
-
-slotmap::new_key_type! {
-    pub(crate) struct OperationKey;
-}
 
 struct RunningOperation {
     task: Task,
@@ -54,6 +51,7 @@ impl ClientCore {
     /// Starts `operation`. Its result, a validation error included, arrives as [`Effect::Finished`].
     pub fn submit(&mut self, now: Now, operation: Operation, options: Options) -> OperationId {
         self.router.environment.set_time(now);
+        self.router.record_attempt_timeout(options.attempt_timeout);
         let validation = validate_operation(&operation, &options);
         let size_bytes = estimate_size_bytes(&operation);
         let task = Task::new(operation, &mut self.router.environment);
@@ -91,7 +89,7 @@ impl ClientCore {
             match timer {
                 Timer::Call(key) => self.router.handle_call_timer(key),
                 Timer::Peer(peer) => self.router.handle_peer_timer(peer),
-                Timer::Redial(peer) => self.router.handle_redial_timer(peer),
+                Timer::Window => {}
                 Timer::Operation(key) => self.handle_operation_timer(key),
             }
             self.dispatch_results();
@@ -139,6 +137,9 @@ impl ClientCore {
         self.outstanding_bytes -= size_bytes;
         progress.end_wait(&mut self.router);
         progress.cancel_calls(&mut self.router);
+        if self.operations.is_empty() && progress.attempts.is_last_timed_out {
+            self.router.stop_retries();
+        }
         let (operation, attempts) = (OperationId(key.data().as_ffi()), progress.attempts);
         self.router.environment.effects.push_back(Effect::Finished { operation, result, attempts });
     }
@@ -158,6 +159,8 @@ impl ClientCore {
 
     fn dispatch_results(&mut self) {
         loop {
+            self.router.dispatch_resumed_calls();
+            self.router.dispatch_window_waiters();
             self.router.fetch_map_if_needed(!self.map_waiters.is_empty());
             let Some((owner, result)) = self.router.finished_calls.pop_front() else { return };
             match owner {
@@ -168,6 +171,7 @@ impl ClientCore {
                     }
                 }
                 Owner::BucketLookup(key) => self.handle_lookup_result(key, result),
+                Owner::CatalogPrefetch => self.buckets.finish_prefetch(result.reply.ok()),
                 Owner::MapFetch => self.handle_map_result(result),
             }
         }
@@ -177,17 +181,22 @@ impl ClientCore {
         let error = self.router.finish_map_fetch(result).err();
         for key in std::mem::take(&mut self.map_waiters) {
             match &error {
+                _ if !self.operations.contains_key(key) => {}
                 _ if self.get_map().is_some() => self.deliver_event(key, Event::Start),
                 Some(error) if error.code != ErrorCode::RetryLater => {
                     self.finish_operation(key, Err(error.clone()));
                 }
-                _ => self.map_waiters.extend(self.operations.contains_key(key).then_some(key)),
+                _ => self.map_waiters.push(key),
             }
         }
     }
 
     fn handle_lookup_result(&mut self, key: LookupKey, result: CallResult) {
         let mut lookup = self.buckets.remove_lookup(&key);
+        if let Err(Failure::WindowFull(error)) = result.reply {
+            let waiters = lookup.waiters.into_iter().chain(lookup.later_waiters);
+            return waiters.for_each(|waiter| self.finish_operation(waiter, Err(error.clone())));
+        }
         let source = key.source;
         let entry = parse_lookup_reply(source, result.reply).map(Arc::new);
         if entry.as_ref().is_err_and(|error| error.code == ErrorCode::RetryLater) {
@@ -205,6 +214,9 @@ impl ClientCore {
                 Ok(entry) => self.deliver_event(waiter, Event::Catalog { entry: Arc::clone(entry), source }),
                 Err(error) => self.finish_operation(waiter, Err(error.clone())),
             }
+        }
+        if source == Source::Node && entry.is_ok_and(|entry| entry.current.is_some()) {
+            self.buckets.record_miss(&mut self.router);
         }
     }
 }

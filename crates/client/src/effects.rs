@@ -6,9 +6,10 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use zonemeta_protocol::{Error, NodeInfo, Now, Output, Request};
 
-use crate::AttemptCounts;
-use crate::client_core::OperationKey;
-use crate::routing::{CallKey, PeerIndex};
+use crate::flow::budget::Budget;
+use crate::flow::window::Window;
+use crate::keys::{CallKey, OperationKey, PeerIndex};
+use crate::options::AttemptCounts;
 use crate::timer_wheel::TimerWheel;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -60,25 +61,34 @@ pub(crate) enum Timer {
     Operation(OperationKey),
     Call(CallKey),
     Peer(PeerIndex),
-    Redial(PeerIndex),
+    Window,
 }
 
-/// Time, randomness and output, shared by all parts of the core.
+/// Time, randomness, flow control and output, shared by all parts of the core.
 pub(crate) struct Environment {
     pub now: Now,
     pub random: Xoshiro256PlusPlus,
     pub timers: TimerWheel<Timer>,
     pub effects: VecDeque<Effect>,
+    pub window: Window,
+    pub budget: Budget,
 }
 
 impl Environment {
-    pub fn new(seed: u64) -> Environment {
+    pub fn new(seed: u64, has_retry_budget: bool) -> Environment {
         Environment {
             now: Now::default(),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             timers: TimerWheel::new(),
             effects: VecDeque::new(),
+            window: Window::new(),
+            budget: Budget::new(has_retry_budget),
         }
+    }
+
+    /// Returns whether the budget had a token.
+    pub fn withdraw_token(&mut self) -> bool {
+        self.budget.withdraw_token(self.now.monotonic, &self.window)
     }
 
     pub fn set_time(&mut self, now: Now) {

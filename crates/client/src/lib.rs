@@ -10,6 +10,8 @@ mod client_core;
 mod connection;
 mod driver;
 mod effects;
+mod flow;
+mod keys;
 mod listing;
 mod object_model;
 mod options;

@@ -7,7 +7,7 @@ use std::time::Duration;
 pub enum RetryPolicy {
     /// Waits uniformly 0 to min(1000, 25 × 2^k) ms after failure k, or the node's hint if that is longer.
     Backoff,
-    /// Never waits, and ignores the retry budget and `max_outstanding_bytes`. For overload tests.
+    /// Never waits, and ignores the window, the budget and `max_outstanding_bytes`. For overload tests.
     Immediate,
 }
 
@@ -33,6 +33,11 @@ impl Options {
         }
     }
 
+    /// Returns how long the attempts of one request can last, without backoff.
+    pub(crate) fn get_request_timeout(&self) -> Duration {
+        self.timeout.min(self.attempt_timeout.saturating_mul(self.max_attempts))
+    }
+
     /// Returns options for one attempt of at most `timeout`.
     pub(crate) const fn with_single_attempt(timeout: Duration) -> Options {
         Options { timeout, attempt_timeout: timeout, max_attempts: 1, retry: RetryPolicy::Backoff }
@@ -48,9 +53,9 @@ impl Default for Options {
 /// The failed attempts of one operation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct AttemptCounts {
-    /// Includes attempts that reached no node.
+    /// Includes attempts during which no replica was reachable.
     pub timed_out: u32,
-    /// Rejected by a node or by `max_outstanding_bytes`.
+    /// Rejected by a node, by the window or by `max_outstanding_bytes`, or ended without a leader.
     pub rejected: u32,
     /// Whether the latest failed attempt timed out.
     pub is_last_timed_out: bool,
@@ -81,13 +86,13 @@ pub struct CoreSettings {
     pub endpoints: Vec<String>,
     /// Operations beyond this estimate of their memory fail with `retry_later`.
     pub max_outstanding_bytes: usize,
-    /// Limits retries of overload rejections to about one per ten successful requests.
+    /// Limits retries, repeated probes and background dials to about one per ten successful requests.
     pub has_retry_budget: bool,
-    /// A node that has outstanding requests and is silent for this long gets a ping.
+    /// A node that has outstanding requests and is silent for this long, plus two round trips, gets a ping.
     pub ping_after: Duration,
-    /// A node that is silent for this long is suspect, and its requests go to other replicas.
+    /// A node that is silent for this long, plus four round trips, is suspect: its requests go to other replicas.
     pub suspect_after: Duration,
-    /// A connection that is silent for this long is replaced. Must exceed the time to connect.
+    /// A connection that is silent for this long, plus eight round trips, is closed. A dial gets three times as long.
     pub reconnect_after: Duration,
 }
 

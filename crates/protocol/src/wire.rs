@@ -85,8 +85,9 @@ pub struct Response {
     pub request_interval_ms: u8,
     /// How long the node had the request. The rest of its latency is the round trip, with any queues on the way.
     pub service_time_ms: u16,
-    /// With a redirect: the leaders of the other shards of the node's worker, which tend to move together.
-    pub leader_hints: Box<[(ShardId, NodeId)]>,
+    /// With a redirect: the leaders of the other shards of the node's worker, which tend to move together. `None`
+    /// if the node is cut off from the shard's other replicas.
+    pub leader_hints: Box<[(ShardId, Option<NodeId>)]>,
 }
 
 impl Response {

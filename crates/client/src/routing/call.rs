@@ -6,22 +6,14 @@ use zonemeta_protocol::{
     ShardRequest,
 };
 
-use super::peers::PeerIndex;
-use super::routes::RouteKey;
 use super::slot_index::SlotIndex;
-use crate::buckets::LookupKey;
-use crate::client_core::OperationKey;
+use crate::flow::budget::Budget;
+use crate::keys::{CopyKey, LookupKey, OperationKey, PeerIndex, RouteKey};
+use crate::options::{AttemptCounts, Options, RetryPolicy};
 use crate::timer_wheel::TimerKey;
-use crate::{AttemptCounts, Options};
 
 /// The `retry_after_ms` of an error for which no node gave a hint.
 pub(crate) const DEFAULT_RETRY_AFTER_MS: u32 = 100;
-
-slotmap::new_key_type! {
-    pub(crate) struct CallKey;
-    /// Also the `id` of the request on the wire.
-    pub(super) struct CopyKey;
-}
 
 /// A request and its destination.
 pub(crate) enum CallRequest {
@@ -35,6 +27,23 @@ pub(crate) enum CallRequest {
 impl CallRequest {
     pub fn from_control(request: ControlRequest) -> CallRequest {
         CallRequest::Shard(ShardId::CONTROLLER, ShardRequest::Control(request))
+    }
+
+    pub(super) fn is_mutation(&self) -> bool {
+        match self {
+            CallRequest::Shard(_, request)
+            | CallRequest::Positioned(request)
+            | CallRequest::Node(_, RequestBody::Shard(_, request)) => request.is_mutation(),
+            CallRequest::AnyNode(body) | CallRequest::Node(_, body) => !matches!(
+                body,
+                RequestBody::Ping
+                    | RequestBody::GetMap { .. }
+                    | RequestBody::GetCachedBucket { .. }
+                    | RequestBody::ListCachedBuckets { .. }
+                    | RequestBody::GetReplicas { .. }
+                    | RequestBody::InspectReplica { .. }
+            ),
+        }
     }
 
     pub(super) fn get_route_key(&self, map: Option<&ClusterMap>, slot_index: &mut SlotIndex) -> RouteKey {
@@ -64,14 +73,9 @@ impl CallRequest {
 
 /// Who receives the result of a call.
 pub(crate) enum Owner {
-    /// Only an operation's first call uses the retry budget. Failing a later one would discard finished work,
-    /// and one listing over many stripes would empty the budget of every other operation.
-    Operation {
-        key: OperationKey,
-        tag: u32,
-        is_first_call: bool,
-    },
+    Operation { key: OperationKey, tag: u32, is_first_call: bool },
     BucketLookup(LookupKey),
+    CatalogPrefetch,
     MapFetch,
 }
 
@@ -79,10 +83,12 @@ pub(crate) enum Owner {
 pub(super) enum Phase {
     /// The timer ends the attempt.
     Sent,
-    /// The timer sends the attempt's next copy.
-    HopDelay,
-    /// Every replica is unreachable. An answer to a ping sends the next copy, and the timer ends the attempt.
+    /// The call waits for the time of its probe, or for a token. The timer dispatches it.
+    Delayed,
+    /// The call waits for the prober of its route. The timer ends the attempt.
     Parked,
+    /// The call waits for the window. The timer rejects it.
+    Queued,
     /// The timer starts the next attempt.
     Backoff,
 }
@@ -98,27 +104,84 @@ pub(super) struct Call {
     pub hop_count: u32,
     pub phase: Phase,
     pub timer: TimerKey,
-    /// The unanswered copies of this attempt, at most one per peer.
+    /// The unanswered copies, oldest first; at most one per peer and attempt.
     pub copies: SmallVec<[CopyKey; 2]>,
     /// The destination of the latest copy. Only this peer's rejection decides the next step.
     pub last_peer: Option<PeerIndex>,
-    /// Overrides the route for the next copy, even if the peer is suspect.
+    /// Overrides the route for the next copy, unless the peer is suspect.
     pub next_peer: Option<PeerIndex>,
+    /// Set until the window has admitted the call. It limits only requests for objects: the others are few, and
+    /// include those that diagnose and repair an overloaded cluster.
+    pub needs_admission: bool,
+    /// Whether the next copy needs no token from the budget.
+    pub is_prepaid: bool,
     /// Whether a copy that is no longer in `copies` may have been proposed.
     pub has_lost_copy: bool,
     /// Why the latest attempt failed.
-    pub last_error: Option<Error>,
+    pub last_error: Option<Box<Error>>,
 }
 
 impl Call {
+    pub fn new(
+        request: CallRequest,
+        route_key: RouteKey,
+        owner: Owner,
+        options: Options,
+        deadline: MonotonicTime,
+    ) -> Call {
+        Call {
+            needs_admission: options.retry == RetryPolicy::Backoff
+                && (matches!(request, CallRequest::Positioned(_))
+                    || matches!(owner, Owner::BucketLookup(_) | Owner::CatalogPrefetch)),
+            request,
+            route_key,
+            owner,
+            options,
+            deadline,
+            attempts: AttemptCounts::default(),
+            attempt_deadline: deadline,
+            hop_count: 0,
+            phase: Phase::Sent,
+            timer: TimerKey::default(),
+            copies: SmallVec::new(),
+            last_peer: None,
+            next_peer: None,
+            is_prepaid: true,
+            has_lost_copy: false,
+            last_error: None,
+        }
+    }
+
     pub fn is_ambiguous(&self) -> bool {
-        self.has_lost_copy || !self.copies.is_empty()
+        (self.has_lost_copy || !self.copies.is_empty()) && self.request.is_mutation()
+    }
+
+    /// Whether the call follows another of its operation. Failing it would discard finished work, so it may exceed
+    /// the window, and it waits for the budget.
+    pub fn is_continuation(&self) -> bool {
+        matches!(self.owner, Owner::Operation { is_first_call: false, .. })
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.phase, Phase::Delayed | Phase::Parked)
+    }
+
+    pub fn is_parked_on(&self, route_key: RouteKey) -> bool {
+        self.phase == Phase::Parked && self.route_key == route_key
+    }
+
+    pub fn prepay_copy(&mut self, budget: &mut Budget) {
+        if !std::mem::replace(&mut self.is_prepaid, true) {
+            budget.charge_token();
+        }
     }
 }
 
 #[derive(Debug)]
 pub(crate) enum Failure {
     BucketDeleted,
+    /// The window rejected the call, so nothing was sent.
+    WindowFull(Error),
     /// The error to report if no copy was executed.
     Error(Error),
 }
@@ -127,7 +190,7 @@ impl Failure {
     pub fn into_error(self) -> Error {
         match self {
             Failure::BucketDeleted => build_retry_later("the bucket was deleted".to_owned(), None),
-            Failure::Error(error) => error,
+            Failure::WindowFull(error) | Failure::Error(error) => error,
         }
     }
 }
@@ -137,7 +200,7 @@ pub(crate) struct CallResult {
     pub reply: Result<Reply, Failure>,
     /// The shard that the latest copy was sent to.
     pub shard_id: Option<ShardId>,
-    /// Whether a copy other than the one behind `reply` may have been executed, or may be executed later.
+    /// Whether a copy of a mutation other than the one behind `reply` may be executed, now or later.
     pub is_ambiguous: bool,
     pub attempts: AttemptCounts,
 }

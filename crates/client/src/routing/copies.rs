@@ -4,14 +4,16 @@ use std::ops::Index;
 
 use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
+use zonemeta_protocol::MonotonicTime;
 
-use super::call::{CallKey, CopyKey};
-use super::peers::PeerIndex;
+use crate::keys::{CallKey, CopyKey, PeerIndex};
 
 #[derive(Clone, Copy)]
 pub(super) struct RequestCopy {
     pub call: CallKey,
     pub peer: PeerIndex,
+    pub sent_at: MonotonicTime,
+    pub attempt_index: u32,
 }
 
 /// An event of one peer costs time in proportion to that peer's copies only. A scan of all copies for each of

@@ -5,42 +5,48 @@ use std::time::Duration;
 use slotmap::KeyData;
 use zonemeta_protocol::{Error, ErrorCode, Rejection, Reply, Response};
 
-use super::call::{CopyKey, Phase};
-use super::peers::Health;
-use super::routes::RouteKey;
-use super::{CallKey, Failure, Owner, PeerIndex, RequestCopy, Router, build_retry_later};
-use crate::{ConnectionId, Disconnect, RetryPolicy};
+use super::call::{Failure, Owner, Phase, build_retry_later};
+use super::copies::RequestCopy;
+use super::peers::HealthChange;
+use super::router::Router;
+use crate::effects::{ConnectionId, Disconnect, Effect};
+use crate::keys::{CallKey, CopyKey, PeerIndex, RouteKey};
+use crate::options::RetryPolicy;
 
 /// A node can reject for overload without being the leader, so a call then asks another replica.
 /// Asking after every rejection would add a redirect to every retry.
 const REJECTIONS_PER_PEER: u32 = 3;
-/// A node that served a shard this recently is presumed to lead it, however often it rejects.
-const LEADER_CONFIRMATION_TIME: Duration = Duration::from_millis(100);
+/// A node that served a shard this recently is presumed to lead it, however often it rejects or is late.
+const LEADER_CONFIRMATION_TIME: Duration = Duration::from_millis(500);
 
 impl Router {
     pub fn handle_response(&mut self, connection: ConnectionId, response: Response) {
         let Some(peer) = self.peers.find_peer(connection) else { return };
         let copy_key = CopyKey::from(KeyData::from_ffi(response.id));
         let copy = self.copies.find_copy(copy_key).filter(|copy| copy.peer == peer);
+        let timed_request = self.peers[peer].timed_request.take_if(|(id, _)| *id == response.id);
+        if let Some(sent_at) = copy.map(|copy| copy.sent_at).or(timed_request.map(|(_, sent_at)| sent_at)) {
+            self.peers.measure_delays(&mut self.environment, peer, sent_at, &response);
+        }
         if copy.is_some() {
             self.remove_copy(copy_key, matches!(response.result, Err(Rejection::Indeterminate)));
         }
-        let was_unreachable = self.peers[peer].is_unreachable();
-        self.peers.record_answer(self.get_time(), peer);
-        if was_unreachable {
-            self.resume_parked_calls();
+        self.peers.record_answer(&mut self.environment, peer);
+        for (shard_id, leader) in response.leader_hints {
+            self.record_leader(RouteKey::Shard(shard_id), peer, leader);
         }
-        let Some(copy) = copy else { return };
-        match response.result {
-            Ok(reply) => self.handle_reply(copy, reply),
-            Err(Rejection::BucketDeleted) => self.finish_call(copy.call, Err(Failure::BucketDeleted)),
-            Err(rejection) if self.is_awaited(copy) => self.handle_rejection(copy, rejection),
-            Err(_) => {}
+        match (copy, response.result) {
+            (Some(copy), Ok(reply)) => self.handle_reply(copy, reply),
+            (Some(copy), Err(rejection)) => self.handle_rejection(copy, rejection),
+            (None, _) => {}
         }
+        self.resume_peer_waiters(peer);
     }
 
     pub fn handle_disconnect(&mut self, connection: ConnectionId, disconnect: Disconnect) {
         if let Some(peer) = self.peers.find_peer(connection) {
+            // A refusal or a reset is an answer to the latest request on the connection.
+            self.environment.window.silence.record_answer(self.peers[peer].last_sent_at, Duration::ZERO);
             self.disconnect_peer(peer, disconnect);
         }
     }
@@ -52,49 +58,58 @@ impl Router {
             Phase::Backoff if now < call.deadline => self.start_attempt(key),
             Phase::Backoff => {
                 let error = call.last_error.take().expect("a retry follows a failed attempt");
-                self.finish_call(key, Err(Failure::Error(error)));
+                self.finish_call(key, Err(Failure::Error(*error)));
             }
-            Phase::HopDelay if now < call.attempt_deadline => self.send_copy(key),
-            Phase::HopDelay | Phase::Sent | Phase::Parked => self.handle_attempt_timeout(key),
+            Phase::Queued => self.reject_call(key),
+            Phase::Delayed if now < call.attempt_deadline => self.dispatch_call(key),
+            Phase::Delayed | Phase::Sent | Phase::Parked => self.handle_attempt_timeout(key),
         }
     }
 
     pub fn handle_peer_timer(&mut self, peer: PeerIndex) {
         match self.peers.check_health(&mut self.environment, peer) {
-            Health::Responsive => {}
-            Health::Suspect => {
+            None => {}
+            Some(HealthChange::Suspect) => {
                 // The copies stay outstanding, because the node may only be paused.
-                for (_, copy) in self.copies.list_peer_copies(peer) {
-                    if self.is_awaited(copy) {
-                        self.start_hop(copy.call, None);
-                    }
-                }
+                self.copies.list_peer_copies(peer).into_iter().for_each(|(_, copy)| self.fail_over(copy));
+                self.resume_peer_waiters(peer);
             }
-            Health::Dead => self.close_peer(peer),
+            Some(HealthChange::Dead) => self.close_peer(peer),
         }
     }
 
-    pub fn handle_redial_timer(&mut self, peer: PeerIndex) {
-        self.peers.redial_peer(&mut self.environment, peer);
-    }
-
     pub(super) fn close_peer(&mut self, peer: PeerIndex) {
-        self.peers.close_connection(&mut self.environment, peer);
+        self.environment
+            .effects
+            .extend(self.peers[peer].connection.map(|connection| Effect::Close { connection }));
         self.disconnect_peer(peer, Disconnect::Lost);
     }
 
     fn disconnect_peer(&mut self, peer: PeerIndex, disconnect: Disconnect) {
-        let is_lost = disconnect == Disconnect::Lost;
-        self.peers.record_disconnect(self.get_time(), peer, disconnect);
-        for (copy_key, copy) in self.copies.list_peer_copies(peer) {
-            self.remove_copy(copy_key, is_lost);
-            if !self.is_awaited(copy) {
-                continue;
+        let (is_lost, was_suspect) =
+            (disconnect == Disconnect::Lost, self.peers[peer].suspect_since.is_some());
+        self.peers.record_disconnect(&mut self.environment, peer, disconnect);
+        let copies = self.copies.list_peer_copies(peer);
+        copies.iter().for_each(|&(copy_key, _)| self.remove_copy(copy_key, is_lost));
+        for (_, copy) in copies {
+            if !is_lost
+                && self.is_awaited(copy)
+                && let Some(error) = self.find_connect_error(copy)
+            {
+                self.finish_call(copy.call, Err(Failure::Error(error)));
             }
-            match self.find_connect_error(copy).filter(|_| !is_lost) {
-                Some(error) => self.finish_call(copy.call, Err(Failure::Error(error))),
-                None => self.start_hop(copy.call, None),
-            }
+            self.fail_over(copy);
+        }
+        // A failed redial changes nothing for the routes that wait.
+        if !was_suspect {
+            self.resume_peer_waiters(peer);
+        }
+    }
+
+    fn fail_over(&mut self, copy: RequestCopy) {
+        if self.is_awaited(copy) {
+            self.start_search(copy.call, self.get_time());
+            self.start_hop(copy.call, None);
         }
     }
 
@@ -111,33 +126,40 @@ impl Router {
         }
     }
 
-    /// Returns whether the call takes no further step until `copy` is answered.
-    fn is_awaited(&self, copy: RequestCopy) -> bool {
-        let call = &self.calls[copy.call];
-        call.phase == Phase::Sent && call.last_peer == Some(copy.peer)
+    /// Returns whether the call is unfinished, and takes no further step until the peer of `copy` answers.
+    pub(super) fn is_awaited(&self, copy: RequestCopy) -> bool {
+        self.calls
+            .get(copy.call)
+            .is_some_and(|call| call.phase == Phase::Sent && call.last_peer == Some(copy.peer))
     }
 
     fn handle_reply(&mut self, copy: RequestCopy, reply: Reply) {
-        if let Some(route) = self.routes.find_route(self.calls[copy.call].route_key) {
+        let route_key = self.calls[copy.call].route_key;
+        if let Some(route) = self.routes.find_route(route_key) {
             route.leader = copy.peer;
             route.last_success = Some((self.environment.now.monotonic, copy.peer));
         }
-        if let Some(budget) = &mut self.budget {
-            budget.record_success();
-        }
+        self.environment.budget.record_success();
+        self.finish_search(route_key);
         self.finish_call(copy.call, Ok(reply));
     }
 
     fn handle_rejection(&mut self, copy: RequestCopy, rejection: Rejection) {
-        let key = copy.call;
+        let (key, route_key) = (copy.call, self.calls[copy.call].route_key);
         let address = &self.peers[copy.peer].address;
         let error = match rejection {
+            Rejection::BucketDeleted => {
+                self.finish_search(route_key);
+                return self.finish_call(key, Err(Failure::BucketDeleted));
+            }
             Rejection::NotLeader { leader } => return self.handle_redirect(copy, leader),
+            // Another copy decides.
+            _ if !self.is_awaited(copy) || self.has_later_copy(copy) => return,
             // The former leader holds the next copy until it knows its replacement.
-            Rejection::Indeterminate => return self.start_hop(key, None),
+            Rejection::Indeterminate => return self.fail_over(copy),
             Rejection::Overloaded { retry_after_ms } => return self.handle_overload(copy, retry_after_ms),
             Rejection::WrongShard(descriptors) => return self.handle_wrong_shard(copy, descriptors),
-            Rejection::BucketFenced | Rejection::BucketDeleted => {
+            Rejection::BucketFenced => {
                 build_retry_later("a deletion of the bucket is in progress".to_owned(), None)
             }
             Rejection::InsufficientStorage => Error::new(
@@ -147,6 +169,7 @@ impl Router {
             Rejection::InvalidArgument(message) => Error::invalid_argument(message),
             Rejection::PermissionDenied(message) => Error::new(ErrorCode::PermissionDenied, message),
         };
+        self.finish_search(route_key);
         // After an ambiguous copy, only a retry can find the result.
         let is_retryable = error.code == ErrorCode::RetryLater
             || (error.code == ErrorCode::InsufficientStorage && self.calls[key].is_ambiguous());
@@ -157,52 +180,67 @@ impl Router {
         }
     }
 
+    fn has_later_copy(&self, copy: RequestCopy) -> bool {
+        self.find_latest_copy(copy.call, copy.peer)
+            .is_some_and(|latest| latest.attempt_index > copy.attempt_index)
+    }
+
     fn handle_overload(&mut self, copy: RequestCopy, retry_after_ms: u32) {
+        self.finish_search(self.calls[copy.call].route_key);
         let now = self.get_time();
         let call = &mut self.calls[copy.call];
         let hint = Duration::from_millis(retry_after_ms.into());
-        let is_budgeted = call.options.retry == RetryPolicy::Backoff
+        let can_fail_at_once = call.options.retry == RetryPolicy::Backoff
             && matches!(call.owner, Owner::Operation { is_first_call: true, .. })
             && !call.is_ambiguous();
-        if is_budgeted
-            && (now + hint >= call.deadline
-                || self.budget.as_mut().is_some_and(|budget| !budget.withdraw_retry(now)))
-        {
-            call.options.max_attempts = 0;
+        if can_fail_at_once {
+            call.is_prepaid = now + hint < call.deadline && self.environment.withdraw_token();
+            if !call.is_prepaid {
+                call.options.max_attempts = 0;
+            }
         }
         if call.route_key == RouteKey::AnyNode
-            || ((call.attempts.rejected + 1).is_multiple_of(REJECTIONS_PER_PEER)
-                && !self
-                    .routes
-                    .find_route(call.route_key)
-                    .and_then(|route| route.last_success)
-                    .is_some_and(|(time, peer)| peer == copy.peer && now - time < LEADER_CONFIRMATION_TIME))
+            || (call.attempts.rejected + 1).is_multiple_of(REJECTIONS_PER_PEER)
         {
-            self.rotate_peer(copy.call);
+            self.rotate_peer(copy.call, copy.peer);
         }
         let message = format!("{} is overloaded", self.peers[copy.peer].address);
         self.fail_attempt(copy.call, build_retry_later(message, Some(retry_after_ms)), false, hint);
     }
 
     fn handle_attempt_timeout(&mut self, key: CallKey) {
-        // A node that answers pings can still be partitioned from its peers. Another replica knows.
-        self.rotate_peer(key);
-        let call = &self.calls[key];
-        let cause =
-            call.last_peer.map_or("nothing was sent".to_owned(), |peer| self.peers[peer].describe_state());
-        let message = format!("attempt {} timed out: {cause}", call.attempts.get_total().saturating_add(1));
-        self.fail_attempt(key, build_retry_later(message, None), true, Duration::ZERO);
+        let (now, call) = (self.get_time(), &self.calls[key]);
+        let oldest_copy = call.copies.first().map(|&copy_key| self.copies[copy_key]);
+        let route = self.routes.find_effective_route(call.route_key);
+        let unreachable_route = route.filter(|route| route.find_responsive_peer(&self.peers).is_none());
+        let silent_peer = oldest_copy.map(|copy| copy.peer).or(unreachable_route.map(|route| route.leader));
+        let attempt_number = call.attempts.get_total().saturating_add(1);
+        let message = match silent_peer {
+            Some(peer) => {
+                format!("attempt {attempt_number} timed out: {}", self.peers[peer].describe_state())
+            }
+            None => format!("attempt {attempt_number} found no node that serves {:?}", call.route_key),
+        };
+        // A node that answers later requests may have a stuck worker, or be cut off. Another replica knows.
+        if let (Some(copy), Some(peer)) = (oldest_copy, call.last_peer)
+            && now - copy.sent_at >= LEADER_CONFIRMATION_TIME / 2
+            && self.peers[peer].answered_sent_at > copy.sent_at
+        {
+            self.rotate_peer(key, peer);
+        }
+        self.fail_attempt(key, build_retry_later(message, None), silent_peer.is_some(), Duration::ZERO);
     }
 
-    /// Directs the call's next copy to a responsive peer other than its latest, if there is one.
-    fn rotate_peer(&mut self, key: CallKey) {
-        let call = &mut self.calls[key];
-        call.next_peer = None;
-        if let (Some(previous), Some(route)) = (call.last_peer, self.routes.find_route(call.route_key))
-            && route.find_responsive_peer(&self.peers) == Some(previous)
-        {
-            let next_peer = route.select_next_peer(&self.peers, previous);
-            call.next_peer = (!self.peers[next_peer].is_suspect).then_some(next_peer);
+    /// Directs the call's next copy to a peer other than `previous`, unless that has just served the shard.
+    fn rotate_peer(&mut self, key: CallKey, previous: PeerIndex) {
+        let (now, call) = (self.environment.now.monotonic, &mut self.calls[key]);
+        let Some(route) = self.routes.find_route(call.route_key) else { return };
+        let is_confirmed = call.route_key != RouteKey::AnyNode
+            && route
+                .last_success
+                .is_some_and(|(time, peer)| peer == previous && now - time < LEADER_CONFIRMATION_TIME);
+        if !is_confirmed && route.find_responsive_peer(&self.peers) == Some(previous) {
+            call.next_peer = Some(route.select_next_peer(&self.peers, previous));
         }
     }
 }

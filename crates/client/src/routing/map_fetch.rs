@@ -8,9 +8,9 @@ use zonemeta_protocol::{
     ShardDescriptor,
 };
 
-use super::routes::RouteKey;
-use super::{CallRequest, CallResult, Failure, Owner, Router};
-use crate::buckets::SHARED_CALL_OPTIONS;
+use super::call::{CallRequest, CallResult, Failure, Owner};
+use super::router::Router;
+use crate::keys::RouteKey;
 use crate::tasks::build_protocol_error;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
@@ -88,7 +88,7 @@ impl Router {
             RequestBody::GetMap { start, max_shard_count: REFRESH_SHARD_COUNT }
         };
         self.map_fetch.is_running = true;
-        self.start_call(CallRequest::AnyNode(body), SHARED_CALL_OPTIONS, Owner::MapFetch);
+        self.start_shared_call(CallRequest::AnyNode(body), Owner::MapFetch);
     }
 
     /// Call while no node is responsive. Nothing else ends the suspicion of a node that no request is routed to.
@@ -118,11 +118,22 @@ impl Router {
         let page = Arc::unwrap_or_clone(page);
         let page = if self.routes.map.is_some() { Some(page) } else { self.map_fetch.add_page(page)? };
         let Some(page) = page else { return Ok(()) };
+        let unreachable_routes: Vec<_> =
+            self.searches.keys().copied().filter(|&key| !self.is_route_reachable(key)).collect();
         for peer in self.routes.merge_page(&mut self.environment, &mut self.peers, page) {
             self.close_peer(peer);
         }
-        self.resume_parked_calls();
+        for route_key in unreachable_routes {
+            if self.is_route_reachable(route_key) {
+                self.resume_prober(route_key);
+            }
+        }
         Ok(())
+    }
+
+    fn is_route_reachable(&self, route_key: RouteKey) -> bool {
+        let route = self.routes.find_effective_route(route_key);
+        route.and_then(|route| route.find_responsive_peer(&self.peers)).is_some()
     }
 
     pub fn merge_descriptors(&mut self, descriptors: Vec<ShardDescriptor>) {

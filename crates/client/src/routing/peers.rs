@@ -1,84 +1,30 @@
 //! One connection per node, and the detection of nodes that have stopped answering.
+//!
+//! Silence leads to a ping, then to suspicion, then to a closed connection. Each timeout is a setting plus a
+//! multiple of the observed round trip, so a slow network causes none of the three.
 
-use std::ops::Index;
+use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use zonemeta_protocol::{Error, MonotonicTime, NodeInfo, Request, RequestBody};
+use rand::RngExt;
+use zonemeta_protocol::{MonotonicTime, NodeInfo, Request, RequestBody, Response};
 
-use crate::effects::{Environment, Timer};
-use crate::{ConnectionId, CoreSettings, Disconnect, Effect};
+use super::peer::Peer;
+use super::zone::Zone;
+use crate::effects::{ConnectionId, Disconnect, Effect, Environment, Timer};
+use crate::flow::delay::{Delays, MAX_ROUND_TRIP, RecentRoundTrip};
+use crate::keys::{PING_REQUEST_ID, PeerIndex, RouteKey};
+use crate::options::CoreSettings;
 
-/// The minimum time between dials of a node that has not answered on its latest connection.
-const REDIAL_INTERVAL: Duration = Duration::from_millis(25);
-/// The time between the end of a connection and a dial that no call waits for. With one second for a silent
-/// dial, it is shorter than the time for which a returned node leads no shard.
-const BACKGROUND_DIAL_DELAY: Duration = Duration::from_secs(2);
-/// A timer that fires later than this shows that the client itself is behind, and may not have read an answer.
-const MAX_TIMER_LATENESS: Duration = Duration::from_millis(20);
-/// No copy of a call has this request ID.
-pub(crate) const PING_REQUEST_ID: u64 = 0;
+/// Dials that a call waits for are spaced by 1/16 of the outage so far, within these limits.
+const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_REDIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// TCP, TLS, the `Hello` exchange and the request itself.
+const FIRST_ANSWER_ROUND_TRIP_COUNT: u32 = 4;
+/// A caller chooses an attempt timeout of at least this many round trips of a quiet network.
+const TIMEOUT_PER_DISTANCE: u32 = 6;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct PeerIndex(u32);
-
-/// A node or a seed endpoint.
-#[derive(Default)]
-pub(super) struct Peer {
-    pub address: String,
-    node: Option<NodeInfo>,
-    connection: Option<ConnectionId>,
-    pub is_suspect: bool,
-    pub next_dial_at: MonotonicTime,
-    /// How the latest connection ended, until the peer answers again.
-    disconnect: Option<Disconnect>,
-    disconnected_at: MonotonicTime,
-    outstanding_count: u32,
-    /// Set while an answer is due: when the peer last answered, or when the wait began.
-    silent_since: Option<MonotonicTime>,
-    ping_sent_at: Option<MonotonicTime>,
-    timer_deadline: Option<MonotonicTime>,
-    /// Set while the redial timer runs: the latest deadline of a call that is parked for this peer.
-    redial_until: Option<MonotonicTime>,
-}
-
-impl Peer {
-    /// Whether the latest connection has ended, and the peer has not answered since.
-    pub fn is_unreachable(&self) -> bool {
-        self.disconnect.is_some()
-    }
-
-    /// The client's own lateness does not count as the peer's silence. Otherwise a client that is short of
-    /// processor time would suspect every node, and spend what it has on copies and new connections.
-    fn expire_timer(&mut self, now: MonotonicTime) {
-        let lateness = now - self.timer_deadline.take().unwrap_or(now);
-        if lateness > MAX_TIMER_LATENESS {
-            for start in [&mut self.silent_since, &mut self.ping_sent_at].into_iter().flatten() {
-                *start = now.min(*start + lateness + MAX_TIMER_LATENESS);
-            }
-        }
-    }
-
-    pub fn get_refusal(&self) -> Option<&Error> {
-        match &self.disconnect {
-            Some(Disconnect::Refused(error)) => Some(error),
-            _ => None,
-        }
-    }
-
-    /// Describes why a request to this peer has no answer.
-    pub fn describe_state(&self) -> String {
-        let address = &self.address;
-        match &self.disconnect {
-            Some(Disconnect::NeverConnected(reason)) => format!("cannot connect to {address}: {reason}"),
-            Some(Disconnect::Refused(error)) => format!("cannot connect to {address}: {}", error.message),
-            Some(Disconnect::Lost) => format!("lost the connection to {address}"),
-            None => format!("no result from {address}"),
-        }
-    }
-}
-
-pub(super) enum Health {
-    Responsive,
+pub(super) enum HealthChange {
     Suspect,
     /// The caller must close the connection.
     Dead,
@@ -86,10 +32,13 @@ pub(super) enum Health {
 
 pub(super) struct Peers {
     peers: Vec<Peer>,
+    zones: Vec<Zone>,
+    /// Of the latest operation.
+    pub attempt_timeout: Duration,
+    suspect_count: usize,
     dial_count: u64,
     ping_after: Duration,
-    /// Suspicion counts from the ping, so that a pause of the client itself makes no node suspect.
-    ping_timeout: Duration,
+    suspect_after: Duration,
     reconnect_after: Duration,
 }
 
@@ -101,19 +50,34 @@ impl Index<PeerIndex> for Peers {
     }
 }
 
+impl IndexMut<PeerIndex> for Peers {
+    fn index_mut(&mut self, index: PeerIndex) -> &mut Peer {
+        &mut self.peers[index.0 as usize]
+    }
+}
+
 impl Peers {
     pub fn new(settings: &CoreSettings) -> Peers {
         Peers {
             peers: Vec::new(),
+            zones: Vec::new(),
+            attempt_timeout: Duration::ZERO,
+            suspect_count: 0,
             dial_count: 0,
             ping_after: settings.ping_after.max(Duration::from_millis(1)),
-            ping_timeout: settings.suspect_after.saturating_sub(settings.ping_after),
+            suspect_after: settings.suspect_after,
             reconnect_after: settings.reconnect_after,
         }
     }
 
     pub fn add_peer(&mut self, address: String, node: Option<NodeInfo>) -> PeerIndex {
-        self.peers.push(Peer { address, node, ..Peer::default() });
+        let name = node.as_ref().map(|node| node.zone.clone());
+        let known_index = self.zones.iter().position(|zone| name.is_some() && zone.name == name);
+        let zone_index = known_index.unwrap_or_else(|| {
+            self.zones.push(Zone::new(name));
+            self.zones.len() - 1
+        });
+        self.peers.push(Peer { address, node, zone_index, ..Peer::default() });
         PeerIndex(self.peers.len() as u32 - 1)
     }
 
@@ -123,115 +87,202 @@ impl Peers {
         (self.peers.get(index.0 as usize)?.connection == Some(connection)).then_some(index)
     }
 
+    pub fn get_zone(&mut self, index: PeerIndex) -> &mut Zone {
+        &mut self.zones[self.peers[index.0 as usize].zone_index]
+    }
+
+    pub fn is_suspect(&self, index: PeerIndex) -> bool {
+        self.suspect_count > 0
+            && (self[index].suspect_since.is_some() || self.zones[self[index].zone_index].is_suspect())
+    }
+
+    fn get_round_trip(&self, environment: &Environment, index: PeerIndex) -> Duration {
+        let (now, peer) = (environment.now.monotonic, &self[index]);
+        let shared = environment.window.estimator.get_round_trip().get_duration(now);
+        let distance = self.zones[peer.zone_index].distance.get_min_round_trip();
+        shared.max(peer.round_trip.get_duration(now)).max(distance).min(MAX_ROUND_TRIP)
+    }
+
+    /// Returns the time after which an answer of the peer is late.
+    pub fn get_answer_timeout(&self, environment: &Environment, index: PeerIndex) -> Duration {
+        self.ping_after + 2 * self.get_round_trip(environment, index)
+    }
+
     /// Each call needs a later call of [`Peers::release_request`].
     pub fn send_request(&mut self, environment: &mut Environment, index: PeerIndex, request: Request) {
-        self.peers[index.0 as usize].outstanding_count += 1;
+        self[index].outstanding_count += 1;
         self.transmit_request(environment, index, request);
     }
 
     pub fn release_request(&mut self, index: PeerIndex) {
-        self.peers[index.0 as usize].outstanding_count -= 1;
+        self[index].outstanding_count -= 1;
     }
 
-    /// Pings a suspect peer that has no connection, so that it can clear the suspicion.
+    /// Pings the peer, unless an answer is already due or a dial would be too early.
     pub fn probe_peer(&mut self, environment: &mut Environment, index: PeerIndex) {
-        if self[index].connection.is_none() && environment.now.monotonic >= self[index].next_dial_at {
+        let earliest_time = self[index].next_dial_at.max(environment.window.silence.get_send_time());
+        if self[index].silent_since.is_none() && environment.now.monotonic >= earliest_time {
             self.send_ping(environment, index);
         }
     }
 
-    /// Reconnects to an unreachable follower before it leads again. Otherwise the leaders of a returning zone
-    /// would each make calls wait for a handshake, all at once.
-    pub fn probe_follower(&mut self, environment: &mut Environment, index: PeerIndex) {
-        let peer = &self[index];
-        if peer.is_unreachable() && environment.now.monotonic - peer.disconnected_at >= BACKGROUND_DIAL_DELAY
-        {
-            self.probe_peer(environment, index);
+    /// Probes the peer when its zone has the capacity. `route_key` is resumed then, or when the probe ends.
+    pub fn request_answer(&mut self, environment: &mut Environment, index: PeerIndex, route_key: RouteKey) {
+        if self.needs_dial_capacity(environment.now.monotonic, index) {
+            return self.get_zone(index).dial_waiters.push_back(route_key);
+        }
+        self.probe_peer(environment, index);
+        if !self[index].waiters.contains(&route_key) {
+            self[index].waiters.push(route_key);
         }
     }
 
-    /// Pings the peer on a new connection after each failed one, until it answers or `deadline` passes.
-    pub fn request_redials(
+    pub fn needs_dial_capacity(&mut self, now: MonotonicTime, index: PeerIndex) -> bool {
+        self[index].connection.is_none() && !self.get_zone(index).has_dial_capacity(now)
+    }
+
+    /// Reconnects to a suspect replica before it leads again. Otherwise the leaders of a returning zone would each
+    /// make calls wait for a handshake, all at once.
+    pub fn probe_in_background(&mut self, environment: &mut Environment, index: PeerIndex) {
+        let now = environment.now.monotonic;
+        if self.is_suspect(index)
+            && self[index].silent_since.is_none()
+            && now >= self[index].next_background_dial_at
+            && self.get_zone(index).take_background_dial(now)
+            && environment.withdraw_token()
+        {
+            self.send_ping(environment, index);
+        }
+    }
+
+    /// Passes the delays of an answer to the window.
+    pub fn measure_delays(
         &mut self,
         environment: &mut Environment,
         index: PeerIndex,
-        deadline: MonotonicTime,
+        sent_at: MonotonicTime,
+        response: &Response,
     ) {
-        let previous = self[index].redial_until;
-        self.peers[index.0 as usize].redial_until = previous.max(Some(deadline));
-        if previous.is_none() {
-            self.redial_peer(environment, index);
-        }
-    }
-
-    /// Handles the peer's redial timer.
-    pub fn redial_peer(&mut self, environment: &mut Environment, index: PeerIndex) {
-        let (now, peer) = (environment.now.monotonic, &mut self.peers[index.0 as usize]);
-        if !peer.is_unreachable() || peer.redial_until <= Some(now) {
-            peer.redial_until = None;
-            return;
-        }
-        let time = if now < peer.next_dial_at { peer.next_dial_at } else { now + REDIAL_INTERVAL };
-        environment.timers.insert_timer(time, Timer::Redial(index));
-        self.probe_peer(environment, index);
+        let now = environment.now.monotonic;
+        let latency = now - sent_at;
+        let round_trip = latency.saturating_sub(Duration::from_millis(response.service_time_ms.into()));
+        let peer = &mut self[index];
+        peer.answered_sent_at = peer.answered_sent_at.max(sent_at);
+        peer.round_trip = RecentRoundTrip { duration: round_trip, measured_at: now };
+        let has_handshake = peer.established_at.is_none_or(|established_at| sent_at < established_at);
+        self.get_zone(index).distance.add_sample(now, round_trip);
+        let max_distance = self.attempt_timeout / TIMEOUT_PER_DISTANCE;
+        let distance = self.get_zone(index).distance.get_distance(max_distance);
+        // The request and the response each wait half of the node's interval, on average.
+        let expected_delay = distance * if has_handshake { FIRST_ANSWER_ROUND_TRIP_COUNT } else { 1 }
+            + Duration::from_millis(response.request_interval_ms.into());
+        let queueing_delay = round_trip.saturating_sub(expected_delay);
+        environment.window.silence.record_answer(sent_at, latency - queueing_delay);
+        environment.window.record_answer(now, Delays { latency, round_trip, queueing_delay });
     }
 
     /// Records any message from the peer. Call it after releasing the answered request.
-    pub fn record_answer(&mut self, now: MonotonicTime, index: PeerIndex) {
-        let peer = &mut self.peers[index.0 as usize];
-        peer.is_suspect = false;
-        peer.disconnect = None;
-        peer.ping_sent_at = None;
-        peer.silent_since = (peer.outstanding_count > 0).then_some(now);
-    }
-
-    pub fn record_disconnect(&mut self, now: MonotonicTime, index: PeerIndex, disconnect: Disconnect) {
-        let peer = &mut self.peers[index.0 as usize];
-        if peer.disconnect.is_some() || disconnect != Disconnect::Lost {
-            peer.next_dial_at = now + REDIAL_INTERVAL;
+    pub fn record_answer(&mut self, environment: &mut Environment, index: PeerIndex) {
+        let (now, peer) = (environment.now.monotonic, &mut self.peers[index.0 as usize]);
+        let zone = &mut self.zones[peer.zone_index];
+        zone.failure_count = 0;
+        if peer.established_at.is_none() {
+            peer.established_at = Some(now);
+            zone.finish_dial(index);
         }
-        peer.is_suspect = true;
-        (peer.disconnect, peer.disconnected_at) = (Some(disconnect), now);
-        (peer.connection, peer.silent_since, peer.ping_sent_at) = (None, None, None);
-    }
-
-    pub fn close_connection(&mut self, environment: &mut Environment, index: PeerIndex) {
-        let peer = &mut self.peers[index.0 as usize];
-        peer.silent_since = None;
-        if let Some(connection) = peer.connection.take() {
-            environment.effects.push_back(Effect::Close { connection });
+        self.suspect_count -= usize::from(peer.suspect_since.take().is_some());
+        (peer.disconnect, peer.ping_sent_at) = (None, None);
+        if peer.outstanding_count == 0 {
+            return self.end_silence(environment, index);
         }
+        peer.silent_since = Some(now);
+        self.set_timer(environment, index, now + self.ping_after);
     }
 
-    /// Handles the peer's timer, which repeats every `ping_after` while the peer is suspect and connected.
-    pub fn check_health(&mut self, environment: &mut Environment, index: PeerIndex) -> Health {
+    pub fn record_disconnect(&mut self, environment: &mut Environment, index: PeerIndex, cause: Disconnect) {
         let now = environment.now.monotonic;
-        self.peers[index.0 as usize].expire_timer(now);
-        let Some(silent_since) = self[index].silent_since else { return Health::Responsive };
-        match self[index].ping_sent_at {
-            None if now - silent_since < self.ping_after => {
-                self.set_timer(environment, index, silent_since + self.ping_after);
-            }
-            None => {
-                self.set_timer(environment, index, now + self.ping_timeout);
+        let outage = now - self.suspect_peer(now, index);
+        self.end_silence(environment, index);
+        self.get_zone(index).finish_dial(index);
+        let peer = &mut self[index];
+        if peer.established_at.take().is_none() {
+            peer.next_dial_at = now + (outage / 16).clamp(MIN_REDIAL_INTERVAL, MAX_REDIAL_INTERVAL);
+        }
+        // The jitter keeps the clients that lost the node together from returning together.
+        peer.next_background_dial_at =
+            now + environment.random.random_range(MAX_REDIAL_INTERVAL..2 * MAX_REDIAL_INTERVAL);
+        (peer.connection, peer.timed_request, peer.disconnect) = (None, None, Some(Box::new(cause)));
+    }
+
+    /// Returns since when the peer is suspect.
+    fn suspect_peer(&mut self, now: MonotonicTime, index: PeerIndex) -> MonotonicTime {
+        if self[index].suspect_since.is_none() {
+            self.suspect_count += 1;
+            self.get_zone(index).failure_count += 1;
+        }
+        *self[index].suspect_since.get_or_insert(now)
+    }
+
+    fn end_silence(&mut self, environment: &mut Environment, index: PeerIndex) {
+        let peer = &mut self[index];
+        (peer.silent_since, peer.ping_sent_at) = (None, None);
+        if let Some((timer, _)) = peer.timer.take() {
+            environment.timers.remove_timer(timer);
+        }
+    }
+
+    /// Handles the peer's timer.
+    pub fn check_health(&mut self, environment: &mut Environment, index: PeerIndex) -> Option<HealthChange> {
+        let now = environment.now.monotonic;
+        self[index].expire_timer(now);
+        let mut change = None;
+        if now >= self.find_escalation_time(environment, index)? {
+            let peer = &self[index];
+            if peer.suspect_since.is_none() && peer.ping_sent_at.is_some() {
+                self.suspect_peer(now, index);
+                change = Some(HealthChange::Suspect);
+            } else if peer.suspect_since.is_some() {
+                return Some(HealthChange::Dead);
+            } else {
                 self.send_ping(environment, index);
             }
-            Some(sent_at) if now - sent_at < self.ping_timeout => {
-                self.set_timer(environment, index, sent_at + self.ping_timeout);
-            }
-            Some(_) if self[index].is_suspect && now - silent_since >= self.reconnect_after => {
-                return Health::Dead;
-            }
-            Some(_) => {
-                self.peers[index.0 as usize].is_suspect = true;
-                self.set_timer(environment, index, now + self.ping_after);
-            }
         }
-        if self[index].is_suspect { Health::Suspect } else { Health::Responsive }
+        self.set_timer(environment, index, self.find_escalation_time(environment, index)?);
+        change
+    }
+
+    /// Returns when the peer's silence causes its next step, or when to ask again.
+    fn find_escalation_time(&self, environment: &Environment, index: PeerIndex) -> Option<MonotonicTime> {
+        let (peer, round_trip) = (&self[index], self.get_round_trip(environment, index));
+        let silent_since = peer.silent_since?;
+        let time = match peer.ping_sent_at {
+            // The kernel repeats a SYN after a second, which is cheaper than another dial.
+            _ if peer.suspect_since.is_some() => {
+                let factor = if peer.established_at.is_some() { 1 } else { 3 };
+                silent_since + self.reconnect_after.saturating_mul(factor) + 8 * round_trip
+            }
+            // Suspicion counts from the ping too, so that a pause of the client makes no node suspect.
+            Some(sent_at) => {
+                let ping_timeout = self.suspect_after.saturating_sub(self.ping_after);
+                return Some(
+                    (sent_at + ping_timeout).max(silent_since + self.suspect_after) + 2 * round_trip,
+                );
+            }
+            None => silent_since + self.ping_after + 2 * round_trip,
+        };
+        // An answer from another peer may end the backoff at any time.
+        Some(
+            time.max(
+                environment.window.get_escalation_time().min(environment.now.monotonic + self.ping_after),
+            ),
+        )
     }
 
     fn send_ping(&mut self, environment: &mut Environment, index: PeerIndex) {
-        self.peers[index.0 as usize].ping_sent_at = Some(environment.now.monotonic);
+        let now = environment.now.monotonic;
+        environment.budget.charge_token();
+        self[index].ping_sent_at = Some(now);
+        self[index].timed_request = Some((PING_REQUEST_ID, now));
         let timeout_ms = self.reconnect_after.as_millis() as u32;
         let request = Request { id: PING_REQUEST_ID, timeout_ms, body: RequestBody::Ping };
         self.transmit_request(environment, index, request);
@@ -239,23 +290,34 @@ impl Peers {
 
     fn transmit_request(&mut self, environment: &mut Environment, index: PeerIndex, request: Request) {
         let now = environment.now.monotonic;
-        let peer = &mut self.peers[index.0 as usize];
-        let connection = *peer.connection.get_or_insert_with(|| {
-            self.dial_count += 1;
-            let connection = ConnectionId(self.dial_count << 32 | u64::from(index.0));
-            let (address, node) = (peer.address.clone(), peer.node.clone());
-            environment.effects.push_back(Effect::Connect { connection, address, node });
-            connection
-        });
+        let connection = self[index].connection.unwrap_or_else(|| self.dial_peer(environment, index));
+        environment.window.silence.record_request(now, self[index].zone_index);
+        self[index].last_sent_at = now;
         environment.effects.push_back(Effect::Send { connection, request });
-        peer.silent_since.get_or_insert(now);
-        self.set_timer(environment, index, now + self.ping_after);
+        if self[index].silent_since.is_none() {
+            self[index].silent_since = Some(now);
+            self.set_timer(environment, index, now + self.ping_after);
+        }
     }
 
+    fn dial_peer(&mut self, environment: &mut Environment, index: PeerIndex) -> ConnectionId {
+        self.dial_count += 1;
+        environment.budget.charge_token();
+        let timeout = self.suspect_after + 2 * self.get_round_trip(environment, index);
+        self.get_zone(index).start_dial(index, environment.now.monotonic + timeout);
+        let connection = ConnectionId(self.dial_count << 32 | u64::from(index.0));
+        let (address, node) = (self[index].address.clone(), self[index].node.clone());
+        environment.effects.push_back(Effect::Connect { connection, address, node });
+        *self[index].connection.insert(connection)
+    }
+
+    /// Keeps a timer that expires earlier.
     fn set_timer(&mut self, environment: &mut Environment, index: PeerIndex, deadline: MonotonicTime) {
-        if self[index].timer_deadline.is_none() {
-            self.peers[index.0 as usize].timer_deadline = Some(deadline);
-            environment.timers.insert_timer(deadline, Timer::Peer(index));
+        match self[index].timer {
+            Some((_, current_deadline)) if current_deadline <= deadline => return,
+            Some((timer, _)) => drop(environment.timers.remove_timer(timer)),
+            None => {}
         }
+        self[index].timer = Some((environment.timers.insert_timer(deadline, Timer::Peer(index)), deadline));
     }
 }

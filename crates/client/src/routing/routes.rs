@@ -7,22 +7,15 @@ use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, Position, ShardDescriptor, ShardId};
 
-use super::peers::{PeerIndex, Peers};
+use super::peers::Peers;
 use crate::effects::Environment;
+use crate::keys::{PeerIndex, RouteKey};
 
 /// From this many descriptors, one pass over the map is faster than an insertion for each.
 const MIN_BATCH_LENGTH: usize = 16;
 /// Each node that is drawn costs a connection, so draws are from a window of the registry that advances slowly.
 const DRAW_WINDOW_LENGTH: usize = 8;
 const DRAWS_PER_WINDOW: usize = 16;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum RouteKey {
-    /// Any seed endpoint until the map is known, then any node, with the other endpoints as a fallback.
-    AnyNode,
-    Node(NodeId),
-    Shard(ShardId),
-}
 
 /// The peers that can answer a request.
 pub(super) struct Route {
@@ -46,14 +39,14 @@ impl Route {
 
     /// Returns the leader, or its first successor that is not suspect.
     pub fn find_responsive_peer(&self, peers: &Peers) -> Option<PeerIndex> {
-        std::iter::once(&self.leader).chain(&self.members).copied().find(|&peer| !peers[peer].is_suspect)
+        std::iter::once(&self.leader).chain(&self.members).copied().find(|&peer| !peers.is_suspect(peer))
     }
 
     /// Returns the member after `previous` in cyclic order, preferring one that is not suspect.
     pub fn select_next_peer(&self, peers: &Peers, previous: PeerIndex) -> PeerIndex {
         let start = self.members.iter().position(|&peer| peer == previous).map_or(0, |index| index + 1);
         let mut rotation = self.members.iter().copied().cycle().skip(start).take(self.members.len());
-        let responsive_peer = rotation.find(|&peer| peer != previous && !peers[peer].is_suspect);
+        let responsive_peer = rotation.find(|&peer| peer != previous && !peers.is_suspect(peer));
         responsive_peer.unwrap_or(self.members[start % self.members.len()])
     }
 }

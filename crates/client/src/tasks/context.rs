@@ -6,12 +6,12 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use zonemeta_protocol::{ClusterMap, MonotonicTime};
 
-use crate::buckets::{Buckets, LookupKey, Source};
-use crate::client_core::OperationKey;
+use crate::buckets::Buckets;
 use crate::effects::Timer;
-use crate::routing::{CallKey, CallRequest, Owner, Router};
+use crate::keys::{CallKey, LookupKey, OperationKey, Source};
+use crate::options::{AttemptCounts, Options};
+use crate::routing::{CallRequest, Owner, Router};
 use crate::timer_wheel::TimerKey;
-use crate::{AttemptCounts, Options};
 
 /// What an operation without an outstanding call waits for.
 #[derive(Clone, Copy, Debug)]
@@ -54,8 +54,7 @@ impl Progress {
         let deadline = self.deadline.min(match wait {
             Wait::Delay(duration) => now + duration,
             Wait::Map | Wait::Catalog => {
-                *self.waiting_since.get_or_insert(now)
-                    + self.options.attempt_timeout.saturating_mul(self.options.max_attempts)
+                *self.waiting_since.get_or_insert(now) + self.options.get_request_timeout()
             }
         });
         self.wait = wait;

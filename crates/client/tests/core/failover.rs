@@ -50,9 +50,10 @@ fn resend_to_successor_after_250_ms_of_silence() {
     assert_eq!(second.request.timeout_ms, 250);
 
     harness.submit(build_get());
-    harness.take_request(2);
+    harness.assert_idle();
     harness.answer(&second, Ok(COMMITTED));
     assert!(matches!(harness.take_output(), Output::Written(_)));
+    harness.take_request(2);
 }
 
 #[test]
@@ -147,6 +148,7 @@ fn replace_silent_connection_and_follow_redirect_to_restarted_node() {
     harness.advance_time(900);
     assert!(!harness.connections.contains_key(&first.connection));
 
+    harness.silent_nodes.clear();
     harness.submit(build_get());
     harness.answer_next(2, build_redirect(1));
     assert_ne!(harness.take_request(1).connection, first.connection);
@@ -237,7 +239,7 @@ fn stop_all_activity_after_operation_times_out_without_map() {
 #[test]
 fn ask_other_replica_after_repeated_overload_rejections() {
     let mut harness = Harness::new();
-    harness.advance_time(100);
+    harness.advance_time(500);
     harness.submit(build_get());
     for expected_node in [1, 1, 1, 2] {
         let sent = harness.wait_for_request().unwrap();
@@ -258,8 +260,7 @@ fn send_only_pings_until_an_unreachable_replica_answers() {
         harness.advance_time(1);
     }
     let nodes: Vec<_> = harness.requests.drain(..).map(|sent| sent.node).collect();
-    // A refused ping can reveal that the last replica is unreachable before its copy is sent.
-    assert!(matches!(nodes[..], [1, 2] | [1, 2, 3]), "copies were sent to nodes {nodes:?}");
+    assert_eq!(nodes, [1]);
     harness.silent_nodes.remove(&3);
     let restarted_at_ms = harness.now_ms;
     harness

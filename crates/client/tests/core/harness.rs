@@ -267,3 +267,24 @@ pub fn build_options(attempt_timeout_ms: u64, max_attempts: u32, retry: RetryPol
     let attempt_timeout = Duration::from_millis(attempt_timeout_ms);
     Options { timeout: Duration::from_secs(60), attempt_timeout, max_attempts, retry }
 }
+
+/// Node `n` leads shard `n`, which the next two nodes follow. The zones alternate.
+pub fn build_large_map(node_count: u16) -> ClusterMap {
+    let build_node =
+        |id| NodeInfo { id: NodeId(id), zone: format!("zone-{}", id % 3), address: format!("node-{id}:1") };
+    let build_bound = |index: u16| Position::from_slot(SLOT_COUNT * u32::from(index) / u32::from(node_count));
+    let build_shard = |id: u16| ShardDescriptor {
+        id: ShardId(id.into()),
+        range: PositionRange { start: build_bound(id - 1), end: build_bound(id) },
+        nodes: (0..3).map(|offset| NodeId((id - 1 + offset) % node_count + 1)).collect(),
+        ..ShardDescriptor::default()
+    };
+    let (nodes, shards) = (1..=node_count).map(|id| (build_node(id), build_shard(id))).unzip();
+    ClusterMap { nodes, shards, ..build_map() }
+}
+
+/// Returns a read that needs no bucket.
+pub fn build_slot_read(slot: u16) -> Operation {
+    let request = ShardRequest::Get { position: Position::new(slot, BucketId(1), KEY.as_bytes()) };
+    Operation::CallShard { shard_id: ShardId(1), request: request.into() }
+}

@@ -1,8 +1,10 @@
 //! Scripted tests of `ClientCore`: each test plays the nodes, on virtual time.
 
 mod buckets;
+mod congestion;
 mod deletion;
 mod failover;
+mod fleet;
 mod harness;
 mod map;
 mod outcomes;

@@ -128,6 +128,10 @@ proptest! {
         } else if late_count == 0 {
             prop_assert_eq!(code, ErrorCode::RetryLater);
         }
+        // Silent connections close later, but no request follows.
+        harness.requests.clear();
+        harness.advance_time(30_000);
+        harness.assert_idle();
         prop_assert_eq!(harness.core.get_deadline(), None);
     }
 }

@@ -17,7 +17,7 @@ impl Worker {
         let mut hints = None;
         for effect in &mut effects {
             if let Effect::Respond { response, .. } = effect
-                && matches!(response.result, Err(Rejection::NotLeader { leader: Some(_) }))
+                && matches!(response.result, Err(Rejection::NotLeader { .. }))
             {
                 response.leader_hints.clone_from(hints.get_or_insert_with(|| self.list_leaders()));
             }
@@ -25,12 +25,13 @@ impl Worker {
         self.outbox.effects = effects;
     }
 
-    fn list_leaders(&self) -> Box<[(ShardId, NodeId)]> {
+    fn list_leaders(&self) -> Box<[(ShardId, Option<NodeId>)]> {
         let leaders = self.shards.iter().filter_map(|(&shard_id, shard)| {
             match shard.replica.get_leader_hint(&self.environment) {
-                LeaderHint::Known(node_id) => Some((shard_id, node_id)),
-                LeaderHint::Pending if shard.is_leader() => Some((shard_id, self.environment.node_id)),
-                _ => None,
+                LeaderHint::Known(node_id) => Some((shard_id, Some(node_id))),
+                LeaderHint::Pending if shard.is_leader() => Some((shard_id, Some(self.environment.node_id))),
+                LeaderHint::Pending => None,
+                LeaderHint::Unknown => Some((shard_id, None)),
             }
         });
         leaders.take(MAX_HINT_COUNT).collect()

@@ -1,0 +1,152 @@
+//! The congestion window: the mean number of requests that a client may have in flight.
+//!
+//! Thousands of clients can overload a network with one request each, so the size may be a fraction. Time in
+//! flight beyond it is a debt, which idle time repays.
+
+use std::time::Duration;
+
+use zonemeta_protocol::MonotonicTime;
+
+use super::delay::{DelayEstimator, Delays, MAX_ROUND_TRIP, TARGET_DELAY};
+use super::silence::SilenceBackoff;
+
+const INITIAL_SIZE: f64 = 16.0;
+/// The window stays this far ahead of its use. Before a surge shows as delay, it is all that limits the surge.
+const HEADROOM_FACTOR: f64 = 2.0;
+/// Added in every round, so that competing windows converge. The smallest window is twice this.
+const ADDITIVE_INCREASE: f64 = 1.0 / 32.0;
+/// How long the window remembers congestion, debt and earlier use.
+const MEMORY_TIME: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    /// The window follows its use.
+    Open,
+    /// One round was delayed. If the next request is not, that was a stall, and the decrease is undone.
+    Decreased { decreased_at: MonotonicTime, previous_size: f64 },
+    /// Requests that do not fit are rejected.
+    Congested,
+}
+
+pub(crate) struct Window {
+    pub estimator: DelayEstimator,
+    pub silence: SilenceBackoff,
+    size: f64,
+    in_flight_count: u32,
+    /// The highest `in_flight_count` of the current round.
+    peak_count: u32,
+    /// In request-seconds, as of `updated_at`.
+    debt: f64,
+    updated_at: MonotonicTime,
+    state: State,
+}
+
+impl Window {
+    pub fn new() -> Window {
+        Window {
+            estimator: DelayEstimator::default(),
+            silence: SilenceBackoff::default(),
+            size: INITIAL_SIZE,
+            in_flight_count: 0,
+            peak_count: 0,
+            debt: 0.0,
+            updated_at: MonotonicTime::default(),
+            state: State::Open,
+        }
+    }
+
+    pub fn get_size(&self) -> f64 {
+        self.size
+    }
+
+    pub fn is_congested(&self) -> bool {
+        matches!(self.state, State::Congested)
+    }
+
+    /// Returns when the next request fits, or `None` if an answer must arrive first.
+    pub fn find_send_time(&mut self, now: MonotonicTime) -> Option<MonotonicTime> {
+        let spare_size = self.size - f64::from(self.in_flight_count);
+        let earliest_time = now.max(self.silence.get_send_time());
+        if spare_size >= 1.0 {
+            return Some(earliest_time);
+        }
+        self.update_debt(now);
+        let delay_s = (self.debt / spare_size).min(MEMORY_TIME.as_secs_f64());
+        (spare_size > 0.0).then(|| earliest_time.max(now + Duration::from_secs_f64(delay_s)))
+    }
+
+    /// Returns the earliest time for a ping, or for closing a silent connection.
+    pub fn get_escalation_time(&self) -> MonotonicTime {
+        self.silence.get_escalation_time(self.state != State::Open)
+    }
+
+    /// Returns the time that the window needs to pass `request_count` requests.
+    pub fn estimate_wait(&self, request_count: usize) -> Duration {
+        self.estimator.mean.latency.mul_f64(request_count as f64 / self.size)
+    }
+
+    pub fn add_request(&mut self, now: MonotonicTime) {
+        self.update_debt(now);
+        self.in_flight_count += 1;
+        self.peak_count = self.peak_count.max(self.in_flight_count);
+    }
+
+    pub fn remove_request(&mut self, now: MonotonicTime) {
+        self.update_debt(now);
+        self.in_flight_count -= 1;
+    }
+
+    fn update_debt(&mut self, now: MonotonicTime) {
+        let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        if self.state != State::Open {
+            let change = (f64::from(self.in_flight_count) - self.size) * elapsed.as_secs_f64();
+            let max_idle_time = MEMORY_TIME + 2 * self.estimator.mean.round_trip.min(MAX_ROUND_TRIP);
+            self.debt = (self.debt + change).clamp(0.0, self.size * max_idle_time.as_secs_f64());
+        }
+    }
+
+    /// Call before [`Window::remove_request`].
+    pub fn record_answer(&mut self, now: MonotonicTime, sample: Delays) {
+        let is_timely = sample.queueing_delay < TARGET_DELAY / 2;
+        let round_duration = self.estimator.add_sample(now, sample);
+        match self.state {
+            State::Decreased { decreased_at, .. } if now - decreased_at < sample.latency => {}
+            State::Decreased { previous_size, .. } if is_timely => {
+                (self.state, self.size, self.debt) = (State::Open, previous_size, 0.0);
+                self.estimator.reset_estimate(now, sample);
+            }
+            State::Decreased { .. } => self.state = State::Congested,
+            State::Open => {
+                // Requests that wait for a disk, an election or a lost node leave room for all others.
+                let delay = sample.queueing_delay.max(self.estimator.mean.queueing_delay);
+                let factor = HEADROOM_FACTOR - delay.div_duration_f64(TARGET_DELAY / 4);
+                self.size = self.size.max(factor * f64::from(self.in_flight_count));
+            }
+            State::Congested => {}
+        }
+        if let Some(round_duration) = round_duration {
+            self.adjust_size(now, round_duration);
+        }
+    }
+
+    fn adjust_size(&mut self, now: MonotonicTime, round_duration: Duration) {
+        self.update_debt(now);
+        let peak_count = f64::from(std::mem::take(&mut self.peak_count).max(self.in_flight_count).max(1));
+        let factor = 1.5 - self.estimator.mean.queueing_delay.div_duration_f64(2 * TARGET_DELAY);
+        if factor >= 1.0 {
+            let decayed_size = self.size / (1.0 + round_duration.div_duration_f64(MEMORY_TIME));
+            let max_size = decayed_size.max(HEADROOM_FACTOR * peak_count);
+            self.size = max_size.min(self.size * factor + ADDITIVE_INCREASE);
+            if self.size >= HEADROOM_FACTOR * peak_count {
+                (self.state, self.debt) = (State::Open, 0.0);
+            }
+            return;
+        }
+        self.state = match self.state {
+            State::Open => State::Decreased { decreased_at: now, previous_size: self.size },
+            _ => State::Congested,
+        };
+        let factor = factor.min(TARGET_DELAY.div_duration_f64(self.estimator.min_queueing_delay));
+        self.size = self.size.min(peak_count) * factor + ADDITIVE_INCREASE;
+    }
+}

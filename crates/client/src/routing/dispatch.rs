@@ -1,0 +1,240 @@
+//! The life of a call: its attempts, and where and when each copy is sent.
+
+use std::time::Duration;
+
+use rand::{Rng, RngExt};
+use slotmap::Key;
+use smallvec::SmallVec;
+use zonemeta_protocol::{Error, Reply, Request};
+
+use super::call::{Call, CallRequest, CallResult, Failure, Owner, Phase};
+use super::copies::RequestCopy;
+use super::router::Router;
+use crate::keys::{CallKey, PeerIndex, RouteKey};
+use crate::options::{Options, RetryPolicy};
+
+/// A shard's voters. The route of a shard without known nodes lists the whole cluster.
+const MAX_PROBED_MEMBER_COUNT: usize = 3;
+/// The hops of a call that an empty budget does not delay: to the successor, then to the winner of the election.
+const PREPAID_HOP_COUNT: u32 = 2;
+/// Beyond this, a call abandons its oldest unanswered copy.
+const MAX_COPY_COUNT: usize = 4;
+/// Long enough for a late reply on a congested path. The call is restarted while operations wait for it.
+const SHARED_CALL_OPTIONS: Options = Options::with_timeout(Duration::from_secs(8));
+
+impl Router {
+    /// The result appears in `finished_calls` within `options.timeout`.
+    pub fn start_call(&mut self, request: CallRequest, options: Options, owner: Owner) -> CallKey {
+        let route_key = request.get_route_key(self.routes.map.as_deref(), &mut self.slot_index);
+        let deadline = self.get_time() + options.timeout;
+        let key = self.calls.insert(Call::new(request, route_key, owner, options, deadline));
+        self.start_attempt(key);
+        key
+    }
+
+    /// Starts a call of the client's own, which serves any number of operations.
+    pub fn start_shared_call(&mut self, request: CallRequest, owner: Owner) -> CallKey {
+        self.environment.budget.charge_token();
+        self.start_call(request, SHARED_CALL_OPTIONS, owner)
+    }
+
+    /// Ends every call with its current attempt.
+    pub fn stop_retries(&mut self) {
+        for call in self.calls.values_mut() {
+            call.deadline = call.attempt_deadline;
+        }
+    }
+
+    /// Forgets a call, if it is unfinished.
+    pub fn cancel_call(&mut self, key: CallKey) {
+        self.remove_call(key);
+    }
+
+    fn remove_call(&mut self, key: CallKey) -> Option<Call> {
+        self.calls.contains_key(key).then(|| self.abandon_copies(key))?;
+        self.leave_search(key);
+        let call = self.calls.remove(key)?;
+        self.environment.timers.remove_timer(call.timer);
+        Some(call)
+    }
+
+    pub(super) fn finish_call(&mut self, key: CallKey, reply: Result<Reply, Failure>) {
+        let call = self.remove_call(key).expect("a call finishes once");
+        let shard_id = if let RouteKey::Shard(shard_id) = call.route_key { Some(shard_id) } else { None };
+        let result =
+            CallResult { reply, shard_id, is_ambiguous: call.is_ambiguous(), attempts: call.attempts };
+        self.finished_calls.push_back((call.owner, result));
+    }
+
+    pub(super) fn start_attempt(&mut self, key: CallKey) {
+        let now = self.get_time();
+        let call = &mut self.calls[key];
+        call.attempt_deadline = call.deadline.min(now + call.options.attempt_timeout);
+        if call.attempts.get_total() > 0 {
+            self.update_route_key(key);
+        }
+        self.dispatch_call(key);
+    }
+
+    /// Ends the attempt, and retries if the options allow it. `error` is the result otherwise. Unanswered copies
+    /// stay outstanding: on a congested path, a late reply is the only kind that arrives.
+    pub(super) fn fail_attempt(&mut self, key: CallKey, error: Error, is_timeout: bool, min_delay: Duration) {
+        self.leave_search(key);
+        let now = self.get_time();
+        let call = &mut self.calls[key];
+        call.attempts.record_failure(is_timeout);
+        let failure_count = call.attempts.get_total();
+        if failure_count >= call.options.max_attempts || now >= call.deadline {
+            return self.finish_call(key, Err(Failure::Error(error)));
+        }
+        call.last_error = Some(Box::new(error));
+        match call.options.retry {
+            RetryPolicy::Immediate => self.start_attempt(key),
+            RetryPolicy::Backoff => {
+                let delay = draw_backoff(&mut self.environment.random, failure_count).max(min_delay);
+                self.set_timer(key, Phase::Backoff, now + delay);
+            }
+        }
+    }
+
+    /// Continues the attempt at `next_peer`, or else at the peer that the route selects.
+    pub(super) fn start_hop(&mut self, key: CallKey, next_peer: Option<PeerIndex>) {
+        let call = &mut self.calls[key];
+        call.next_peer = next_peer;
+        call.hop_count = call.hop_count.saturating_add(1);
+        if call.hop_count <= PREPAID_HOP_COUNT {
+            call.prepay_copy(&mut self.environment.budget);
+        }
+        self.dispatch_call(key);
+    }
+
+    /// Sends the call's next copy, or makes it wait for whatever prevents that.
+    pub(super) fn dispatch_call(&mut self, key: CallKey) {
+        let (now, attempt_deadline) = (self.get_time(), self.calls[key].attempt_deadline);
+        if now >= attempt_deadline {
+            // Through the timer, so that immediate retries with a zero timeout do not recurse.
+            return self.set_timer(key, Phase::Sent, now + Duration::from_nanos(1));
+        }
+        if self.wait_for_search(key) {
+            return;
+        }
+        let Some(peer) = self.select_peer(key) else {
+            let message = format!("no node is known for {:?}", self.calls[key].route_key);
+            return self.finish_call(key, Err(Failure::Error(Error::invalid_argument(message))));
+        };
+        self.calls[key].last_peer = Some(peer);
+        if self.wait_for_connection(key, peer) || self.wait_for_window(key) {
+            return;
+        }
+        self.calls[key].needs_admission = false;
+        if self.needs_copy(key, peer) {
+            let call = &mut self.calls[key];
+            let is_exempt =
+                std::mem::take(&mut call.is_prepaid) || call.options.retry == RetryPolicy::Immediate;
+            if is_exempt || self.environment.withdraw_token() {
+                self.send_copy(key, peer);
+            } else if self.find_latest_copy(key, peer).is_none() {
+                let delay = draw_backoff(&mut self.environment.random, 3);
+                return self.set_timer(key, Phase::Delayed, now + delay);
+            }
+        }
+        self.set_timer(key, Phase::Sent, attempt_deadline);
+    }
+
+    fn select_peer(&mut self, key: CallKey) -> Option<PeerIndex> {
+        let call = &mut self.calls[key];
+        if let Some(peer) = call.next_peer.take().filter(|&peer| !self.peers.is_suspect(peer)) {
+            return Some(peer);
+        }
+        let route = self.routes.find_effective_route(call.route_key)?;
+        if matches!(call.route_key, RouteKey::Shard(_)) {
+            for &member in route.members.iter().take(MAX_PROBED_MEMBER_COUNT) {
+                self.peers.probe_in_background(&mut self.environment, member);
+            }
+        }
+        Some(route.find_responsive_peer(&self.peers).unwrap_or_else(|| {
+            call.last_peer.map_or(route.leader, |previous| route.select_next_peer(&self.peers, previous))
+        }))
+    }
+
+    /// Returns whether the call must wait. A shard's request is never sent to a suspect peer, and a mutation only on
+    /// a connection that has answered. Otherwise a write that never left the client could have an unknown outcome.
+    fn wait_for_connection(&mut self, key: CallKey, peer: PeerIndex) -> bool {
+        let (now, is_suspect) = (self.get_time(), self.peers.is_suspect(peer));
+        let route_key = self.calls[key].route_key;
+        if self.peers[peer].established_at.is_some() && !is_suspect {
+            return false;
+        }
+        if !matches!(route_key, RouteKey::Shard(_)) {
+            if now < self.peers[peer].next_dial_at {
+                self.start_search(key, self.peers[peer].next_dial_at);
+            }
+        } else if is_suspect {
+            let route = self.routes.find_effective_route(route_key).expect("the route has selected the peer");
+            let members: SmallVec<[_; MAX_PROBED_MEMBER_COUNT]> =
+                route.members.iter().copied().take(MAX_PROBED_MEMBER_COUNT).collect();
+            // The shard may have moved to other nodes.
+            self.routes.request_refresh(route.start.clone());
+            self.wait_for_answer(key, &members);
+        } else if self.calls[key].request.is_mutation() || self.peers.needs_dial_capacity(now, peer) {
+            self.wait_for_answer(key, &[peer]);
+        }
+        self.wait_for_search(key)
+    }
+
+    /// Suspends the call's route until one of `peers` answers, fails, is late, or can be dialed again.
+    pub(super) fn wait_for_answer(&mut self, key: CallKey, peers: &[PeerIndex]) {
+        let (now, route_key) = (self.get_time(), self.calls[key].route_key);
+        let resume_times = peers.iter().map(|&peer| {
+            self.peers.request_answer(&mut self.environment, peer, route_key);
+            let late_at = now + self.peers.get_answer_timeout(&self.environment, peer);
+            Some(self.peers[peer].next_dial_at)
+                .filter(|&time| now < time)
+                .map_or(late_at, |time| time.min(late_at))
+        });
+        let resume_at = resume_times.min().expect("a route has a member");
+        self.start_search(key, resume_at);
+    }
+
+    pub(super) fn find_latest_copy(&self, key: CallKey, peer: PeerIndex) -> Option<RequestCopy> {
+        self.calls[key].copies.iter().map(|&copy_key| self.copies[copy_key]).rfind(|copy| copy.peer == peer)
+    }
+
+    /// A connection delivers in order, so a second copy helps only if the peer has answered a later request.
+    fn needs_copy(&self, key: CallKey, peer: PeerIndex) -> bool {
+        let call = &self.calls[key];
+        self.find_latest_copy(key, peer).is_none_or(|copy| {
+            copy.attempt_index < call.attempts.get_total()
+                && (call.options.retry == RetryPolicy::Immediate
+                    || self.peers[peer].answered_sent_at > copy.sent_at)
+        })
+    }
+
+    fn send_copy(&mut self, key: CallKey, peer: PeerIndex) {
+        let (now, call) = (self.environment.now.monotonic, &mut self.calls[key]);
+        let attempt_index = call.attempts.get_total();
+        let copy = RequestCopy { call: key, peer, sent_at: now, attempt_index };
+        let copy_key = self.copies.insert_copy(copy);
+        call.copies.push(copy_key);
+        let request = Request {
+            id: copy_key.data().as_ffi(),
+            timeout_ms: u32::try_from((call.attempt_deadline - now).as_millis()).unwrap_or(u32::MAX).max(1),
+            body: call.request.build_body(call.route_key),
+        };
+        self.environment.window.add_request(now);
+        self.peers.send_request(&mut self.environment, peer, request);
+        if let Some(search) = self.searches.get_mut(&call.route_key) {
+            search.record_probe(now);
+        }
+        if call.copies.len() > MAX_COPY_COUNT {
+            let oldest_key = call.copies[0];
+            self.remove_copy(oldest_key, true);
+        }
+    }
+}
+
+/// Returns the delay after failure number `failure_count`, counted from 1.
+fn draw_backoff(random: &mut impl Rng, failure_count: u32) -> Duration {
+    let max_delay_us = (25_000u64 << failure_count.min(6)).min(1_000_000);
+    Duration::from_micros(random.random_range(0..=max_delay_us))
+}

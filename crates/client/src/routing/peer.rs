@@ -1,0 +1,75 @@
+//! The state of the connection to one node.
+
+use std::time::Duration;
+
+use zonemeta_protocol::{Error, MonotonicTime, NodeInfo};
+
+use crate::effects::{ConnectionId, Disconnect};
+use crate::flow::delay::RecentRoundTrip;
+use crate::keys::RouteKey;
+use crate::timer_wheel::TimerKey;
+
+/// A timer that fires later than this shows that the client itself is behind, and may not have read an answer.
+const MAX_TIMER_LATENESS: Duration = Duration::from_millis(20);
+
+/// A node or a seed endpoint.
+#[derive(Default)]
+pub(super) struct Peer {
+    pub address: String,
+    pub node: Option<NodeInfo>,
+    pub zone_index: usize,
+    pub connection: Option<ConnectionId>,
+    /// When the first answer arrived on `connection`.
+    pub established_at: Option<MonotonicTime>,
+    /// Set from a disconnect or an unanswered ping until the next answer.
+    pub suspect_since: Option<MonotonicTime>,
+    /// How the latest connection ended, until the peer answers again.
+    pub disconnect: Option<Box<Disconnect>>,
+    pub next_dial_at: MonotonicTime,
+    pub next_background_dial_at: MonotonicTime,
+    pub outstanding_count: u32,
+    /// Set while an answer is due: when the peer last answered, or when the wait began.
+    pub silent_since: Option<MonotonicTime>,
+    /// Set while the silence has a ping.
+    pub ping_sent_at: Option<MonotonicTime>,
+    /// The ID and send time of a ping or an abandoned copy. Without them, the longest delays would not be measured.
+    pub timed_request: Option<(u64, MonotonicTime)>,
+    pub last_sent_at: MonotonicTime,
+    /// The latest send time among the answered requests.
+    pub answered_sent_at: MonotonicTime,
+    pub round_trip: RecentRoundTrip,
+    pub timer: Option<(TimerKey, MonotonicTime)>,
+    /// The routes that wait for the next answer or failure.
+    pub waiters: Vec<RouteKey>,
+}
+
+impl Peer {
+    /// The client's own lateness does not count as the peer's silence. Otherwise a client that is short of
+    /// processor time would suspect every node, and spend what it has on copies and new connections.
+    pub fn expire_timer(&mut self, now: MonotonicTime) {
+        let lateness = now - self.timer.take().map_or(now, |(_, deadline)| deadline);
+        if lateness > MAX_TIMER_LATENESS {
+            for start in [&mut self.silent_since, &mut self.ping_sent_at].into_iter().flatten() {
+                *start = now.min(*start + lateness + MAX_TIMER_LATENESS);
+            }
+        }
+    }
+
+    pub fn get_refusal(&self) -> Option<&Error> {
+        match self.disconnect.as_deref() {
+            Some(Disconnect::Refused(error)) => Some(error),
+            _ => None,
+        }
+    }
+
+    /// Describes why a request to this peer has no answer.
+    pub fn describe_state(&self) -> String {
+        let address = &self.address;
+        match self.disconnect.as_deref() {
+            Some(Disconnect::NeverConnected(reason)) => format!("cannot connect to {address}: {reason}"),
+            Some(Disconnect::Refused(error)) => format!("cannot connect to {address}: {}", error.message),
+            Some(Disconnect::Lost) => format!("lost the connection to {address}"),
+            None => format!("no result from {address}"),
+        }
+    }
+}

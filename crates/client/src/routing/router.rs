@@ -1,0 +1,106 @@
+//! The state of all calls. The other files of this module add the router's behavior.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use slotmap::{Key, SlotMap};
+use zonemeta_protocol::{ClusterMap, MonotonicTime};
+
+use super::call::{Call, CallResult, Owner, Phase};
+use super::copies::Copies;
+use super::map_fetch::MapFetch;
+use super::peers::Peers;
+use super::routes::Routes;
+use super::search::Search;
+use super::slot_index::SlotIndex;
+use crate::effects::{Environment, Timer};
+use crate::keys::{CallKey, CopyKey, RouteKey};
+use crate::options::CoreSettings;
+use crate::timer_wheel::TimerKey;
+
+pub(crate) struct Router {
+    pub environment: Environment,
+    pub finished_calls: VecDeque<(Owner, CallResult)>,
+    pub(super) peers: Peers,
+    pub(super) routes: Routes,
+    pub(super) slot_index: SlotIndex,
+    pub(super) map_fetch: MapFetch,
+    pub(super) calls: SlotMap<CallKey, Call>,
+    pub(super) copies: Copies,
+    pub(super) searches: FxHashMap<RouteKey, Search>,
+    /// Waiting calls to dispatch before the current input ends. A queue avoids recursion.
+    pub(super) resumed_calls: VecDeque<CallKey>,
+    /// The calls that wait for the window, each with its latest start time under congestion.
+    pub(super) window_waiters: VecDeque<(CallKey, MonotonicTime)>,
+    pub(super) window_timer: TimerKey,
+}
+
+impl Router {
+    pub fn new(settings: &CoreSettings, seed: u64) -> Router {
+        let mut peers = Peers::new(settings);
+        Router {
+            environment: Environment::new(seed, settings.has_retry_budget),
+            finished_calls: VecDeque::new(),
+            routes: Routes::new(&mut peers, &settings.endpoints),
+            slot_index: SlotIndex::default(),
+            map_fetch: MapFetch::default(),
+            peers,
+            calls: SlotMap::with_key(),
+            copies: Copies::default(),
+            searches: FxHashMap::default(),
+            resumed_calls: VecDeque::new(),
+            window_waiters: VecDeque::new(),
+            window_timer: TimerKey::default(),
+        }
+    }
+
+    pub fn get_map(&self) -> Option<&Arc<ClusterMap>> {
+        self.routes.map.as_ref()
+    }
+
+    pub fn get_time(&self) -> MonotonicTime {
+        self.environment.now.monotonic
+    }
+
+    pub fn record_attempt_timeout(&mut self, attempt_timeout: Duration) {
+        self.peers.attempt_timeout = attempt_timeout;
+    }
+
+    /// Describes why no seed endpoint has supplied the map.
+    pub fn describe_seeds(&mut self) -> String {
+        let seeds = self.routes.find_route(RouteKey::AnyNode).map_or(&[][..], |route| &route.members);
+        seeds.iter().take(3).map(|&peer| self.peers[peer].describe_state()).collect::<Vec<_>>().join("; ")
+    }
+
+    pub(super) fn set_timer(&mut self, key: CallKey, phase: Phase, time: MonotonicTime) {
+        let call = &mut self.calls[key];
+        let time = match phase {
+            Phase::Sent | Phase::Parked | Phase::Queued => time,
+            Phase::Delayed => time.min(call.attempt_deadline),
+            Phase::Backoff => time.min(call.deadline),
+        };
+        call.phase = phase;
+        self.environment.timers.remove_timer(call.timer);
+        call.timer = self.environment.timers.insert_timer(time, Timer::Call(key));
+    }
+
+    /// Stops waiting for the call's unanswered copies, each of which may still be executed.
+    pub(super) fn abandon_copies(&mut self, key: CallKey) {
+        while let Some(&copy_key) = self.calls[key].copies.last() {
+            let copy = self.copies[copy_key];
+            self.peers[copy.peer].timed_request.get_or_insert((copy_key.data().as_ffi(), copy.sent_at));
+            self.remove_copy(copy_key, true);
+        }
+    }
+
+    pub(super) fn remove_copy(&mut self, copy_key: CopyKey, is_lost: bool) {
+        self.environment.window.remove_request(self.environment.now.monotonic);
+        let copy = self.copies.remove_copy(copy_key);
+        self.peers.release_request(copy.peer);
+        let call = &mut self.calls[copy.call];
+        call.copies.retain(|other_key| *other_key != copy_key);
+        call.has_lost_copy |= is_lost;
+    }
+}

@@ -1,0 +1,42 @@
+//! A fleet of clients on a network that is short of packets.
+
+use crate::fleet::*;
+
+/// With three packets for each, the network carries 2,666 operations/s.
+const SETTINGS: FleetSettings = FleetSettings {
+    client_count: 540,
+    node_count: 9,
+    packets_per_s: 12_000,
+    background_packets_per_s: 4000,
+    ops_per_s: 810,
+    overload_ops_per_s: 27_000,
+    overload_seconds: 20..30,
+    duration_s: 33,
+};
+const CAPACITY_OPS_PER_S: u64 = 2666;
+
+#[test]
+fn serve_a_load_just_below_capacity() {
+    let seconds = run_fleet(&FleetSettings { overload_ops_per_s: 2430, ..SETTINGS });
+    let failed_count: u64 = seconds.iter().map(|counts| counts.offered - counts.succeeded).sum();
+    assert!(failed_count < 243, "{seconds:?}");
+}
+
+#[test]
+fn keep_throughput_under_overload_and_recover_after_it() {
+    for (client_count, node_count, overload_ops_per_s) in [(540, 9, 8000), (540, 9, 27_000), (6, 600, 27_000)]
+    {
+        let settings = FleetSettings { client_count, node_count, overload_ops_per_s, ..SETTINGS };
+        let seconds = run_fleet(&settings);
+        let succeeded_count: u64 = seconds[20..30].iter().map(|counts| counts.succeeded).sum();
+        assert!(succeeded_count > 8 * CAPACITY_OPS_PER_S, "{settings:?}: {seconds:?}");
+        assert!(
+            seconds.iter().all(|counts| counts.timed_out < counts.offered / 100),
+            "{settings:?}: {seconds:?}"
+        );
+        assert!(
+            seconds[31..].iter().all(|counts| counts.succeeded == counts.offered),
+            "{settings:?}: {seconds:?}"
+        );
+    }
+}
