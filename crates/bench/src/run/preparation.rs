@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use rand::Rng;
-use zonemeta_protocol::{ClusterChange, ClusterStatus, Condition, Operation, PlacementRequest};
+use zonemeta_protocol::{ClusterChange, ClusterStatus, Condition, Operation, PlacementRequest, RequestBody};
 
 use super::Run;
 use crate::dataset::{derive_random, derive_seed, generate_content, iter_worker_objects};
@@ -23,7 +23,7 @@ impl Run<'_> {
         }
         self.prepare_buckets(status)?;
         self.preload_objects()?;
-        self.warm_clients()
+        self.warm_clients(status)
     }
 
     fn preload_objects(&mut self) -> Result<()> {
@@ -56,13 +56,15 @@ impl Run<'_> {
     }
 
     /// Makes every client connect to every node and cache the buckets, as a long-lived client has.
-    fn warm_clients(&mut self) -> Result<()> {
+    fn warm_clients(&mut self, status: &ClusterStatus) -> Result<()> {
+        let pings = (status.nodes.iter().filter(|node| node.is_live))
+            .map(|node| Operation::CallNode { node_id: node.id, body: Box::new(RequestBody::Ping) });
         let buckets =
             self.datasets.iter().flat_map(|dataset| dataset.bucket_names.iter().take(MAX_WARM_BUCKET_COUNT));
         let gets: Vec<Operation> = buckets
             .map(|bucket| Operation::GetObject { bucket: bucket.clone(), key: "warm-up".to_owned() })
             .chain(self.probe_keys.iter_keys().map(ProbeKey::build_get))
-            .chain([Operation::GetStatus])
+            .chain(pings)
             .collect();
         let max_pending_count = self.get_max_pending_count();
         let warm_worker = async |worker: &mut WorkerState| {
