@@ -76,8 +76,9 @@ impl PlacementObserver<'_> {
         // The processes take turns, so that one map is sent at a time.
         let offset = interval * self.share.process_index as u32 / self.share.process_count as u32;
         let (mut due_at, mut samples) = (origin + offset, Vec::new());
-        // The first node serves the map until it fails to answer.
+        // Each process fetches the map from another node, until it fails to answer.
         let mut node_ids: VecDeque<_> = self.initial_status.nodes.iter().map(|node| node.id).collect();
+        node_ids.rotate_left(node_ids.len() * self.share.process_index / self.share.process_count);
         while due_at < origin + Duration::from_secs_f64(duration_s) {
             sleep_until(due_at.into()).await;
             let time_s = origin.elapsed().as_secs_f64();
