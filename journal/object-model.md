@@ -61,6 +61,15 @@ keys have an outcome that expires unknown, and get only the check of their locat
 
 ## An import can restore a deleted object
 
-This stays. Once a delete's outcome has expired, the import is indistinguishable from restoring an object that was deleted
-by mistake, which is what a backup is for. Refusing it needs a tombstone for every key that was ever deleted. A time limit on
-imports would refuse every restore from a backup older than an hour.
+0.1.0 accepted this, because refusing it exactly needs a tombstone for every version that was ever deleted. But the result
+is a record whose bytes are gone, with no error. A refusal may be conservative if it is an error that the caller can override.
+
+| Option | Drawback |
+|---|---|
+| A tombstone for each collected version | Deletes would never return all space |
+| Refuse versions that the bucket can have assigned | The counter is shared, so a migration with version 1 fails in a new bucket. Misses imported versions |
+| Refuse exports older than the grace period | `import_object` has no export time, and `min_age_ms` collects earlier |
+| **The key's garbage rows, then two bounds per stripe** | Refuses some versions that were never deleted, once the bucket has collected garbage |
+
+Only the last was built. The bounds change at an acknowledgement, so a bucket that collects nothing refuses nothing wrongly.
+The garbage row's UUID implies the modification time of an overwritten put; only other releases record it themselves.

@@ -55,13 +55,19 @@ outcome in the old bucket and apply again in the new one. [garbage.md](garbage.m
 ## Lookups without a bucket
 
 A fence is a row in the key's shard, and a bucket that does not exist has no shard. A lookup that finds no
-outcome in the deleted buckets of the name therefore answers `no_such_bucket`: the write has not committed, but
-it can still commit if the bucket is created. For the same reason a write that got `no_such_bucket` records no
-outcome.
+outcome in the deleted buckets of the name therefore answers `no_such_bucket`. In 0.1.0 that fenced nothing, so a
+caller could delete its bytes and the delayed write still commit once the bucket was created. The reason given was that
+every write would have to consult fences in the controller. That was wrong: the set is complete when the bucket is
+created, so it can travel in the catalog entry that every writer already has.
 
-`not_committed` would be wrong, because it promises finality. Fences in the controller would make it final, but
-every write would have to consult them, and any misspelled bucket name would write to the controller. Neither
-was built.
+| Option | Drawback |
+|---|---|
+| Raise the name's expiry horizon | Expires other IDs early, committed ones included |
+| One time per name, up to which IDs are aborted | Aborts writes that nobody looked up |
+| A fence row in a shard chosen by the name | A second request for each write in a bucket's first five minutes |
+| **The controller keeps the UUIDs, and the next bucket inherits them** | A lookup in a missing bucket is a controller write |
+
+Only the last was built. It is bounded at 1,024 names of 1,024 UUIDs, beyond which the oldest collapse into a floor.
 
 ## Garbage
 

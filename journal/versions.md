@@ -37,8 +37,10 @@ increasing versions: 512 seeds failed before the change, all in the recreated bu
 |---|---|
 | A shard records the base of its first write | One faulty write would make it reject all correct ones |
 | Raise the counter above a key's current version | One faulty write would exhaust the counter of every bucket in the shard |
-| The controller signs each bucket's properties | A key in the sans-I/O crates, and more bytes and a hash per write |
 | Wait for the catalog | Writes would depend on the controller |
-| **Compare with the node's copy of the catalog, if it has the bucket** | A new bucket is unchecked for about a second, and all are after a restart without the controller |
+| Compare with the node's copy of the catalog, if it has the bucket | A new bucket is unchecked for about a second, and all are after a restart without the controller |
+| **The controller signs each bucket's properties** | Eight bytes and one SipHash of 16 bytes per write |
 
-It costs one hash lookup per write, which was not measured.
+0.1.0 compared with the copy. The objection to signing had been the distribution of a key, but every node already stores the
+random disk IDs of the bootstrap. Signing also refuses bucket IDs that do not exist yet, and removed a table shared between
+workers and a scan in `create_upload`.

@@ -90,7 +90,7 @@ fn build_reply(body: RequestBody, map: &Arc<ClusterMap>) -> Reply {
                 version: 1,
                 current: Some(bucket),
                 deleted: Vec::new(),
-                purged: Default::default(),
+                ..Default::default()
             })))
         }
         RequestBody::Shard(_, ShardRequest::Write(WriteRequest { mutation: Mutation::Put(content), .. })) => {

@@ -15,11 +15,11 @@ use zonemeta_protocol::{
 use crate::purge_schedule::PurgeSchedule;
 
 /// A name with this many deleted buckets cannot be created again. An encoded bucket takes at most 55 bytes,
-/// so an entry stays below 540 KiB.
+/// so an entry stays below 560 KiB.
 pub const MAX_DELETED_BUCKETS_PER_NAME: usize = 10_000;
 
-/// A page ends once it holds this many deleted buckets, which keeps it below 1 MiB.
-const MAX_DELETED_BUCKETS_PER_PAGE: usize = 5_000;
+/// A page ends once it holds this many deleted buckets and fences, which keeps it below 1 MiB.
+const MAX_ITEMS_PER_PAGE: usize = 5_000;
 
 /// The controller's machine state.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -78,12 +78,12 @@ impl Catalog {
 
     fn collect_page<'a>(&self, names: impl Iterator<Item = &'a String>) -> Vec<CatalogEntry> {
         let mut page = Vec::new();
-        let mut deleted_count = 0;
+        let mut item_count = 0;
         for name in names.take(MAX_PAGE_ENTRIES as usize) {
             let entry = self.get_entry(name);
-            deleted_count += entry.deleted.len();
+            item_count += entry.deleted.len() + entry.fences.get_uuid_count();
             page.push(entry);
-            if deleted_count >= MAX_DELETED_BUCKETS_PER_PAGE {
+            if item_count >= MAX_ITEMS_PER_PAGE {
                 break;
             }
         }
@@ -108,12 +108,7 @@ impl Catalog {
         let parameter = format!("the count of deleted buckets named {name:?}");
         validate_range(&parameter, entry.deleted.len(), 0, MAX_DELETED_BUCKETS_PER_NAME - 1)?;
         validate_range("the count of buckets ever created", self.counters.last_bucket_id, 0, u32::MAX - 1)?;
-        let version_base = entry
-            .deleted
-            .last()
-            .map_or(0, get_max_version)
-            .max(entry.purged.max_version)
-            .max(options.version_floor);
+        let version_base = entry.get_max_deleted_version().max(options.version_floor);
         validate_range(&format!("the version_base of bucket {name:?}"), version_base, 0, MAX_INTEGER - 1)?;
         self.counters.last_bucket_id += 1;
         let layout = BucketLayout { bucket_id: BucketId(self.counters.last_bucket_id), stripe_count };
@@ -192,7 +187,7 @@ impl Catalog {
             return None;
         }
         entry.purged.max_version =
-            entry.purged.max_version.max(get_max_version(&entry.deleted.remove(index)));
+            entry.purged.max_version.max(entry.deleted.remove(index).get_max_version());
         entry.purged.horizon_ms = entry.purged.horizon_ms.max(horizon_ms);
         Some(self.assign_version(entry))
     }
@@ -210,10 +205,6 @@ impl Catalog {
         self.counters.catalog_version += 1;
         CatalogEntry { version: self.counters.catalog_version, ..entry }
     }
-}
-
-fn get_max_version(deleted: &BucketInfo) -> u64 {
-    deleted.version_base + deleted.max_version_counter
 }
 
 fn find_current(entry: &mut CatalogEntry, bucket_id: BucketId) -> Option<&mut BucketInfo> {

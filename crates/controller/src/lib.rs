@@ -5,6 +5,7 @@ mod cache;
 mod catalog;
 mod machine;
 mod measurements;
+mod pending_fences;
 mod planning;
 mod purge_schedule;
 mod recovery;

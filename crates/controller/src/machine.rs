@@ -8,15 +8,16 @@ use std::sync::Arc;
 
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_range};
 use zonemeta_protocol::{
-    CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, Error, MonotonicTime,
-    PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange, Rejection, Reply, ShardId,
-    ShardRequest, codec,
+    BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, Error,
+    MonotonicTime, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange, Rejection, Reply,
+    ShardId, ShardRequest, SigningKey, codec,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, StateMachine, Ticket};
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
 
 use crate::catalog::Catalog;
 use crate::measurements::Measurements;
+use crate::pending_fences::PendingFences;
 use crate::planning::Planning;
 use crate::resumption_schedule::ResumptionSchedule;
 use crate::rows::{self, Row, StoredState};
@@ -49,6 +50,8 @@ pub(crate) fn start_read(
 pub struct ControlMachine {
     load_state: LoadState,
     pub(crate) catalog: Catalog,
+    pub(crate) pending_fences: PendingFences,
+    signing_key: SigningKey,
     pub(crate) topology: Topology,
     pub(crate) settings: ClusterSettings,
     pub(crate) measurements: Measurements,
@@ -61,8 +64,12 @@ pub struct ControlMachine {
 }
 
 impl ControlMachine {
-    /// `bootstrap_map` must be the same on every node.
-    pub fn new(bootstrap_map: Arc<ClusterMap>, machine_state: &[u8]) -> StorageResult<ControlMachine> {
+    /// `bootstrap_map` and `signing_key` must be the same on every node.
+    pub fn new(
+        bootstrap_map: Arc<ClusterMap>,
+        signing_key: SigningKey,
+        machine_state: &[u8],
+    ) -> StorageResult<ControlMachine> {
         let mut catalog = Catalog::default();
         if !machine_state.is_empty() {
             catalog.counters = codec::decode(machine_state)?;
@@ -73,6 +80,8 @@ impl ControlMachine {
         Ok(ControlMachine {
             load_state: LoadState::NotStarted,
             catalog,
+            pending_fences: PendingFences::new(),
+            signing_key,
             topology: Topology::new(bootstrap_map),
             settings: ClusterSettings::default(),
             measurements: Measurements::default(),
@@ -159,7 +168,14 @@ impl ControlMachine {
             ControlRequest::CreateBucket { name, stripe_count, creation_token, options } => {
                 validate_bucket_name(name)?;
                 let created_at = context.get_timestamp();
-                (name, catalog.create_bucket(name, *stripe_count, *creation_token, *options, created_at)?)
+                let mut entry =
+                    catalog.create_bucket(name, *stripe_count, *creation_token, *options, created_at)?;
+                entry.iter_mut().for_each(|entry| self.inherit_fences(entry));
+                (name, entry)
+            }
+            ControlRequest::FenceRequest { name, entry_version, uuid } => {
+                self.fence_request(context.median_clock, name, *entry_version, *uuid)?;
+                (name, None)
             }
             ControlRequest::BeginDeletion { name, bucket_id, last_attempt } => {
                 (name, catalog.begin_deletion(name, *bucket_id, *last_attempt))
@@ -178,6 +194,9 @@ impl ControlMachine {
         };
         if let Some(entry) = change {
             self.write_row(rows::encode_entry(&entry));
+            if entry.current.is_some() {
+                self.remove_fences(name);
+            }
             self.insert_entry(context.now.monotonic, entry);
         } else {
             validate_bucket_name(name)?;
@@ -185,7 +204,11 @@ impl ControlMachine {
         Ok(ControlResponse::Entry(self.catalog.get_entry(name)))
     }
 
-    fn insert_entry(&mut self, now: MonotonicTime, entry: CatalogEntry) {
+    fn insert_entry(&mut self, now: MonotonicTime, mut entry: CatalogEntry) {
+        let sign_bucket = |bucket: &BucketInfo| {
+            self.signing_key.sign_bucket(bucket.layout.bucket_id, bucket.version_base, bucket.is_versioned)
+        };
+        entry.signature = entry.current.as_ref().map(sign_bucket).unwrap_or_default();
         self.resumptions.update_entry(now, &entry);
         self.catalog.insert_entry(entry);
     }
@@ -212,7 +235,7 @@ impl ControlMachine {
         self.open_batch().put_row(&key, &value);
     }
 
-    fn open_batch(&mut self) -> &mut WriteBatchBuilder {
+    pub(crate) fn open_batch(&mut self) -> &mut WriteBatchBuilder {
         if self.batches.back().is_none_or(|batch| batch.get_size_bytes() >= MAX_PROPOSAL_BYTES) {
             self.batches.push_back(WriteBatchBuilder::default());
             self.waiting_responses.push_back(Vec::new());
@@ -222,6 +245,7 @@ impl ControlMachine {
 
     fn finish_loading(&mut self, context: &mut MachineContext<'_>, stored: StoredState) {
         self.settings = stored.settings;
+        self.pending_fences.extend(stored.pending_fences);
         self.topology.insert_changes(stored.map_changes);
         for entry in stored.entries {
             self.insert_entry(context.now.monotonic, entry);

@@ -1,6 +1,6 @@
 //! The controller's rows. All are in the shard family; the first byte of the suffix names the kind.
 
-use zonemeta_protocol::{CatalogEntry, ClusterSettings, ShardId, codec};
+use zonemeta_protocol::{CatalogEntry, ClusterSettings, RequestFences, ShardId, codec};
 use zonemeta_replication::row_keys::encode_shard_key;
 use zonemeta_storage::{RowReader, ScanStep, StorageResult};
 
@@ -10,6 +10,7 @@ const SETTINGS_KIND: u8 = 1;
 /// The latest change of each node and shard, with its version.
 const MAP_CHANGE_KIND: u8 = 2;
 const CATALOG_KIND: u8 = 3;
+const PENDING_FENCES_KIND: u8 = 8;
 
 /// A key and a value.
 pub(crate) type Row = (Vec<u8>, Vec<u8>);
@@ -17,15 +18,34 @@ pub(crate) type Row = (Vec<u8>, Vec<u8>);
 pub(crate) struct StoredState {
     pub settings: ClusterSettings,
     pub map_changes: Vec<(u64, MapChange)>,
+    /// Without their signatures.
     pub entries: Vec<CatalogEntry>,
+    pub pending_fences: Vec<(String, RequestFences)>,
 }
 
 fn encode_row_key(kind: u8, name: &[u8]) -> Vec<u8> {
     encode_shard_key(ShardId::CONTROLLER, &[&[kind], name].concat())
 }
 
+/// The fences are stored only if there are any.
 pub(crate) fn encode_entry(entry: &CatalogEntry) -> Row {
-    (encode_row_key(CATALOG_KIND, entry.name.as_bytes()), codec::encode(entry))
+    let CatalogEntry { name, version, current, deleted, purged, fences, signature: _ } = entry;
+    let mut value = codec::encode(&(name, version, current, deleted, purged));
+    if *fences != RequestFences::default() {
+        codec::encode_into(fences, &mut value);
+    }
+    (encode_row_key(CATALOG_KIND, name.as_bytes()), value)
+}
+
+fn decode_entry(value: &[u8]) -> Result<CatalogEntry, codec::DecodeError> {
+    let ((name, version, current, deleted, purged), remainder) = codec::decode_prefix(value)?;
+    let fences =
+        if remainder.is_empty() { RequestFences::default() } else { codec::decode_prefix(remainder)?.0 };
+    Ok(CatalogEntry { name, version, current, deleted, purged, fences, signature: Default::default() })
+}
+
+pub(crate) fn encode_fences(name: &str, fences: &RequestFences) -> Row {
+    (encode_row_key(PENDING_FENCES_KIND, name.as_bytes()), codec::encode(&(name, fences)))
 }
 
 pub(crate) fn encode_settings(settings: &ClusterSettings) -> Row {
@@ -40,14 +60,23 @@ pub(crate) fn load_state(reader: &dyn RowReader) -> StorageResult<StoredState> {
     Ok(StoredState {
         settings: load_rows(reader, SETTINGS_KIND)?.pop().unwrap_or_default(),
         map_changes: load_rows(reader, MAP_CHANGE_KIND)?,
-        entries: load_rows(reader, CATALOG_KIND)?,
+        entries: decode_rows(reader, CATALOG_KIND, decode_entry)?,
+        pending_fences: load_rows(reader, PENDING_FENCES_KIND)?,
     })
 }
 
 fn load_rows<T: serde::de::DeserializeOwned>(reader: &dyn RowReader, kind: u8) -> StorageResult<Vec<T>> {
+    decode_rows(reader, kind, |value| codec::decode(value))
+}
+
+fn decode_rows<T>(
+    reader: &dyn RowReader,
+    kind: u8,
+    decode_value: fn(&[u8]) -> Result<T, codec::DecodeError>,
+) -> StorageResult<Vec<T>> {
     let mut values = Vec::new();
     reader.scan_fully(&encode_row_key(kind, &[]), &encode_row_key(kind + 1, &[]), &mut |_, value| {
-        values.push(codec::decode(value));
+        values.push(decode_value(value));
         ScanStep::Continue
     })?;
     Ok(values.into_iter().collect::<Result<_, _>>()?)

@@ -131,7 +131,6 @@ fn recover_node(
         incarnation,
         suspensions: suspensions.into(),
         incomplete_worker_count: AtomicUsize::new(worker_count),
-        write_validator: Default::default(),
     });
     let create_worker = |(index, replicas)| {
         let mut environment = create_environment(liveness.get_view(), rng.random());

@@ -9,9 +9,12 @@ use zonemeta_protocol::{BucketId, BucketLayout, BucketState, Position, PositionR
 use zonemeta_replication::{MachineContext, Ticket};
 use zonemeta_storage::{RowReader, ScanStep, StorageResult};
 
+use crate::collected::CollectedTable;
 use crate::machine::{ObjectMachine, ReadResult, start_read};
 use crate::pipeline::{Sequenced, Waiter};
-use crate::rows::{BUCKET_FAMILY, RECORD_FAMILY, UPLOAD_FAMILY, VERSION_FAMILY, encode_position_key};
+use crate::rows::{
+    BUCKET_FAMILY, RECORD_FAMILY, UPLOAD_FAMILY, VERSION_FAMILY, encode_position_key, visit_rows,
+};
 
 /// Ordered by precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,30 +27,33 @@ impl BucketStatus {
     const INITIAL: BucketStatus = BucketStatus { attempt: 0, state: BucketState::Open };
 }
 
-/// The latest status, applied or not, of each bucket whose deletion was ever attempted.
 #[derive(Default)]
-pub(crate) struct BucketTable(FxHashMap<BucketId, Sequenced<BucketStatus>>);
+pub(crate) struct BucketTable {
+    /// The latest status, applied or not, of each bucket whose deletion was ever attempted.
+    statuses: FxHashMap<BucketId, Sequenced<BucketStatus>>,
+    pub collected: CollectedTable,
+}
 
 impl BucketTable {
     pub fn load_rows(reader: &dyn RowReader, range: &PositionRange) -> StorageResult<BucketTable> {
         let [start, end] = [&range.start, &range.end].map(|bound| encode_position_key(BUCKET_FAMILY, bound));
-        let mut rows = Vec::new();
-        reader.scan_fully(&start, &end, &mut |_, value| {
-            rows.push(codec::decode::<(BucketId, BucketStatus)>(value));
-            ScanStep::Continue
-        })?;
         let mut table = BucketTable::default();
-        for row in rows {
-            // A row that was added for a split that then failed is never updated.
-            let (bucket_id, status) = row?;
-            let latest = status.max(table.get_status(bucket_id).value);
-            table.0.insert(bucket_id, Sequenced::from_applied(latest));
-        }
+        visit_rows(reader, &start, &end, |key, value| {
+            if CollectedTable::is_own_row(key) {
+                table.collected.load_row(value)?;
+            } else {
+                // A row that was added for a split that then failed is never updated.
+                let (bucket_id, status): (BucketId, BucketStatus) = codec::decode(value)?;
+                let latest = status.max(table.get_status(bucket_id).value);
+                table.statuses.insert(bucket_id, Sequenced::from_applied(latest));
+            }
+            Ok(true)
+        })?;
         Ok(table)
     }
 
     pub fn get_status(&self, bucket_id: BucketId) -> Sequenced<BucketStatus> {
-        self.0.get(&bucket_id).copied().unwrap_or(Sequenced::from_applied(BucketStatus::INITIAL))
+        self.statuses.get(&bucket_id).copied().unwrap_or(Sequenced::from_applied(BucketStatus::INITIAL))
     }
 }
 
@@ -75,7 +81,7 @@ impl ObjectMachine {
             for part in layout.iter_stripe_ranges().filter_map(|stripe| stripe.intersect(&self.range)) {
                 batch.put_row(&encode_position_key(BUCKET_FAMILY, &part.start), &value);
             }
-            self.buckets.0.insert(bucket_id, Sequenced { value: status, sequence });
+            self.buckets.statuses.insert(bucket_id, Sequenced { value: status, sequence });
             self.seal_full_proposal();
         }
     }

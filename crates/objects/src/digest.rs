@@ -1,6 +1,5 @@
 //! Request digests, which tell a retry from another write with the same request ID.
 
-use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 use zonemeta_protocol::{Condition, Mutation, ObjectContent, codec};
 
@@ -10,18 +9,23 @@ pub type RequestDigest = [u8; 8];
 pub(crate) fn hash_write(condition: Condition, mutation: &Mutation) -> RequestDigest {
     match mutation {
         Mutation::Put(content) => hash_put(condition, content),
-        _ => hash_fields(&(false, condition, mutation), matches!(mutation, Mutation::Import(_))),
+        Mutation::Import(_) => {
+            // Stored digests do not cover the last field, `restore_deleted`.
+            let bytes = codec::encode(&(false, condition, mutation));
+            hash_bytes(&bytes[..bytes.len() - 1], true)
+        }
+        _ => hash_bytes(&codec::encode(&(false, condition, mutation)), false),
     }
 }
 
 pub(crate) fn hash_put(condition: Condition, content: &ObjectContent) -> RequestDigest {
-    hash_fields(&(true, condition, content), false)
+    hash_bytes(&codec::encode(&(true, condition, content)), false)
 }
 
 pub(crate) fn is_import(digest: RequestDigest) -> bool {
     digest[0] & 1 == 1
 }
 
-fn hash_fields(fields: &impl Serialize, is_import: bool) -> RequestDigest {
-    (xxh3_64(&codec::encode(fields)) << 1 | u64::from(is_import)).to_le_bytes()
+fn hash_bytes(bytes: &[u8], is_import: bool) -> RequestDigest {
+    (xxh3_64(bytes) << 1 | u64::from(is_import)).to_le_bytes()
 }

@@ -6,7 +6,7 @@
 
 use zonemeta_protocol::{
     ListEntry, Location, Operation, Position, Reply, ScanRequest, ScanResponse, ShardRequest, Uuid,
-    encode_key,
+    WriteOutcome, encode_key,
 };
 use zonemeta_replication::{MachineContext, Ticket};
 use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageResult};
@@ -82,6 +82,10 @@ impl ObjectMachine {
             return Sequenced { value: Reply::Done, sequence: Sequence::APPLIED };
         };
         let KeyRequest { position, uuid, .. } = request;
+        // The version is that of the released record, or of a later write that released it. A part has none.
+        if let WriteOutcome::Committed { version, revision: 1.. } = outcome.outcome {
+            self.record_collection(position, *uuid, version);
+        }
         let (sequence, batch) = self.pipeline.open_proposal();
         batch.delete_row(&rows::encode_outcome_key(GARBAGE_FAMILY, position, *uuid));
         if rows::is_request_uuid(*uuid) && !self.clock.time.is_expired(*uuid) {

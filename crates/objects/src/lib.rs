@@ -9,6 +9,7 @@
 //! | `write` | Deduplication and conditions |
 //! | `records`, `versions`, `uploads` | The row changes of each kind of write |
 //! | `garbage`, `extents` | Listing and acknowledgement of released locations |
+//! | `collected` | Which versions an import may not restore unasked |
 //! | `buckets` | Bucket fences, tombstones and the emptiness check |
 //! | `scan`, `version_reads`, `upload_reads` | Bounded scans of a stripe, and reads of versions and parts |
 //! | `pipeline`, `in_flight` | Unapplied proposals, their rows, and the responses that wait for them |
@@ -17,6 +18,7 @@
 //! | `outcome_filter` | Avoidable lookups |
 
 mod buckets;
+mod collected;
 mod digest;
 mod extents;
 mod garbage;

@@ -55,6 +55,9 @@ pub(crate) struct KeyWrite {
     pub mutation: Mutation,
     pub version_base: u64,
     pub is_versioned: bool,
+    /// Whether the signature of the request covers its bucket ID, `version_base` and `is_versioned`.
+    pub is_signed: bool,
+    pub is_recreated: bool,
 }
 
 impl KeyWrite {

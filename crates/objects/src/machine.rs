@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::{
     KeyQuery, Position, PositionRange, Rejection, Reply, ScanKind, ScanRequest, ShardDescriptor, ShardId,
-    ShardRequest, Uuid, WriteRequest,
+    ShardRequest, SigningKey, Uuid, WriteRequest,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, StateMachine, Ticket};
 use zonemeta_storage::{CachedRead, RowReader, StorageResult};
@@ -35,6 +35,7 @@ pub struct ObjectSettings {
     pub outcome_retention: Duration,
     /// The age in shard time at which garbage is listed by default.
     pub garbage_grace_period: Duration,
+    pub signing_key: SigningKey,
 }
 
 #[expect(clippy::large_enum_variant, reason = "each result is boxed as a ReadOutput")]
@@ -76,6 +77,7 @@ pub struct ObjectMachine {
     pub(crate) shard_id: ShardId,
     pub(crate) range: PositionRange,
     load_state: LoadState,
+    signing_key: SigningKey,
     pub(crate) buckets: BucketTable,
     /// One counter for all keys, so a key's version increases across deletion and recreation. A version
     /// is the write's `version_base` plus this; the base never changes the counter, which buckets share.
@@ -104,6 +106,7 @@ impl ObjectMachine {
             shard_id: descriptor.id,
             range: descriptor.range.clone(),
             load_state: LoadState::NotStarted,
+            signing_key: settings.signing_key,
             buckets: BucketTable::default(),
             version_counter: state.version_counter,
             clock: ShardClock::new(state.time, settings.outcome_retention),
@@ -182,8 +185,19 @@ impl ObjectMachine {
                 mutation,
                 version_base,
                 is_versioned,
+                signature,
+                is_recreated,
             }) => {
-                let action = KeyAction::Write(KeyWrite { condition, mutation, version_base, is_versioned });
+                let is_signed = signature
+                    == self.signing_key.sign_bucket(get_bucket_id(&position), version_base, is_versioned);
+                let action = KeyAction::Write(KeyWrite {
+                    condition,
+                    mutation,
+                    version_base,
+                    is_versioned,
+                    is_signed,
+                    is_recreated,
+                });
                 self.handle_key_request(context, KeyRequest { ticket, position, uuid, action })?;
             }
             ShardRequest::GetOutcome { position, uuid } => {
@@ -280,6 +294,7 @@ impl StateMachine for ObjectMachine {
         let is_loaded = matches!(self.load_state, LoadState::Loaded);
         if is_loaded {
             self.copy_bucket_status(start);
+            self.write_collected_bounds(start);
         }
         is_loaded
     }

@@ -68,6 +68,7 @@ impl ObjectMachine {
         } else {
             released = record.packed.decode_locations()?;
             exclude_retained(&mut released, retained_locations);
+            self.record_release(evaluation.position, record.uuid, record.packed.stamp.modified_at);
         }
         self.move_outcome(evaluation.position, record, released)
     }

@@ -1,14 +1,17 @@
 //! The rows beyond the record and the outcome that a write needs. Puts and deletes need none.
 
+use std::cell::LazyCell;
+
 use bytes::Bytes;
 use zonemeta_protocol::limits::MAX_PART_COUNT;
 use zonemeta_protocol::{
-    ImportedVersion, Mutation, Part, Position, Relocation, WriteOutcome, codec, get_uuid_time_ms,
+    ImportedVersion, Location, Mutation, Part, Position, Relocation, WriteOutcome, codec, get_uuid_time_ms,
 };
 use zonemeta_storage::{RowReader, StorageResult};
 
+use crate::extents::ExtentSet;
 use crate::lookup::KeyWrite;
-use crate::rows::{self, OUTCOME_FAMILY, UPLOAD_FAMILY, UploadRow};
+use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY, UploadRow};
 use crate::upload_reads::read_parts;
 
 #[derive(Default)]
@@ -17,17 +20,19 @@ pub(crate) struct RelatedRows {
     pub version: Option<Bytes>,
     /// Up to two history rows, newest first.
     pub newest_versions: Vec<Bytes>,
-    /// The upload that the write names; for a creation, any open upload of the key.
+    /// The upload that the write names.
     pub upload: Option<UploadRow>,
     /// By part number: the part that the write replaces, or all parts if it ends the upload.
     pub parts: Vec<Part>,
     /// Whether a recorded outcome shows that a delete of the key is newer than an import.
     pub has_newer_delete: bool,
+    /// Whether a garbage row of the key holds bytes of an import.
+    pub is_released: bool,
 }
 
 impl RelatedRows {
     pub fn is_needed(mutation: &Mutation) -> bool {
-        !matches!(mutation, Mutation::Put(_) | Mutation::Delete)
+        !matches!(mutation, Mutation::Put(_) | Mutation::Delete | Mutation::CreateUpload { .. })
     }
 
     /// Requires that the key has no unapplied write.
@@ -54,12 +59,6 @@ impl RelatedRows {
             Mutation::Import(import) if !has_record => {
                 related.has_newer_delete = has_newer_delete(reader, position, import)?;
             }
-            Mutation::CreateUpload { .. } => {
-                rows::visit_key_rows(reader, UPLOAD_FAMILY, position, |_, value| {
-                    related.upload = Some(codec::decode(value)?);
-                    Ok(false)
-                })?;
-            }
             Mutation::PutPart { upload_id, part } => {
                 related.upload = read_upload(reader, position, *upload_id)?;
                 let replaced = reader.get(&rows::encode_part_key(position, *upload_id, part.part_number))?;
@@ -70,6 +69,9 @@ impl RelatedRows {
             }
             Mutation::AbortUpload { upload_id } => related.read_whole_upload(reader, position, *upload_id)?,
             _ => {}
+        }
+        if let Mutation::Import(import) = &write.mutation {
+            related.is_released = is_released(reader, position, &import.record.content.locations)?;
         }
         Ok(related)
     }
@@ -108,6 +110,17 @@ fn has_newer_delete(
         let time_ms = get_uuid_time_ms(rows::decode_outcome_key_uuid(key)?);
         is_found = matches!(rows::decode_outcome(value)?.outcome, WriteOutcome::Committed { version, revision: 1.. }
             if version >= import.record.version || time_ms >= import.record.modified_at.0);
+        Ok(!is_found)
+    })?;
+    Ok(is_found)
+}
+
+/// A collector deletes the bytes of a garbage row before it acknowledges the row.
+fn is_released(reader: &dyn RowReader, position: &Position, locations: &[Location]) -> StorageResult<bool> {
+    let (extents, mut is_found) = (LazyCell::new(|| ExtentSet::from_iter(locations)), false);
+    rows::visit_key_rows(reader, GARBAGE_FAMILY, position, |_, value| {
+        is_found =
+            rows::decode_garbage(value)?.locations.iter().any(|location| extents.overlaps_location(location));
         Ok(!is_found)
     })?;
     Ok(is_found)

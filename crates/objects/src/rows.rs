@@ -27,7 +27,7 @@ pub const OUTCOME_FAMILY: u8 = 3;
 pub const GARBAGE_FAMILY: u8 = 4;
 pub const VERSION_FAMILY: u8 = 5;
 pub const UPLOAD_FAMILY: u8 = 6;
-/// The status of a bucket, keyed by the first position of each of its stripes in the shard.
+/// The status and the collected versions of a bucket, keyed by the first position of each of its stripes in the shard.
 pub const BUCKET_FAMILY: u8 = 7;
 pub const PART_FAMILY: u8 = 8;
 
@@ -54,7 +54,7 @@ pub struct Garbage {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct UploadRow {
     pub upload_id: u64,
-    /// Equal in all open uploads of a key, so their IDs differ as the shard's counter does.
+    /// Of the bucket. It is part of the stored format, and is not read.
     pub version_base: u64,
     pub created_at: Timestamp,
     pub metadata: BTreeMap<String, String>,

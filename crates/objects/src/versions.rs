@@ -30,10 +30,12 @@ impl ObjectMachine {
         let mut released = Vec::new();
         if let Some(record) = current {
             released = record.packed.decode_locations()?;
+            self.record_release(position, evaluation.uuid, record.packed.stamp.modified_at);
             self.move_outcome(position, record, Vec::new())?;
             self.write_record_row(position, None);
         } else if let Some(row) = decode_row(related.version.as_ref())? {
             released = row.packed.decode_locations()?;
+            self.record_release(position, evaluation.uuid, row.packed.stamp.modified_at);
             self.pipeline.open_proposal().1.delete_row(&rows::encode_version_key(position, version));
         }
         if current.is_some() || evaluation.record.is_none() {
@@ -84,6 +86,7 @@ impl ObjectMachine {
         let mut content = row.packed.decode_content()?;
         let mut released = std::mem::replace(&mut content.locations, relocation.locations.clone());
         exclude_retained(&mut released, &content.locations);
+        self.record_release(evaluation.position, evaluation.uuid, row.packed.stamp.modified_at);
         let stamp = RecordStamp { revision: self.assign_version(evaluation), ..row.packed.stamp };
         // The digest covers the original locations.
         let digest = StoredDigest::Explicit(row.compute_digest()?);
@@ -118,6 +121,12 @@ impl ObjectMachine {
         };
         if !is_accepted {
             return Ok(self.record_failure(evaluation, WriteFailure::NotImported));
+        }
+        let may_be_collected = related.is_released
+            || (evaluation.write.is_recreated && version <= evaluation.write.version_base)
+            || self.buckets.collected.may_contain(evaluation.position, &import.record);
+        if may_be_collected && !import.restore_deleted && !content.locations.is_empty() {
+            return Ok(self.record_failure(evaluation, WriteFailure::MayBeCollected));
         }
         self.version_counter =
             self.version_counter.max(revision.saturating_sub(evaluation.write.version_base));

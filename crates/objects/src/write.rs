@@ -67,7 +67,7 @@ impl ObjectMachine {
         if let Some(recorded) = recorded {
             return Ok(answer_duplicate(uuid, request.get_write().map(KeyWrite::compute_digest), recorded));
         }
-        if let Some(rejection) = self.find_rejection(context, request, rows) {
+        if let Some(rejection) = self.find_rejection(context, request) {
             return Ok(rejection);
         }
         let outcome = match request.get_write() {
@@ -116,14 +116,7 @@ impl ObjectMachine {
         Sequenced { value: Ok(WriteOutcome::Expired), sequence }
     }
 
-    fn find_rejection(
-        &self,
-        context: &MachineContext<'_>,
-        request: &KeyRequest,
-        rows: &KeyRows,
-    ) -> Option<Answer> {
-        let upload_base =
-            rows.related.as_ref().and_then(|related| Some(related.upload.as_ref()?.version_base));
+    fn find_rejection(&self, context: &MachineContext<'_>, request: &KeyRequest) -> Option<Answer> {
         let bucket = self.buckets.get_status(get_bucket_id(&request.position));
         let lead_ms = get_uuid_time_ms(request.uuid).saturating_sub(context.median_clock.latest_ms);
         let rejection = match (bucket.value.state, request.get_write()) {
@@ -134,21 +127,17 @@ impl ObjectMachine {
                  {MAX_REQUEST_ID_SKEW_MS} ms",
                 request.uuid
             )),
+            (_, Some(write)) if !write.is_signed => Rejection::InvalidArgument(format!(
+                "version_base is {} and is_versioned is {}; expected the values and the signature of the \
+                 bucket's catalog entry",
+                write.version_base, write.is_versioned
+            )),
             (_, Some(write)) if write.version_base.saturating_add(self.version_counter) >= MAX_INTEGER => {
                 Rejection::InvalidArgument(format!(
                     "version_base is {} and the shard's next counter is {}; expected a sum of at most \
                      {MAX_INTEGER}",
                     write.version_base,
                     self.version_counter + 1
-                ))
-            }
-            // With another base, the new ID could equal that of an open upload and reset its totals.
-            (_, Some(KeyWrite { mutation: Mutation::CreateUpload { .. }, version_base, .. }))
-                if upload_base.is_some_and(|upload_base| upload_base != *version_base) =>
-            {
-                Rejection::InvalidArgument(format!(
-                    "version_base is {version_base}; expected {}, as in the key's open uploads",
-                    upload_base?
                 ))
             }
             (_, Some(write)) if context.is_disk_full && write.mutation.is_growing() => {

@@ -99,8 +99,25 @@ fn deletion_ignores_other_buckets() {
 }
 
 fn set_version_base(request: ShardRequest, version_base: u64) -> ShardRequest {
-    let ShardRequest::Write(write) = request else { panic!("request is {request:?}; expected a write") };
-    ShardRequest::Write(WriteRequest { version_base, ..write })
+    set_bucket_properties(request, version_base, false)
+}
+
+#[test]
+fn reject_bucket_properties_that_the_signature_does_not_cover() {
+    let mut shard = Shard::new();
+    for mutation in [build_mutation(&[]), Mutation::CreateUpload { metadata: Default::default() }] {
+        let request = build_write("key", shard.generate_uuid(), Condition::None, mutation);
+        let ShardRequest::Write(write) = request.clone() else { unreachable!() };
+        let position = BucketLayout { bucket_id: BucketId(8), ..LAYOUT }.locate_key("key");
+        for altered in [
+            WriteRequest { version_base: 1, ..write.clone() },
+            WriteRequest { is_versioned: true, ..write.clone() },
+            WriteRequest { position, ..write },
+        ] {
+            assert_invalid(shard.execute_request(ShardRequest::Write(altered)), "signature");
+        }
+        get_version(shard.execute_request(request));
+    }
 }
 
 #[test]

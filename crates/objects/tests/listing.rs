@@ -97,6 +97,8 @@ impl Cluster {
     fn execute_write(&mut self, position: Position, mutation: Mutation) -> u64 {
         let shard = self.find_shard(&position);
         let write = WriteRequest {
+            signature: SigningKey::default().sign_bucket(position.split().unwrap().1, 0, false),
+            is_recreated: false,
             position,
             uuid: shard.generate_uuid(),
             condition: Condition::None,

@@ -17,11 +17,8 @@ use zonemeta_storage::memory::EngineFaults;
 const NOT_IMPORTED: WriteOutcome = WriteOutcome::Failed(WriteFailure::NotImported);
 
 fn execute_mutation(shard: &mut Shard, key: &str, is_versioned: bool, mutation: Mutation) -> Answer {
-    let ShardRequest::Write(write) = build_write(key, shard.generate_uuid(), Condition::None, mutation)
-    else {
-        unreachable!()
-    };
-    shard.execute_request(ShardRequest::Write(WriteRequest { is_versioned, ..write }))
+    let request = build_write(key, shard.generate_uuid(), Condition::None, mutation);
+    shard.execute_request(set_bucket_properties(request, 0, is_versioned))
 }
 
 fn list_all_versions(
@@ -144,7 +141,7 @@ fn build_import(version: u64, modified_at_ms: u64) -> Mutation {
         modified_at: Timestamp(modified_at_ms),
         content: ObjectContent::default(),
     };
-    Mutation::Import(Box::new(ImportedVersion { record, is_delete_marker: false }))
+    Mutation::Import(Box::new(ImportedVersion { record, ..Default::default() }))
 }
 
 #[test]
@@ -227,23 +224,36 @@ fn complete_an_upload_of_the_maximum_size_in_one_bounded_entry() {
 }
 
 #[test]
-fn reject_a_version_base_that_repeats_the_id_of_an_open_upload() {
-    let mut shard = Shard::new();
-    let create_upload = |shard: &mut Shard, version_base| {
-        let mutation = Mutation::CreateUpload { metadata: BTreeMap::new() };
-        let ShardRequest::Write(write) = build_write("key", shard.generate_uuid(), Condition::None, mutation)
-        else {
-            unreachable!()
+fn restore_a_version_whose_bytes_may_be_collected_only_on_request() {
+    for is_versioned in [false, true] {
+        let mut shard = Shard::new();
+        shard.put_object("key", &[build_location(1)]);
+        let record = shard.get_record("key").unwrap();
+        let import_record = |shard: &mut Shard, record: &Record, restore_deleted| {
+            let import = ImportedVersion { record: record.clone(), is_delete_marker: false, restore_deleted };
+            execute_mutation(shard, "key", is_versioned, Mutation::Import(Box::new(import)))
         };
-        shard.execute_request(ShardRequest::Write(WriteRequest { version_base, ..write }))
-    };
-    let upload_id = get_version(create_upload(&mut shard, 10));
-    let put_part = |shard: &mut Shard, size| {
-        let part = Box::new(Part { part_number: 1, size, ..Part::default() });
-        get_version(execute_mutation(shard, "key", false, Mutation::PutPart { upload_id, part }))
-    };
-    put_part(&mut shard, 5);
-    assert_invalid(create_upload(&mut shard, 9), "version_base is 9; expected 10");
-    put_part(&mut shard, 0);
-    assert_eq!(get_version(create_upload(&mut shard, 10)), upload_id + 1);
+        let (uuid, mutation) = (shard.generate_uuid(), Mutation::DeleteVersion { version: record.version });
+        let deletion =
+            set_bucket_properties(build_write("key", uuid, Condition::None, mutation), 0, is_versioned);
+        get_version(shard.execute_request(deletion));
+        shard.advance_time(2 * RETENTION_MS);
+        shard.run_ticks(2);
+        let refusal = build_answer(WriteOutcome::Failed(WriteFailure::MayBeCollected));
+        assert_eq!(import_record(&mut shard, &record, false), refusal);
+
+        let position = LAYOUT.locate_key("key");
+        shard.execute_request(ShardRequest::AcknowledgeGarbage { position: position.clone(), uuid }).unwrap();
+        assert_eq!(shard.list_garbage(), []);
+        assert_eq!(import_record(&mut shard, &record, false), refusal);
+        shard.change_leader();
+        assert_eq!(import_record(&mut shard, &record, false), refusal);
+        shard.become_child(position);
+        assert_eq!(import_record(&mut shard, &record, false), refusal);
+        assert_eq!(shard.get_record("key"), None);
+
+        assert_eq!(get_version(import_record(&mut shard, &record, true)), record.version);
+        let never_released = Record { version: 2, revision: 2, modified_at: Timestamp(1), ..record };
+        assert_eq!(get_version(import_record(&mut shard, &never_released, false)), 2);
+    }
 }

@@ -11,7 +11,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, BucketLayout, PlacementRequest, PlacementResponse, Timestamp};
+use crate::{
+    BucketId, BucketLayout, BucketSignature, PlacementRequest, PlacementResponse, RequestFences, Timestamp,
+    Uuid,
+};
 
 /// What a shard knows about a bucket. A bucket without a recorded state is open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,6 +76,11 @@ impl BucketInfo {
             is_versioned: false,
         }
     }
+
+    /// Requires that the bucket is deleted.
+    pub fn get_max_version(&self) -> u64 {
+        self.version_base + self.max_version_counter
+    }
 }
 
 /// Everything that the catalog holds under one name.
@@ -87,6 +95,17 @@ pub struct CatalogEntry {
     /// not [`crate::Rejection::BucketDeleted`].
     pub deleted: Vec<BucketInfo>,
     pub purged: PurgedBuckets,
+    /// No write with one of these IDs may be sent to `current`. They change only when a bucket is created.
+    pub fences: RequestFences,
+    /// Of `current`.
+    pub signature: BucketSignature,
+}
+
+impl CatalogEntry {
+    /// Returns a version that no deleted bucket of the name has exceeded.
+    pub fn get_max_deleted_version(&self) -> u64 {
+        self.deleted.last().map_or(0, BucketInfo::get_max_version).max(self.purged.max_version)
+    }
 }
 
 /// What remains of a name's deleted buckets once they have no outcomes and no garbage.
@@ -128,6 +147,9 @@ pub enum ControlRequest {
     PurgeBucket { name: String, bucket_id: BucketId, horizon_ms: u64 },
     /// Returns `Placement`.
     Placement(Box<PlacementRequest>),
+    /// Returns `Entry`. If that has `entry_version` and no current bucket, every later bucket of the name has
+    /// `uuid` among its fences.
+    FenceRequest { name: String, entry_version: u64, uuid: Uuid },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 //! turns it into one or more [`Request`]s, each addressed to a node.
 
 mod administration;
+mod bucket_signature;
 mod catalog;
 pub mod codec;
 mod error;
@@ -20,6 +21,7 @@ mod planning;
 mod position;
 mod record;
 mod recovery;
+mod request_fences;
 mod request_header;
 mod request_id;
 mod shard_request;
@@ -30,6 +32,7 @@ mod traffic;
 mod wire;
 
 pub use administration::*;
+pub use bucket_signature::*;
 pub use catalog::*;
 pub use error::*;
 pub use ids::*;
@@ -44,6 +47,7 @@ pub use planning::*;
 pub use position::*;
 pub use record::*;
 pub use recovery::*;
+pub use request_fences::*;
 pub use request_header::*;
 pub use request_id::*;
 pub use shard_request::*;

@@ -47,11 +47,14 @@ pub struct Relocation {
 }
 
 /// A version to restore with its version, revision and modification time.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportedVersion {
     /// The content of a delete marker is empty.
     pub record: Record,
     pub is_delete_marker: bool,
+    /// The caller states that the locations hold their bytes, even if this version was deleted. It must stay the
+    /// last field, because the request digest omits it.
+    pub restore_deleted: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +102,8 @@ pub enum WriteFailure {
     },
     /// The key already has the imported version, or a newer write.
     NotImported,
+    /// The imported version may have been deleted, and its bytes collected.
+    MayBeCollected,
 }
 
 impl Mutation {

@@ -94,6 +94,8 @@ mod tests {
                 mutation: Mutation::Delete,
                 version_base: 0,
                 is_versioned: false,
+                signature: Default::default(),
+                is_recreated: false,
             }),
         ];
         for (request, id) in requests.into_iter().zip([0, 127, 128, u64::MAX]) {

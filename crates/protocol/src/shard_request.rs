@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BucketLayout, BucketState, ControlRequest, ListEntry, Location, Mutation, PlacementRequest, Position,
-    PositionRange, Reconfiguration, ScanKind, Uuid, WriteFailure,
+    BucketLayout, BucketSignature, BucketState, ControlRequest, ListEntry, Location, Mutation,
+    PlacementRequest, Position, PositionRange, Reconfiguration, ScanKind, Uuid, WriteFailure,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,10 @@ pub struct WriteRequest {
     pub version_base: u64,
     /// [`crate::BucketInfo::is_versioned`] of that bucket.
     pub is_versioned: bool,
+    /// [`crate::CatalogEntry::signature`]. A deleted bucket executes no write, and ignores it.
+    pub signature: BucketSignature,
+    /// Whether a deleted bucket of the name can have held versions up to `version_base`.
+    pub is_recreated: bool,
 }
 
 /// What happened to the write with a given request ID. Every value is final until it becomes `Expired`.

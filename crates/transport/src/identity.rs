@@ -100,7 +100,9 @@ fn get_required_role(request: &ShardRequest) -> Role {
         ShardRequest::Reconfigure(_) => Role::Node,
         _ if !request.is_mutation() => Role::ReadOnly,
         ShardRequest::Write(write) => get_mutation_role(&write.mutation),
-        ShardRequest::GetOutcome { .. } | ShardRequest::AcknowledgeGarbage { .. } => Role::ReadWrite,
+        ShardRequest::GetOutcome { .. }
+        | ShardRequest::AcknowledgeGarbage { .. }
+        | ShardRequest::Control(ControlRequest::FenceRequest { .. }) => Role::ReadWrite,
         _ => Role::Administrator,
     }
 }

@@ -97,11 +97,11 @@ async fn resolve_outcome(client: &Client, request_id: RequestId) -> Result<u64, 
     loop {
         match client.get_outcome(request_id.clone()).await {
             Ok(Outcome::Committed { version, .. }) => return Ok(version),
-            Ok(Outcome::NotCommitted) => {
+            Ok(Outcome::NotCommitted) | Err(Error { code: ErrorCode::NoSuchBucket, .. }) => {
                 return Err(Error::new(ErrorCode::RetryLater, "the write timed out and did not commit"));
             }
             Err(error) if error.code == ErrorCode::RetryLater => tokio::time::sleep(LOOKUP_RETRY_DELAY).await,
-            // `expired` has no information, and `no_such_bucket` does not fence the write.
+            // `expired` has no information.
             result => {
                 tracing::error!(request_id = ?request_id.to_string(), ?result, "the outcome stays unknown");
                 return Err(Error::new(ErrorCode::OutcomeUnknown, "the write may have committed"));

@@ -128,6 +128,7 @@ pub fn resolve_requests<'a>(
         let group = AttemptGroup { attempts, options };
         group.check_expiry()?;
         group.check_abort()?;
+        group.check_lookup_without_bucket()?;
         group.check_agreement()?;
         let first_index = requests.len();
         for attempt in attempts {
@@ -187,6 +188,19 @@ impl<'a> AttemptGroup<'a, '_> {
             }
             None => Ok(()),
         }
+    }
+
+    /// A lookup that gets `no_such_bucket` fences the request ID.
+    fn check_lookup_without_bucket(&self) -> Result<(), Conflict> {
+        let lookup = self.find_attempt(|attempt| {
+            attempt.payload.is_none()
+                && attempt.answer == Answer::NoSuchBucket
+                && self.must_be_retained(attempt)
+        });
+        let commit = self.find_attempt(|attempt| matches!(attempt.answer, Answer::Committed(_)));
+        let Some((lookup, commit)) = lookup.zip(commit) else { return Ok(()) };
+        let message = "a request ID committed although its lookup got no_such_bucket";
+        Err(build_conflict(ViolationKind::ChangedOutcome, message, [lookup.event, commit.event]))
     }
 
     fn check_agreement(&self) -> Result<(), Conflict> {

@@ -12,6 +12,7 @@ pub struct ReferenceStore {
     /// The write ID and the version of each object.
     pub objects: BTreeMap<String, (u64, u64)>,
     pub last_version: u64,
+    pub pending_fences: Vec<Uuid>,
     outcomes: BTreeMap<Uuid, Result<u64, ErrorCode>>,
 }
 
@@ -26,6 +27,9 @@ impl ReferenceStore {
             Operation::CreateBucket { .. } if self.has_bucket => return_error(ErrorCode::BucketExists),
             Operation::CreateBucket { .. } => {
                 self.has_bucket = true;
+                for uuid in self.pending_fences.drain(..) {
+                    self.outcomes.entry(uuid).or_insert(Err(ErrorCode::RequestAborted));
+                }
                 Ok(Output::Done)
             }
             _ if !self.has_bucket => return_error(ErrorCode::NoSuchBucket),
@@ -74,7 +78,10 @@ impl ReferenceStore {
     fn get_outcome(&mut self, uuid: Uuid) -> CallResult {
         match self.outcomes.get(&uuid) {
             Some(&Ok(version)) => return_committed(version),
-            _ if !self.has_bucket => return_error(ErrorCode::NoSuchBucket),
+            _ if !self.has_bucket => {
+                self.pending_fences.push(uuid);
+                return_error(ErrorCode::NoSuchBucket)
+            }
             _ => {
                 self.outcomes.entry(uuid).or_insert(Err(ErrorCode::RequestAborted));
                 Ok(Output::Outcome(Outcome::NotCommitted))

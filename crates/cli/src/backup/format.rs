@@ -83,11 +83,11 @@ impl Object {
     }
 
     /// Returns the bucket, the key and the version.
-    pub fn into_import(self) -> (String, String, ImportedVersion) {
+    pub fn into_import(self, restore_deleted: bool) -> (String, String, ImportedVersion) {
         let Object { version, modified_at, is_delete_marker, size, checksum, locations, metadata, .. } = self;
         let content = ObjectContent { size, checksum, locations, metadata };
         let record = Record { version, revision: self.revision.unwrap_or(version), modified_at, content };
-        (self.bucket, self.key, ImportedVersion { record, is_delete_marker })
+        (self.bucket, self.key, ImportedVersion { record, is_delete_marker, restore_deleted })
     }
 }
 

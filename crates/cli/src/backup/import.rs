@@ -34,6 +34,9 @@ pub struct ImportArguments {
     /// Writes in flight. Lower it to leave more capacity to other clients
     #[arg(long, value_name = "COUNT", default_value_t = 4096, value_parser = clap::value_parser!(u16).range(1..=32768))]
     concurrency: u16,
+    /// Also restore versions that may have been deleted here. Their locations must still hold their bytes
+    #[arg(long)]
+    restore_deleted: bool,
 }
 
 pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Result<()> {
@@ -46,6 +49,7 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
     let mut importer = Importer {
         client: session.client.with_timeout(timeout),
         options: Options::with_timeout(timeout),
+        restore_deleted: arguments.restore_deleted,
         sender,
         completions,
         window: VecDeque::new(),
@@ -55,6 +59,7 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         next_line: arguments.start_line,
         imported_count: 0,
         skipped_count: 0,
+        refused_count: 0,
         finished_at: Instant::now(),
         progress: Progress::new(0),
     };
@@ -66,13 +71,20 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         (importer, result)
     })
     .await?;
-    let Importer { imported_count, skipped_count, .. } = importer;
+    let Importer { imported_count, skipped_count, refused_count, .. } = importer;
     result.inspect_err(|_| {
         print_notice(format_args!(
             "The import is incomplete; continue it with --start-line {}.",
             importer.find_resume_line()
         ))
     })?;
+    if refused_count > 0 {
+        let message = format!(
+            "imported {imported_count} objects, skipped {skipped_count}, and refused {refused_count} that may have \
+             been deleted and their bytes collected; pass --restore-deleted if their locations hold their bytes"
+        );
+        return Err(Error::new(ErrorCode::PreconditionFailed, message).into());
+    }
     if session.is_json {
         return print_json(
             &serde_json::json!({ "imported_count": imported_count, "skipped_count": skipped_count }),
@@ -94,6 +106,7 @@ struct PendingLine {
 struct Importer {
     client: Client,
     options: Options,
+    restore_deleted: bool,
     sender: mpsc::UnboundedSender<Completion>,
     completions: mpsc::UnboundedReceiver<Completion>,
     /// In file order. The first is unfinished.
@@ -106,6 +119,8 @@ struct Importer {
     next_line: u64,
     imported_count: u64,
     skipped_count: u64,
+    /// The lines whose bytes may have been collected.
+    refused_count: u64,
     /// When a write last succeeded.
     finished_at: Instant,
     progress: Progress,
@@ -143,7 +158,7 @@ impl Importer {
     }
 
     fn submit_object(&mut self, line_number: u64, size_bytes: usize, object: Object) -> Result<()> {
-        let (bucket, key, version) = object.into_import();
+        let (bucket, key, version) = object.into_import(self.restore_deleted);
         let key_hash =
             usize::from(BuildHasherDefault::<DefaultHasher>::new().hash_one((&bucket, &key)) as u16);
         while self.key_counts[key_hash] >= MAX_IN_FLIGHT_PER_KEY {
@@ -178,9 +193,15 @@ impl Importer {
             self.completions.blocking_recv().expect("the importer holds a sender");
         self.in_flight_count -= 1;
         match result {
-            Ok(output) => self.finish_line(tag, output),
-            Err(error) => failures.push((tag, error)),
+            Ok(Output::Imported(imported)) if imported.is_imported => self.imported_count += 1,
+            Ok(_) => self.skipped_count += 1,
+            Err(error) if error.code == ErrorCode::PreconditionFailed => {
+                print_notice(format_args!("Refused line {tag}: its bytes may have been collected."));
+                self.refused_count += 1;
+            }
+            Err(error) => return failures.push((tag, error)),
         }
+        self.finish_line(tag);
     }
 
     /// The client's retry budget can end an operation long before its timeout.
@@ -204,9 +225,7 @@ impl Importer {
         Ok(())
     }
 
-    fn finish_line(&mut self, line_number: u64, output: Output) {
-        let is_imported = matches!(output, Output::Imported(imported) if imported.is_imported);
-        *if is_imported { &mut self.imported_count } else { &mut self.skipped_count } += 1;
+    fn finish_line(&mut self, line_number: u64) {
         let index = self.find_window_index(line_number);
         self.window[index].operation = None;
         self.key_counts[self.window[index].key_hash] -= 1;

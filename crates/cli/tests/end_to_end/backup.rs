@@ -122,3 +122,29 @@ fn accept_a_byte_order_mark_and_windows_line_ends() {
     let result: Value = import_text(&cluster, text.replace('\n', "\r\n").trim_end(), "").expect_json();
     assert_eq!(result["imported_count"], 2);
 }
+
+#[test]
+fn restore_a_collected_version_only_on_request() {
+    let cluster = get_shared_cluster();
+    let (client, bucket) = (cluster.connect_http(0), crate::http::generate_bucket_name());
+    let text = format!(
+        "{}\n{}",
+        json!({"bucket": {"name": bucket, "versioning": true}}),
+        format_object(&bucket, "key", 1)
+    );
+    import_text(&cluster, &text, "").expect_success();
+    client.delete_object(&bucket, "key", json!({"version": 1})).expect_success();
+    let garbage =
+        client.call_operation("list_garbage", json!({"bucket": bucket, "min_age_ms": 0})).expect_success();
+    let acknowledgement = json!({"bucket": bucket, "garbage_ids": [garbage["entries"][0]["garbage_id"]]});
+    client.call_operation("acknowledge_garbage", acknowledgement).expect_success();
+    // The second import recreates the bucket.
+    for _ in 0..2 {
+        let output = import_text(&cluster, &text, "");
+        assert!(output.stderr.contains("Refused line 2"), "{output:?}");
+        output.expect_failure(4, "--restore-deleted");
+        client.get_object(&bucket, "key").expect_error(404, "no_such_key");
+        client.call_operation("delete_bucket", json!({"bucket": bucket})).expect_success();
+    }
+    assert_eq!(import_text(&cluster, &text, "--restore-deleted").expect_json()["imported_count"], 1);
+}

@@ -161,3 +161,16 @@ fn serve_health_and_metrics() {
     let metrics = get_string(&client.send_request("GET", "/metrics", &[], b"").unwrap().expect_success());
     assert!(metrics.lines().any(|line| line.starts_with("zonemeta_elections_total")), "{metrics}");
 }
+
+#[test]
+fn abort_delayed_write_whose_lookup_preceded_the_creation_of_its_bucket() {
+    let cluster = get_shared_cluster();
+    let (client, bucket) = (cluster.connect_http(0), generate_bucket_name());
+    let [fenced_id, older_id] =
+        [0, -1000].map(|offset_ms| json!({ "request_id": build_request_id(&bucket, "key", offset_ms) }));
+    client.call_operation("get_outcome", fenced_id.clone()).expect_error(404, "no_such_bucket");
+    client.call_operation("create_bucket", json!({ "bucket": bucket })).expect_success();
+    cluster.connect_http(1).put_object(&bucket, "key", fenced_id).expect_error(409, "request_aborted");
+    client.get_object(&bucket, "key").expect_error(404, "no_such_key");
+    client.put_object(&bucket, "key", older_id).expect_success();
+}

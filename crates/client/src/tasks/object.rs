@@ -2,15 +2,20 @@
 
 use rand::RngExt;
 use zonemeta_protocol::{
-    BucketInfo, Condition, Error, ErrorCode, KeyQuery, Mutation, Outcome, Output, Record, Reply, RequestId,
-    ShardRequest, Uuid, WriteOutcome, WriteRequest, build_uuid, get_uuid_time_ms,
+    BucketInfo, Condition, ControlRequest, Error, ErrorCode, KeyQuery, Mutation, Outcome, Output, Record,
+    Reply, RequestId, ShardRequest, Uuid, WriteOutcome, WriteRequest, build_uuid, get_uuid_time_ms,
 };
 
 use super::resolver::{BucketResolver, History};
 use super::write_result::{build_no_such_upload, convert_outcome};
-use super::{Context, Event, Step, build_outcome_unknown, build_protocol_error};
+use super::{
+    Context, Event, Step, build_no_such_bucket, build_outcome_unknown, build_protocol_error, expect_entry,
+};
+use crate::buckets::Source;
 use crate::effects::Environment;
 use crate::routing::{CallRequest, Failure};
+
+const FENCE_TAG: u32 = 1;
 
 enum Action {
     Get,
@@ -67,31 +72,57 @@ impl ObjectTask {
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
         match event {
+            Event::CallFinished { tag: FENCE_TAG, result } => {
+                let entry = expect_entry(result.reply)?;
+                if entry.version == self.resolver.get_entry().version {
+                    return Err(build_no_such_bucket(&entry.name));
+                }
+                self.call_next_bucket(
+                    context,
+                    Event::Catalog { entry: entry.into(), source: Source::Controller },
+                )
+            }
             // `BucketDeleted` is permanent and implies that the shard has no outcome, so it proves that no
             // copy sent to that bucket ever commits, ambiguous or not.
             Event::CallFinished { result, .. } if !matches!(result.reply, Err(Failure::BucketDeleted)) => {
                 self.convert_reply(result.reply.map_err(Failure::into_error), result.is_ambiguous).map(Some)
             }
-            event => {
-                let bucket = self.resolver.handle_event(context, event);
-                if !self.uuid.is_nil() && get_uuid_time_ms(self.uuid) < self.resolver.get_horizon_ms() {
-                    let reply = Ok(Reply::Outcome(WriteOutcome::Expired));
-                    return self.convert_reply(reply, false).map(Some);
-                }
-                if let Some(bucket) = bucket? {
-                    context.start_call(0, CallRequest::Positioned(self.build_request(&bucket)));
-                }
-                Ok(None)
-            }
+            event => self.call_next_bucket(context, event),
         }
     }
 
+    fn call_next_bucket(&mut self, context: &mut Context, event: Event) -> Step {
+        let bucket = self.resolver.handle_event(context, event);
+        if !self.uuid.is_nil() && get_uuid_time_ms(self.uuid) < self.resolver.get_horizon_ms() {
+            return self.convert_reply(Ok(Reply::Outcome(WriteOutcome::Expired)), false).map(Some);
+        }
+        match (bucket, &self.action) {
+            (Ok(None), _) => {}
+            (Ok(Some(bucket)), _) => {
+                context.start_call(0, CallRequest::Positioned(self.build_request(&bucket)))
+            }
+            // Without a bucket no shard can fence the ID, and the write could commit in a later bucket.
+            (Err(Error { code: ErrorCode::NoSuchBucket, .. }), Action::GetOutcome) => {
+                let (name, entry_version) = (self.resolver.name.clone(), self.resolver.get_entry().version);
+                let request = ControlRequest::FenceRequest { name, entry_version, uuid: self.uuid };
+                context.start_call(FENCE_TAG, CallRequest::from_control(request));
+            }
+            (Err(error), _) => return Err(error),
+        }
+        Ok(None)
+    }
+
     fn build_request(&self, bucket: &BucketInfo) -> ShardRequest {
-        let (position, uuid) = (bucket.layout.locate_key(&self.key), self.uuid);
+        let (position, uuid, entry) =
+            (bucket.layout.locate_key(&self.key), self.uuid, self.resolver.get_entry());
         match &self.action {
             Action::Get => ShardRequest::Get { position },
             Action::Query(query) => ShardRequest::Query { position, query: query.clone() },
             Action::GetOutcome => ShardRequest::GetOutcome { position, uuid },
+            // The shard answers that the ID is aborted or expired.
+            Action::Write(..) if entry.fences.contains(uuid) && entry.current.as_ref() == Some(bucket) => {
+                ShardRequest::GetOutcome { position, uuid }
+            }
             Action::Write(condition, mutation) => ShardRequest::Write(WriteRequest {
                 position,
                 uuid,
@@ -99,6 +130,8 @@ impl ObjectTask {
                 mutation: mutation.clone(),
                 version_base: bucket.version_base,
                 is_versioned: bucket.is_versioned,
+                signature: entry.signature,
+                is_recreated: entry.get_max_deleted_version() > 0,
             }),
         }
     }

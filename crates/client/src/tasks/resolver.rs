@@ -70,6 +70,11 @@ impl BucketResolver {
         self.entry.as_ref().map_or(0, |entry| entry.purged.horizon_ms)
     }
 
+    /// Requires that the resolver has returned a bucket or `no_such_bucket`.
+    pub fn get_entry(&self) -> &CatalogEntry {
+        self.entry.as_ref().expect("the name is resolved")
+    }
+
     fn select_bucket(&mut self) -> Option<BucketInfo> {
         let entry = self.entry.as_ref()?;
         let deleted = match self.history {

@@ -20,6 +20,13 @@ pub(super) fn convert_outcome(
         WriteOutcome::Failed(WriteFailure::NotImported) => {
             return Ok(Output::Imported(Imported { is_imported: false, request_id }));
         }
+        WriteOutcome::Failed(WriteFailure::MayBeCollected) => (
+            ErrorCode::PreconditionFailed,
+            format!(
+                "this version of key {key:?} may have been deleted and its bytes collected; set restore_deleted \
+                 if its locations hold their bytes"
+            ),
+        ),
         WriteOutcome::PreconditionFailed => {
             (ErrorCode::PreconditionFailed, describe_failed_condition(condition, mutation, key))
         }

@@ -89,13 +89,23 @@ fn skip_earlier_deleted_buckets_for_generated_request_id() {
 }
 
 #[test]
-fn report_no_such_bucket_for_outcome_that_cannot_be_fenced() {
-    let mut harness = Harness::new();
-    harness.submit(Operation::GetOutcome { request_id: build_request_id() });
-    harness.answer_next(1, DELETED);
-    harness.answer_get_bucket(build_entry(&[1, 2], None));
-    assert_eq!(harness.answer_next(1, DELETED).get_bucket_id(), 2);
-    assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
+fn report_no_such_bucket_for_outcome_only_after_the_controller_has_fenced_it() {
+    for current_id in [None, Some(3)] {
+        let mut harness = Harness::new();
+        harness.submit(Operation::GetOutcome { request_id: build_request_id() });
+        harness.answer_next(1, DELETED);
+        harness.answer_get_bucket(build_entry(&[1, 2], None));
+        assert_eq!(harness.answer_next(1, DELETED).get_bucket_id(), 2);
+        let fence = harness.answer_next(1, Ok(build_entry_reply(build_entry(&[1, 2], current_id))));
+        assert!(matches!(
+            fence.get_shard_request(),
+            ShardRequest::Control(ControlRequest::FenceRequest { entry_version: 4, .. })
+        ));
+        match current_id {
+            None => assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket),
+            Some(bucket_id) => assert_eq!(harness.take_request(1).get_bucket_id(), bucket_id),
+        }
+    }
 }
 
 #[test]

@@ -230,7 +230,7 @@ pub fn build_entry(deleted_ids: &[u32], current_id: Option<u32>) -> CatalogEntry
         version: 2 * deleted_ids.len() as u64 + u64::from(current_id.is_some()),
         current: current_id.map(build_bucket),
         deleted: deleted_ids.iter().copied().map(build_bucket).collect(),
-        purged: Default::default(),
+        ..Default::default()
     }
 }
 

@@ -190,7 +190,7 @@ fn entries_and_pages_stay_below_the_frame_limit() {
             version,
             current: None,
             deleted,
-            purged: Default::default(),
+            ..Default::default()
         };
         let key = row_keys::encode_shard_key(ShardId::CONTROLLER, &[b"\x03", entry.name.as_bytes()].concat());
         let mut batch = zonemeta_storage::WriteBatchBuilder::default();
@@ -274,5 +274,47 @@ fn purge_a_bucket_whose_creation_time_is_in_the_future() {
         controller.now.wall_ms = wall_ms;
         let purge = PurgeBucket { name: "photos".to_owned(), bucket_id, horizon_ms: wall_ms - 1000 };
         assert_eq!(controller.fetch_entry(purge).deleted.len(), expected_count);
+    }
+}
+
+fn fence_request(controller: &mut Controller, name: &str, entry_version: u64, time_ms: u64) -> Uuid {
+    let uuid = build_uuid(time_ms, [1; 10]);
+    controller.fetch_entry(FenceRequest { name: name.to_owned(), entry_version, uuid });
+    uuid
+}
+
+#[test]
+fn pass_fences_and_a_signature_to_every_later_bucket_of_the_name() {
+    let mut controller = Controller::new(3);
+    let fenced = fence_request(&mut controller, "photos", 0, 20);
+    let with_stale_version = fence_request(&mut controller, "photos", 1, 10);
+    for creation_token in 1..=2 {
+        controller.change_leader(3);
+        let bucket_id = controller.create_bucket("photos", creation_token);
+        controller.change_leader(3);
+        let entry = controller.fetch_entry(GetBucket { name: "photos".to_owned() });
+        assert!(entry.fences.contains(fenced) && !entry.fences.contains(with_stale_version));
+        let version_base = entry.current.unwrap().version_base;
+        assert_eq!(entry.signature, SigningKey::default().sign_bucket(bucket_id, version_base, false));
+        controller.run_deletion("photos", bucket_id, true);
+    }
+    assert!(!controller.fetch_entry(build_create("videos", 1)).fences.contains(fenced));
+}
+
+#[test]
+fn forget_no_fence_beyond_the_limits_on_names_and_uuids() {
+    let mut controller = Controller::new(3);
+    let uuids: Vec<_> =
+        (0..1100).map(|time_ms| fence_request(&mut controller, "photos", 0, time_ms)).collect();
+    let fences = controller.fetch_entry(build_create("photos", 1)).fences;
+    assert!(uuids.iter().all(|&uuid| fences.contains(uuid)));
+    assert_eq!(fences.get_uuid_count(), RequestFences::MAX_UUID_COUNT);
+
+    let names: Vec<_> = (0..1100).map(|index| format!("bucket{index}")).collect();
+    names.iter().zip(0..).for_each(|(name, time_ms)| _ = fence_request(&mut controller, name, 0, time_ms));
+    controller.change_leader(3);
+    for (name, uuid) in names.iter().zip(uuids) {
+        let fences = controller.fetch_entry(build_create(name, 1)).fences;
+        assert!(fences.contains(uuid) && !fences.contains(build_uuid(100, [2; 10])), "name={name}");
     }
 }

@@ -79,6 +79,7 @@ define_request! {
         modified_at: Timestamp,
         is_delete_marker: Option<bool>,
         is_latest: Option<bool>,
+        restore_deleted: Option<bool>,
         size: u64,
         checksum: HexBytes,
         locations: Vec<Location>,
@@ -88,7 +89,8 @@ define_request! {
         let _ = is_latest;
         let content = ObjectContent { size, checksum, locations, metadata: metadata.unwrap_or_default() };
         let record = Record { version, revision: revision.unwrap_or(version), modified_at, content };
-        let import = ImportedVersion { record, is_delete_marker: is_delete_marker.unwrap_or(false) };
+        let [is_delete_marker, restore_deleted] = [is_delete_marker, restore_deleted].map(|flag| flag == Some(true));
+        let import = ImportedVersion { record, is_delete_marker, restore_deleted };
         let target = WriteTarget { bucket, key, condition: Condition::None, request_id };
         Operation::from_mutation(target, Mutation::Import(Box::new(import)))
     }

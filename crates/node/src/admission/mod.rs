@@ -328,6 +328,8 @@ pub(crate) mod tests {
                 uuid: Uuid::nil(),
                 condition: Condition::None,
                 version_base: 0,
+                signature: Default::default(),
+                is_recreated: false,
                 mutation: Mutation::Delete,
                 is_versioned: false,
             };

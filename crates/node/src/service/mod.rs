@@ -65,11 +65,16 @@ impl Service {
     ) -> StorageResult<Service> {
         let (descriptor, state) = (replica.get_descriptor(), replica.get_machine_state());
         let machine: Box<dyn StateMachine> = if descriptor.id == ShardId::CONTROLLER {
-            Box::new(ControlMachine::new(Arc::new(node.genesis.map.clone()), state)?)
+            Box::new(ControlMachine::new(
+                Arc::new(node.genesis.map.clone()),
+                node.derive_signing_key(),
+                state,
+            )?)
         } else {
             let settings = ObjectSettings {
                 outcome_retention: node.settings.outcome_retention,
                 garbage_grace_period: node.settings.garbage_grace_period,
+                signing_key: node.derive_signing_key(),
             };
             Box::new(ObjectMachine::new(descriptor, state, settings)?)
         };

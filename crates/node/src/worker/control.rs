@@ -114,7 +114,6 @@ impl Worker {
             ControlResponse::Entries(changes) => {
                 self.control.catalog_request_at = self.environment.now.monotonic;
                 if !changes.is_empty() {
-                    self.write_validator.record_changes(&self.catalog, &changes);
                     self.catalog.apply_changes(changes);
                     self.request_catalog_changes();
                 }

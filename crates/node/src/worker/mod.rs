@@ -13,8 +13,8 @@ mod recovery_fence;
 mod repair;
 mod requests;
 mod rollback;
+mod signing;
 mod statistics;
-mod write_validation;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::AtomicUsize;
@@ -34,7 +34,6 @@ use self::maintenance::Maintenance;
 pub(crate) use self::recovery_fence::{FenceMessage, RecoveryFence};
 use self::rollback::SuspensionLog;
 pub use self::statistics::WorkerStatistics;
-use self::write_validation::WriteValidator;
 use crate::admission::{Outbox, RequestQueue};
 use crate::batching::Batching;
 use crate::checkpoint::LogProgress;
@@ -56,7 +55,6 @@ pub(crate) struct NodeContext {
     pub suspensions: Mutex<Suspensions>,
     /// The workers that do not hold all of their voters yet.
     pub incomplete_worker_count: AtomicUsize,
-    pub write_validator: WriteValidator,
 }
 
 pub struct Worker {
@@ -84,7 +82,6 @@ pub struct Worker {
     frame_sent_at: BTreeMap<NodeId, MonotonicTime>,
     /// Used by worker 0.
     catalog: CatalogCache,
-    write_validator: WriteValidator,
     control: ControlLink,
     discovery: Discovery,
     suspension_log: SuspensionLog,
@@ -115,7 +112,6 @@ impl Worker {
             suspension_log: SuspensionLog::default(),
             maintenance: Maintenance::default(),
             requests: RequestQueue::new(node.settings.round_cost),
-            write_validator: node.write_validator.clone(),
             node,
             environment,
             outbox: Outbox::new(),

@@ -111,10 +111,6 @@ impl Worker {
             self.outbox.send_response(connection, request_id, Err(rejection));
             return Ok(());
         }
-        if let Err(rejection) = self.write_validator.validate_request(&arrival.request) {
-            self.outbox.send_response(connection, request_id, Err(rejection));
-            return Ok(());
-        }
         let result = self.update_shard(shard_id, |shard, environment, outbox| {
             let now = environment.now.monotonic;
             let get_write_pressure = || shard.replica.compute_write_pressure(environment);

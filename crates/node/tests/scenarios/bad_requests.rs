@@ -85,7 +85,11 @@ impl Generator {
             2 => Mutation::Relocate(Relocation { version: Some(version), if_revision: revision, locations }),
             3 => {
                 let record = Record { version, revision, modified_at: Timestamp(size), content };
-                Mutation::Import(Box::new(ImportedVersion { record, is_delete_marker: self.random.random() }))
+                Mutation::Import(Box::new(ImportedVersion {
+                    record,
+                    is_delete_marker: self.random.random(),
+                    restore_deleted: true,
+                }))
             }
             4 => Mutation::CreateUpload { metadata },
             5 => Mutation::PutPart {
@@ -151,6 +155,8 @@ impl Generator {
                 mutation: self.draw_mutation(),
                 version_base: self.draw_integer(),
                 is_versioned: self.random.random(),
+                signature: Default::default(),
+                is_recreated: true,
             }),
         }
     }
@@ -209,7 +215,16 @@ fn answer_requests_with_extreme_fields() {
         let mut reply_count = 0;
         for _ in 0..ROUND_COUNT {
             let request_ids = [(); REQUESTS_PER_ROUND].map(|()| {
-                let (shard_id, request) = generator.draw_request();
+                let (shard_id, mut request) = generator.draw_request();
+                if let ShardRequest::Write(write) = &mut request
+                    && let Some((_, bucket_id, _)) = write.position.split()
+                {
+                    write.signature = cluster.get_signing_key().sign_bucket(
+                        bucket_id,
+                        write.version_base,
+                        write.is_versioned,
+                    );
+                }
                 cluster.submit_request(cluster.find_leader(shard_id).unwrap_or(leader), shard_id, request)
             });
             for request_id in request_ids {

@@ -56,6 +56,7 @@ impl Shard {
         let settings = ObjectSettings {
             outcome_retention: Duration::from_millis(RETENTION_MS),
             garbage_grace_period: Duration::from_millis(GRACE_PERIOD_MS),
+            signing_key: SigningKey::default(),
         };
         Shard {
             machine: ObjectMachine::new(&descriptor, &[], settings).unwrap(),
@@ -166,6 +167,14 @@ impl Shard {
         self.read_outputs.clear();
     }
 
+    /// Continues as the child of a split at `start`.
+    pub fn become_child(&mut self, start: Position) {
+        assert!(self.call_machine(|machine, context| machine.prepare_split(context, &start)));
+        self.commit_proposals();
+        self.descriptor.range.start = start;
+        self.change_leader();
+    }
+
     pub fn set_wall_clocks(&mut self, wall_ms: u64) {
         self.now.wall_ms = wall_ms;
         self.median_clock = MedianClock { earliest_ms: wall_ms, latest_ms: wall_ms };
@@ -254,7 +263,16 @@ pub fn build_write(key: &str, uuid: Uuid, condition: Condition, mutation: Mutati
         mutation,
         version_base: 0,
         is_versioned: false,
+        signature: SigningKey::default().sign_bucket(LAYOUT.bucket_id, 0, false),
+        is_recreated: false,
     })
+}
+
+/// Returns `request` with signed bucket properties.
+pub fn set_bucket_properties(request: ShardRequest, version_base: u64, is_versioned: bool) -> ShardRequest {
+    let ShardRequest::Write(write) = request else { panic!("request is {request:?}; expected a write") };
+    let signature = SigningKey::default().sign_bucket(LAYOUT.bucket_id, version_base, is_versioned);
+    ShardRequest::Write(WriteRequest { version_base, is_versioned, signature, ..write })
 }
 
 pub fn build_mutation(locations: &[Location]) -> Mutation {

@@ -133,27 +133,31 @@ async fn reject_write_whose_bucket_properties_differ_from_the_catalog() {
     let mut cluster = TestCluster::start(false).await;
     let client = cluster.create_client();
     let options = zonemeta_client::Options::with_timeout(TEST_TIMEOUT);
-    let lookup = ControlRequest::GetBucket { name: BUCKET.into() };
-    let Ok(Output::Reply(reply)) = client.execute(lookup.into(), options).await else { panic!("no reply") };
+    // No node has cached a bucket this new.
+    let creation = ControlRequest::CreateBucket {
+        name: "uncached".into(),
+        stripe_count: 1,
+        creation_token: 1,
+        options: Default::default(),
+    };
+    let Ok(Output::Reply(reply)) = client.execute(creation.into(), options).await else { panic!("no reply") };
     let Reply::Control(response) = *reply else { panic!("got {reply:?}") };
     let ControlResponse::Entry(entry) = *response else { panic!("got {response:?}") };
     let position = entry.current.unwrap().layout.locate_key("unchecked");
     let shard_id = client.locate_key(BUCKET, "unchecked").await.unwrap();
     for (version_base, is_versioned) in [(1, false), (0, true)] {
-        // The first writes may precede the catalog's arrival at the leader's node.
-        wait_until("the write is rejected", async || {
-            let request = Box::new(ShardRequest::Write(WriteRequest {
-                position: position.clone(),
-                uuid: zonemeta_client::generate_request_id(BUCKET, "unchecked").uuid,
-                condition: Condition::None,
-                mutation: Mutation::Delete,
-                version_base,
-                is_versioned,
-            }));
-            let result = client.execute(Operation::CallShard { shard_id, request }, options).await;
-            result.is_err_and(|error| error.message.contains("expected 0 and false, as in the catalog"))
-        })
-        .await;
+        let request = Box::new(ShardRequest::Write(WriteRequest {
+            position: position.clone(),
+            uuid: zonemeta_client::generate_request_id(BUCKET, "unchecked").uuid,
+            condition: Condition::None,
+            mutation: Mutation::Delete,
+            version_base,
+            is_versioned,
+            signature: entry.signature,
+            is_recreated: false,
+        }));
+        let error = client.execute(Operation::CallShard { shard_id, request }, options).await.unwrap_err();
+        assert!(error.message.contains("expected the values and the signature"), "{error}");
     }
     cluster.assert_serving().await;
 }

@@ -35,9 +35,11 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
         mutation: Mutation::Put(content),
         version_base: 0,
         is_versioned: false,
+        signature: Default::default(),
+        is_recreated: false,
     };
     let record = Record { version: 1, revision: 1, ..Record::default() };
-    let mutation = Mutation::Import(Box::new(ImportedVersion { record, is_delete_marker: false }));
+    let mutation = Mutation::Import(Box::new(ImportedVersion { record, ..Default::default() }));
     let import = WriteRequest { mutation, ..write.clone() };
     let scan = ScanRequest {
         range,
@@ -66,6 +68,10 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
         (
             Role::Administrator,
             to_controller(ControlRequest::PurgeBucket { name: name(), bucket_id, horizon_ms: 0 }),
+        ),
+        (
+            Role::ReadWrite,
+            to_controller(ControlRequest::FenceRequest { name: name(), entry_version: 0, uuid }),
         ),
         (Role::ReadWrite, to_shard(ShardRequest::GetOutcome { position, uuid })),
         (
@@ -121,7 +127,7 @@ async fn enforce_roles_on_the_native_protocol() {
     }
     assert_eq!(
         cluster.fetch_metric(0, r#"zonemeta_rejections_total{reason="permission_denied"}"#).await,
-        11 + 8
+        12 + 8
     );
 }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use zonemeta_node::{
     Effect, Input, JOIN_INTERVAL, Job, Joiner, Node, NodeSettings, Opened, PeerFrame, open_node,
 };
-use zonemeta_protocol::{DiskId, MonotonicTime, Now, ReplicaStatus, Response, codec};
+use zonemeta_protocol::{DiskId, MonotonicTime, Now, ReplicaStatus, Response, SigningKey, codec};
 use zonemeta_storage::{Engine, StorageError, StorageResult};
 
 use super::{Kind, Network, Packet, STEP, VirtualDisk};
@@ -59,6 +59,7 @@ pub struct Machine {
     pub exit_error: Option<String>,
     /// Every log record submitted.
     pub log_records: Vec<Bytes>,
+    pub(super) signing_key: Option<SigningKey>,
     pub(super) inbox: Vec<Packet>,
     pub(super) responses: Vec<Response>,
     process: Process,
@@ -82,6 +83,7 @@ impl Machine {
             disk_ids: Vec::new(),
             exit_error: None,
             log_records: Vec::new(),
+            signing_key: None,
             inbox: Vec::new(),
             responses: Vec::new(),
             process: Process::Starting,
@@ -176,6 +178,7 @@ impl Machine {
             match open_node(&self.settings, Arc::new(self.disk.fs.clone()), &open_engine, self.seed)? {
                 Opened::Joining(joiner) => Process::Joining { joiner: Box::new(joiner), tick_at: time },
                 Opened::Member(node) => {
+                    self.signing_key = Some(node.workers[0].derive_signing_key());
                     if !self.disk_ids.contains(&node.disk.get_disk_id()) {
                         self.disk_ids.push(node.disk.get_disk_id());
                     }

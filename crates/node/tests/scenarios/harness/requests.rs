@@ -5,8 +5,8 @@ use std::time::Duration;
 use zonemeta_node::{ConnectionId, Input};
 use zonemeta_protocol::{
     BucketId, CatalogEntry, Condition, ControlRequest, ControlResponse, Mutation, NodeId, ObjectContent,
-    Position, Record, Rejection, Reply, Request, RequestBody, ShardId, ShardRequest, WriteOutcome,
-    WriteRequest, build_uuid, codec, encode_key,
+    Position, Record, Rejection, Reply, Request, RequestBody, ShardId, ShardRequest, SigningKey,
+    WriteOutcome, WriteRequest, build_uuid, codec, encode_key,
 };
 
 use super::machine::START_WALL_MS;
@@ -27,6 +27,10 @@ impl Cluster {
         Position::new(slot, BucketId(1), &encode_key(key))
     }
 
+    pub fn get_signing_key(&self) -> SigningKey {
+        self.machines.iter().find_map(|machine| machine.signing_key).expect("a node has joined")
+    }
+
     pub fn build_get(&self, shard_id: ShardId, key: &str) -> ShardRequest {
         ShardRequest::Get { position: self.locate_key(shard_id, key) }
     }
@@ -41,6 +45,8 @@ impl Cluster {
             version_base: 0,
             mutation: Mutation::Put(ObjectContent { size: value, ..ObjectContent::default() }),
             is_versioned: false,
+            signature: self.get_signing_key().sign_bucket(BucketId(1), 0, false),
+            is_recreated: false,
         }
     }
 

@@ -170,7 +170,7 @@ impl Writer<'_> {
             modified_at: Timestamp(self.random.choose_item(&[1, 2 * ORIGIN_WALL_MS])),
             content: if is_delete_marker { ObjectContent::default() } else { self.generate_content() },
         };
-        Mutation::Import(Box::new(ImportedVersion { record, is_delete_marker }))
+        Mutation::Import(Box::new(ImportedVersion { record, is_delete_marker, restore_deleted: true }))
     }
 
     fn generate_content(&mut self) -> ObjectContent {
