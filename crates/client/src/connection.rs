@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
-use zonemeta_protocol::{Error, ErrorCode, Hello, MonotonicTime, Request, RequestBody, Response};
+use zonemeta_protocol::{Error, ErrorCode, Hello, MonotonicTime, Request, Response};
 use zonemeta_transport::{
     DialOptions, FrameReader, FrameSender, FrameWriter, SendError, TransportError, create_frame_queue, dial,
 };
@@ -14,6 +14,9 @@ use zonemeta_transport::{
 use crate::request_pacing::RequestPacer;
 use crate::routing::PING_REQUEST_ID;
 use crate::{ClientTls, ConnectionId, Disconnect};
+
+/// The core closes a silent dial earlier, after a time that follows the round trip.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(20);
 
 type EventSender = mpsc::Sender<(ConnectionId, ConnectionEvent)>;
 
@@ -37,7 +40,6 @@ pub(crate) struct ConnectionHandle {
     /// Everything that is queued when the task next runs goes out in one write.
     sender: FrameSender,
     pub pacer: RequestPacer,
-    write_interval_ms: u8,
     task: JoinHandle<()>,
 }
 
@@ -52,27 +54,19 @@ impl ConnectionHandle {
             let disconnect = run_connection(id, settings, writer, &events).await;
             drop(events.send((id, ConnectionEvent::Ended(disconnect))).await);
         });
-        ConnectionHandle { sender, pacer: RequestPacer::default(), write_interval_ms: 0, task }
+        ConnectionHandle { sender, pacer: RequestPacer::default(), task }
     }
 
-    /// See [`RequestPacer::record_request`] for `is_concurrent`.
+    /// See [`RequestPacer::compute_delay`] for `is_concurrent`.
     pub fn send_request(
         &mut self,
         now: MonotonicTime,
         request: &Request,
         is_concurrent: bool,
     ) -> Result<usize, SendError> {
-        let interval_ms = self.pacer.record_request(now, request, is_concurrent);
-        if std::mem::replace(&mut self.write_interval_ms, interval_ms) != interval_ms {
-            self.sender.set_write_interval(Duration::from_millis(interval_ms.into()));
-            let body = RequestBody::SetWriteInterval { interval_ms };
-            self.sender.send_message(&Request {
-                id: PING_REQUEST_ID,
-                timeout_ms: request.timeout_ms,
-                body,
-            })?;
-        }
-        self.sender.send_message(request)
+        // A ping decides whether the node is suspect, so it never waits.
+        let is_concurrent = is_concurrent && request.id != PING_REQUEST_ID;
+        self.sender.send_message_within(request, self.pacer.compute_delay(now, request, is_concurrent))
     }
 }
 
@@ -88,7 +82,12 @@ async fn run_connection(
     writer: FrameWriter,
     events: &EventSender,
 ) -> Disconnect {
-    let options = DialOptions { tls: settings.tls, ..DialOptions::default() };
+    let options = DialOptions {
+        tls: settings.tls,
+        connect_timeout: DIAL_TIMEOUT,
+        handshake_timeout: DIAL_TIMEOUT,
+        ..DialOptions::default()
+    };
     let connection = match dial(&settings.address, &settings.hello, &options).await {
         Ok(connection) => connection,
         Err(error) => return classify_dial_error(&settings.address, &error),

@@ -105,9 +105,7 @@ impl Driver {
             match event {
                 ConnectionEvent::Received(responses) => {
                     if let Some(handle) = self.connections.get_mut(&connection) {
-                        responses
-                            .iter()
-                            .for_each(|response| handle.pacer.record_response(now.monotonic, response));
+                        responses.iter().for_each(|response| handle.pacer.record_response(response));
                     }
                     responses
                         .into_iter()

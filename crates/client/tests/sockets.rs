@@ -81,7 +81,7 @@ async fn serve_connection(
 fn build_reply(body: RequestBody, map: &Arc<ClusterMap>) -> Reply {
     let layout = BucketLayout { bucket_id: BucketId(1), stripe_count: 1 };
     match body {
-        RequestBody::Ping | RequestBody::SetWriteInterval { .. } => Reply::Pong,
+        RequestBody::Ping => Reply::Pong,
         RequestBody::GetMap { .. } => Reply::Map(Arc::clone(map)),
         RequestBody::GetCachedBucket { name } => {
             let bucket = BucketInfo::new(layout, Timestamp(0), 0);

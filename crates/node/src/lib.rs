@@ -4,10 +4,10 @@
 //! The server runs each on its own thread, and the simulator runs the same parts on virtual time.
 
 mod admission;
-mod batching;
 mod checkpoint;
 mod disk;
 mod effect;
+mod flow_control;
 mod join;
 mod load;
 mod log_writer;
@@ -25,6 +25,7 @@ mod worker_assignment;
 pub use admission::{AdmissionLimit, Gate};
 pub use disk::Disk;
 pub use effect::*;
+pub use flow_control::compute_local_queueing_delay;
 pub use join::{JOIN_INTERVAL, Joiner};
 pub use log_writer::LogWriter;
 pub use open::{Node, OpenEngine, Opened, open_node};

@@ -1,7 +1,7 @@
 //! The unit that one node sends to another. It batches the messages of all shards.
 
 use serde::{Deserialize, Serialize};
-use zonemeta_liveness::{ArbitrationMessage, Witness};
+use zonemeta_liveness::{ArbitrationMessage, Incarnation, Witness};
 use zonemeta_replication::ShardMessage;
 
 use crate::WorkerAssignment;
@@ -30,6 +30,14 @@ pub(crate) enum FrameBody {
 }
 
 impl PeerFrame {
+    /// Returns `None` unless this is a frame of replication.
+    pub fn get_sender_incarnation(&self) -> Option<Incarnation> {
+        match &self.0 {
+            FrameBody::Replication { sender, .. } => Some(sender.incarnation),
+            _ => None,
+        }
+    }
+
     /// Returns each worker's part of the frame, with the worker's index.
     pub fn split_by_worker(self, assignment: &WorkerAssignment) -> Vec<(usize, PeerFrame)> {
         let worker_count = assignment.get_worker_count();

@@ -1,8 +1,10 @@
-//! Which of a node's workers owns each shard.
+//! Which of a node's workers owns each shard, and the load that results.
 
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::limits::DEFAULT_STRIPE_COUNT;
 use zonemeta_protocol::{ClusterMap, NodeId, RequestBody, SLOT_COUNT, ShardDescriptor, ShardId};
+
+use crate::flow_control::WorkerLoads;
 
 /// Fixed for the life of a process, so all its threads agree. Nothing on the disk or on a peer depends on it.
 #[derive(Debug)]
@@ -10,12 +12,17 @@ pub struct WorkerAssignment {
     worker_count: usize,
     /// Any other shard belongs to the worker that its ID selects.
     worker_indexes: FxHashMap<ShardId, usize>,
+    pub(crate) loads: WorkerLoads,
 }
 
 impl WorkerAssignment {
     /// Assigns every shard by its ID.
     pub fn new(worker_count: usize) -> WorkerAssignment {
-        WorkerAssignment { worker_count, worker_indexes: FxHashMap::default() }
+        WorkerAssignment {
+            worker_count,
+            worker_indexes: FxHashMap::default(),
+            loads: WorkerLoads::new(worker_count),
+        }
     }
 
     /// Gives each worker an equal share of the shards that the node leads, that it leads after the loss of each
@@ -31,7 +38,7 @@ impl WorkerAssignment {
         // Worker 0 also runs the controller and the catalog, so it is the last to get a remainder.
         let worker_indexes =
             shards.into_iter().map(|(.., id)| id).zip((0..worker_count).cycle().skip(1)).collect();
-        WorkerAssignment { worker_count, worker_indexes }
+        WorkerAssignment { worker_indexes, ..WorkerAssignment::new(worker_count) }
     }
 
     pub fn get_worker_count(&self) -> usize {
@@ -56,7 +63,6 @@ impl WorkerAssignment {
             RequestBody::RecoverReplica(order) => self.find_shard_worker(order.shard_id),
             RequestBody::GetReplicas { worker_index } => *worker_index as usize % self.worker_count,
             RequestBody::Ping
-            | RequestBody::SetWriteInterval { .. }
             | RequestBody::ExchangeRegistry(_)
             | RequestBody::GetMap { .. }
             | RequestBody::ListCachedBuckets { .. }

@@ -30,6 +30,7 @@ mod time;
 mod topology;
 mod traffic;
 mod wire;
+mod write_pacer;
 
 pub use administration::*;
 pub use bucket_signature::*;
@@ -56,3 +57,4 @@ pub use time::*;
 pub use topology::*;
 pub use traffic::*;
 pub use wire::*;
+pub use write_pacer::*;

@@ -54,10 +54,6 @@ pub enum RequestBody {
     GetReplicas {
         worker_index: u32,
     },
-    /// Returns `Pong`. The client spaces its writes by this interval, and lets the node space its own too.
-    SetWriteInterval {
-        interval_ms: u8,
-    },
     /// Returns `Inspection`.
     InspectReplica {
         shard_id: ShardId,
@@ -80,8 +76,8 @@ pub enum RequestBody {
 pub struct Response {
     pub id: u64,
     pub result: Result<Reply, Rejection>,
-    /// A busy node asks the client to leave this long between its writes to the connection, so that each
-    /// packet carries several requests.
+    /// The longest that a busy node lets a request or a response wait for others to share its packet. See
+    /// [`crate::WritePacer`].
     pub request_interval_ms: u8,
     /// How long the node had the request. The rest of its latency is the round trip, with any queues on the way.
     pub service_time_ms: u16,

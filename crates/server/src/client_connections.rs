@@ -1,167 +1,245 @@
-//! Connections from clients: requests to the inboxes, and responses back.
+//! One worker's connections from clients: requests to the inboxes, and responses back.
 
-use std::collections::VecDeque;
-use std::convert::Infallible;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, RwLock};
-use std::time::Duration;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
 use zonemeta_node::{ConnectionId, Gate, Input};
 use zonemeta_protocol::{
-    ControlResponse, Rejection, Reply, Request, RequestBody, RequestHeader, Response, codec,
+    MAX_DELAYED_BYTES, MonotonicTime, Rejection, Request, RequestBody, RequestHeader, Response, ShardRequest,
+    WritePacer, codec,
 };
-use zonemeta_transport::{
-    Connection, FrameReader, FrameSender, Role, SendError, TransportError, create_frame_queue,
-    read_monotonic_clock,
-};
+use zonemeta_transport::{FrameSocket, Poller, SocketEvent, TransportError, encode_frame};
 
-use crate::connection_pacing::{get_pause, get_response_interval};
+use crate::handshakes::ClientPermit;
 use crate::host::Host;
 use crate::inbox::Inbox;
-use crate::metrics::Metrics;
+use crate::response_batch::{ResponseBatch, is_large_read};
+use crate::socket_set::{Entry, SocketSet};
 
 /// With this many unwritten bytes, a connection's requests are not read and its large replies are rejected.
 const RESPONSE_QUEUE_BYTES: usize = 4 << 20;
-/// A reader lets other tasks run after this many requests. It is many times what a round evaluates, so that
-/// the backlog of even a single connection forms in the worker, which measures its delay, and not in a socket.
-const MAX_BATCH_REQUEST_COUNT: usize = 8192;
+/// With this many in all of a worker's connections, every blocked one has its large replies rejected. With twice as
+/// many, the longest queues are closed.
+const WORKER_QUEUE_BYTES: usize = 32 << 20;
+/// These reads and the writes of their rejections take less time than a round's evaluation, so the worker keeps
+/// most of its time however many connections overload it.
+const MAX_READS_PER_ROUND: usize = 128;
+/// Many times what a round evaluates, so that the backlog of a few connections forms in the worker, which measures
+/// its delay, and not in their sockets.
+const MAX_REQUESTS_PER_ROUND: u64 = 8192;
+/// Delayed writes are due at multiples of this, so that they share wakeups.
+const WRITE_GRID_NS: u64 = 1_000_000;
 pub(crate) const OVERLOADED: Rejection = Rejection::Overloaded { retry_after_ms: 50 };
 
-/// The response queue of each open client connection. IDs are never reused.
-#[derive(Default)]
-pub(crate) struct ClientRegistry {
-    senders: RwLock<FxHashMap<u64, FrameSender>>,
-    next_id: AtomicU64,
+struct ClientState {
+    _permit: ClientPermit,
+    unanswered_count: usize,
+    /// From the latest request.
+    timeout_ms: u32,
+    pacer: WritePacer,
+    /// When the queued responses are due.
+    write_at: Option<MonotonicTime>,
 }
 
-impl ClientRegistry {
-    /// Empties `responses`. Those for closed connections are dropped.
-    pub fn send_responses(&self, responses: &mut Vec<(ConnectionId, Response)>, metrics: &Metrics) {
-        if responses.is_empty() {
+/// A connection's token is its [`ConnectionId`], whose remainder by the worker count is the index of its worker.
+pub(crate) struct ClientConnections {
+    sockets: SocketSet<ClientState>,
+    next_token: u64,
+    router: Router,
+    /// Contains each `write_at` with its token, and superseded ones.
+    write_deadlines: BinaryHeap<Reverse<(MonotonicTime, u64)>>,
+}
+
+/// Sorts one round's requests and responses by worker index.
+struct Router {
+    host: Arc<Host>,
+    worker_index: usize,
+    max_delay_ms: u8,
+    gates: Vec<Option<Arc<Gate>>>,
+    requests: Vec<VecDeque<Input>>,
+    responses: Vec<ResponseBatch>,
+    request_count: u64,
+    received_bytes: u64,
+}
+
+impl ClientConnections {
+    pub fn new(host: Arc<Host>, worker_index: usize) -> ClientConnections {
+        ClientConnections {
+            sockets: SocketSet::new(host.environment.clone(), RESPONSE_QUEUE_BYTES),
+            next_token: worker_index as u64,
+            router: Router {
+                worker_index,
+                max_delay_ms: 0,
+                gates: Vec::new(),
+                requests: host.inboxes.iter().map(|_| VecDeque::new()).collect(),
+                responses: host.inboxes.iter().map(|_| ResponseBatch::default()).collect(),
+                request_count: 0,
+                received_bytes: 0,
+                host,
+            },
+            write_deadlines: BinaryHeap::new(),
+        }
+    }
+
+    pub fn add_socket(&mut self, poller: &Poller, socket: FrameSocket, permit: ClientPermit) {
+        let pacer = WritePacer::default();
+        let state =
+            ClientState { _permit: permit, unanswered_count: 0, timeout_ms: 0, pacer, write_at: None };
+        self.sockets.add_socket(poller, self.next_token, socket, state);
+        self.next_token += self.router.host.inboxes.len() as u64;
+    }
+
+    pub fn handle_event(&mut self, event: SocketEvent) {
+        self.sockets.handle_event(event);
+    }
+
+    pub fn has_readable_socket(&self) -> bool {
+        self.sockets.has_readable_socket()
+    }
+
+    pub fn sweep_sockets(&mut self, now: MonotonicTime) {
+        self.sockets.sweep_sockets(now, |_| Ok(()));
+    }
+
+    /// See [`Response::request_interval_ms`].
+    pub fn set_max_delay(&mut self, max_delay_ms: u8) {
+        self.router.max_delay_ms = max_delay_ms;
+    }
+
+    pub fn read_requests(&mut self, now: MonotonicTime) {
+        if !self.sockets.has_readable_socket() {
             return;
         }
-        let senders = self.senders.read().unwrap();
-        let sent_bytes: usize = responses
-            .drain(..)
-            .filter_map(|(connection, response)| {
-                Some(send_response(senders.get(&connection.0)?, &response, metrics))
-            })
-            .sum();
-        metrics.client_sent_bytes.inc_by(sent_bytes as u64);
-    }
-}
-
-/// Returns the number of bytes queued.
-///
-/// Requests that were read before the queue filled still need answers. A small answer exceeds the capacity,
-/// because it may report a mutation. A large one belongs to a read, which is safe to reject.
-fn send_response(sender: &FrameSender, response: &Response, metrics: &Metrics) -> usize {
-    if let Err(rejection) = &response.result {
-        metrics.count_rejections(rejection, 1);
-    }
-    if !response.result.as_ref().is_ok_and(is_large_read) {
-        return sender.force_message(response).unwrap_or(0);
-    }
-    match sender.send_message(response) {
-        Err(SendError::Full) => send_response(sender, &Response::new(response.id, Err(OVERLOADED)), metrics),
-        result => result.unwrap_or(0),
-    }
-}
-
-fn is_large_read(reply: &Reply) -> bool {
-    match reply {
-        Reply::Record(_)
-        | Reply::Scan(_)
-        | Reply::Parts(_)
-        | Reply::Locations(_)
-        | Reply::Map(_)
-        | Reply::CachedBucket(_)
-        | Reply::Replicas { .. } => true,
-        Reply::Control(response) => {
-            matches!(**response, ControlResponse::Entries(_))
-        }
-        _ => false,
-    }
-}
-
-/// A connection's entry in the registry, removed on drop.
-struct ClientSession<'a> {
-    host: &'a Host,
-    id: u64,
-    role: Role,
-    sender: FrameSender,
-    /// From the latest [`RequestBody::SetWriteInterval`].
-    client_interval: Duration,
-    /// Requests that are about to enter each worker's inbox.
-    batches: Vec<VecDeque<Input>>,
-    /// By worker index.
-    gates: Vec<Option<Arc<Gate>>>,
-    /// The requests of the current batch that a gate refused.
-    refused_ids: Vec<u64>,
-}
-
-pub(crate) async fn serve_client(host: &Host, connection: Connection) -> Result<Infallible, TransportError> {
-    let (sender, writer) = create_frame_queue(RESPONSE_QUEUE_BYTES);
-    let mut session =
-        ClientSession::open(host, connection.remote_role, sender).ok_or(TransportError::Closed)?;
-    tokio::select! {
-        biased;
-        result = writer.write_frames(connection.write_half) => result,
-        result = session.read_requests(connection.reader) => result,
-    }
-}
-
-impl<'a> ClientSession<'a> {
-    /// Returns `None` at the connection limit. Nodes are exempt: their own clients follow the catalog.
-    fn open(host: &'a Host, role: Role, sender: FrameSender) -> Option<ClientSession<'a>> {
-        let max_client_count = host.environment.max_client_count;
-        let mut senders = host.clients.senders.write().unwrap();
-        if senders.len() >= max_client_count && role != Role::Node {
-            drop(senders);
-            let message = format!("closed a client connection at the limit of {max_client_count}");
-            host.environment.log_limiter.log_warning(message);
-            return None;
-        }
-        // Without TLS a node's own client, which reports to the controller, looks like any other local process.
-        let role = if host.environment.tls.is_some() { role } else { Role::Node };
-        let id = host.clients.next_id.fetch_add(1, Ordering::Relaxed);
-        senders.insert(id, sender.clone());
-        host.get_metrics().client_connections.inc();
-        let batches = host.inboxes.iter().map(|_| VecDeque::new()).collect();
-        Some(ClientSession {
-            host,
-            client_interval: Duration::ZERO,
-            id,
-            role,
-            sender,
-            batches,
-            gates: Vec::new(),
-            refused_ids: Vec::new(),
-        })
-    }
-
-    async fn read_requests(&mut self, mut reader: FrameReader) -> Result<Infallible, TransportError> {
-        let mut request_count = 0;
-        loop {
-            reader.wait_for_frame().await?;
-            self.sender.wait_for_capacity().await.map_err(|_| TransportError::Closed)?;
-            request_count += self.decode_requests(&mut reader)?;
-            self.sender.set_write_interval(get_response_interval(self.client_interval));
-            self.submit_batches();
-            if request_count >= MAX_BATCH_REQUEST_COUNT {
-                request_count = 0;
-                tokio::task::yield_now().await;
+        let router = &mut self.router;
+        router.gates.extend(router.host.inboxes.iter().map(Inbox::get_gate));
+        for _ in 0..MAX_READS_PER_ROUND {
+            self.sockets
+                .read_next_socket(|token, client| router.decode_requests(now, ConnectionId(token), client));
+            if !self.sockets.has_readable_socket() || router.request_count >= MAX_REQUESTS_PER_ROUND {
+                break;
             }
-            if let Some(pause) = get_pause() {
-                // Only a drained socket pauses, so that no backlog forms where its delay is not measured.
-                tokio::select! {
-                    biased;
-                    result = reader.wait_for_frame() => result?,
-                    () = std::future::ready(()) => tokio::time::sleep(pause).await,
+        }
+        router.gates.clear();
+        router.submit_requests();
+    }
+
+    /// `connection` may belong to any worker.
+    pub fn send_response(&mut self, connection: ConnectionId, response: &Response) {
+        self.router.push_response(connection, response);
+    }
+
+    /// Passes this round's responses to their workers, and writes to the sockets that are due.
+    pub fn write_responses(&mut self, now: MonotonicTime) {
+        for worker_index in 0..self.router.responses.len() {
+            let mut batch = std::mem::take(&mut self.router.responses[worker_index]);
+            if worker_index == self.router.worker_index {
+                self.queue_batch(now, &batch);
+                batch.clear();
+                self.router.responses[worker_index] = batch;
+            } else if batch.get_size_bytes() > 0 {
+                self.router.host.inboxes[worker_index].push_responses(batch);
+            }
+        }
+        while self.find_deadline().is_some_and(|deadline| deadline <= now) {
+            let Reverse((_, token)) = self.write_deadlines.pop().expect("the heap has a deadline");
+            self.sockets.entries.get_mut(&token).expect("a current deadline has a socket").state.write_at =
+                None;
+            self.sockets.write_frames(token);
+        }
+        while self.sockets.queued_bytes > 2 * WORKER_QUEUE_BYTES {
+            self.sockets.close_longest_queue();
+        }
+    }
+
+    /// Returns when the next write is due.
+    pub fn find_deadline(&mut self) -> Option<MonotonicTime> {
+        loop {
+            let &Reverse((deadline, token)) = self.write_deadlines.peek()?;
+            if self.sockets.entries.get(&token).is_some_and(|client| client.state.write_at == Some(deadline))
+            {
+                return Some(deadline);
+            }
+            self.write_deadlines.pop();
+        }
+    }
+
+    /// Responses for closed connections are dropped. Requests that were read before a queue filled still need
+    /// answers, so small ones may exceed its capacity.
+    pub fn queue_batch(&mut self, now: MonotonicTime, batch: &ResponseBatch) {
+        let (metrics, max_delay_ms, mut sent_bytes) =
+            (self.router.host.get_metrics(), self.router.max_delay_ms, 0);
+        for (header, mut frame) in batch.iter_frames() {
+            let Some(client) = self.sockets.entries.get_mut(&header.connection.0) else { continue };
+            let Entry { socket, state, .. } = &mut **client;
+            let mut rejection = Vec::new();
+            let is_full = socket.count_queued_bytes() >= RESPONSE_QUEUE_BYTES
+                || (socket.is_write_blocked() && self.sockets.queued_bytes >= WORKER_QUEUE_BYTES);
+            if let Some(id) = header.read_id.filter(|_| is_full) {
+                metrics.count_rejections(&OVERLOADED, 1);
+                encode_frame(&self.router.build_rejection(id, OVERLOADED), &mut rejection);
+                frame = &rejection;
+            }
+            socket.queue_frames(frame);
+            sent_bytes += frame.len() as u64;
+            state.unanswered_count -= 1;
+            let is_more_expected =
+                state.unanswered_count > 0 && socket.count_queued_bytes() < MAX_DELAYED_BYTES;
+            let deadline =
+                now + state.pacer.compute_delay(now, max_delay_ms, state.timeout_ms, is_more_expected);
+            let deadline = MonotonicTime(deadline.0 - deadline.0 % WRITE_GRID_NS);
+            if state.write_at.is_none_or(|write_at| deadline < write_at) {
+                state.write_at = Some(deadline);
+                self.write_deadlines.push(Reverse((deadline, header.connection.0)));
+            }
+        }
+        if sent_bytes > 0 {
+            metrics.client_sent_bytes.inc_by(sent_bytes);
+        }
+    }
+}
+
+impl Router {
+    fn decode_requests(
+        &mut self,
+        received_at: MonotonicTime,
+        connection: ConnectionId,
+        Entry { socket, state, .. }: &mut Entry<ClientState>,
+    ) -> Result<(), TransportError> {
+        let (role, has_gate, mut refused_count) =
+            (socket.remote_role, self.gates.iter().any(Option::is_some), 0);
+        while let Some(payload) = socket.take_frame()? {
+            let size_bytes = payload.len();
+            self.request_count += 1;
+            self.received_bytes += size_bytes as u64;
+            state.unanswered_count += 1;
+            if has_gate && let Some(id) = self.find_refused_id(payload) {
+                let rejection = self.build_rejection(id, Gate::REJECTION);
+                self.responses[self.worker_index].push_response(connection, &rejection);
+                refused_count += 1;
+                continue;
+            }
+            let request: Request = codec::decode(payload)?;
+            // Decoding can multiply the size of a write.
+            let size_bytes = match &request.body {
+                RequestBody::Shard(_, ShardRequest::Write(write)) => {
+                    size_bytes.max(write.mutation.estimate_size_bytes())
+                }
+                _ => size_bytes,
+            };
+            state.timeout_ms = request.timeout_ms;
+            match role.authorize_request(&request.body) {
+                Ok(()) => self.requests[self.host.assignment.find_request_worker(&request.body)]
+                    .push_back(Input::Request { connection, request, size_bytes, received_at }),
+                Err(error) => {
+                    self.reject_request(connection, request.id, Rejection::PermissionDenied(error.message))
                 }
             }
         }
+        if refused_count > 0 {
+            self.host.get_metrics().count_rejections(&Gate::REJECTION, refused_count);
+        }
+        Ok(())
     }
 
     /// Returns the ID of the request in `payload` if its worker's gate refuses it.
@@ -171,95 +249,37 @@ impl<'a> ClientSession<'a> {
         (!gate.take_credit(&header)).then_some(header.id)
     }
 
-    /// Sorts buffered requests into `batches` and `refused_ids`, and returns their number.
-    fn decode_requests(&mut self, reader: &mut FrameReader) -> Result<usize, TransportError> {
-        let (connection, received_at) = (ConnectionId(self.id), read_monotonic_clock());
-        let (mut request_count, mut received_bytes) = (0, 0);
-        self.gates.extend(self.host.inboxes.iter().map(Inbox::get_gate));
-        let has_gate = self.gates.iter().any(Option::is_some);
-        while let Some(payload) = reader.take_frame()? {
-            let size_bytes = payload.len();
-            request_count += 1;
-            received_bytes += size_bytes;
-            if has_gate && let Some(id) = self.find_refused_id(payload) {
-                self.refused_ids.push(id);
-                continue;
-            }
-            let request: Request = codec::decode(payload)?;
-            if let Err(error) = self.role.authorize_request(&request.body) {
-                self.reject_request(request.id, Rejection::PermissionDenied(error.message));
-                continue;
-            }
-            if let RequestBody::SetWriteInterval { interval_ms } = request.body {
-                self.client_interval = Duration::from_millis(interval_ms.into());
-            }
-            let worker_index = self.host.assignment.find_request_worker(&request.body);
-            self.batches[worker_index].push_back(Input::Request {
-                connection,
-                request,
-                size_bytes,
-                received_at,
-            });
-        }
-        self.gates.clear();
+    fn submit_requests(&mut self) {
         let metrics = self.host.get_metrics();
-        metrics.requests.inc_by(request_count as u64);
-        metrics.client_received_bytes.inc_by(received_bytes as u64);
-        Ok(request_count)
-    }
-
-    fn submit_batches(&mut self) {
-        if !self.refused_ids.is_empty() {
-            let metrics = self.host.get_metrics();
-            metrics.count_rejections(&Gate::REJECTION, self.refused_ids.len());
-            let responses = self.refused_ids.drain(..).map(|id| Response::new(id, Err(Gate::REJECTION)));
-            metrics.client_sent_bytes.inc_by(self.sender.force_messages(responses).unwrap_or(0) as u64);
-        }
-        for (worker_index, inbox) in self.host.inboxes.iter().enumerate() {
-            if !self.batches[worker_index].is_empty() {
-                inbox.push_requests(&mut self.batches[worker_index]);
+        metrics.requests.inc_by(std::mem::take(&mut self.request_count));
+        metrics.client_received_bytes.inc_by(std::mem::take(&mut self.received_bytes));
+        for worker_index in 0..self.requests.len() {
+            if !self.requests[worker_index].is_empty() {
+                self.host.inboxes[worker_index].push_requests(&mut self.requests[worker_index]);
             }
-            while let Some(Input::Request { request, .. }) = self.batches[worker_index].pop_front() {
-                self.reject_request(request.id, OVERLOADED);
+            while let Some(Input::Request { connection, request, .. }) =
+                self.requests[worker_index].pop_front()
+            {
+                self.reject_request(connection, request.id, OVERLOADED);
             }
         }
     }
 
-    fn reject_request(&self, id: u64, rejection: Rejection) {
-        let metrics = self.host.get_metrics();
-        let sent_bytes = send_response(&self.sender, &Response::new(id, Err(rejection)), metrics);
-        metrics.client_sent_bytes.inc_by(sent_bytes as u64);
+    fn build_rejection(&self, id: u64, rejection: Rejection) -> Response {
+        Response { request_interval_ms: self.max_delay_ms, ..Response::new(id, Err(rejection)) }
     }
-}
 
-impl Drop for ClientSession<'_> {
-    fn drop(&mut self) {
-        self.host.clients.senders.write().unwrap().remove(&self.id);
-        self.host.get_metrics().client_connections.dec();
+    fn reject_request(&mut self, connection: ConnectionId, id: u64, rejection: Rejection) {
+        self.push_response(connection, &self.build_rejection(id, rejection));
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use tokio::io::duplex;
-    use zonemeta_protocol::WriteOutcome;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn reject_reads_but_report_writes_when_the_response_queue_is_full() {
-        let (sender, writer) = create_frame_queue(1);
-        let record = Ok(Reply::Record(Some(vec![7; 100].into())));
-        let outcome = Ok(Reply::Outcome(WriteOutcome::Committed { version: 1, revision: 1 }));
-        let (parts, locations) = (Ok(Reply::Parts(None)), Ok(Reply::Locations(Vec::new())));
-        for result in [record.clone(), record.clone(), parts, locations, outcome.clone()] {
-            send_response(&sender, &Response::new(0, result), &Metrics::new());
+    fn push_response(&mut self, connection: ConnectionId, response: &Response) {
+        let worker_index = (connection.0 % self.responses.len() as u64) as usize;
+        if let Err(rejection) = &response.result {
+            self.host.get_metrics().count_rejections(rejection, 1);
+        } else if !self.host.inboxes[worker_index].has_response_capacity() && is_large_read(response) {
+            return self.reject_request(connection, response.id, OVERLOADED);
         }
-        let (sink, source) = duplex(1024);
-        tokio::spawn(writer.write_frames(sink));
-        let mut reader = FrameReader::new(source, 1024);
-        for expected in [record, Err(OVERLOADED), Err(OVERLOADED), Err(OVERLOADED), outcome] {
-            assert_eq!(reader.read_message::<Response>().await.unwrap().result, expected);
-        }
+        self.responses[worker_index].push_response(connection, response);
     }
 }

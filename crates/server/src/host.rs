@@ -1,7 +1,7 @@
 //! The state that a node's threads share.
 
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 
 use zonemeta_engine::SharedScheduler;
 use zonemeta_node::{SharedMap, WorkerAssignment};
@@ -9,10 +9,7 @@ use zonemeta_protocol::{ClusterId, Hello, NodeId, NodeInfo, WIRE_VERSION};
 use zonemeta_transport::TlsContext;
 
 use crate::NodeConfig;
-use crate::client_connections::ClientRegistry;
-use crate::congestion::Congestion;
 use crate::inbox::Inbox;
-use crate::load_control::WorkerLoads;
 use crate::log_limiter::LogLimiter;
 use crate::metrics::Metrics;
 
@@ -48,10 +45,6 @@ pub(crate) struct Host {
     pub assignment: Arc<WorkerAssignment>,
     /// By worker index.
     pub inboxes: Vec<Inbox>,
-    pub clients: ClientRegistry,
-    pub loads: WorkerLoads,
-    /// Replaced with each round of heartbeats.
-    pub congestion: Mutex<Arc<Congestion>>,
 }
 
 impl Host {
@@ -59,17 +52,14 @@ impl Host {
         environment: Arc<Environment>,
         cluster_id: Option<ClusterId>,
         assignment: Arc<WorkerAssignment>,
-    ) -> Host {
+    ) -> std::io::Result<Host> {
         let worker_count = assignment.get_worker_count();
-        Host {
+        Ok(Host {
             hello: Hello { wire_version: WIRE_VERSION, cluster_id, node_id: Some(environment.config.id) },
             assignment,
-            inboxes: (0..worker_count).map(|_| Inbox::default()).collect(),
-            clients: ClientRegistry::default(),
-            loads: WorkerLoads::new(worker_count),
-            congestion: Mutex::default(),
+            inboxes: (0..worker_count).map(|_| Inbox::new()).collect::<Result<_, _>>()?,
             environment,
-        }
+        })
     }
 
     pub fn get_metrics(&self) -> &Metrics {

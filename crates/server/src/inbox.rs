@@ -4,14 +4,19 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use tokio::sync::Notify;
 use zonemeta_liveness::LivenessView;
 use zonemeta_node::{Gate, Input};
+use zonemeta_transport::Waker;
+
+use crate::handshakes::NewConnection;
+use crate::response_batch::ResponseBatch;
 
 /// About 50,000 small requests. Every round takes them all, and the worker queues or rejects them fairly.
 const MAX_REQUEST_BYTES: usize = 16 << 20;
 /// Reached only while the worker is stalled, because every round takes all peer frames.
 const MAX_PEER_BYTES: usize = 32 << 20;
+/// Likewise for the responses that other workers have for this one's connections.
+const MAX_RESPONSE_BYTES: usize = 32 << 20;
 /// Charged per input on top of its encoded size.
 const INPUT_OVERHEAD_BYTES: usize = size_of::<Input>();
 
@@ -22,19 +27,37 @@ struct Queues {
     peer_bytes: usize,
     requests: VecDeque<Input>,
     request_bytes: usize,
+    responses: Vec<ResponseBatch>,
+    response_bytes: usize,
+    /// Bounded by the limit on descriptors.
+    connections: Vec<NewConnection>,
 }
 
-#[derive(Default)]
 pub(crate) struct Inbox {
     queues: Mutex<Queues>,
     /// Separate from `queues`, so that the liveness thread never waits behind a batch of inputs.
     view: Mutex<Option<Arc<LivenessView>>>,
     has_urgent_view: AtomicBool,
     gate: Mutex<Option<Arc<Gate>>>,
-    input_arrived: Notify,
+    is_full_of_responses: AtomicBool,
+    /// Whether the worker may be in its poller. A running worker needs no system call to wake it.
+    is_waiting: AtomicBool,
+    pub waker: Waker,
 }
 
 impl Inbox {
+    pub fn new() -> std::io::Result<Inbox> {
+        Ok(Inbox {
+            queues: Mutex::default(),
+            view: Mutex::default(),
+            has_urgent_view: false.into(),
+            gate: Mutex::default(),
+            is_full_of_responses: false.into(),
+            is_waiting: false.into(),
+            waker: Waker::new()?,
+        })
+    }
+
     /// Moves a prefix of `requests` into the inbox. What remains did not fit.
     pub fn push_requests(&self, requests: &mut VecDeque<Input>) {
         let mut queues = self.queues.lock().unwrap();
@@ -45,7 +68,7 @@ impl Inbox {
             queues.requests.push_back(request);
         }
         drop(queues);
-        self.input_arrived.notify_one();
+        self.wake_worker();
     }
 
     /// Returns false if the frame was dropped because the inbox is full.
@@ -57,13 +80,31 @@ impl Inbox {
         queues.peer_bytes += size_bytes + INPUT_OVERHEAD_BYTES;
         queues.priority_inputs.push(input);
         drop(queues);
-        self.input_arrived.notify_one();
+        self.wake_worker();
         true
     }
 
     pub fn push_completions(&self, inputs: impl IntoIterator<Item = Input>) {
         self.queues.lock().unwrap().priority_inputs.extend(inputs);
-        self.input_arrived.notify_one();
+        self.wake_worker();
+    }
+
+    pub fn push_connection(&self, connection: NewConnection) {
+        self.queues.lock().unwrap().connections.push(connection);
+        self.wake_worker();
+    }
+
+    pub fn push_responses(&self, batch: ResponseBatch) {
+        let mut queues = self.queues.lock().unwrap();
+        queues.response_bytes += batch.get_size_bytes();
+        queues.responses.push(batch);
+        self.is_full_of_responses.store(queues.response_bytes >= MAX_RESPONSE_BYTES, Ordering::Relaxed);
+        drop(queues);
+        self.wake_worker();
+    }
+
+    pub fn has_response_capacity(&self) -> bool {
+        !self.is_full_of_responses.load(Ordering::Relaxed)
     }
 
     /// Replaces a view that the worker has not taken. Only an urgent view wakes it.
@@ -71,7 +112,7 @@ impl Inbox {
         *self.view.lock().unwrap() = Some(view);
         if is_urgent {
             self.has_urgent_view.store(true, Ordering::SeqCst);
-            self.input_arrived.notify_one();
+            self.wake_worker();
         }
     }
 
@@ -83,17 +124,36 @@ impl Inbox {
         self.gate.lock().unwrap().clone()
     }
 
-    pub fn has_inputs(&self) -> bool {
+    fn has_inputs(&self) -> bool {
         let queues = self.queues.lock().unwrap();
         !queues.priority_inputs.is_empty()
             || !queues.requests.is_empty()
+            || !queues.responses.is_empty()
+            || !queues.connections.is_empty()
             || self.has_urgent_view.load(Ordering::SeqCst)
     }
 
-    pub async fn wait_for_inputs(&self) {
-        while !self.has_inputs() {
-            self.input_arrived.notified().await;
+    /// Returns whether the inbox is empty. The next push then signals `waker`.
+    pub fn start_wait(&self) -> bool {
+        self.is_waiting.store(true, Ordering::SeqCst);
+        !self.has_inputs()
+    }
+
+    pub fn finish_wait(&self) {
+        self.is_waiting.store(false, Ordering::SeqCst);
+    }
+
+    fn wake_worker(&self) {
+        if self.is_waiting.swap(false, Ordering::SeqCst) {
+            self.waker.wake_poller();
         }
+    }
+
+    pub fn take_connections_and_responses(&self) -> (Vec<NewConnection>, Vec<ResponseBatch>) {
+        let mut queues = self.queues.lock().unwrap();
+        queues.response_bytes = 0;
+        self.is_full_of_responses.store(false, Ordering::Relaxed);
+        (std::mem::take(&mut queues.connections), std::mem::take(&mut queues.responses))
     }
 
     /// Fills `inputs`, which is empty, with one round of inputs. The view comes first, and is at least as
@@ -140,7 +200,7 @@ mod tests {
 
     #[test]
     fn refuse_requests_beyond_the_byte_limit_until_a_round_frees_space() {
-        let inbox = Inbox::default();
+        let inbox = Inbox::new().unwrap();
         let mut requests = build_requests(6, MAX_REQUEST_BYTES / 4);
         inbox.push_requests(&mut requests);
         assert_eq!(requests.len(), 2);
@@ -151,7 +211,7 @@ mod tests {
 
     #[test]
     fn deliver_the_view_and_completions_before_a_backlog_of_requests() {
-        let inbox = Inbox::default();
+        let inbox = Inbox::new().unwrap();
         inbox.push_requests(&mut build_requests(1000, 10));
         inbox.push_completions([Input::OperationResult(Ok(Output::Done))]);
         inbox.publish_view(Arc::default(), false);
@@ -163,7 +223,7 @@ mod tests {
 
     #[test]
     fn wake_only_for_an_urgent_view() {
-        let inbox = Inbox::default();
+        let inbox = Inbox::new().unwrap();
         inbox.publish_view(Arc::default(), false);
         assert!(!inbox.has_inputs());
         inbox.publish_view(Arc::default(), true);

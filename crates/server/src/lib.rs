@@ -7,25 +7,24 @@
 //! | `read-N`, `background-N` | Cache misses and scans; flushes and snapshots |
 //! | `liveness` | Heartbeats over UDP |
 //! | `http` | HTTP, metrics and the node's own client |
-//! | main | Recovery, joining, then accepting connections |
+//! | `handshake` | Accepts and dials native connections |
+//! | main | Recovery and joining |
 
 mod certificates;
 mod client_connections;
 mod config;
-mod congestion;
-mod connection_pacing;
+mod event_loop;
 mod generate;
+mod handshakes;
 mod heartbeat_codec;
 mod heartbeat_socket;
 mod host;
 mod http_thread;
 mod inbox;
-mod incoming;
 mod job_pool;
 mod join;
 mod listener;
 mod liveness_thread;
-mod load_control;
 mod log_limiter;
 mod log_thread;
 mod member;
@@ -34,6 +33,9 @@ mod peer_connections;
 mod process;
 mod read_monitor;
 mod resources;
+mod response_batch;
+mod runnable_clock;
+mod socket_set;
 mod startup;
 mod termination;
 mod time_slice;

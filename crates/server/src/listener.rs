@@ -7,11 +7,14 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
 use zonemeta_transport::TransportError;
 
 const LISTEN_BACKLOG: i32 = 4096;
 /// Per listener. Beyond it the oldest handshake is cancelled, so stalled ones cannot lock out a peer.
 pub(crate) const MAX_HANDSHAKE_COUNT: usize = 512;
+/// A younger handshake is not cancelled. New connections wait in the kernel's backlog, which takes at most 8 s to pass.
+const MIN_HANDSHAKE_TIME: Duration = Duration::from_secs(1);
 /// Gives other tasks time to release descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 
@@ -72,17 +75,21 @@ pub(crate) async fn accept_sockets(
     mut handle_socket: impl FnMut(AcceptedSocket),
 ) -> anyhow::Result<()> {
     let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
-    let mut handshakes = VecDeque::<oneshot::Sender<()>>::new();
+    let mut handshakes = VecDeque::<(Instant, oneshot::Sender<()>)>::new();
     loop {
+        // Handshakes in progress advance before another starts, so that a burst completes in order of arrival.
+        tokio::task::yield_now().await;
         let accepted = listener.accept().await;
         match accepted.and_then(|(socket, remote_address)| Ok((socket.into_std()?, remote_address))) {
             Ok((socket, remote_address)) => {
-                handshakes.retain(|handshake| !handshake.is_closed());
-                if handshakes.len() == MAX_HANDSHAKE_COUNT {
-                    handshakes.pop_front();
+                handshakes.retain(|(_, handshake)| !handshake.is_closed());
+                if handshakes.len() == MAX_HANDSHAKE_COUNT
+                    && let Some((started_at, mut oldest)) = handshakes.pop_front()
+                {
+                    _ = timeout_at(started_at + MIN_HANDSHAKE_TIME, oldest.closed()).await;
                 }
                 let (handshake, cancellation) = oneshot::channel();
-                handshakes.push_back(handshake);
+                handshakes.push_back((Instant::now(), handshake));
                 handle_socket(AcceptedSocket { remote_address, socket, cancellation });
             }
             Err(error) => {

@@ -1,13 +1,12 @@
 //! Drives [`Liveness`]. This thread does not log, because standard error may be a file on a stalled disk.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use crossbeam_channel::Receiver;
 use zonemeta_liveness::{Liveness, WorkerReport};
+use zonemeta_node::compute_local_queueing_delay;
 use zonemeta_transport::read_clocks;
 
-use crate::congestion::Congestion;
 use crate::heartbeat_socket::HeartbeatSocket;
 use crate::host::Host;
 use crate::termination::Terminator;
@@ -48,9 +47,8 @@ pub(crate) fn run_liveness(
         }
         socket.send_heartbeats(&output.heartbeats);
         if !output.heartbeats.is_empty() {
-            let congestion = Congestion::from_view(&liveness.get_view());
-            host.get_metrics().network_delay.set(congestion.get_local_delay().as_millis() as i64);
-            *host.congestion.lock().unwrap() = Arc::new(congestion);
+            let queueing_delay = compute_local_queueing_delay(&liveness.get_view());
+            host.get_metrics().network_delay.set(queueing_delay.as_millis() as i64);
         }
         socket.wait_for_round(liveness.get_deadline());
     }

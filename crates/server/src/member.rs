@@ -3,19 +3,17 @@
 use std::net::{TcpListener, UdpSocket};
 use std::sync::Arc;
 
-use tokio::runtime::Handle;
 use zonemeta_client::Client;
-use zonemeta_node::{Node, Worker};
+use zonemeta_node::Node;
 
+use crate::handshakes::{accept_connections, start_handshake_thread};
 use crate::heartbeat_codec::HeartbeatCodec;
 use crate::heartbeat_socket::HeartbeatSocket;
 use crate::host::{Environment, Host};
-use crate::incoming::serve_connection;
 use crate::job_pool::JobPool;
-use crate::listener::accept_sockets;
 use crate::liveness_thread::run_liveness;
 use crate::log_thread::run_log;
-use crate::process::{build_runtime, spawn_thread};
+use crate::process::spawn_thread;
 use crate::termination::Terminator;
 use crate::time_slice::{LOG_TIME_SLICE, WORKER_TIME_SLICE, set_time_slice};
 use crate::work_queue::WorkQueue;
@@ -37,7 +35,7 @@ pub(crate) struct NodeSockets {
     pub heartbeat_codec: HeartbeatCodec,
 }
 
-/// The calling thread accepts connections and assigns them to the workers in turn. Returns only on an error.
+/// Returns only on an error.
 pub(crate) fn run_member(
     node: Node,
     environment: Arc<Environment>,
@@ -48,7 +46,7 @@ pub(crate) fn run_member(
     let worker_count = workers.len();
     let cluster_id = environment.map.get_or_init(|| map).get_map().cluster_id;
     tracing::info!(%cluster_id, worker_count, "serving as a member of the cluster");
-    let host = Arc::new(Host::new(environment.clone(), Some(cluster_id), assignment));
+    let host = Arc::new(Host::new(environment.clone(), Some(cluster_id), assignment)?);
     let terminator = Arc::new(Terminator::new(disk));
 
     let log_queue = Arc::new(WorkQueue::new());
@@ -65,7 +63,9 @@ pub(crate) fn run_member(
         run_liveness(liveness, socket, &reports, &liveness_host, &liveness_terminator)
     })?;
 
+    let handshakes = start_handshake_thread()?;
     let services = WorkerServices {
+        handshakes: handshakes.handle().clone(),
         read_pool: JobPool::start(true, READ_THREADS_PER_WORKER * worker_count, &host, &engine)?,
         background_pool: JobPool::start(
             false,
@@ -79,24 +79,12 @@ pub(crate) fn run_member(
         reports: report_sender,
         client,
     };
-    let runtimes = start_workers(workers, &services)?;
-    let mut runtimes = runtimes.iter().cycle();
-    build_runtime()?.block_on(accept_sockets(&sockets.listener, |socket| {
-        runtimes.next().expect("a node has a worker").spawn(serve_connection(host.clone(), socket));
-    }))
-}
-
-fn start_workers(workers: Vec<Worker>, services: &WorkerServices) -> anyhow::Result<Vec<Handle>> {
-    let start_worker = |(worker_index, worker)| {
-        let runtime = build_runtime()?;
-        let handle = runtime.handle().clone();
-        // A spawned task queues behind the readers that were woken before it; a `block_on` future would not.
-        let task = runtime.spawn(WorkerDriver::new(worker, worker_index, services.clone()).run_worker());
+    for (worker_index, worker) in workers.into_iter().enumerate() {
+        let services = services.clone();
         spawn_thread(format!("worker-{worker_index}"), move || {
             set_time_slice(WORKER_TIME_SLICE);
-            Ok(runtime.block_on(task)?)
+            WorkerDriver::new(worker, worker_index, services)?.run_worker()
         })?;
-        Ok(handle)
-    };
-    workers.into_iter().enumerate().map(start_worker).collect()
+    }
+    handshakes.block_on(handshakes.spawn(accept_connections(host, sockets.listener)))?
 }

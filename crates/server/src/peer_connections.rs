@@ -1,22 +1,30 @@
-//! The connections on which one worker sends peer frames.
+//! The connections on which one worker exchanges peer frames.
+//!
+//! Either side dials when it has a frame to send. Both then settle on a connection that the node with the lower ID
+//! dialed, so that TCP's acknowledgements travel with the frames of the other direction.
 
-use std::convert::Infallible;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tokio::task::AbortHandle;
-use zonemeta_node::PeerFrame;
-use zonemeta_protocol::{MonotonicTime, NodeId, NodeInfo};
+use tokio::runtime::Handle;
+use zonemeta_liveness::LivenessView;
+use zonemeta_node::{Input, MAX_PEER_FRAME_BYTES, PeerFrame};
+use zonemeta_protocol::{MonotonicTime, NodeId, codec};
 use zonemeta_transport::{
-    DialOptions, FrameSender, FrameWriter, SendError, TransportError, create_frame_queue, dial,
-    read_monotonic_clock,
+    DialOptions, FrameSocket, Poller, SocketEvent, TransportError, encode_frame, read_monotonic_clock,
 };
 
-use crate::congestion::Congestion;
+use crate::handshakes::dial_peer;
 use crate::host::Host;
+use crate::socket_set::SocketSet;
 
+/// Lower tokens belong to clients.
+pub(crate) const FIRST_PEER_TOKEN: u64 = 1 << 63;
 const SEND_QUEUE_BYTES: usize = 16 << 20;
+/// Up to 4 MiB, so that a peer cannot keep the worker from its requests.
+const MAX_READS_PER_ROUND: usize = 64;
 /// There is no backoff: a node has few peers, and a returning one must hear from them at once.
 const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(40);
 /// Shorter than the kernel's first retransmission of a SYN, at one second.
@@ -24,114 +32,238 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A new connection replaces one whose retransmission timer has backed off during a partition.
 const USER_TIMEOUT: Duration = Duration::from_millis(1500);
-
-/// A worker that has sent a node nothing for this long closes the connection at its next dial, so that moves do
-/// not accumulate connections to former peers.
+/// The three timeouts above grow by this many round trips to the peer.
+const TIMEOUT_ROUND_TRIP_COUNT: u32 = 3;
+/// Closes the second connection of a pair, and those to former peers.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
-struct PeerConnection {
-    sender: FrameSender,
-    dialed_at: MonotonicTime,
-    /// Whether a frame was sent since the last sweep.
-    is_used: bool,
-    task: AbortHandle,
+struct PeerState {
+    peer_id: NodeId,
+    is_dialed: bool,
+    used_at: MonotonicTime,
 }
 
-impl PeerConnection {
-    fn mark_used(&mut self) -> &PeerConnection {
-        self.is_used = true;
-        self
-    }
+/// How frames reach one peer.
+#[derive(Default)]
+struct Route {
+    /// The socket that carries them. It may have closed.
+    token: Option<u64>,
+    /// The frames that wait for the dial in progress, if there is one.
+    pending_frames: Option<Vec<u8>>,
+    next_dial_at: MonotonicTime,
+    /// From `testing.zone_rtt_ms`.
+    injected_delay: Duration,
 }
 
-impl Drop for PeerConnection {
-    fn drop(&mut self) {
-        self.task.abort();
-    }
-}
-
-/// Dials when there is a frame to send. The frames of a failed connection are dropped with its queue.
+/// The frames of a failed connection are dropped with its queue.
 pub(crate) struct PeerConnections {
     host: Arc<Host>,
-    connections: FxHashMap<NodeId, PeerConnection>,
-    swept_at: MonotonicTime,
+    worker_index: usize,
+    handshakes: Handle,
+    pub view: Arc<LivenessView>,
+    sockets: SocketSet<PeerState>,
+    next_token: u64,
+    routes: FxHashMap<NodeId, Route>,
+    unwritten_tokens: Vec<u64>,
+    /// In order of send time, because every injected delay is the same.
+    delayed_frames: VecDeque<(MonotonicTime, NodeId, Vec<u8>)>,
+    encoded_frame: Vec<u8>,
 }
 
 impl PeerConnections {
-    pub fn new(host: Arc<Host>) -> PeerConnections {
-        PeerConnections { host, connections: FxHashMap::default(), swept_at: read_monotonic_clock() }
-    }
-
-    /// Must be called within the runtime that drives the connections.
-    pub fn send_frame(&mut self, to: NodeId, frame: &PeerFrame) {
-        let result = match self.connections.get_mut(&to).map(PeerConnection::mark_used) {
-            None => self.dial_and_send(to, frame),
-            Some(connection) => match connection.sender.send_message(frame) {
-                Err(SendError::Closed)
-                    if read_monotonic_clock() - connection.dialed_at >= MIN_DIAL_INTERVAL =>
-                {
-                    self.dial_and_send(to, frame)
-                }
-                result => result,
-            },
-        };
-        let metrics = self.host.get_metrics();
-        match result {
-            Ok(size_bytes) => metrics.peer_sent_bytes.inc_by(size_bytes as u64),
-            Err(_) => metrics.dropped_peer_frames.inc(),
-        };
-    }
-
-    pub fn set_write_intervals(&self, congestion: &Congestion) {
-        for (&peer_id, connection) in &self.connections {
-            connection.sender.set_write_interval(congestion.get_peer_interval(peer_id));
+    pub fn new(host: Arc<Host>, worker_index: usize, handshakes: Handle) -> PeerConnections {
+        PeerConnections {
+            // Two peers that each stopped reading until they could write would deadlock.
+            sockets: SocketSet::new(host.environment.clone(), usize::MAX),
+            host,
+            worker_index,
+            handshakes,
+            view: Arc::default(),
+            next_token: FIRST_PEER_TOKEN,
+            routes: FxHashMap::default(),
+            unwritten_tokens: Vec::new(),
+            delayed_frames: VecDeque::new(),
+            encoded_frame: Vec::new(),
         }
     }
 
-    fn dial_and_send(&mut self, to: NodeId, frame: &PeerFrame) -> Result<usize, SendError> {
-        let peer = self.host.environment.find_node(to).ok_or(SendError::Closed)?;
-        let (sender, writer) = create_frame_queue(SEND_QUEUE_BYTES);
-        let result = sender.send_message(frame);
-        let host = self.host.clone();
-        let task = tokio::spawn(async move {
-            let Err(error) = run_connection(&host, &peer, writer).await;
-            let remote = format_args!("node {} at {}", peer.id, peer.address);
-            host.environment.log_limiter.log_connection_error(remote, &error);
+    pub fn add_socket(
+        &mut self,
+        now: MonotonicTime,
+        poller: &Poller,
+        peer_id: NodeId,
+        mut socket: FrameSocket,
+        is_dialed: bool,
+    ) {
+        let token = self.next_token;
+        self.next_token += 1;
+        socket.set_max_frame_bytes(MAX_PEER_FRAME_BYTES);
+        self.sockets.add_socket(poller, token, socket, PeerState { peer_id, is_dialed, used_at: now });
+        if is_dialed {
+            self.offer_route(now, peer_id, token);
+            self.finish_dial(peer_id);
+        }
+    }
+
+    pub fn finish_dial(&mut self, peer_id: NodeId) {
+        self.routes.entry(peer_id).and_modify(|route| route.pending_frames = None);
+    }
+
+    pub fn handle_event(&mut self, event: SocketEvent) {
+        self.sockets.handle_event(event);
+    }
+
+    pub fn has_readable_socket(&self) -> bool {
+        self.sockets.has_readable_socket()
+    }
+
+    pub fn find_deadline(&self) -> Option<MonotonicTime> {
+        self.delayed_frames.front().map(|&(send_at, ..)| send_at)
+    }
+
+    pub fn sweep_sockets(&mut self, now: MonotonicTime) {
+        self.sockets.sweep_sockets(now, |peer| match now - peer.state.used_at < IDLE_TIMEOUT {
+            true => Ok(peer.socket.set_user_timeout(extend_timeout(
+                USER_TIMEOUT,
+                &self.view,
+                peer.state.peer_id,
+            ))?),
+            false => Err(TransportError::Closed),
         });
-        let now = read_monotonic_clock();
-        if now - self.swept_at >= IDLE_TIMEOUT {
-            self.swept_at = now;
-            self.connections.retain(|_, connection| std::mem::take(&mut connection.is_used));
+    }
+
+    /// Passes the frames that have arrived to the workers' inboxes.
+    pub fn read_frames(&mut self, now: MonotonicTime) {
+        for _ in 0..MAX_READS_PER_ROUND {
+            if !self.sockets.has_readable_socket() {
+                return;
+            }
+            let mut origin = None;
+            self.sockets.read_next_socket(|token, peer| {
+                peer.state.used_at = now;
+                while let Some(payload) = peer.socket.take_frame()? {
+                    let frame: PeerFrame = codec::decode(payload)?;
+                    if let Some(incarnation) =
+                        frame.get_sender_incarnation().filter(|_| !peer.state.is_dialed)
+                    {
+                        origin = Some((token, peer.state.peer_id, incarnation));
+                    }
+                    deliver_frame(&self.host, peer.state.peer_id, frame, payload.len());
+                }
+                Ok(())
+            });
+            let Some((token, peer_id, incarnation)) = origin else { continue };
+            // An accepted connection carries frames only to the process that liveness has admitted under its ID.
+            if self.view.find_peer(peer_id).is_some_and(|peer| peer.incarnation == Some(incarnation)) {
+                self.offer_route(now, peer_id, token);
+            } else if let Some(route) = self.routes.get_mut(&peer_id) {
+                route.token.take_if(|current| *current == token);
+            }
         }
-        let task = task.abort_handle();
-        self.connections.insert(to, PeerConnection { sender, dialed_at: now, is_used: true, task });
-        result
+    }
+
+    pub fn send_frame(&mut self, to: NodeId, frame: &PeerFrame) {
+        let (now, mut bytes) = (read_monotonic_clock(), std::mem::take(&mut self.encoded_frame));
+        encode_frame(frame, &mut bytes);
+        match self.find_route(to).map_or(Duration::ZERO, |route| route.injected_delay) {
+            Duration::ZERO => self.queue_frames(now, to, &bytes),
+            delay => self.delayed_frames.push_back((now + delay, to, bytes.clone())),
+        }
+        self.host.get_metrics().peer_sent_bytes.inc_by(bytes.len() as u64);
+        bytes.clear();
+        self.encoded_frame = bytes;
+    }
+
+    pub fn write_frames(&mut self, now: MonotonicTime) {
+        while let Some((_, to, bytes)) = self.delayed_frames.pop_front_if(|(send_at, ..)| *send_at <= now) {
+            self.queue_frames(now, to, &bytes);
+        }
+        self.unwritten_tokens.drain(..).for_each(|token| self.sockets.write_frames(token));
+    }
+
+    /// Returns `None` for a node that is not in the registry.
+    fn find_route(&mut self, peer_id: NodeId) -> Option<&mut Route> {
+        if !self.routes.contains_key(&peer_id) {
+            let environment = &self.host.environment;
+            let injected_delay = environment.config.get_send_delay(&environment.find_node(peer_id)?.zone);
+            self.routes.insert(peer_id, Route { injected_delay, ..Route::default() });
+        }
+        self.routes.get_mut(&peer_id)
+    }
+
+    /// A change of socket can reorder frames, so the route changes only to a socket of higher rank.
+    fn offer_route(&mut self, now: MonotonicTime, peer_id: NodeId, token: u64) {
+        let Some(current_token) = self.find_route(peer_id).map(|route| route.token) else { return };
+        let has_lower_id = self.host.environment.config.id < peer_id;
+        let find_rank =
+            |token| self.sockets.entries.get(&token).map(|peer| peer.state.is_dialed == has_lower_id);
+        if find_rank(token) <= current_token.and_then(find_rank) {
+            return;
+        }
+        // The next sweep closes the socket if this fails.
+        _ = self.sockets.entries[&token].socket.set_user_timeout(extend_timeout(
+            USER_TIMEOUT,
+            &self.view,
+            peer_id,
+        ));
+        let route = self.routes.get_mut(&peer_id).expect("the route was found");
+        route.token = Some(token);
+        if let Some(frames) = route.pending_frames.as_mut().map(std::mem::take) {
+            self.queue_frames(now, peer_id, &frames);
+        }
+    }
+
+    fn queue_frames(&mut self, now: MonotonicTime, to: NodeId, frames: &[u8]) {
+        let token = self.routes.get(&to).and_then(|route| route.token);
+        let is_queued = match token.and_then(|token| self.sockets.entries.get_mut(&token)) {
+            Some(peer) if peer.socket.count_queued_bytes() < SEND_QUEUE_BYTES => {
+                self.unwritten_tokens.extend(token.filter(|_| peer.socket.count_queued_bytes() == 0));
+                peer.socket.queue_frames(frames);
+                peer.state.used_at = now;
+                true
+            }
+            Some(_) => false,
+            None => {
+                let pending = self.start_dial(now, to).filter(|pending| pending.len() < SEND_QUEUE_BYTES);
+                pending.map(|pending| pending.extend_from_slice(frames)).is_some()
+            }
+        };
+        if !is_queued {
+            self.host.get_metrics().dropped_peer_frames.inc();
+        }
+    }
+
+    /// Returns the frames that wait for the dial, or `None` if none is in progress or due.
+    fn start_dial(&mut self, now: MonotonicTime, peer_id: NodeId) -> Option<&mut Vec<u8>> {
+        let route = self.routes.get_mut(&peer_id)?;
+        if route.pending_frames.is_none() && now >= route.next_dial_at {
+            let peer = self.host.environment.find_node(peer_id)?;
+            let options = DialOptions {
+                tls: self.host.environment.tls.clone(),
+                connect_timeout: extend_timeout(CONNECT_TIMEOUT, &self.view, peer_id),
+                handshake_timeout: extend_timeout(HANDSHAKE_TIMEOUT, &self.view, peer_id),
+                user_timeout: extend_timeout(USER_TIMEOUT, &self.view, peer_id),
+            };
+            self.handshakes.spawn(dial_peer(self.host.clone(), self.worker_index, peer, options));
+            (route.pending_frames, route.next_dial_at) = (Some(Vec::new()), now + MIN_DIAL_INTERVAL);
+        }
+        route.pending_frames.as_mut()
     }
 }
 
-async fn run_connection(
-    host: &Host,
-    peer: &NodeInfo,
-    writer: FrameWriter,
-) -> Result<Infallible, TransportError> {
-    let options = DialOptions {
-        tls: host.environment.tls.clone(),
-        connect_timeout: CONNECT_TIMEOUT,
-        handshake_timeout: HANDSHAKE_TIMEOUT,
-        user_timeout: USER_TIMEOUT,
-    };
-    let mut connection = dial(&peer.address, &host.hello, &options).await?;
-    if connection.remote_hello.node_id != Some(peer.id) {
-        let message =
-            format!("the remote node_id is {:?}; expected {}", connection.remote_hello.node_id, peer.id);
-        return Err(TransportError::Unauthenticated(message));
-    }
-    let delay = host.environment.config.get_send_delay(&peer.zone);
-    // The peer sends nothing. Reading detects that it closed the connection before a frame is lost to it.
-    connection.reader.set_max_frame_bytes(0);
-    tokio::select! {
-        biased;
-        result = writer.write_delayed_frames(connection.write_half, delay) => result,
-        result = connection.reader.wait_for_frame() => Err(result.err().unwrap_or(TransportError::Closed)),
+fn extend_timeout(timeout: Duration, view: &LivenessView, peer_id: NodeId) -> Duration {
+    timeout
+        + view.find_peer(peer_id).map_or(Duration::ZERO, |peer| TIMEOUT_ROUND_TRIP_COUNT * peer.round_trip)
+}
+
+fn deliver_frame(host: &Host, from: NodeId, frame: PeerFrame, size_bytes: usize) {
+    let metrics = host.get_metrics();
+    metrics.peer_received_bytes.inc_by(size_bytes as u64);
+    let parts = frame.split_by_worker(&host.assignment);
+    let part_bytes = size_bytes / parts.len().max(1);
+    for (worker_index, frame) in parts {
+        if !host.inboxes[worker_index].push_peer_frame(Input::Peer { from, frame }, part_bytes) {
+            metrics.dropped_peer_frames.inc();
+        }
     }
 }

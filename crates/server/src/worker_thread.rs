@@ -1,25 +1,22 @@
-//! Drives one [`Worker`], on the runtime that also serves a share of the node's connections.
-//!
-//! Tasks on that runtime run in the order in which they were woken. One round is therefore: the readers of
-//! all ready sockets, then the worker, then the writers, each of which makes one system call.
+//! Drives one [`Worker`] and its event loop.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use crossbeam_channel::Sender;
+use tokio::runtime::Handle;
 use zonemeta_client::{Client, Options};
 use zonemeta_liveness::WorkerReport;
-use zonemeta_node::{ConnectionId, Effect, Input, Job, Worker};
-use zonemeta_protocol::{ControlRequest, Now, Operation, PlacementRequest, Response, ShardRequest};
+use zonemeta_node::{Effect, Input, Job, Worker};
+use zonemeta_protocol::{ControlRequest, MonotonicTime, Now, Operation, PlacementRequest, ShardRequest};
 use zonemeta_storage::StorageResult;
-use zonemeta_transport::{PreciseTimer, read_clocks, read_monotonic_clock};
+use zonemeta_transport::{read_clocks, read_monotonic_clock};
 
-use crate::connection_pacing::{ConnectionPacer, set_response_interval};
+use crate::event_loop::EventLoop;
 use crate::host::Host;
 use crate::job_pool::JobPool;
-use crate::load_control::LoadMeter;
 use crate::log_thread::LogCommand;
-use crate::peer_connections::PeerConnections;
+use crate::runnable_clock::RunnableClock;
 use crate::termination::Terminator;
 use crate::work_queue::WorkQueue;
 
@@ -36,68 +33,53 @@ pub(crate) struct WorkerServices {
     pub read_pool: JobPool,
     pub background_pool: JobPool,
     pub client: Client,
+    /// Runs dials, and waits for the results of `client`.
+    pub handshakes: Handle,
 }
 
 pub(crate) struct WorkerDriver {
     worker: Worker,
     worker_index: usize,
     services: WorkerServices,
-    peers: PeerConnections,
-    responses: Vec<(ConnectionId, Response)>,
+    event_loop: EventLoop,
     read_jobs: Vec<Job>,
-    load_meter: LoadMeter,
-    request_interval_ms: u8,
+    runnable_clock: RunnableClock,
 }
 
 impl WorkerDriver {
-    pub fn new(worker: Worker, worker_index: usize, services: WorkerServices) -> WorkerDriver {
-        let peers = PeerConnections::new(services.host.clone());
-        WorkerDriver {
+    /// Call this on the worker's thread.
+    pub fn new(
+        worker: Worker,
+        worker_index: usize,
+        services: WorkerServices,
+    ) -> std::io::Result<WorkerDriver> {
+        Ok(WorkerDriver {
+            event_loop: EventLoop::new(services.host.clone(), worker_index, services.handshakes.clone())?,
             worker,
             worker_index,
             services,
-            peers,
-            responses: Vec::new(),
             read_jobs: Vec::new(),
-            load_meter: LoadMeter::default(),
-            request_interval_ms: 0,
-        }
+            runnable_clock: RunnableClock::open(),
+        })
     }
 
-    pub async fn run_worker(mut self) {
-        let Err(error) = self.run_rounds().await;
+    pub fn run_worker(mut self) -> ! {
+        let Err(error) = self.run_rounds();
         self.services.terminator.handle_storage_error(error)
     }
 
-    async fn run_rounds(&mut self) -> StorageResult<Infallible> {
-        let host = self.services.host.clone();
-        let inbox = &host.inboxes[self.worker_index];
-        let mut timer = PreciseTimer::new()?;
+    fn run_rounds(&mut self) -> StorageResult<Infallible> {
         let (mut inputs, mut effects) = (Vec::new(), Vec::new());
-        let mut pacer = ConnectionPacer::default();
-        self.load_meter = LoadMeter::open(read_monotonic_clock());
         loop {
-            inbox.take_inputs(&mut inputs);
+            let deadline = match self.worker.has_queued_requests() {
+                true => MonotonicTime::default(),
+                false => self.worker.get_deadline(),
+            };
+            self.event_loop.receive_inputs(deadline, &mut inputs)?;
             self.handle_inputs(&mut inputs)?;
             self.worker.collect_effects(read_clocks(), &mut effects)?;
+            self.services.host.inboxes[self.worker_index].publish_gate(self.worker.get_gate());
             self.dispatch_effects(&mut effects);
-            inbox.publish_gate(self.worker.get_gate());
-
-            let (now, has_backlog) = (read_monotonic_clock(), self.worker.has_queued_requests());
-            let connection_count = host.get_metrics().client_connections.get() as usize / host.inboxes.len();
-            pacer.record_round(now, has_backlog, connection_count as u32);
-
-            let deadline = self.worker.get_deadline();
-            if has_backlog || inbox.has_inputs() || now >= deadline {
-                // Waiting would return at once, and the sockets would never be served.
-                tokio::task::yield_now().await;
-                continue;
-            }
-            tokio::select! {
-                biased;
-                () = inbox.wait_for_inputs() => {}
-                result = timer.sleep_until(deadline) => result?,
-            }
         }
     }
 
@@ -115,9 +97,8 @@ impl WorkerDriver {
     fn dispatch_effects(&mut self, effects: &mut Vec<Effect>) {
         self.services.terminator.park_if_stopping();
         effects.drain(..).for_each(|effect| self.dispatch_effect(effect));
-        let host = &self.services.host;
-        host.clients.send_responses(&mut self.responses, host.get_metrics());
         self.services.read_pool.submit_jobs(self.worker_index, self.read_jobs.drain(..));
+        self.event_loop.write_outputs();
     }
 
     fn dispatch_effect(&mut self, effect: Effect) {
@@ -125,10 +106,9 @@ impl WorkerDriver {
         let send_to_log = |command| services.log.push_item(command);
         match effect {
             Effect::Respond { connection, response } => {
-                let response = Response { request_interval_ms: self.request_interval_ms, ..response };
-                self.responses.push((connection, response));
+                self.event_loop.clients.send_response(connection, &response)
             }
-            Effect::Send { to, frame } => self.peers.send_frame(to, &frame),
+            Effect::Send { to, frame } => self.event_loop.peers.send_frame(to, &frame),
             Effect::AppendLog { number, record } => {
                 send_to_log(LogCommand::Append { worker_index, number, record })
             }
@@ -148,7 +128,8 @@ impl WorkerDriver {
                     self.worker.set_node_traffic(metrics.get_traffic());
                 }
                 self.update_repair_budget();
-                self.update_batch_intervals();
+                self.worker.record_runnable_time(read_monotonic_clock(), self.runnable_clock.read_time());
+                self.event_loop.clients.set_max_delay(self.worker.get_request_interval_ms());
             }
         }
     }
@@ -164,17 +145,6 @@ impl WorkerDriver {
         });
     }
 
-    fn update_batch_intervals(&mut self) {
-        let load = self.load_meter.measure_load(read_monotonic_clock());
-        let intervals = self.services.host.loads.publish_load(self.worker_index, load);
-        let congestion = self.services.host.congestion.lock().unwrap().clone();
-        self.worker.set_cycle_interval(intervals.cycle);
-        self.peers.set_write_intervals(&congestion);
-        self.request_interval_ms =
-            intervals.request_ms.max(congestion.get_client_interval().as_millis() as u8);
-        set_response_interval(intervals.response);
-    }
-
     fn run_operation(&self, operation: Operation) {
         let (host, client, worker_index) =
             (self.services.host.clone(), self.services.client.clone(), self.worker_index);
@@ -183,7 +153,7 @@ impl WorkerDriver {
             true => Options { max_attempts: 1, ..Options::default() },
             false => Options::default(),
         };
-        tokio::spawn(async move {
+        self.services.handshakes.spawn(async move {
             let result = client.execute(operation, options).await;
             host.inboxes[worker_index].push_completions([Input::OperationResult(result)]);
         });

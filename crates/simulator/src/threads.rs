@@ -288,7 +288,13 @@ impl World {
                 let client = self.get_member(node).client;
                 self.submit_operation(client, operation, Options::default(), Caller::Worker(worker));
             }
-            Effect::Report(report) => self.get_member(node).liveness.reports.push(report),
+            Effect::Report(report) => {
+                let now = self.read_node_time(node).monotonic;
+                let busy_time = Duration::from_nanos(self.machines[node].processors[worker].total_busy_time);
+                let member = self.get_member(node);
+                member.workers[worker].worker.record_runnable_time(now, busy_time);
+                member.liveness.reports.push(report);
+            }
         }
     }
 

@@ -36,8 +36,7 @@ pub struct PreciseTimer {
 impl PreciseTimer {
     /// Must be called within a tokio runtime.
     pub fn new() -> io::Result<PreciseTimer> {
-        let descriptor =
-            timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
+        let descriptor = create_timer()?;
         // SAFETY: an `OwnedFd` keeps its descriptor open and unchanged until the `AsyncFd` drops it.
         let descriptor = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
         Ok(PreciseTimer { descriptor, armed_deadline: None })
@@ -48,7 +47,8 @@ impl PreciseTimer {
     pub async fn sleep_until(&mut self, deadline: MonotonicTime) -> io::Result<()> {
         while read_monotonic_clock() < deadline {
             if self.armed_deadline.is_none_or(|armed_deadline| deadline < armed_deadline) {
-                self.arm_timer(deadline)?;
+                arm_timer(self.descriptor.get_ref(), deadline)?;
+                self.armed_deadline = Some(deadline);
             }
             // Arming resets the expiration count and readiness is edge-triggered, so no read is needed.
             self.descriptor.readable().await?.clear_ready();
@@ -56,15 +56,18 @@ impl PreciseTimer {
         }
         Ok(())
     }
+}
 
-    fn arm_timer(&mut self, deadline: MonotonicTime) -> io::Result<()> {
-        let it_value = Timespec {
-            tv_sec: (deadline.0 / NANOSECONDS_PER_SECOND) as _,
-            tv_nsec: (deadline.0 % NANOSECONDS_PER_SECOND) as _,
-        };
-        let setting = Itimerspec { it_interval: Timespec { tv_sec: 0, tv_nsec: 0 }, it_value };
-        timerfd_settime(self.descriptor.get_ref(), TimerfdTimerFlags::ABSTIME, &setting)?;
-        self.armed_deadline = Some(deadline);
-        Ok(())
-    }
+pub(crate) fn create_timer() -> io::Result<OwnedFd> {
+    Ok(timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?)
+}
+
+pub(crate) fn arm_timer(timer: &OwnedFd, deadline: MonotonicTime) -> io::Result<()> {
+    let it_value = Timespec {
+        tv_sec: (deadline.0 / NANOSECONDS_PER_SECOND) as _,
+        tv_nsec: (deadline.0 % NANOSECONDS_PER_SECOND) as _,
+    };
+    let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+    timerfd_settime(timer, TimerfdTimerFlags::ABSTIME, &setting)?;
+    Ok(())
 }

@@ -1,8 +1,10 @@
 //! Dialing, accepting and the `Hello` exchange.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::time::Duration;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -11,9 +13,13 @@ use tokio_rustls::TlsStream;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
 use zonemeta_protocol::{Hello, WIRE_VERSION, codec};
 
+use crate::frame_buffer::FrameBuffer;
 use crate::frame_writer::encode_frame;
 use crate::tls::parse_identity;
-use crate::{FrameReader, Identity, MAX_RESPONSE_BYTES, NODE_SERVER_NAME, Role, TlsContext, TransportError};
+use crate::{
+    FrameReader, FrameSocket, Identity, MAX_RESPONSE_BYTES, NODE_SERVER_NAME, Role, TlsContext,
+    TransportError,
+};
 
 const MAX_HELLO_BYTES: usize = 256;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -68,25 +74,31 @@ impl Default for DialOptions {
     }
 }
 
+/// A socket after the TLS handshake, if there is one.
+enum Socket {
+    Tcp(TcpStream),
+    Tls(Box<TlsStream<TcpStream>>, Identity),
+}
+
+/// A socket after the `Hello` exchange.
+struct Handshake {
+    socket: Socket,
+    buffer: FrameBuffer,
+    remote_hello: Hello,
+}
+
 /// Connects to the node at `address`, a `host:port`. With TLS, the remote certificate must be a node's.
 pub async fn dial(address: &str, hello: &Hello, options: &DialOptions) -> Result<Connection, TransportError> {
-    let socket = connect_socket(address, options).await?;
-    configure_socket(&socket, options.user_timeout)?;
-    run_with_timeout("the handshake", options.handshake_timeout, async {
-        let stream = match &options.tls {
-            None => Stream::from_tcp(socket),
-            Some(tls) => {
-                let server_name = ServerName::try_from(NODE_SERVER_NAME).expect("a valid DNS name");
-                Stream::from_tls(tls.get_connector().connect(server_name, socket).await?.into())?
-            }
-        };
-        if let Some(identity) = stream.identity.filter(|identity| identity.get_role() != Role::Node) {
-            let message = format!("the remote certificate is for {identity}; expected a node");
-            return Err(TransportError::Unauthenticated(message));
-        }
-        exchange_hellos(stream, hello, MAX_RESPONSE_BYTES).await
-    })
-    .await
+    run_dialing_handshake(address, hello, options).await.map(Handshake::into_connection)
+}
+
+/// Like [`dial`], but the result is not bound to the runtime.
+pub async fn dial_frame_socket(
+    address: &str,
+    hello: &Hello,
+    options: &DialOptions,
+) -> Result<FrameSocket, TransportError> {
+    run_dialing_handshake(address, hello, options).await?.into_frame_socket()
 }
 
 /// Runs the listening side's handshakes, in bounded time.
@@ -95,44 +107,143 @@ pub async fn accept(
     hello: &Hello,
     tls: Option<&TlsContext>,
 ) -> Result<Connection, TransportError> {
-    let stream = accept_stream(socket, tls).await?;
-    run_with_timeout("the handshake", HANDSHAKE_TIMEOUT, exchange_hellos(stream, hello, MAX_REQUEST_BYTES))
-        .await
+    run_accepting_handshake(socket, hello, tls).await.map(Handshake::into_connection)
+}
+
+/// Like [`accept`], but the result is not bound to the runtime.
+pub async fn accept_frame_socket(
+    socket: TcpStream,
+    hello: &Hello,
+    tls: Option<&TlsContext>,
+) -> Result<FrameSocket, TransportError> {
+    run_accepting_handshake(socket, hello, tls).await?.into_frame_socket()
 }
 
 /// Like [`accept`], without the `Hello` exchange, for HTTP.
 pub async fn accept_stream(socket: TcpStream, tls: Option<&TlsContext>) -> Result<Stream, TransportError> {
-    configure_socket(&socket, ACCEPTED_USER_TIMEOUT)?;
-    let Some(tls) = tls else { return Ok(Stream::from_tcp(socket)) };
-    run_with_timeout("the TLS handshake", HANDSHAKE_TIMEOUT, async {
-        Stream::from_tls(tls.get_acceptor().accept(socket).await?.into())
+    authenticate_accepted_socket(socket, tls).await.map(Socket::into_stream)
+}
+
+async fn run_dialing_handshake(
+    address: &str,
+    hello: &Hello,
+    options: &DialOptions,
+) -> Result<Handshake, TransportError> {
+    let socket = connect_socket(address, options).await?;
+    configure_socket(&socket, options.user_timeout)?;
+    run_with_timeout("the handshake", options.handshake_timeout, async {
+        let socket = match &options.tls {
+            None => Socket::Tcp(socket),
+            Some(tls) => {
+                let server_name = ServerName::try_from(NODE_SERVER_NAME).expect("a valid DNS name");
+                Socket::from_tls(tls.get_connector().connect(server_name, socket).await?.into())?
+            }
+        };
+        if let Some(identity) = socket.get_identity().filter(|identity| identity.get_role() != Role::Node) {
+            let message = format!("the remote certificate is for {identity}; expected a node");
+            return Err(TransportError::Unauthenticated(message));
+        }
+        exchange_hellos(socket, hello, MAX_RESPONSE_BYTES).await
     })
     .await
 }
 
+async fn run_accepting_handshake(
+    socket: TcpStream,
+    hello: &Hello,
+    tls: Option<&TlsContext>,
+) -> Result<Handshake, TransportError> {
+    let socket = authenticate_accepted_socket(socket, tls).await?;
+    run_with_timeout("the handshake", HANDSHAKE_TIMEOUT, exchange_hellos(socket, hello, MAX_REQUEST_BYTES))
+        .await
+}
+
+async fn authenticate_accepted_socket(
+    socket: TcpStream,
+    tls: Option<&TlsContext>,
+) -> Result<Socket, TransportError> {
+    configure_socket(&socket, ACCEPTED_USER_TIMEOUT)?;
+    let Some(tls) = tls else { return Ok(Socket::Tcp(socket)) };
+    // A dialer that timed out in the accept queue costs no signature, so a long queue cannot sustain itself.
+    if is_closed_by_remote(&socket) {
+        return Err(TransportError::Closed);
+    }
+    run_with_timeout("the TLS handshake", HANDSHAKE_TIMEOUT, async {
+        Socket::from_tls(tls.get_acceptor().accept(socket).await?.into())
+    })
+    .await
+}
+
+fn is_closed_by_remote(socket: &TcpStream) -> bool {
+    poll(&mut [PollFd::new(socket, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1)
+}
+
+/// Without TLS a node listens only on loopback, and every caller is an administrator.
+fn derive_role(identity: Option<Identity>) -> Role {
+    identity.map_or(Role::Administrator, Identity::get_role)
+}
+
 impl Stream {
-    /// Without TLS a node listens only on loopback, and every caller is an administrator.
     pub fn get_role(&self) -> Role {
-        self.identity.map_or(Role::Administrator, Identity::get_role)
+        derive_role(self.identity)
     }
+}
 
-    fn from_tcp(socket: TcpStream) -> Stream {
-        let (read_half, write_half) = socket.into_split();
-        Stream { read_half: Box::new(read_half), write_half: Box::new(write_half), identity: None }
-    }
-
-    fn from_tls(stream: TlsStream<TcpStream>) -> Result<Stream, TransportError> {
+impl Socket {
+    fn from_tls(stream: TlsStream<TcpStream>) -> Result<Socket, TransportError> {
         let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first());
         let identity = certificate
             .ok_or_else(|| "the remote end sent no certificate".to_owned())
             .and_then(parse_identity)
             .map_err(TransportError::Unauthenticated)?;
-        let (read_half, write_half) = tokio::io::split(stream);
-        Ok(Stream {
-            read_half: Box::new(read_half),
-            write_half: Box::new(write_half),
-            identity: Some(identity),
-        })
+        Ok(Socket::Tls(Box::new(stream), identity))
+    }
+
+    fn get_identity(&self) -> Option<Identity> {
+        match self {
+            Socket::Tcp(_) => None,
+            Socket::Tls(_, identity) => Some(*identity),
+        }
+    }
+
+    fn into_stream(self) -> Stream {
+        let identity = self.get_identity();
+        match self {
+            Socket::Tcp(socket) => {
+                let (read_half, write_half) = socket.into_split();
+                Stream { read_half: Box::new(read_half), write_half: Box::new(write_half), identity }
+            }
+            Socket::Tls(stream, _) => {
+                let (read_half, write_half) = tokio::io::split(*stream);
+                Stream { read_half: Box::new(read_half), write_half: Box::new(write_half), identity }
+            }
+        }
+    }
+}
+
+impl Handshake {
+    fn into_connection(self) -> Connection {
+        let Stream { read_half, write_half, identity } = self.socket.into_stream();
+        let reader = FrameReader::with_buffer(read_half, self.buffer);
+        Connection { reader, write_half, remote_hello: self.remote_hello, remote_role: derive_role(identity) }
+    }
+
+    fn into_frame_socket(self) -> Result<FrameSocket, TransportError> {
+        let remote_role = derive_role(self.socket.get_identity());
+        let (socket, tls) = match self.socket {
+            Socket::Tcp(socket) => (socket, None),
+            Socket::Tls(stream, _) => match *stream {
+                TlsStream::Client(stream) => {
+                    let (socket, tls) = stream.into_inner();
+                    (socket, Some(Box::new(tls.into())))
+                }
+                TlsStream::Server(stream) => {
+                    let (socket, tls) = stream.into_inner();
+                    (socket, Some(Box::new(tls.into())))
+                }
+            },
+        };
+        FrameSocket::new(socket.into_std()?, tls, self.buffer, self.remote_hello, remote_role)
     }
 }
 
@@ -157,32 +268,44 @@ async fn connect_socket(address: &str, options: &DialOptions) -> Result<TcpStrea
 
 fn configure_socket(socket: &TcpStream, user_timeout: Duration) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    sockopt::set_tcp_user_timeout(socket, u32::try_from(user_timeout.as_millis()).unwrap_or(u32::MAX))?;
+    set_user_timeout(socket, user_timeout)?;
     sockopt::set_socket_keepalive(socket, true)?;
     sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
     Ok(sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?)
 }
 
-/// Each side sends before it checks, so both can report a mismatch.
-async fn exchange_hellos(
-    mut stream: Stream,
-    hello: &Hello,
-    max_frame_bytes: usize,
-) -> Result<Connection, TransportError> {
-    let mut frame = Vec::new();
-    encode_frame(hello, &mut frame);
-    stream.write_half.write_all(&frame).await?;
-    stream.write_half.flush().await?;
-
-    let remote_role = stream.get_role();
-    let mut reader = FrameReader::new(stream.read_half, MAX_HELLO_BYTES);
-    let remote_hello = read_hello(&mut reader).await?;
-    validate_hello(hello, &remote_hello, stream.identity)?;
-    reader.set_max_frame_bytes(max_frame_bytes);
-    Ok(Connection { reader, write_half: stream.write_half, remote_hello, remote_role })
+pub(crate) fn set_user_timeout(socket: impl AsFd, user_timeout: Duration) -> io::Result<()> {
+    Ok(sockopt::set_tcp_user_timeout(socket, u32::try_from(user_timeout.as_millis()).unwrap_or(u32::MAX))?)
 }
 
-async fn read_hello(reader: &mut FrameReader) -> Result<Hello, TransportError> {
+async fn exchange_hellos(
+    mut socket: Socket,
+    hello: &Hello,
+    max_frame_bytes: usize,
+) -> Result<Handshake, TransportError> {
+    let (remote_hello, mut buffer) = match &mut socket {
+        Socket::Tcp(socket) => send_and_read_hello(socket, hello).await?,
+        Socket::Tls(stream, _) => send_and_read_hello(stream, hello).await?,
+    };
+    validate_hello(hello, &remote_hello, socket.get_identity())?;
+    buffer.max_frame_bytes = max_frame_bytes;
+    Ok(Handshake { socket, buffer, remote_hello })
+}
+
+/// Each side sends before it checks, so both can report a mismatch.
+async fn send_and_read_hello(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    hello: &Hello,
+) -> Result<(Hello, FrameBuffer), TransportError> {
+    let mut frame = Vec::new();
+    encode_frame(hello, &mut frame);
+    stream.write_all(&frame).await?;
+    stream.flush().await?;
+    let mut reader = FrameReader::new(stream, MAX_HELLO_BYTES);
+    Ok((read_hello(&mut reader).await?, reader.buffer))
+}
+
+async fn read_hello(reader: &mut FrameReader<impl AsyncRead + Unpin>) -> Result<Hello, TransportError> {
     let payload = reader.read_frame().await.map_err(|error| match error {
         TransportError::FrameTooLarge { size_bytes, .. }
             if TLS_RECORD_PREFIXES.contains(&(size_bytes as u16)) =>

@@ -9,15 +9,11 @@ use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
 use tokio::time::Instant;
-use zonemeta_protocol::codec;
+use zonemeta_protocol::{MAX_DELAYED_BYTES, codec};
 
+use crate::frame_buffer::RETAINED_BUFFER_BYTES;
 use crate::{FRAME_HEADER_BYTES, PreciseTimer, TransportError, read_monotonic_clock};
 
-/// A larger buffer is freed after its write.
-const RETAINED_BUFFER_BYTES: usize = 128 << 10;
-
-/// A larger write amortizes its system call without a pause.
-const MAX_PACED_WRITE_BYTES: usize = 32 << 10;
 /// The runtime's timers expire about this late.
 const TIMER_ROUNDING: Duration = Duration::from_millis(1);
 
@@ -36,7 +32,8 @@ struct QueueState {
     /// Bytes that the writer has taken from `buffer` and not yet written.
     taken_bytes: usize,
     is_closed: bool,
-    write_interval: Duration,
+    /// When `buffer` is due, unless it is due at once.
+    write_at: Option<Instant>,
 }
 
 struct Queue {
@@ -58,7 +55,7 @@ pub fn create_frame_queue(capacity_bytes: usize) -> (FrameSender, FrameWriter) {
 }
 
 /// Appends the header and the encoding of `message` to `buffer`.
-pub(crate) fn encode_frame<T: Serialize + ?Sized>(message: &T, buffer: &mut Vec<u8>) {
+pub fn encode_frame<T: Serialize + ?Sized>(message: &T, buffer: &mut Vec<u8>) {
     let header_start = buffer.len();
     let payload_start = header_start + FRAME_HEADER_BYTES;
     buffer.resize(payload_start, 0);
@@ -74,26 +71,21 @@ pub struct FrameSender(Arc<Queue>);
 impl FrameSender {
     /// Queues `message` and returns the size of its frame. Never blocks.
     pub fn send_message<T: Serialize + ?Sized>(&self, message: &T) -> Result<usize, SendError> {
-        self.append_frames([message], self.0.capacity_bytes)
+        self.send_message_within(message, Duration::ZERO)
+    }
+
+    /// Like [`FrameSender::send_message`], but lets `message` wait up to `delay` for others to share its write.
+    pub fn send_message_within<T: Serialize + ?Sized>(
+        &self,
+        message: &T,
+        delay: Duration,
+    ) -> Result<usize, SendError> {
+        self.append_frame(message, self.0.capacity_bytes, delay)
     }
 
     /// Like [`FrameSender::send_message`], but ignores the capacity. The caller bounds these messages.
     pub fn force_message<T: Serialize + ?Sized>(&self, message: &T) -> Result<usize, SendError> {
-        self.append_frames([message], usize::MAX)
-    }
-
-    /// Like [`FrameSender::force_message`] for each of `messages`, with one lock.
-    pub fn force_messages<T: Serialize>(
-        &self,
-        messages: impl Iterator<Item = T>,
-    ) -> Result<usize, SendError> {
-        self.append_frames(messages, usize::MAX)
-    }
-
-    /// Makes the writer leave about `interval` after each small write, so that the next carries more frames.
-    /// A frame that follows a longer gap is written at once.
-    pub fn set_write_interval(&self, interval: Duration) {
-        self.0.state.lock().unwrap().write_interval = interval;
+        self.append_frame(message, usize::MAX, Duration::ZERO)
     }
 
     /// Waits until the queue is below its capacity.
@@ -108,18 +100,23 @@ impl FrameSender {
         }
     }
 
-    fn append_frames<T: Serialize>(
+    fn append_frame<T: Serialize + ?Sized>(
         &self,
-        messages: impl IntoIterator<Item = T>,
+        message: &T,
         capacity_bytes: usize,
+        delay: Duration,
     ) -> Result<usize, SendError> {
         let mut state = self.0.state.lock().unwrap();
         state.check_capacity(capacity_bytes)?;
         let start = state.buffer.len();
-        messages.into_iter().for_each(|message| encode_frame(&message, &mut state.buffer));
+        encode_frame(message, &mut state.buffer);
         let frame_bytes = state.buffer.len() - start;
-        drop(state);
-        if start == 0 {
+        let is_delayed = delay >= TIMER_ROUNDING && state.buffer.len() < MAX_DELAYED_BYTES;
+        let write_at = is_delayed.then(|| Instant::now() + (delay - TIMER_ROUNDING));
+        // A deadline within the timer's resolution of the current one is not worth a wakeup.
+        if start == 0 || write_at.map(|time| time + TIMER_ROUNDING) < state.write_at {
+            state.write_at = write_at;
+            drop(state);
             self.0.frames_queued.notify_one();
         }
         Ok(frame_bytes)
@@ -144,9 +141,9 @@ pub struct FrameWriter(Arc<Queue>);
 impl FrameWriter {
     /// Writes until `sink` fails. Each write carries everything that was queued since the previous one.
     pub async fn write_frames(self, mut sink: impl AsyncWrite + Unpin) -> Result<Infallible, TransportError> {
-        let (mut buffer, mut paused_until) = (Vec::new(), None);
+        let mut buffer = Vec::new();
         loop {
-            self.take_frames(&mut buffer, &mut paused_until).await;
+            self.take_frames(&mut buffer).await;
             self.write_buffer(&mut sink, &buffer).await?;
             buffer.clear();
             buffer.shrink_to(RETAINED_BUFFER_BYTES);
@@ -163,13 +160,13 @@ impl FrameWriter {
             return self.write_frames(sink).await;
         }
         let mut timer = PreciseTimer::new()?;
-        let (mut delayed, mut paused_until) = (VecDeque::new(), None);
+        let mut delayed = VecDeque::new();
         loop {
             let next_deadline = delayed.front().map(|&(deadline, _)| deadline);
             let mut buffer = Vec::new();
             tokio::select! {
                 biased;
-                () = self.take_frames(&mut buffer, &mut paused_until) => {
+                () = self.take_frames(&mut buffer) => {
                     delayed.push_back((read_monotonic_clock() + delay, buffer));
                 }
                 result = timer.sleep_until(next_deadline.unwrap_or_default()), if next_deadline.is_some() => {
@@ -184,21 +181,23 @@ impl FrameWriter {
         }
     }
 
-    /// Waits for `paused_until` and for frames, and swaps them into `buffer`, which is empty. Cancel-safe.
-    async fn take_frames(&self, buffer: &mut Vec<u8>, paused_until: &mut Option<Instant>) {
-        if let Some(deadline) = *paused_until {
-            tokio::time::sleep_until(deadline).await;
-            *paused_until = None;
-        }
-        while buffer.is_empty() {
-            self.0.frames_queued.notified().await;
-            let mut state = self.0.state.lock().unwrap();
-            std::mem::swap(&mut state.buffer, buffer);
-            state.taken_bytes += buffer.len();
-            let is_paced =
-                !state.write_interval.is_zero() && (1..MAX_PACED_WRITE_BYTES).contains(&buffer.len());
-            *paused_until = is_paced
-                .then(|| Instant::now() + state.write_interval - TIMER_ROUNDING.min(state.write_interval));
+    /// Waits until frames are due, and swaps them into `buffer`, which is empty. Cancel-safe.
+    async fn take_frames(&self, buffer: &mut Vec<u8>) {
+        loop {
+            let write_at = {
+                let mut state = self.0.state.lock().unwrap();
+                state.write_at.take_if(|time| *time <= Instant::now());
+                if state.write_at.is_none() && !state.buffer.is_empty() {
+                    std::mem::swap(&mut state.buffer, buffer);
+                    state.taken_bytes += buffer.len();
+                    return;
+                }
+                state.write_at
+            };
+            match write_at {
+                Some(time) => _ = tokio::time::timeout_at(time, self.0.frames_queued.notified()).await,
+                None => self.0.frames_queued.notified().await,
+            }
         }
     }
 

@@ -67,7 +67,6 @@ impl Role {
     pub fn authorize_request(self, body: &RequestBody) -> Result<(), Error> {
         self.require_role(match body {
             RequestBody::Ping
-            | RequestBody::SetWriteInterval { .. }
             | RequestBody::GetMap { .. }
             | RequestBody::GetCachedBucket { .. }
             | RequestBody::ListCachedBuckets { .. }

@@ -3,21 +3,31 @@
 //! [`dial`] and [`accept`] return a [`Connection`] after the `Hello` exchange. Its [`FrameReader`] decodes
 //! incoming messages. Outgoing messages go into a [`FrameSender`], and one task runs
 //! [`FrameWriter::write_frames`] to move them to the socket.
+//!
+//! A node serves its connections without tasks: each is a [`FrameSocket`] in the [`Poller`] of a worker.
 
 mod clock;
 mod connection;
 mod error;
+mod frame_buffer;
 mod frame_reader;
+mod frame_socket;
 mod frame_writer;
 mod identity;
+mod poller;
 mod tls;
 
 pub use clock::{PreciseTimer, read_clocks, read_monotonic_clock};
-pub use connection::{Connection, DialOptions, ReadHalf, Stream, WriteHalf, accept, accept_stream, dial};
+pub use connection::{
+    Connection, DialOptions, ReadHalf, Stream, WriteHalf, accept, accept_frame_socket, accept_stream, dial,
+    dial_frame_socket,
+};
 pub use error::TransportError;
 pub use frame_reader::FrameReader;
-pub use frame_writer::{FrameSender, FrameWriter, SendError, create_frame_queue};
+pub use frame_socket::{FrameSocket, Received, SocketBuffers};
+pub use frame_writer::{FrameSender, FrameWriter, SendError, create_frame_queue, encode_frame};
 pub use identity::{IDENTITY_SUFFIX, Identity, NODE_SERVER_NAME, Role};
+pub use poller::{Poller, SocketEvent, Waker};
 pub use tls::{TlsContext, TlsFiles};
 
 /// The largest frame that a client accepts from a node.

@@ -207,18 +207,19 @@ async fn sleep_to_the_new_deadline_after_a_cancelled_sleep() {
     }
 }
 
-#[tokio::test]
-async fn write_the_frames_of_one_interval_together() {
-    let (interval, (sink, source)) = (Duration::from_millis(100), duplex(1024));
+#[tokio::test(start_paused = true)]
+async fn write_all_frames_at_the_earliest_deadline() {
+    let (sink, source) = duplex(1024);
     let (sender, writer) = create_frame_queue(1024);
     tokio::spawn(writer.write_frames(sink));
     let mut reader = FrameReader::new(source, 1024);
-    sender.set_write_interval(interval);
-    let started_at = std::time::Instant::now();
-    sender.send_message(&0u8).unwrap();
-    assert_eq!(reader.read_message::<u8>().await.unwrap(), 0);
-    (1..=2u8).for_each(|message| _ = sender.send_message(&message).unwrap());
-    assert_eq!(reader.read_message::<u8>().await.unwrap(), 1);
-    assert!(started_at.elapsed() >= interval / 2, "the second write came after {:?}", started_at.elapsed());
-    assert_eq!(reader.take_message::<u8>().unwrap(), Some((2, 1)));
+    for (second_delay_ms, expected_ms) in [(100, 100), (20, 30), (0, 10)] {
+        let started_at = tokio::time::Instant::now();
+        sender.send_message_within(&1u8, Duration::from_millis(100)).unwrap();
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        sender.send_message_within(&2u8, Duration::from_millis(second_delay_ms)).unwrap();
+        assert_eq!(reader.read_message::<u8>().await.unwrap(), 1);
+        assert!(started_at.elapsed().as_millis().abs_diff(expected_ms) <= 1, "{:?}", started_at.elapsed());
+        assert_eq!(reader.take_message::<u8>().unwrap(), Some((2, 1)));
+    }
 }

@@ -93,6 +93,8 @@ pub(crate) struct Outbox {
     pub effects: Vec<Effect>,
     /// The time of the worker's current input.
     pub now: MonotonicTime,
+    /// For [`Response::request_interval_ms`].
+    pub request_interval_ms: u8,
     /// The latencies of the object requests served since the start.
     pub traffic: Traffic,
     /// Since the start, indexed by [`AdmissionLimit`].
@@ -120,6 +122,7 @@ impl Outbox {
         Outbox {
             effects: Vec::new(),
             now: MonotonicTime::default(),
+            request_interval_ms: 0,
             traffic: Traffic::default(),
             rejection_counts: Default::default(),
             read_jobs: Window::new(READ_JOB_COUNTS, TARGET_READ_DELAY),
@@ -265,7 +268,11 @@ impl Outbox {
     ) {
         if connection != ConnectionId::LOCAL {
             let service_time_ms = u16::try_from((self.now - received_at).as_millis()).unwrap_or(u16::MAX);
-            let response = Response { service_time_ms, ..Response::new(id, result) };
+            let response = Response {
+                service_time_ms,
+                request_interval_ms: self.request_interval_ms,
+                ..Response::new(id, result)
+            };
             self.effects.push(Effect::Respond { connection, response });
         }
     }

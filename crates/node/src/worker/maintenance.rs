@@ -30,7 +30,8 @@ pub(super) struct Maintenance {
 
 impl Worker {
     pub fn get_deadline(&self) -> MonotonicTime {
-        let release_at = self.environment.repair.get_deadline();
+        let release_at =
+            self.environment.repair.get_deadline().into_iter().chain(self.pacing.release_at).min();
         let has_work = !self.dirty_shards.is_empty()
             || release_at.is_some_and(|time| time <= self.environment.now.monotonic);
         let release_at = release_at.filter(|&time| time > self.environment.now.monotonic);

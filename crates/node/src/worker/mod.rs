@@ -7,6 +7,7 @@ mod discovery;
 mod leader_hints;
 mod maintenance;
 mod membership;
+mod pacing;
 mod peers;
 mod quorum_recovery;
 mod recovery_fence;
@@ -31,14 +32,15 @@ use zonemeta_storage::{LogPosition, StorageResult};
 use self::control::ControlLink;
 use self::discovery::Discovery;
 use self::maintenance::Maintenance;
+use self::pacing::Pacing;
 pub(crate) use self::recovery_fence::{FenceMessage, RecoveryFence};
 use self::rollback::SuspensionLog;
 pub use self::statistics::WorkerStatistics;
 use crate::admission::{Outbox, RequestQueue};
-use crate::batching::Batching;
 use crate::checkpoint::LogProgress;
 use crate::disk::Genesis;
 use crate::effect::JobResult;
+use crate::flow_control::Batching;
 use crate::shard::Shard;
 use crate::sync_monitor::SyncMonitor;
 use crate::{Disk, Effect, Input, Job, NodeSettings, SharedMap, WorkerAssignment};
@@ -77,6 +79,7 @@ pub struct Worker {
     log: LogProgress,
     syncs: SyncMonitor,
     batching: Batching,
+    pacing: Pacing,
     /// The senders of frames since the last report.
     senders: Vec<(NodeId, Witness)>,
     frame_sent_at: BTreeMap<NodeId, MonotonicTime>,
@@ -108,6 +111,7 @@ impl Worker {
             log: LogProgress::new(position, node.settings.checkpoint_bytes),
             syncs: SyncMonitor::default(),
             batching: Batching::new(node.settings.worker_count),
+            pacing: Pacing::default(),
             discovery: Discovery::default(),
             suspension_log: SuspensionLog::default(),
             maintenance: Maintenance::default(),
@@ -166,7 +170,7 @@ impl Worker {
             self.drive_checkpoint();
             self.flush_snapshots();
             self.environment.release_repair_messages();
-            self.send_frames();
+            self.send_due_frames();
         } else {
             self.apply_messaged_shards()?;
         }
@@ -175,11 +179,6 @@ impl Worker {
         self.attach_leader_hints();
         self.outbox.take_effects(effects);
         Ok(())
-    }
-
-    /// Sets the lowest interval between log writes, and between frames to one peer.
-    pub fn set_cycle_interval(&mut self, interval: Duration) {
-        self.batching.requested_interval = interval;
     }
 
     pub fn list_replicas(&self, now: Now) -> Vec<ReplicaStatus> {

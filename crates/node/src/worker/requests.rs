@@ -53,7 +53,7 @@ impl Worker {
             RequestBody::ExchangeRegistry(registry) => self.exchange_registry(registry),
             RequestBody::WaiveNode { node_id } => self.waive_node(node_id),
             RequestBody::InspectReplica { shard_id } => Ok(self.inspect_replica(shard_id)),
-            RequestBody::Ping | RequestBody::SetWriteInterval { .. } => Ok(Reply::Pong),
+            RequestBody::Ping => Ok(Reply::Pong),
             RequestBody::GetMap { start, max_shard_count } => {
                 Ok(Reply::Map(Arc::new(build_map_page(&self.environment.map, &start, max_shard_count))))
             }

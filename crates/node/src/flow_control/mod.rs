@@ -1,0 +1,99 @@
+//! Trades latency for packets and syncs while the processor or the network is short of capacity.
+//!
+//! A packet, a sync and a log entry each have a fixed cost, which varies tenfold between machines. The node therefore
+//! measures its workers' load and its network's queueing delay, and not its message rate. Each interval is a fixed
+//! function of those two estimates. Longer intervals lower both, so they settle where the batches are just large
+//! enough, and no state outlasts its cause. docs/flow-control.md describes the whole design.
+
+mod cycle;
+mod processor;
+
+use std::time::Duration;
+
+use zonemeta_liveness::LivenessView;
+
+pub(crate) use self::cycle::Batching;
+pub(crate) use self::processor::{LoadEstimator, WorkerLoads};
+
+/// The level rises from 0 to 1 between these loads. A load includes the worker's waits for the log thread, flushes
+/// and merges, so these need no margin of their own.
+const LOW_LOAD: f64 = 0.7;
+const HIGH_LOAD: f64 = 0.92;
+/// The replication cycle at level 1.
+const MAX_CYCLE_INTERVAL: Duration = Duration::from_millis(5);
+/// Workers share a grid, and so their syncs, only if their cycles are exactly equal.
+const CYCLE_STEP: Duration = Duration::from_micros(500);
+/// The longest delay of a request or a response at level 1.
+const MAX_CLIENT_DELAY: Duration = Duration::from_millis(12);
+/// On a congested path, a message waits this many times as long for others as its packet waits in the network.
+const INTERVAL_PER_QUEUEING_DELAY: u32 = 2;
+/// Just below the 40 ms after which Linux sends an acknowledgement in a packet of its own.
+const MAX_NETWORK_INTERVAL: Duration = Duration::from_millis(36);
+
+/// Short intervals delay requests without batching them, so the level starts slowly.
+fn compute_level(load: f64) -> f64 {
+    let excess = ((load - LOW_LOAD) / (HIGH_LOAD - LOW_LOAD)).clamp(0.0, 1.0);
+    excess * excess
+}
+
+pub(crate) fn compute_cycle_interval(load: f64) -> Duration {
+    CYCLE_STEP * MAX_CYCLE_INTERVAL.mul_f64(compute_level(load)).div_duration_f64(CYCLE_STEP) as u32
+}
+
+/// Returns the lowest interval between frames on a path.
+pub(crate) fn compute_network_interval(queueing_delay: Duration) -> Duration {
+    (INTERVAL_PER_QUEUEING_DELAY * queueing_delay).min(MAX_NETWORK_INTERVAL)
+}
+
+/// The queueing delay that the paths to all live peers share arises at this node's own link, which its clients use too.
+pub fn compute_local_queueing_delay(view: &LivenessView) -> Duration {
+    view.peers.iter().filter(|peer| peer.is_live).map(|peer| peer.queueing_delay).min().unwrap_or_default()
+}
+
+/// Returns [`zonemeta_protocol::Response::request_interval_ms`].
+pub(crate) fn compute_request_interval_ms(load: f64, view: &LivenessView) -> u8 {
+    let queueing_delay = compute_local_queueing_delay(view);
+    MAX_CLIENT_DELAY.mul_f64(compute_level(load)).max(compute_network_interval(queueing_delay)).as_millis()
+        as u8
+}
+
+#[cfg(test)]
+mod tests {
+    use zonemeta_liveness::PeerView;
+    use zonemeta_protocol::MonotonicTime;
+
+    use super::*;
+
+    #[test]
+    fn batch_only_while_some_worker_has_a_sustained_load() {
+        let (mut estimator, loads) = (LoadEstimator::default(), WorkerLoads::new(2));
+        let (mut now, mut runnable_time) = (MonotonicTime(0), Duration::ZERO);
+        let mut run_phase = |sample_count, runnable_ms| {
+            for _ in 0..sample_count {
+                now = now + Duration::from_millis(50);
+                runnable_time += Duration::from_millis(runnable_ms);
+                loads.publish_load(0, estimator.record_sample(now, runnable_time));
+            }
+            compute_cycle_interval(loads.publish_load(1, 0.0))
+        };
+        assert_eq!(run_phase(100, 15), Duration::ZERO);
+        assert_eq!(run_phase(1, 50), Duration::ZERO);
+        assert_eq!(run_phase(10, 50), MAX_CYCLE_INTERVAL);
+        assert_eq!(run_phase(4, 15), Duration::ZERO);
+    }
+
+    #[test]
+    fn delay_requests_only_if_the_path_to_every_live_peer_is_congested() {
+        let compute_interval_ms = |peers: [(bool, u64); 2]| {
+            let peers = peers.map(|(is_live, delay_ms)| PeerView {
+                is_live,
+                queueing_delay: Duration::from_millis(delay_ms),
+                ..PeerView::default()
+            });
+            compute_request_interval_ms(0.0, &LivenessView { peers: peers.into(), ..LivenessView::default() })
+        };
+        assert_eq!(compute_interval_ms([(true, 0), (true, 100)]), 0);
+        assert_eq!(compute_interval_ms([(true, 10), (true, 100)]), 20);
+        assert_eq!(compute_interval_ms([(false, 0), (true, 10)]), 20);
+    }
+}

@@ -1,0 +1,61 @@
+//! Applies the intervals of [`crate::flow_control`] to a worker.
+
+use std::time::Duration;
+
+use zonemeta_protocol::{MAX_DELAYED_BYTES, MonotonicTime, NodeId};
+use zonemeta_replication::ShardMessage;
+
+use super::Worker;
+use crate::flow_control::{
+    LoadEstimator, compute_cycle_interval, compute_network_interval, compute_request_interval_ms,
+};
+
+#[derive(Default)]
+pub(super) struct Pacing {
+    load: LoadEstimator,
+    /// When the first of the messages that wait for a congested path is due.
+    pub release_at: Option<MonotonicTime>,
+}
+
+impl Worker {
+    /// Call with each [`crate::Effect::Report`]. `runnable_time` is the total time for which the worker has run or
+    /// waited for a core.
+    pub fn record_runnable_time(&mut self, now: MonotonicTime, runnable_time: Duration) {
+        let load = self
+            .node
+            .assignment
+            .loads
+            .publish_load(self.index, self.pacing.load.record_sample(now, runnable_time));
+        self.batching.requested_interval = compute_cycle_interval(load);
+        self.outbox.request_interval_ms = compute_request_interval_ms(load, &self.environment.view);
+    }
+
+    /// Returns the [`zonemeta_protocol::Response::request_interval_ms`] of this worker's responses.
+    pub fn get_request_interval_ms(&self) -> u8 {
+        self.outbox.request_interval_ms
+    }
+
+    /// Messages stay queued while their path is congested, their peer has just had a frame, and they are few.
+    pub(super) fn send_due_frames(&mut self) {
+        let now = self.environment.now.monotonic;
+        let mut delayed = Vec::new();
+        self.pacing.release_at = None;
+        for peer in self.environment.view.peers.iter().filter(|peer| !peer.queueing_delay.is_zero()) {
+            let Some(&sent_at) = self.frame_sent_at.get(&peer.node_id) else { continue };
+            let release_at = sent_at + compute_network_interval(peer.queueing_delay);
+            let messages = &mut self.environment.messages;
+            if now < release_at && (1..MAX_DELAYED_BYTES).contains(&sum_message_bytes(messages, peer.node_id))
+            {
+                delayed.extend(messages.extract_if(.., |(to, _)| *to == peer.node_id));
+                self.pacing.release_at =
+                    Some(self.pacing.release_at.map_or(release_at, |time| time.min(release_at)));
+            }
+        }
+        self.send_frames();
+        self.environment.messages.append(&mut delayed);
+    }
+}
+
+fn sum_message_bytes(messages: &[(NodeId, ShardMessage)], peer_id: NodeId) -> usize {
+    messages.iter().filter(|(to, _)| *to == peer_id).map(|(_, message)| message.estimate_size_bytes()).sum()
+}

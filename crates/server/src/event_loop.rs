@@ -1,0 +1,104 @@
+//! All network I/O of one worker, without a task, a channel or a timer per connection.
+//!
+//! A round is one wait, one read of each ready socket, the worker's evaluation, and one write to each socket that
+//! is due. The busier the worker is, the longer its rounds are and the more each of these carries.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::runtime::Handle;
+use zonemeta_node::Input;
+use zonemeta_protocol::MonotonicTime;
+use zonemeta_transport::{Poller, read_monotonic_clock};
+
+use crate::client_connections::ClientConnections;
+use crate::handshakes::NewConnection;
+use crate::host::Host;
+use crate::peer_connections::{FIRST_PEER_TOKEN, PeerConnections};
+
+/// How often the timeouts of connections are checked.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+
+pub(crate) struct EventLoop {
+    host: Arc<Host>,
+    worker_index: usize,
+    poller: Poller,
+    pub clients: ClientConnections,
+    pub peers: PeerConnections,
+    sweep_at: MonotonicTime,
+}
+
+impl EventLoop {
+    pub fn new(host: Arc<Host>, worker_index: usize, handshakes: Handle) -> io::Result<EventLoop> {
+        Ok(EventLoop {
+            poller: Poller::new(&host.inboxes[worker_index].waker)?,
+            clients: ClientConnections::new(host.clone(), worker_index),
+            peers: PeerConnections::new(host.clone(), worker_index, handshakes),
+            sweep_at: MonotonicTime::default(),
+            host,
+            worker_index,
+        })
+    }
+
+    /// Fills `inputs`, which is empty, with one round of inputs. Returns no later than `deadline`.
+    pub fn receive_inputs(&mut self, deadline: MonotonicTime, inputs: &mut Vec<Input>) -> io::Result<()> {
+        self.wait_for_events(deadline)?;
+        let now = read_monotonic_clock();
+        let inbox = &self.host.inboxes[self.worker_index];
+        let (connections, responses) = inbox.take_connections_and_responses();
+        for connection in connections {
+            match connection {
+                NewConnection::Client(socket, permit) => {
+                    self.clients.add_socket(&self.poller, socket, permit)
+                }
+                NewConnection::AcceptedPeer(id, socket) => {
+                    self.peers.add_socket(now, &self.poller, id, socket, false)
+                }
+                NewConnection::DialedPeer(id, socket) => {
+                    self.peers.add_socket(now, &self.poller, id, socket, true)
+                }
+                NewConnection::FailedDial(id) => self.peers.finish_dial(id),
+            }
+        }
+        responses.iter().for_each(|batch| self.clients.queue_batch(now, batch));
+        self.peers.read_frames(now);
+        self.clients.read_requests(now);
+        if now >= self.sweep_at {
+            self.sweep_at = now + SWEEP_INTERVAL;
+            self.peers.sweep_sockets(now);
+            self.clients.sweep_sockets(now);
+        }
+        inbox.take_inputs(inputs);
+        if let Some(Input::Liveness(view)) = inputs.first() {
+            self.peers.view = view.clone();
+        }
+        Ok(())
+    }
+
+    /// Peers come first, because a commit waits for their frames.
+    pub fn write_outputs(&mut self) {
+        let now = read_monotonic_clock();
+        self.peers.write_frames(now);
+        self.clients.write_responses(now);
+    }
+
+    fn wait_for_events(&mut self, deadline: MonotonicTime) -> io::Result<()> {
+        let deadlines = self.clients.find_deadline().into_iter().chain(self.peers.find_deadline());
+        let deadline = deadlines.fold(deadline, MonotonicTime::min);
+        let inbox = &self.host.inboxes[self.worker_index];
+        let should_wait = !self.clients.has_readable_socket()
+            && !self.peers.has_readable_socket()
+            && read_monotonic_clock() < deadline
+            && inbox.start_wait();
+        let events = self.poller.wait_for_events(should_wait.then_some(deadline))?;
+        inbox.finish_wait();
+        for event in events {
+            match event.token >= FIRST_PEER_TOKEN {
+                true => self.peers.handle_event(event),
+                false => self.clients.handle_event(event),
+            }
+        }
+        Ok(())
+    }
+}

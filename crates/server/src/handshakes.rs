@@ -1,0 +1,136 @@
+//! Accepts and dials the connections of the native protocol, and hands them to the workers.
+//!
+//! A TLS handshake costs as much processor time as dozens of requests. All of them run on one thread of background
+//! priority, which gets a quarter of a core that it shares with a saturated worker, and all of an idle one.
+
+use std::net::TcpListener;
+use std::sync::{Arc, Mutex};
+
+use prometheus_client::metrics::gauge::Gauge;
+use rustc_hash::FxHashMap;
+use tokio::runtime::Runtime;
+use zonemeta_protocol::{NodeId, NodeInfo};
+use zonemeta_transport::{
+    DialOptions, FrameSocket, Role, TransportError, accept_frame_socket, dial_frame_socket,
+};
+
+use crate::host::Host;
+use crate::listener::{AcceptedSocket, accept_sockets};
+
+/// The result of a handshake.
+pub(crate) enum NewConnection {
+    Client(FrameSocket, ClientPermit),
+    AcceptedPeer(NodeId, FrameSocket),
+    DialedPeer(NodeId, FrameSocket),
+    FailedDial(NodeId),
+}
+
+/// Counts one client connection until it is dropped.
+pub(crate) struct ClientPermit(Gauge);
+
+impl ClientPermit {
+    pub fn new(connection_count: &Gauge) -> ClientPermit {
+        connection_count.inc();
+        ClientPermit(connection_count.clone())
+    }
+}
+
+impl Drop for ClientPermit {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}
+
+pub(crate) fn start_handshake_thread() -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("handshake")
+        .on_thread_start(zonemeta_engine::lower_thread_priority)
+        .enable_all()
+        .build()
+}
+
+/// Returns only if `listener` cannot be registered.
+pub(crate) async fn accept_connections(host: Arc<Host>, listener: TcpListener) -> anyhow::Result<()> {
+    let acceptor = Arc::new(Acceptor { host, connection_counts: Mutex::default() });
+    accept_sockets(&listener, |socket| {
+        let (acceptor, remote_address) = (acceptor.clone(), socket.remote_address);
+        tokio::spawn(async move {
+            if let Err(error) = acceptor.accept_connection(socket).await {
+                acceptor.host.environment.log_limiter.log_connection_error(remote_address, &error);
+            }
+        });
+    })
+    .await
+}
+
+struct Acceptor {
+    host: Arc<Host>,
+    /// The connections accepted from each peer, and from all clients. Each origin gets the workers in turn.
+    connection_counts: Mutex<FxHashMap<Option<NodeId>, usize>>,
+}
+
+impl Acceptor {
+    async fn accept_connection(&self, socket: AcceptedSocket) -> Result<(), TransportError> {
+        let host = &self.host;
+        let socket = socket
+            .run_handshake(|socket| accept_frame_socket(socket, &host.hello, host.environment.tls.as_ref()))
+            .await
+            .inspect_err(|_| _ = host.get_metrics().failed_handshakes.inc())?;
+        let origin = socket.remote_hello.node_id;
+        let connection = match origin {
+            Some(peer_id) => self.admit_peer(peer_id, socket)?,
+            None => self.admit_client(socket)?,
+        };
+        let mut counts = self.connection_counts.lock().unwrap();
+        let count = counts.entry(origin).and_modify(|count| *count += 1).or_default();
+        host.inboxes[*count % host.inboxes.len()].push_connection(connection);
+        Ok(())
+    }
+
+    fn admit_peer(&self, peer_id: NodeId, socket: FrameSocket) -> Result<NewConnection, TransportError> {
+        if self.host.environment.find_node(peer_id).is_none() {
+            return Err(TransportError::Unauthenticated(format!(
+                "the remote node_id is {peer_id}; expected an initial node, or one that `zonemeta admin add-node` registered"
+            )));
+        }
+        Ok(NewConnection::AcceptedPeer(peer_id, socket))
+    }
+
+    /// Nodes are exempt from the connection limit: their own clients follow the catalog.
+    fn admit_client(&self, mut socket: FrameSocket) -> Result<NewConnection, TransportError> {
+        let environment = &self.host.environment;
+        let (connection_count, max_count) =
+            (&environment.metrics.client_connections, environment.max_client_count);
+        if connection_count.get() as usize >= max_count && socket.remote_role != Role::Node {
+            environment
+                .log_limiter
+                .log_warning(format!("closed a client connection at the limit of {max_count}"));
+            return Err(TransportError::Closed);
+        }
+        // Without TLS a node's own client, which reports to the controller, looks like any other local process.
+        if environment.tls.is_none() {
+            socket.remote_role = Role::Node;
+        }
+        Ok(NewConnection::Client(socket, ClientPermit::new(connection_count)))
+    }
+}
+
+/// Delivers the result to the inbox of `worker_index`.
+pub(crate) async fn dial_peer(host: Arc<Host>, worker_index: usize, peer: NodeInfo, options: DialOptions) {
+    let result =
+        dial_frame_socket(&peer.address, &host.hello, &options).await.and_then(|socket| {
+            match socket.remote_hello.node_id {
+                Some(node_id) if node_id == peer.id => Ok(NewConnection::DialedPeer(peer.id, socket)),
+                node_id => Err(TransportError::Unauthenticated(format!(
+                    "the remote node_id is {node_id:?}; expected {}",
+                    peer.id
+                ))),
+            }
+        });
+    host.inboxes[worker_index].push_connection(result.unwrap_or_else(|error| {
+        let remote = format_args!("node {} at {}", peer.id, peer.address);
+        host.environment.log_limiter.log_connection_error(remote, &error);
+        NewConnection::FailedDial(peer.id)
+    }));
+}

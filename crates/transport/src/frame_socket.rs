@@ -1,0 +1,208 @@
+//! A framed connection that never blocks, for an event loop.
+
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::time::Duration;
+
+use zonemeta_protocol::{Hello, MonotonicTime};
+
+use crate::frame_buffer::{FrameBuffer, PARTIAL_FRAME_TIMEOUT, RETAINED_BUFFER_BYTES};
+use crate::{Role, TransportError};
+
+/// The most that one system call transfers.
+const CHUNK_BYTES: usize = 64 << 10;
+
+/// Temporary storage that all sockets of a thread share, so that it stays in the processor's cache.
+pub struct SocketBuffers {
+    received: Box<[u8]>,
+    encrypted: Vec<u8>,
+}
+
+impl Default for SocketBuffers {
+    fn default() -> SocketBuffers {
+        SocketBuffers { received: vec![0; CHUNK_BYTES].into(), encrypted: Vec::new() }
+    }
+}
+
+/// A socket on which both sides have sent compatible [`Hello`]s. It is unusable after any error.
+pub struct FrameSocket {
+    /// With TLS, its `node_id`, if set, matches the remote certificate.
+    pub remote_hello: Hello,
+    pub remote_role: Role,
+    socket: TcpStream,
+    tls: Option<Box<rustls::Connection>>,
+    input: FrameBuffer,
+    partial_frame_since: Option<MonotonicTime>,
+    /// Queued frames, of which the first `written_bytes` are in the kernel or in `blocked_records`.
+    output: Vec<u8>,
+    written_bytes: usize,
+    /// TLS records that the kernel has not accepted.
+    blocked_records: Vec<u8>,
+    is_write_blocked: bool,
+}
+
+impl AsFd for FrameSocket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}
+
+impl FrameSocket {
+    /// `socket` is non-blocking. `input` and `tls` may hold bytes that followed the `Hello`.
+    pub(crate) fn new(
+        socket: TcpStream,
+        mut tls: Option<Box<rustls::Connection>>,
+        mut input: FrameBuffer,
+        remote_hello: Hello,
+        remote_role: Role,
+    ) -> Result<FrameSocket, TransportError> {
+        if let Some(tls) = &mut tls {
+            tls.set_buffer_limit(None);
+            move_plaintext(tls, &mut input.bytes)?;
+        }
+        Ok(FrameSocket {
+            remote_hello,
+            remote_role,
+            socket,
+            tls,
+            input,
+            partial_frame_since: None,
+            output: Vec::new(),
+            written_bytes: 0,
+            blocked_records: Vec::new(),
+            is_write_blocked: false,
+        })
+    }
+
+    pub fn describe_remote_address(&self) -> String {
+        self.socket.peer_addr().map_or_else(|_| "a closed socket".into(), |address| address.to_string())
+    }
+
+    pub fn set_max_frame_bytes(&mut self, max_frame_bytes: usize) {
+        self.input.max_frame_bytes = max_frame_bytes;
+    }
+
+    /// See [`crate::DialOptions::user_timeout`].
+    pub fn set_user_timeout(&self, user_timeout: Duration) -> io::Result<()> {
+        crate::connection::set_user_timeout(&self.socket, user_timeout)
+    }
+
+    /// Makes one system call. Returns how much of the kernel's buffer it took.
+    pub fn receive_bytes(&mut self, buffers: &mut SocketBuffers) -> Result<Received, TransportError> {
+        let mut received = match self.socket.read(&mut buffers.received) {
+            Ok(0) => return Err(TransportError::Closed),
+            Ok(size_bytes) => &buffers.received[..size_bytes],
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(Received::Nothing),
+            Err(error) => return Err(error.into()),
+        };
+        let result = if received.len() == CHUNK_BYTES { Received::Part } else { Received::All };
+        self.input.discard_consumed_bytes();
+        let Some(tls) = &mut self.tls else {
+            self.input.bytes.extend_from_slice(received);
+            return Ok(result);
+        };
+        while !received.is_empty() {
+            if tls.read_tls(&mut received)? == 0 {
+                return Err(TransportError::Closed);
+            }
+            tls.process_new_packets().map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+            move_plaintext(tls, &mut self.input.bytes)?;
+        }
+        Ok(result)
+    }
+
+    /// Returns the payload of the next frame, or `None` if no complete frame is buffered.
+    #[inline]
+    pub fn take_frame(&mut self) -> Result<Option<&[u8]>, TransportError> {
+        Ok(self.input.take_frame()?.inspect(|_| self.partial_frame_since = None))
+    }
+
+    /// Call this periodically. It frees the buffer of a large frame, and fails if a frame stays incomplete.
+    pub fn check_partial_frame(&mut self, now: MonotonicTime) -> Result<(), TransportError> {
+        self.input.discard_consumed_bytes();
+        let timeout = PARTIAL_FRAME_TIMEOUT;
+        if !self.input.is_empty() && now - *self.partial_frame_since.get_or_insert(now) >= timeout {
+            return Err(TransportError::Timeout { stage: "receiving a frame", timeout });
+        }
+        Ok(())
+    }
+
+    /// `frames` is the output of [`crate::encode_frame`]. The caller bounds the queue.
+    pub fn queue_frames(&mut self, frames: &[u8]) {
+        self.output.extend_from_slice(frames);
+    }
+
+    pub fn count_queued_bytes(&self) -> usize {
+        self.output.len() - self.written_bytes + self.blocked_records.len()
+    }
+
+    /// Whether the kernel's buffer filled during the last write. It then reports when the socket is writable.
+    pub fn is_write_blocked(&self) -> bool {
+        self.is_write_blocked
+    }
+
+    /// Writes until the queue is empty or the kernel's buffer is full.
+    pub fn write_frames(&mut self, buffers: &mut SocketBuffers) -> Result<(), TransportError> {
+        let accepted_bytes = write_available(&self.socket, &self.blocked_records)?;
+        self.blocked_records.drain(..accepted_bytes);
+        if let Some(tls) = &mut self.tls {
+            let mut chunks = self.output[self.written_bytes..].chunks(CHUNK_BYTES);
+            while let Some(chunk) = chunks.next().filter(|_| self.blocked_records.is_empty()) {
+                tls.writer().write_all(chunk)?;
+                buffers.encrypted.clear();
+                while tls.wants_write() {
+                    tls.write_tls(&mut buffers.encrypted)?;
+                }
+                let accepted_bytes = write_available(&self.socket, &buffers.encrypted)?;
+                self.blocked_records = buffers.encrypted[accepted_bytes..].to_vec();
+                self.written_bytes += chunk.len();
+            }
+        } else {
+            self.written_bytes += write_available(&self.socket, &self.output[self.written_bytes..])?;
+        }
+        self.is_write_blocked = self.count_queued_bytes() > 0;
+        // Each byte is moved at most once on average, however slowly the remote end reads.
+        if 2 * self.written_bytes >= self.output.len() {
+            self.output.drain(..std::mem::take(&mut self.written_bytes));
+            self.output.shrink_to(RETAINED_BUFFER_BYTES);
+        }
+        Ok(())
+    }
+}
+
+/// How much of the kernel's receive buffer one read took.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Received {
+    Nothing,
+    /// More may remain.
+    Part,
+    /// Only the end of the stream may remain.
+    All,
+}
+
+fn move_plaintext(tls: &mut rustls::Connection, output: &mut Vec<u8>) -> io::Result<()> {
+    let mut reader = tls.reader();
+    loop {
+        let chunk = match reader.fill_buf() {
+            Ok([]) => return Ok(()),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+            result => result?,
+        };
+        let size_bytes = chunk.len();
+        output.extend_from_slice(chunk);
+        reader.consume(size_bytes);
+    }
+}
+
+/// Returns how many of `bytes` the kernel accepted.
+fn write_available(mut socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+    let mut accepted_bytes = 0;
+    while accepted_bytes < bytes.len() {
+        match socket.write(&bytes[accepted_bytes..]) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+            result => accepted_bytes += result?,
+        }
+    }
+    Ok(accepted_bytes)
+}
