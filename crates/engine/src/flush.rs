@@ -77,6 +77,11 @@ impl<'a> Flush<'a> {
         runs: &[Run],
         pace: &mut Pace<'_>,
     ) -> StorageResult<()> {
+        let block_bytes = self.store.options.block_bytes;
+        let find_superseded_bytes = |key: &[u8], hash| {
+            let table = &runs.iter().find(|run| run.table.may_contain(hash))?.table;
+            Some(table.find_large_row_bytes(key, block_bytes).unwrap_or(table.get_mean_row_bytes()))
+        };
         let (mut span, mut garbage_bytes) = (TombstoneSpan::default(), 0);
         let mut cursor = BufferCursor::new(buffer, u32::MAX, bounds);
         let mut is_on_row = cursor.seek(bounds.start)?;
@@ -86,11 +91,13 @@ impl<'a> Flush<'a> {
             let sequence = cursor.get_sequence().filter(|&sequence| sequence >= self.horizon);
             if value.is_some() {
                 self.finish_span(&mut span, key);
-                if hash.is_multiple_of(GARBAGE_SAMPLE_INTERVAL) {
-                    garbage_bytes += find_older_row_bytes(runs, hash).unwrap_or(0) * GARBAGE_SAMPLE_INTERVAL;
+                if value.is_some_and(|value| value.len() > block_bytes) {
+                    garbage_bytes += find_superseded_bytes(key, hash).unwrap_or(0);
+                } else if hash.is_multiple_of(GARBAGE_SAMPLE_INTERVAL) {
+                    garbage_bytes += find_superseded_bytes(key, hash).unwrap_or(0) * GARBAGE_SAMPLE_INTERVAL;
                 }
                 self.writer.add_row(key, hash, value, sequence, pace)?;
-            } else if let Some(row_bytes) = find_older_row_bytes(runs, hash).or(sequence.and(Some(0))) {
+            } else if let Some(row_bytes) = find_superseded_bytes(key, hash).or(sequence.and(Some(0))) {
                 garbage_bytes += row_bytes;
                 span.add_tombstone(key);
                 self.writer.add_row(key, hash, None, sequence, pace)?;

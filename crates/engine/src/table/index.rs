@@ -38,17 +38,19 @@ pub struct BlockIndex {
     /// Has one more element than `heads`, for the end.
     groups: Vec<Group>,
     block_count: usize,
+    pub max_block_bytes: usize,
 }
 
 impl BlockIndex {
     pub fn parse(list: &[u8]) -> Result<BlockIndex, MalformedError> {
         let (mut heads, mut groups, mut block_count) = (Vec::new(), Vec::new(), 0_usize);
-        let mut previous = Entry::default();
+        let (mut previous, mut max_block_bytes) = (Entry::default(), 0);
         while let Some(entry) = previous.decode_next(list)? {
             if block_count.is_multiple_of(GROUP_BLOCK_COUNT) {
                 heads.push(get_head(&list[entry.suffix.clone()]));
                 groups.push(Group { list_offset: previous.suffix.end, file_offset: entry.payload.start });
             }
+            max_block_bytes = entry.payload.len().max(max_block_bytes);
             previous = entry;
             block_count += 1;
         }
@@ -56,7 +58,7 @@ impl BlockIndex {
         heads.shrink_to_fit();
         groups.shrink_to_fit();
         (block_count > 0)
-            .then(|| BlockIndex { list: list.into(), heads, groups, block_count })
+            .then(|| BlockIndex { list: list.into(), heads, groups, block_count, max_block_bytes })
             .ok_or(MalformedError)
     }
 

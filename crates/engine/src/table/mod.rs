@@ -155,6 +155,13 @@ impl Table {
         self.descriptor.data_bytes / self.descriptor.row_count.max(1)
     }
 
+    /// A row that is much larger than `block_bytes` takes most of its block. The mean would hide it among small rows.
+    pub fn find_large_row_bytes(&self, key: &[u8], block_bytes: usize) -> Option<u64> {
+        let is_large = |size_bytes: &usize| *size_bytes > 2 * block_bytes;
+        let find_block_bytes = || self.get_extent(self.index.find_block(key)).len();
+        Some(is_large(&self.index.max_block_bytes).then(find_block_bytes).filter(is_large)? as u64)
+    }
+
     /// Starts loading the bucket that [`Table::may_contain`] reads, which Parquet's filter format specifies.
     #[inline]
     pub fn prefetch_filter(&self, hash: u64) {

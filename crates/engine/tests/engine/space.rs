@@ -57,3 +57,17 @@ fn reclaim_a_tenth_of_the_rows_within_the_merge_reserve() {
     assert!(remaining_bytes < used_bytes * 93 / 100, "{remaining_bytes} of {used_bytes} bytes remain");
     assert_eq!(list_rows(&engine).unwrap().len(), 4500);
 }
+
+#[test]
+fn reclaim_one_large_row_among_many_small_ones() {
+    let fs = MemoryFileSystem::default();
+    let engine = open_engine(&fs).unwrap();
+    put_rows(&engine, 0..200, 1);
+    put_rows(&engine, 200..201, 4000);
+    engine.flush().unwrap();
+    let used_bytes = measure_used_bytes(&fs);
+    engine.set_free_space_target(u64::MAX);
+    write_rows(&engine, |builder| builder.delete_row(&encode_key(200)));
+    engine.request_early_flush().and_then(|()| finish_background_work(&engine)).unwrap();
+    assert!(measure_used_bytes(&fs) < used_bytes - 3900);
+}
