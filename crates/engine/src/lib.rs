@@ -176,7 +176,10 @@ impl Engine for TieredEngine {
     }
 
     fn get_cached(&self, key: &[u8]) -> StorageResult<CachedRead> {
-        self.read_latest(false, |reader| reader.find_value(key))
+        match self.read_latest(false, |reader| reader.find_value(key)) {
+            Err(StorageError::DamagedRows(_)) => Ok(CachedRead::WouldBlock),
+            result => result,
+        }
     }
 
     fn scan_cached(
@@ -186,7 +189,7 @@ impl Engine for TieredEngine {
         visitor: &mut RowVisitor<'_>,
     ) -> StorageResult<Option<ScanEnd>> {
         match self.scan_latest(false, start, end, visitor) {
-            Ok(ScanEnd::Incomplete(_)) => Ok(None),
+            Ok(ScanEnd::Incomplete(_)) | Err(StorageError::DamagedRows(_)) => Ok(None),
             Err(StorageError::Io(error)) if error.kind() == std::io::ErrorKind::WouldBlock => Ok(None),
             result => result.map(Some),
         }

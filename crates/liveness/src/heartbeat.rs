@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{ClusterId, MonotonicTime, NodeId};
+use zonemeta_protocol::{ClusterId, DiskFullness, MonotonicTime, NodeId};
 
 use crate::{Witness, WitnessList};
 
@@ -63,7 +63,7 @@ pub struct DiskCondition {
     /// Whether the node is receiving snapshots or catching up, which takes its spare bandwidth.
     pub is_repairing: bool,
     /// Whether too little space is left for new objects.
-    pub is_full: bool,
+    pub fullness: DiskFullness,
 }
 
 impl DiskCondition {
@@ -74,7 +74,7 @@ impl DiskCondition {
             write_pressure_percent: self.write_pressure_percent.max(other.write_pressure_percent),
             is_slow: self.is_slow || other.is_slow,
             is_repairing: self.is_repairing || other.is_repairing,
-            is_full: self.is_full || other.is_full,
+            fullness: self.fullness.max(other.fullness),
         }
     }
 }

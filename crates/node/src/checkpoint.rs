@@ -2,6 +2,12 @@
 //!
 //! A checkpoint restates every replica in the log and flushes the engine. Once both are durable, the worker
 //! needs no earlier log record, however idle or busy each shard is.
+//!
+//! Restated entries count toward neither the next checkpoint nor write pressure. Otherwise a large unapplied backlog
+//! would cause checkpoints without end, and followers would keep dropping the appends that commit it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use zonemeta_protocol::ShardId;
 use zonemeta_storage::LogPosition;
@@ -10,8 +16,8 @@ use zonemeta_storage::LogPosition;
 const MIN_REPLAY_UNIT_BYTES: u64 = 8 << 20;
 
 struct Checkpoint {
-    /// The size of the log when the checkpoint began.
-    total_bytes: u64,
+    /// [`LogProgress::new_bytes`] when the checkpoint began.
+    new_bytes: u64,
     /// The replicas that are not restated yet.
     remaining_shard_ids: Vec<ShardId>,
     /// The log write of the latest part, or `None` before the first.
@@ -23,19 +29,24 @@ struct Checkpoint {
 
 pub(crate) struct LogProgress {
     position: LogPosition,
+    /// The size of the log, without what checkpoints have restated since the start.
+    new_bytes: u64,
+    restated_bytes: Arc<AtomicU64>,
     synced_number: u64,
     checkpoint_bytes: u64,
     /// All workers count the whole log's bytes, so their checkpoints share one engine flush.
     checkpoint_count: u64,
     checkpoint: Option<Checkpoint>,
-    /// The size of the log when the latest durable checkpoint began.
+    /// `new_bytes` when the latest durable checkpoint began.
     released_bytes: u64,
 }
 
 impl LogProgress {
-    pub fn new(position: LogPosition, checkpoint_bytes: u64) -> LogProgress {
+    pub fn new(position: LogPosition, checkpoint_bytes: u64, restated_bytes: Arc<AtomicU64>) -> LogProgress {
         LogProgress {
             position,
+            new_bytes: position.total_bytes,
+            restated_bytes,
             synced_number: 0,
             checkpoint_bytes,
             checkpoint_count: 0,
@@ -51,17 +62,33 @@ impl LogProgress {
     pub fn record_sync(&mut self, write_number: u64, position: LogPosition) {
         self.synced_number = write_number;
         self.position = position;
+        // A restatement is counted before it is synced.
+        let new_bytes = position.total_bytes.saturating_sub(self.restated_bytes.load(Ordering::Relaxed));
+        self.new_bytes = self.new_bytes.max(new_bytes);
+    }
+
+    pub fn record_restatement(&self, size_bytes: usize) {
+        self.restated_bytes.fetch_add(size_bytes as u64, Ordering::Relaxed);
+    }
+
+    pub fn get_new_bytes(&self) -> u64 {
+        self.new_bytes
+    }
+
+    /// Returns the part of [`LogProgress::get_new_bytes`] that the engine has flushed.
+    pub fn get_flushed_bytes(&self) -> u64 {
+        self.released_bytes
     }
 
     /// Returns whether a checkpoint was due.
     pub fn begin_checkpoint(&mut self, shard_ids: impl Iterator<Item = ShardId>) -> bool {
-        let checkpoint_count = self.position.total_bytes / self.checkpoint_bytes;
+        let checkpoint_count = self.new_bytes / self.checkpoint_bytes;
         if self.checkpoint.is_some() || checkpoint_count == self.checkpoint_count {
             return false;
         }
         self.checkpoint_count = checkpoint_count;
         self.checkpoint = Some(Checkpoint {
-            total_bytes: self.position.total_bytes,
+            new_bytes: self.new_bytes,
             remaining_shard_ids: shard_ids.collect(),
             write_number: None,
             sequence: self.position.sequence + 1,
@@ -92,7 +119,7 @@ impl LogProgress {
             checkpoint.is_flushed && checkpoint.write_number <= Some(self.synced_number)
         };
         let checkpoint = self.checkpoint.take_if(is_durable)?;
-        self.released_bytes = checkpoint.total_bytes;
+        self.released_bytes = checkpoint.new_bytes;
         Some(checkpoint.sequence)
     }
 
@@ -101,6 +128,6 @@ impl LogProgress {
     /// over 2 times, which must not reject writes.
     pub fn compute_replay_pressure(&self) -> f64 {
         let unit_bytes = self.checkpoint_bytes.max(MIN_REPLAY_UNIT_BYTES);
-        ((self.position.total_bytes - self.released_bytes) as f64 / unit_bytes as f64 / 1.5 - 1.0).max(0.0)
+        ((self.new_bytes - self.released_bytes) as f64 / unit_bytes as f64 / 1.5 - 1.0).max(0.0)
     }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use zonemeta_liveness::{LivenessView, WorkerReport};
 use zonemeta_protocol::{Error, MonotonicTime, NodeId, Operation, Output, Request, Response, ShardId};
 use zonemeta_replication::{ChildReplica, JobOutput, ReadOutput, ReplicaId};
-use zonemeta_storage::{DiskSpace, Engine, LogPosition, StorageResult};
+use zonemeta_storage::{DiskSpace, Engine, LogPosition, StorageError, StorageResult};
 
 use crate::PeerFrame;
 use crate::admission::ReadPermit;
@@ -97,9 +97,18 @@ impl Job {
 
 pub struct Completion(pub(crate) StorageResult<JobResult>);
 
+/// Returns `None` if the job has read a damaged block.
+pub(crate) fn catch_damage<T>(result: StorageResult<T>) -> StorageResult<Option<T>> {
+    match result {
+        Err(StorageError::DamagedRows(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// An `output` is from [`catch_damage`].
 pub(crate) enum JobResult {
-    Read { shard_id: ShardId, service_id: u64, output: ReadOutput, permit: Option<ReadPermit> },
-    Replica { shard_id: ShardId, replica_id: ReplicaId, output: JobOutput },
+    Read { shard_id: ShardId, service_id: u64, output: Option<ReadOutput>, permit: Option<ReadPermit> },
+    Replica { shard_id: ShardId, replica_id: ReplicaId, output: Option<JobOutput> },
     CheckpointFlushed,
     SnapshotsFlushed { replicas: Vec<(ShardId, ReplicaId)> },
     RecoveryFlushed(Vec<ChildReplica>),

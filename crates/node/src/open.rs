@@ -130,6 +130,7 @@ fn recover_node(
         disk: disk.clone(),
         incarnation,
         suspensions: suspensions.into(),
+        restated_bytes: Arc::default(),
         incomplete_worker_count: AtomicUsize::new(worker_count),
     });
     let create_worker = |(index, replicas)| {

@@ -27,6 +27,8 @@ pub(crate) struct Shard {
     pub replica: Replica,
     /// Always of the replica's serving term when a request, a read or a proposal reaches it.
     service: Option<Service>,
+    /// No service starts below this applied index.
+    service_start_index: u64,
     held: VecDeque<AdmittedRequest>,
     /// Requests that arrived without a lease, and are evaluated once their round is confirmed.
     unconfirmed: VecDeque<(ConfirmationRound, AdmittedRequest)>,
@@ -36,7 +38,14 @@ pub(crate) struct Shard {
 
 impl Shard {
     pub fn new(replica: Replica) -> Shard {
-        Shard { replica, service: None, held: VecDeque::new(), unconfirmed: VecDeque::new(), is_dirty: false }
+        Shard {
+            replica,
+            service: None,
+            service_start_index: 0,
+            held: VecDeque::new(),
+            unconfirmed: VecDeque::new(),
+            is_dirty: false,
+        }
     }
 
     pub fn is_leader(&self) -> bool {
@@ -47,6 +56,15 @@ impl Shard {
         let term = self.replica.get_serving_term();
         if let Some(mut service) = self.service.take_if(|service| Some(service.term) != term) {
             service.reject_callers(outbox);
+        }
+    }
+
+    /// Drops the service if it is `service_id`, because its state machine has lost a read to a damaged block. The next
+    /// one starts once all its proposals are applied.
+    pub fn restart_service(&mut self, outbox: &mut Outbox, service_id: u64) {
+        if let Some(mut service) = self.service.take_if(|service| service.id == service_id) {
+            service.reject_callers(outbox);
+            self.service_start_index = self.replica.propose_barrier().unwrap_or(0);
         }
     }
 
@@ -240,7 +258,9 @@ impl Shard {
         if let Some(mut service) = self.service.take_if(|service| service.is_split_applied(&self.replica)) {
             service.reject_callers(outbox);
         }
-        if let (None, Some(term)) = (&self.service, self.replica.get_serving_term()) {
+        if let (None, Some(term)) = (&self.service, self.replica.get_serving_term())
+            && self.replica.get_applied_index() >= self.service_start_index
+        {
             self.service = Some(Service::new(node, environment.now.monotonic, &self.replica, term)?);
         }
         Ok(())

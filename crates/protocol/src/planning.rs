@@ -50,6 +50,7 @@ pub struct NodeReport {
     pub worker_count: u16,
     /// 0 until it is measured.
     pub disk_total_bytes: u64,
+    /// The free space above the level at which the node refuses puts.
     pub disk_available_bytes: u64,
     /// Of all workers, per second. `None` between two measurements.
     pub traffic: Option<Traffic>,

@@ -8,6 +8,7 @@ use zonemeta_storage::WriteBatch;
 
 use crate::ReplicaId;
 use crate::log_record::{EntryId, StoredEntry};
+use crate::replica::{RowRequest, SpanRows};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
 use crate::rollback::RollbackMessage;
 
@@ -38,6 +39,8 @@ impl ShardMessage {
             Body::Raft(message) => message.estimate_entry_bytes(),
             Body::SnapshotOffer(_) | Body::CreateVoter(_) => 4096,
             Body::SnapshotChunk { batch, .. } => batch.0.len(),
+            Body::RowRequest(_) => 4096,
+            Body::RowResponse(Some(rows)) => 4096 + rows.batch.0.len(),
             _ => 0,
         }
     }
@@ -95,6 +98,10 @@ pub(crate) enum Body {
     },
     /// Answers a vote request to a replica that does not exist yet.
     MissingVoter,
+    /// From a replica with damaged rows, to any member.
+    RowRequest(RowRequest),
+    /// `None` if the sender lacks the rows.
+    RowResponse(Option<SpanRows>),
     /// Answers `MissingVoter`, with the sender's header.
     CreateVoter(Box<ReplicaHeader>),
     Rollback(Box<RollbackMessage>),

@@ -19,9 +19,14 @@ pub fn encode_shard_key(shard_id: ShardId, suffix: &[u8]) -> Vec<u8> {
     [&[SHARD_FAMILY][..], &shard_id.0.to_be_bytes(), suffix].concat()
 }
 
+/// Returns the keys of a shard in [`REPLICA_FAMILY`] or [`SHARD_FAMILY`].
+pub(crate) fn build_shard_span(family: u8, shard_id: ShardId) -> zonemeta_storage::KeySpan {
+    [shard_id.0, shard_id.0 + 1].map(|id| [&[family][..], &id.to_be_bytes()].concat()).into()
+}
+
 /// Returns the start and end keys of all replicated rows of a shard, in key order.
 pub fn list_spans(descriptor: &ShardDescriptor) -> Vec<(Vec<u8>, Vec<u8>)> {
-    let own = (encode_shard_key(descriptor.id, &[]), encode_shard_key(ShardId(descriptor.id.0 + 1), &[]));
+    let own = build_shard_span(SHARD_FAMILY, descriptor.id);
     std::iter::once(own).chain(iter_position_spans(&descriptor.range)).collect()
 }
 

@@ -22,6 +22,10 @@ impl Tombstones {
         self.0.lock().expect("a panic aborts the process").get(&shard_id).copied()
     }
 
+    pub(crate) fn list_removed_ids(&self) -> BTreeMap<ShardId, ReplicaId> {
+        self.0.lock().expect("a panic aborts the process").clone()
+    }
+
     pub fn is_removed(&self, shard_id: ShardId, replica_id: ReplicaId) -> bool {
         self.find_removed_id(shard_id) >= Some(replica_id)
     }

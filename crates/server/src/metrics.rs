@@ -40,6 +40,8 @@ pub(crate) struct Metrics {
     under_replicated_shards: Gauge,
     disk_total_bytes: Gauge,
     disk_available_bytes: Gauge,
+    damaged_ranges: Gauge,
+    damage_incidents: Counter,
     ready: Gauge,
     /// Has a value only with TLS.
     certificate_expiry: Family<[(&'static str, &'static str); 0], Gauge>,
@@ -106,6 +108,13 @@ impl Metrics {
             ("disk_available_bytes", "Free space of the data directory's file system"),
         ]
         .map(|(name, help)| register_metric(&mut registry, name, help));
+        let damaged_ranges = register_metric(
+            &mut registry,
+            "damaged_ranges",
+            "Key ranges of damaged blocks that wait for repair",
+        );
+        let damage_incidents =
+            register_metric(&mut registry, "damage_incidents", "Times that damaged blocks were found");
         let [background_budget, network_delay, client_connections, leaders, replicas, ready] = [
             ("background_budget_bytes_per_second", "The learned limit on flush, compaction and repair"),
             ("network_queueing_milliseconds", "The queueing delay that the round trips to all peers share"),
@@ -145,6 +154,8 @@ impl Metrics {
             under_replicated_shards,
             disk_total_bytes,
             disk_available_bytes,
+            damaged_ranges,
+            damage_incidents,
             certificate_expiry,
             traffic,
             ready,
@@ -187,6 +198,8 @@ impl Metrics {
             let increase = statistics.rejection_counts[index] - previous.rejection_counts[index];
             self.admission_rejections.get_or_create(&[("limit", label)]).inc_by(increase);
         }
+        self.damaged_ranges.inc_by(statistics.damaged_span_count as i64 - previous.damaged_span_count as i64);
+        self.damage_incidents.inc_by(statistics.damage_incident_count - previous.damage_incident_count);
         if let Some(space) = statistics.disk_space {
             self.disk_total_bytes.set(space.total_bytes as i64);
             self.disk_available_bytes.set(space.available_bytes as i64);

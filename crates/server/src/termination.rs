@@ -28,9 +28,7 @@ impl Terminator {
 
     pub fn handle_storage_error(&self, error: StorageError) -> ! {
         match error {
-            StorageError::Corruption(_) | StorageError::DamagedRows(_) => {
-                self.abandon_disk(&error.to_string())
-            }
+            StorageError::Corruption(_) => self.abandon_disk(&error.to_string()),
             _ if error.is_out_of_space() && self.release_reserve() => restart_process(),
             _ => exit_with_error(error.into()),
         }

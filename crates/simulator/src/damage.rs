@@ -127,6 +127,7 @@ impl World {
     fn may_damage_disk(&self, node: usize) -> bool {
         self.invariants.is_bootstrapped
             && self.damage.is_repaired()
+            && !self.has_latent_damage()
             && self.machines[node].get_member().is_some()
     }
 

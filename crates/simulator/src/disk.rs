@@ -5,9 +5,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use zonemeta_engine::EngineOptions;
+use zonemeta_engine::{BlockLocation, EngineOptions};
 use zonemeta_storage::memory::{EngineFaults, MemoryFileSystem};
-use zonemeta_storage::{Engine, FileSystem, LogOptions, SharedLog, StorageResult};
+use zonemeta_storage::{Engine, FileSystem, KeySpan, LogOptions, SharedLog, StorageResult};
 
 use crate::engine::{EngineCondition, SharedCondition, lock_mutex, open_engine};
 
@@ -32,7 +32,7 @@ impl VirtualDisk {
         options: EngineOptions,
     ) -> StorageResult<Arc<dyn Engine>> {
         self.engines.retain(|other_path, _| other_path == path);
-        let create_condition = || Arc::new(Mutex::new(EngineCondition { faults, has_damaged_block: false }));
+        let create_condition = || Arc::new(Mutex::new(EngineCondition { faults, ..Default::default() }));
         let condition = self.engines.entry(path.into()).or_insert_with(create_condition);
         Ok(Arc::new(open_engine(&self.fs, path, condition.clone(), options)?))
     }
@@ -41,7 +41,8 @@ impl VirtualDisk {
     pub fn copy_image(&self) -> VirtualDisk {
         let fs = self.fs.copy_image();
         fs.simulate_power_loss();
-        let copy_condition = |condition: &SharedCondition| Arc::new(Mutex::new(*lock_mutex(condition)));
+        let copy_condition =
+            |condition: &SharedCondition| Arc::new(Mutex::new(lock_mutex(condition).clone()));
         let engines = self.engines.iter().map(|(path, condition)| (path.clone(), copy_condition(condition)));
         VirtualDisk { fs, engines: engines.collect() }
     }
@@ -62,7 +63,24 @@ impl VirtualDisk {
     }
 
     pub fn has_damaged_block(&self) -> bool {
-        self.engines.values().any(|condition| lock_mutex(condition).has_damaged_block)
+        !self.list_latent_damage().is_empty()
+    }
+
+    pub fn list_latent_damage(&self) -> Vec<KeySpan> {
+        self.engines.values().flat_map(|condition| lock_mutex(condition).latent_damage.clone()).collect()
+    }
+
+    /// Returns none unless an engine is open.
+    pub fn list_blocks(&self) -> Vec<BlockLocation> {
+        let engines = self.engines.values().filter_map(|condition| lock_mutex(condition).engine.upgrade());
+        engines.flat_map(|engine| engine.list_blocks()).collect()
+    }
+
+    pub fn damage_block(&self, block: BlockLocation, bit_index: usize) {
+        self.fs.flip_bit(&block.path, bit_index).expect("the block's file exists");
+        self.engines
+            .values()
+            .for_each(|condition| lock_mutex(condition).latent_damage.push(block.span.clone()));
     }
 
     pub fn update_engine_faults(&self, update: impl Fn(&mut EngineFaults)) {

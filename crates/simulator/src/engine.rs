@@ -1,7 +1,7 @@
 //! The server's state engine at miniature sizes, with injected faults and seeded background work.
 
 use std::path::Path;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use bytes::Bytes;
 use zonemeta_engine::{EngineOptions, TieredEngine};
@@ -13,15 +13,16 @@ use zonemeta_storage::{
 
 use crate::random::Random;
 
-/// The chance per maintenance tick that a damaged block is read, if no request has read it.
-const DISCOVERY_PROBABILITY: f64 = 0.05;
 const MAX_BACKGROUND_STEP_COUNT: usize = 4;
+/// The chance per maintenance tick that the scrubber runs, or that the engine considers an early flush.
+const IDLE_WORK_PROBABILITY: f64 = 0.03;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct EngineCondition {
     pub faults: EngineFaults,
-    /// Whether a block was damaged when the engine was opened. The engine itself learns that only by reading it.
-    pub has_damaged_block: bool,
+    /// Covers the keys of all damaged blocks until their repair is durable. The engine learns of them only by reading.
+    pub latent_damage: Vec<KeySpan>,
+    pub engine: Weak<TieredEngine>,
 }
 
 /// Belongs to the disk, and so outlives a process.
@@ -46,11 +47,16 @@ pub fn open_engine(
 ) -> StorageResult<FaultyReader<TieredEngine>> {
     let seed = options.hash_seed;
     let reader = Arc::new(TieredEngine::open(Arc::new(fs.clone()), path, options)?);
-    let result = reader.scan_fully(&[], &[u8::MAX], &mut |_, _| ScanStep::Continue);
-    lock_mutex(&condition).has_damaged_block = match result {
-        Err(StorageError::DamagedRows(_)) => true,
-        result => result.map(|_| false)?,
-    };
+    let mut state = lock_mutex(&condition);
+    state.engine = Arc::downgrade(&reader);
+    // Files may have been damaged while the node was stopped.
+    if state.latent_damage.is_empty() {
+        match reader.scan_fully(&[], &[u8::MAX], &mut |_, _| ScanStep::Continue) {
+            Err(StorageError::DamagedRows(_)) => state.latent_damage.push((Vec::new(), vec![u8::MAX])),
+            result => _ = result?,
+        }
+    }
+    drop(state);
     Ok(FaultyReader { reader, condition, random: Mutex::new(Random::new(seed)) })
 }
 
@@ -110,6 +116,20 @@ impl RowTransfer for FaultyReader<TieredEngine> {
     }
 }
 
+impl FaultyReader<TieredEngine> {
+    fn scrub_latent_damage(&self) -> StorageResult<()> {
+        if lock_mutex(&self.condition).latent_damage.is_empty() {
+            return Ok(());
+        }
+        while self.reader.run_scrub(&mut |_| Ok(()))? {}
+        if self.reader.list_damaged_spans().is_empty() {
+            self.reader.flush()?;
+            lock_mutex(&self.condition).latent_damage.clear();
+        }
+        Ok(())
+    }
+}
+
 impl Engine for FaultyReader<TieredEngine> {
     fn write(&self, batches: &[WriteBatch]) -> StorageResult<()> {
         self.reader.write(batches)
@@ -155,6 +175,10 @@ impl Engine for FaultyReader<TieredEngine> {
         self.reader.set_free_space_target(target_bytes);
     }
 
+    fn list_damaged_spans(&self) -> Vec<KeySpan> {
+        self.reader.list_damaged_spans()
+    }
+
     fn flush(&self) -> StorageResult<()> {
         let faults = self.get_faults();
         if faults.failure == Some(EngineFailure::Io) {
@@ -165,10 +189,11 @@ impl Engine for FaultyReader<TieredEngine> {
 
     /// Workers call this on every maintenance tick, so it stands in for the engine's threads.
     fn get_write_pressure(&self) -> StorageResult<f64> {
-        let EngineCondition { faults, has_damaged_block } = *lock_mutex(&self.condition);
+        let faults = self.get_faults();
         faults.check_failure()?;
-        if has_damaged_block && self.draw_bool(DISCOVERY_PROBABILITY) {
-            return Err(StorageError::Corruption("a background read found a damaged block".into()));
+        if self.draw_bool(IDLE_WORK_PROBABILITY) {
+            self.reader.request_early_flush()?;
+            self.scrub_latent_damage()?;
         }
         let step_count = lock_mutex(&self.random).draw_index(MAX_BACKGROUND_STEP_COUNT);
         for _ in 0..step_count {

@@ -76,6 +76,7 @@ pub static FAULTS: &[Fault] = &[
     define_fault("engine_rollback", Damage(World::roll_back_engine)),
     define_fault("file_corruption", Damage(World::corrupt_file)),
     define_fault("engine_corruption", Damage(World::corrupt_engine)),
+    define_fault("latent_corruption", Cluster(World::damage_blocks)),
     define_fault("node_loss", Damage(World::lose_node)),
 ];
 

@@ -55,6 +55,7 @@ impl World {
         self.invariants.is_bootstrapped |=
             (0..self.scenario.initial_node_count).all(|node| self.is_node_ready(node));
         if self.damage.is_repaired()
+            && !self.has_latent_damage()
             && self.operator.is_finished()
             && self.iter_shards(replicas).all(|(shard, replicas)| has_three_voters(shard, replicas))
             && self.iter_unready_nodes().next().is_none()

@@ -11,6 +11,7 @@ mod faults;
 mod health;
 mod invariants;
 mod large_cluster;
+mod latent_damage;
 mod lease_faults;
 mod machine;
 mod network;

@@ -18,8 +18,10 @@ const EARLIER_FAILURE_DELAY: Nanos = 3 * SECOND;
 impl World {
     pub fn run_zone_outage(&mut self) -> CheckResult {
         let Some(zone) = self.scenario.final_outage_zone else { return Ok(()) };
-        let is_recovered =
-            !self.damage.is_repaired() || !self.invariants.is_bootstrapped || self.random.draw_bool(0.3);
+        let is_recovered = !self.damage.is_repaired()
+            || self.has_latent_damage()
+            || !self.invariants.is_bootstrapped
+            || self.random.draw_bool(0.3);
         let (lost, survivors): (Vec<usize>, _) =
             (0..self.machines.len()).partition(|&node| get_zone(node) == zone);
         // Otherwise the outage may overlap a survivor's restart, or the end of its partition.

@@ -120,9 +120,7 @@ impl World {
     pub fn handle_storage_error(&mut self, node: usize, error: StorageError) -> CheckResult {
         let machine = &self.machines[node];
         match error {
-            StorageError::Corruption(reason) | StorageError::DamagedRows(reason)
-                if machine.get_member().is_some() =>
-            {
+            StorageError::Corruption(reason) if machine.get_member().is_some() => {
                 self.abandon_disk(node, &reason)
             }
             StorageError::Io(_) if machine.is_io_error_expected(self.get_time()) => {

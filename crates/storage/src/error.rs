@@ -7,7 +7,7 @@ pub enum StorageError {
     /// Stored data failed validation. The node abandons the disk's contents and rebuilds from its peers.
     #[error("corrupt data: {0}")]
     Corruption(String),
-    /// A read met a damaged block of the engine. Only that read fails. [`crate::Engine::list_damaged_spans`] now
+    /// A blocking read met a damaged block. Only that read fails. [`crate::Engine::list_damaged_spans`] now
     /// has the block's keys, whose rows the node fetches from its peers.
     #[error("damaged rows in {0}")]
     DamagedRows(String),

@@ -21,7 +21,7 @@ use zonemeta_storage::StorageResult;
 use self::split::{ProposedSplit, SplitRequest};
 use self::unconfirmed::{UnconfirmedWrite, UnconfirmedWrites};
 use crate::admission::{Caller, Outbox, Sample};
-use crate::effect::JobResult;
+use crate::effect::{JobResult, catch_damage};
 use crate::load::LoadMeter;
 use crate::worker::NodeContext;
 use crate::{Effect, Job};
@@ -195,7 +195,11 @@ impl Service {
     ) -> T {
         self.voter_summary.take_if(|(time, ..)| *time != environment.now);
         let &mut (now, median_clock, is_disk_full) = self.voter_summary.get_or_insert_with(|| {
-            (environment.now, replica.get_median_clock(environment), replica.is_disk_full(environment))
+            (
+                environment.now,
+                replica.get_median_clock(environment),
+                replica.find_disk_fullness(environment) >= zonemeta_protocol::DiskFullness::Full,
+            )
         });
         let mut context = MachineContext {
             now,
@@ -221,7 +225,7 @@ impl Service {
         for read in reads.drain(..) {
             let permit = flow.map(|flow| outbox.start_read_job(environment.now.monotonic, flow));
             let job = Job::new(true, move |engine| {
-                Ok(JobResult::Read { shard_id, service_id, output: read(engine)?, permit })
+                Ok(JobResult::Read { shard_id, service_id, output: catch_damage(read(engine))?, permit })
             });
             outbox.effects.push(Effect::Run(job));
         }

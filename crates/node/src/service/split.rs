@@ -49,7 +49,12 @@ impl Service {
                 let (descriptor, service_id) = (replica.get_descriptor().clone(), self.id);
                 return outbox.effects.push(Effect::Run(Job::new(false, move |engine| {
                     let output = Box::new(build_request(find_size_median(engine, &descriptor.range)));
-                    Ok(JobResult::Read { shard_id: descriptor.id, service_id, output, permit: None })
+                    Ok(JobResult::Read {
+                        shard_id: descriptor.id,
+                        service_id,
+                        output: Some(output),
+                        permit: None,
+                    })
                 })));
             }
         };

@@ -24,7 +24,8 @@ impl Worker {
             return;
         };
         let part_bytes = (self.node.settings.checkpoint_bytes / PART_SIZE_DIVISOR) as usize;
-        let end_offset = self.environment.log_buffer.len() + part_bytes;
+        let start_offset = self.environment.log_buffer.len();
+        let end_offset = start_offset + part_bytes;
         let max_remaining_count = shard_ids.len().saturating_sub(self.shards.len().div_ceil(MAX_PART_COUNT));
         while (shard_ids.len() > max_remaining_count || self.environment.log_buffer.len() <= end_offset)
             && let Some(shard_id) = shard_ids.pop()
@@ -39,6 +40,7 @@ impl Worker {
             let job = Job::new(false, |engine| engine.flush().map(|()| JobResult::Done));
             self.outbox.effects.push(Effect::Run(job));
         }
+        self.log.record_restatement(self.environment.log_buffer.len() - start_offset);
         if is_first_part {
             self.restate_suspensions();
         }

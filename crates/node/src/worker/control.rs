@@ -9,7 +9,7 @@ use zonemeta_protocol::{
     ClusterMap, ControlRequest, ControlResponse, Directives, Error, LoadReport, MonotonicTime, NodeReport,
     Output, PlacementRequest, PlacementResponse, Reply, Request, RequestBody, ShardRequest, Traffic,
 };
-use zonemeta_storage::{DiskSpace, StorageResult};
+use zonemeta_storage::StorageResult;
 
 use super::Worker;
 use crate::effect::JobResult;
@@ -23,7 +23,6 @@ const MAP_WRITE_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct ControlLink {
-    pub disk_space: Option<DiskSpace>,
     /// The node's totals: the latest, and those of the previous measurement.
     traffic: Traffic,
     measured_traffic: (MonotonicTime, Traffic),
@@ -85,8 +84,8 @@ impl Worker {
         let node = NodeReport {
             map_version: self.environment.map.version,
             worker_count: self.node.settings.worker_count as u16,
-            disk_total_bytes: self.control.disk_space.map_or(0, |space| space.total_bytes),
-            disk_available_bytes: self.control.disk_space.map_or(0, |space| space.available_bytes),
+            disk_total_bytes: self.space.measured.map_or(0, |space| space.total_bytes),
+            disk_available_bytes: self.space.usable_bytes,
             traffic,
         };
         LoadReport {

@@ -5,11 +5,10 @@ use std::time::Duration;
 use zonemeta_liveness::{DiskCondition, HEARTBEAT_INTERVAL, WorkerReport};
 use zonemeta_protocol::{MonotonicTime, ShardId};
 use zonemeta_replication::LogRecord;
-use zonemeta_storage::{DiskSpace, StorageResult};
+use zonemeta_storage::StorageResult;
 
 use super::Worker;
-use crate::effect::JobResult;
-use crate::{Effect, Job};
+use crate::Effect;
 
 const SLOW_TICK_INTERVAL: Duration = Duration::from_secs(1);
 /// How often a worker that is writing its log anyway adds the witnesses.
@@ -21,8 +20,6 @@ pub(super) struct Maintenance {
     pub unfenced_until: MonotonicTime,
     slow_tick_at: MonotonicTime,
     witnesses_written_at: MonotonicTime,
-    is_measuring_space: bool,
-    is_disk_full: bool,
     pub has_all_voters: bool,
     /// From the I/O scheduler.
     pub flush_pressure: f64,
@@ -51,8 +48,10 @@ impl Worker {
         self.batching.handle_tick(self.node.settings.busy_message_count);
         self.outbox.adjust_limits(now);
         self.tick_rollback_checks();
+        self.update_disk_fullness();
         self.send_report();
         if self.environment.view.is_started {
+            self.tick_damage()?;
             self.tick_shards()?;
             self.tick_control();
         }
@@ -103,12 +102,7 @@ impl Worker {
         if self.environment.view.is_started {
             self.tick_discovery();
         }
-        if !std::mem::replace(&mut self.maintenance.is_measuring_space, true) {
-            let node = self.node.clone();
-            self.outbox
-                .effects
-                .push(Effect::Run(Job::new(false, move |_| node.disk.get_space().map(JobResult::DiskSpace))));
-        }
+        self.measure_disk_space();
         Ok(())
     }
 
@@ -126,7 +120,7 @@ impl Worker {
                 write_pressure_percent: (self.environment.write_pressure * 100.0) as u8,
                 is_slow,
                 is_repairing: self.environment.repair.is_receiving(now),
-                is_full: self.maintenance.is_disk_full,
+                fullness: self.space.fullness,
             },
             senders: std::mem::take(&mut self.senders),
             peers,
@@ -168,17 +162,5 @@ impl Worker {
             replica.truncate_log(is_forced);
             size_bytes += replica.get_log_size_bytes();
         }
-    }
-
-    pub(super) fn handle_disk_space(&mut self, space: DiskSpace) {
-        let DiskSpace { total_bytes, available_bytes } = *self.control.disk_space.insert(space);
-        let default_bytes = (total_bytes / 20).clamp((256 << 20).min(total_bytes / 4), 4 << 30);
-        let min_free_bytes = self.node.settings.min_free_bytes.unwrap_or(default_bytes);
-        let is_disk_full = available_bytes < min_free_bytes;
-        if is_disk_full && !self.maintenance.is_disk_full {
-            tracing::warn!(available_bytes, min_free_bytes, "the disk is nearly full; refusing puts");
-        }
-        self.maintenance.is_disk_full = is_disk_full;
-        self.maintenance.is_measuring_space = false;
     }
 }

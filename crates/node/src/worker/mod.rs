@@ -3,6 +3,7 @@
 mod checkpoint;
 mod children;
 mod control;
+mod damage;
 mod discovery;
 mod leader_hints;
 mod maintenance;
@@ -15,10 +16,11 @@ mod repair;
 mod requests;
 mod rollback;
 mod signing;
+mod space;
 mod statistics;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -30,16 +32,18 @@ use zonemeta_replication::{Environment, RecoveredReplica, Replica, ShardMessage}
 use zonemeta_storage::{LogPosition, StorageResult};
 
 use self::control::ControlLink;
+use self::damage::DamageState;
 use self::discovery::Discovery;
 use self::maintenance::Maintenance;
 use self::pacing::Pacing;
 pub(crate) use self::recovery_fence::{FenceMessage, RecoveryFence};
 use self::rollback::SuspensionLog;
+use self::space::SpaceState;
 pub use self::statistics::WorkerStatistics;
 use crate::admission::{Outbox, RequestQueue};
 use crate::checkpoint::LogProgress;
 use crate::disk::Genesis;
-use crate::effect::JobResult;
+use crate::effect::{JobResult, catch_damage};
 use crate::flow_control::Batching;
 use crate::shard::Shard;
 use crate::sync_monitor::SyncMonitor;
@@ -57,6 +61,8 @@ pub(crate) struct NodeContext {
     pub suspensions: Mutex<Suspensions>,
     /// The workers that do not hold all of their voters yet.
     pub incomplete_worker_count: AtomicUsize,
+    /// What the checkpoints of all workers have added to the log.
+    pub restated_bytes: Arc<AtomicU64>,
 }
 
 pub struct Worker {
@@ -77,6 +83,7 @@ pub struct Worker {
     /// The latest vote requests for replicas that this worker lacks, newest first.
     early_votes: VecDeque<ShardMessage>,
     log: LogProgress,
+    space: SpaceState,
     syncs: SyncMonitor,
     batching: Batching,
     pacing: Pacing,
@@ -87,6 +94,7 @@ pub struct Worker {
     catalog: CatalogCache,
     control: ControlLink,
     discovery: Discovery,
+    damage: DamageState,
     suspension_log: SuspensionLog,
     maintenance: Maintenance,
     is_flushing_snapshots: bool,
@@ -108,11 +116,13 @@ impl Worker {
             .collect();
         let mut worker = Worker {
             index,
-            log: LogProgress::new(position, node.settings.checkpoint_bytes),
+            log: LogProgress::new(position, node.settings.checkpoint_bytes, node.restated_bytes.clone()),
+            space: SpaceState::default(),
             syncs: SyncMonitor::default(),
             batching: Batching::new(node.settings.worker_count),
             pacing: Pacing::default(),
             discovery: Discovery::default(),
+            damage: DamageState::default(),
             suspension_log: SuspensionLog::default(),
             maintenance: Maintenance::default(),
             requests: RequestQueue::new(node.settings.round_cost),
@@ -236,12 +246,16 @@ impl Worker {
                 if let Some(permit) = permit {
                     self.outbox.finish_read_job(self.environment.now.monotonic, permit);
                 }
+                let Some(output) = output else {
+                    return self.handle_damaged_read(shard_id, Some(service_id));
+                };
                 self.update_shard(shard_id, |shard, environment, outbox| {
                     shard.handle_read_output(environment, outbox, service_id, output)
                 })
                 .transpose()?;
             }
-            JobResult::Replica { shard_id, replica_id, output } => {
+            JobResult::Replica { shard_id, output: None, .. } => self.handle_damaged_read(shard_id, None)?,
+            JobResult::Replica { shard_id, replica_id, output: Some(output) } => {
                 self.update_shard(shard_id, |shard, environment, _| {
                     if shard.replica.get_replica_id() == replica_id {
                         shard.replica.handle_job_output(environment, output);
@@ -270,7 +284,7 @@ impl Worker {
         }
         for (shard_id, replica_id, job) in self.environment.jobs.drain(..) {
             let job = Job::new(false, move |engine| {
-                Ok(JobResult::Replica { shard_id, replica_id, output: job(engine)? })
+                Ok(JobResult::Replica { shard_id, replica_id, output: catch_damage(job(engine))? })
             });
             self.outbox.effects.push(Effect::Run(job));
         }

@@ -30,6 +30,9 @@ pub struct WorkerStatistics {
     pub rejection_counts: [u64; AdmissionLimit::LABELS.len()],
     /// Only from worker 0.
     pub disk_space: Option<DiskSpace>,
+    /// Only from worker 0: the key spans that wait for repair, and how often the node has found damage.
+    pub damaged_span_count: u64,
+    pub damage_incident_count: u64,
 }
 
 impl Worker {
@@ -59,7 +62,9 @@ impl Worker {
             }),
             traffic: self.outbox.traffic,
             rejection_counts: self.outbox.rejection_counts,
-            disk_space: self.control.disk_space,
+            damaged_span_count: if self.index == 0 { self.damage.span_count as u64 } else { 0 },
+            damage_incident_count: self.damage.incident_count,
+            disk_space: self.space.measured,
         }
     }
 }

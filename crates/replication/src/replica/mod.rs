@@ -16,6 +16,7 @@ mod reconfiguration;
 mod removal;
 mod replacement;
 mod rollback;
+mod row_repair;
 mod snapshot_receiver;
 mod snapshot_sender;
 mod split;
@@ -37,6 +38,8 @@ use self::election::Election;
 use self::flow_control::MAX_FOLLOWER_WRITE_PRESSURE;
 use self::leadership::Leadership;
 use self::persistence::UnsyncedReady;
+use self::row_repair::RowRepair;
+pub(crate) use self::row_repair::{RowRequest, SpanRows};
 use self::snapshot_receiver::SnapshotReceiver;
 use self::snapshot_sender::Chunk;
 pub use self::split::ChildReplica;
@@ -59,6 +62,7 @@ enum JobResult {
     ChunkRead { snapshot_id: u64, chunk: Chunk },
     Verified(ReplicaDigest),
     HeaderFlushed,
+    RowsRead { peer: ReplicaId, rows: SpanRows },
 }
 
 pub struct Replica {
@@ -76,6 +80,7 @@ pub struct Replica {
     /// Every replica has the entries up to this index, so none will ask for them.
     replicated_index: u64,
     verification: Option<ReplicaDigest>,
+    row_repair: RowRepair,
     /// The sender of a removal that had to wait for a split. The next tick asks it again.
     removal_sender: Option<ReplicaId>,
 }
@@ -117,6 +122,7 @@ impl Replica {
             catch_up_bytes: None,
             replicated_index: 0,
             verification: None,
+            row_repair: RowRepair::default(),
             removal_sender: None,
         };
         // After a snapshot, `vote_state` may hold a vote that is not durable yet.
@@ -212,6 +218,8 @@ impl Replica {
             Body::SnapshotRefusal { snapshot_id, split_entries } => {
                 self.handle_snapshot_refusal(environment, snapshot_id, &split_entries)
             }
+            Body::RowRequest(request) => self.handle_row_request(from, request),
+            Body::RowResponse(response) => self.handle_row_response(response),
             Body::MissingVoter => self.handle_missing_voter(environment, from),
             Body::Rollback(_) => unreachable!("Environment::handle_survey_message takes these"),
             // The worker handles these, because they concern the replica's existence.
@@ -325,6 +333,9 @@ impl Replica {
                 self.handle_chunk_read(environment, snapshot_id, chunk)
             }
             JobResult::Verified(digest) => self.record_digest(digest),
+            JobResult::RowsRead { peer, rows } => {
+                self.send_body(environment, peer, Body::RowResponse(Some(rows)))
+            }
             JobResult::HeaderFlushed => self.handle_header_flushed(environment),
         }
     }

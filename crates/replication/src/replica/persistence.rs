@@ -54,6 +54,7 @@ impl Replica {
             }
             proposal_count += self.apply_entries(environment, committed_entries)?;
         }
+        self.advance_row_repair(environment)?;
         self.collect_snapshot_requests(environment);
         self.truncate_replicated_entries();
         Ok(proposal_count)
@@ -158,7 +159,10 @@ impl Replica {
     fn find_truncation_limit(&self) -> u64 {
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
         let catch_up_indexes = followers.filter_map(|follower| follower.catch_up_index);
-        self.iter_snapshot_indexes().chain(catch_up_indexes).fold(self.applied.entry.index, u64::min)
+        self.iter_snapshot_indexes()
+            .chain(catch_up_indexes)
+            .chain(self.row_repair.find_retained_index())
+            .fold(self.applied.entry.index, u64::min)
     }
 
     /// Returns the memory that retained entries use.

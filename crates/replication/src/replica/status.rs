@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zonemeta_liveness::PeerView;
-use zonemeta_protocol::{DiskId, MonotonicTime, NodeId, ReplicaStatus};
+use zonemeta_protocol::{DiskFullness, DiskId, MonotonicTime, NodeId, ReplicaStatus};
 
 use super::Replica;
 use crate::membership::{Member, Role};
@@ -90,8 +90,10 @@ impl Replica {
         }
     }
 
-    pub fn is_disk_full(&self, environment: &Environment) -> bool {
-        environment.view.disk.is_full || self.iter_live_voters(environment).any(|peer| peer.disk.is_full)
+    pub fn find_disk_fullness(&self, environment: &Environment) -> DiskFullness {
+        self.iter_live_voters(environment)
+            .map(|peer| peer.disk.fullness)
+            .fold(environment.view.disk.fullness, Ord::max)
     }
 
     /// Whether this replica leads, and every other voter is live and receives entries as they are proposed.

@@ -1,0 +1,57 @@
+//! Reacts to damaged blocks of the engine: fails the work that read them, and has the replicas repair their rows.
+
+use std::time::Duration;
+
+use zonemeta_protocol::{MonotonicTime, ShardId};
+use zonemeta_storage::StorageResult;
+
+use super::Worker;
+
+/// How soon a worker notices damage that the scrubber, a merge or another worker has found.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct DamageState {
+    check_at: MonotonicTime,
+    pub span_count: usize,
+    /// How often `span_count` has become positive.
+    pub incident_count: u64,
+}
+
+impl Worker {
+    pub(super) fn tick_damage(&mut self) -> StorageResult<()> {
+        let is_due = self.damage.span_count > 0 || self.damage.check_at <= self.environment.now.monotonic;
+        if is_due { self.repair_damaged_spans() } else { Ok(()) }
+    }
+
+    fn repair_damaged_spans(&mut self) -> StorageResult<()> {
+        self.damage.check_at = self.environment.now.monotonic + CHECK_INTERVAL;
+        let spans = self.environment.engine.list_damaged_spans();
+        match (std::mem::replace(&mut self.damage.span_count, spans.len()), spans.len()) {
+            (0, 0) => return Ok(()),
+            (0, span_count) if self.index == 0 => {
+                self.damage.incident_count += 1;
+                tracing::error!(span_count, "the disk has damaged blocks; fetching their rows from peers");
+            }
+            (_, 0) if self.index == 0 => tracing::info!("all damaged rows are repaired"),
+            _ => {}
+        }
+        for shard in self.shards.values_mut() {
+            shard.replica.repair_rows(&mut self.environment, &spans)?;
+        }
+        if self.index == 0 { self.environment.erase_unclaimed_spans(spans) } else { Ok(()) }
+    }
+
+    /// A job of the shard has read a damaged block: one of service `service_id`, or else one of the replica.
+    pub(super) fn handle_damaged_read(
+        &mut self,
+        shard_id: ShardId,
+        service_id: Option<u64>,
+    ) -> StorageResult<()> {
+        self.update_shard(shard_id, |shard, environment, outbox| match service_id {
+            Some(service_id) => shard.restart_service(outbox, service_id),
+            None => shard.replica.abort_snapshots(environment),
+        });
+        self.repair_damaged_spans()
+    }
+}

@@ -1,0 +1,81 @@
+//! Decides which writes the disk has room for. Worker 0 does this for the node, and its heartbeats tell the leaders.
+//!
+//! Free space is measured once a second. In between, every logged byte that is not flushed yet counts as used.
+
+use zonemeta_protocol::DiskFullness;
+use zonemeta_storage::DiskSpace;
+
+use super::Worker;
+use crate::effect::JobResult;
+use crate::{Effect, Job, NodeSettings};
+
+/// The unreleased log can grow by this multiple of `checkpoint_bytes` before write pressure stops it.
+const LOG_GROWTH_FACTOR: u64 = 3;
+/// What leaders may admit in the two heartbeat intervals until they learn of a change: this fraction of a small disk.
+const MARGIN_DIVISOR: u64 = 12;
+const MAX_MARGIN_BYTES: u64 = 128 << 20;
+
+#[derive(Default)]
+pub(super) struct SpaceState {
+    pub measured: Option<DiskSpace>,
+    /// The flushed log bytes at the start of that measurement, and of the one in progress.
+    measured_flushed_bytes: u64,
+    pending_flushed_bytes: Option<u64>,
+    pub fullness: DiskFullness,
+    /// The free space above the level at which puts are refused.
+    pub usable_bytes: u64,
+}
+
+/// Returns the free space below which the disk is exhausted, and that below which it is full.
+fn compute_thresholds(settings: &NodeSettings, total_bytes: u64, merge_reserve_bytes: u64) -> (u64, u64) {
+    let margin_bytes = (total_bytes / MARGIN_DIVISOR).min(MAX_MARGIN_BYTES);
+    let exhausted_bytes = LOG_GROWTH_FACTOR * settings.checkpoint_bytes + merge_reserve_bytes + margin_bytes;
+    let min_free_bytes = settings.min_free_bytes.unwrap_or((total_bytes / 20).min(4 << 30));
+    // One margin is for late puts, and the other stays for deletes.
+    (exhausted_bytes, min_free_bytes.max(exhausted_bytes + 2 * margin_bytes))
+}
+
+impl Worker {
+    pub(super) fn measure_disk_space(&mut self) {
+        if self.space.pending_flushed_bytes.is_none() {
+            self.space.pending_flushed_bytes = Some(self.log.get_flushed_bytes());
+            let node = self.node.clone();
+            let job = Job::new(false, move |_| node.disk.get_space().map(JobResult::DiskSpace));
+            self.outbox.effects.push(Effect::Run(job));
+        }
+    }
+
+    pub(super) fn handle_disk_space(&mut self, space: DiskSpace) {
+        self.space.measured = Some(space);
+        self.space.measured_flushed_bytes = self.space.pending_flushed_bytes.take().unwrap_or_default();
+        self.update_disk_fullness();
+    }
+
+    /// Call at each tick.
+    pub(super) fn update_disk_fullness(&mut self) {
+        let Some(DiskSpace { total_bytes, available_bytes }) = self.space.measured else { return };
+        let engine = &self.environment.engine;
+        let (exhausted_bytes, min_free_bytes) =
+            compute_thresholds(&self.node.settings, total_bytes, engine.estimate_merge_reserve_bytes());
+        engine.set_free_space_target(min_free_bytes + min_free_bytes / 2);
+        let free_bytes =
+            available_bytes.saturating_sub(self.log.get_new_bytes() - self.space.measured_flushed_bytes);
+        self.space.usable_bytes = free_bytes.saturating_sub(min_free_bytes);
+        let fullness = match free_bytes {
+            _ if free_bytes < exhausted_bytes => DiskFullness::Exhausted,
+            _ if free_bytes < min_free_bytes => DiskFullness::Full,
+            _ => DiskFullness::Available,
+        };
+        match fullness {
+            _ if fullness == self.space.fullness => {}
+            DiskFullness::Available => tracing::info!(free_bytes, "the disk has room for puts again"),
+            DiskFullness::Full => {
+                tracing::warn!(free_bytes, min_free_bytes, "the disk is nearly full; refusing puts")
+            }
+            DiskFullness::Exhausted => {
+                tracing::warn!(free_bytes, exhausted_bytes, "the disk is full; refusing deletes too")
+            }
+        }
+        self.space.fullness = fullness;
+    }
+}

@@ -1,0 +1,273 @@
+//! Replaces the rows of a damaged key span by those of a peer.
+//!
+//! The replica's log, term and vote are intact, and applying an entry reads no row. It therefore keeps voting,
+//! applying and leading. It asks any other member for the span as of an entry at or after its own applied one, and
+//! retains its log from there. Once it has applied that entry, the peer's rows and the changes of the later entries
+//! are exactly its own rows.
+
+use std::time::Duration;
+
+use rand::seq::{IndexedRandom, IteratorRandom};
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{MonotonicTime, codec};
+use zonemeta_storage::{
+    KeySpan, RowChange, RowReader, ScanStep, StorageResult, WriteBatch, WriteBatchBuilder, intersect_spans,
+    subtract_spans,
+};
+
+use super::{JobOutput, JobResult, Replica};
+use crate::command::Command;
+use crate::log_record::EntryId;
+use crate::message::Body;
+use crate::{Environment, ReplicaId, ReplicaJob, replica_rows, row_keys};
+
+/// Doubles with each request that gets no answer.
+const MIN_FETCH_TIMEOUT: Duration = Duration::from_millis(250);
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RowRequest {
+    span: KeySpan,
+    min_index: u64,
+}
+
+/// All rows of `span` as of `entry`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SpanRows {
+    span: KeySpan,
+    entry: EntryId,
+    pub batch: WriteBatch,
+}
+
+struct Fetch {
+    request: RowRequest,
+    deadline: MonotonicTime,
+    /// Waits until this replica has applied its entry.
+    response: Option<SpanRows>,
+}
+
+#[derive(Default)]
+pub(super) struct RowRepair {
+    fetch: Option<Fetch>,
+    timeout_count: u32,
+    /// The latest request of a peer. It waits until this replica has applied `min_index`.
+    peer_request: Option<(ReplicaId, RowRequest)>,
+}
+
+impl RowRepair {
+    /// Returns the index after which the log must be retained.
+    pub fn find_retained_index(&self) -> Option<u64> {
+        self.fetch.as_ref().map(|fetch| fetch.request.min_index)
+    }
+}
+
+/// Reads a prefix of `span` with about `max_bytes` of rows.
+fn read_span_rows(
+    reader: &dyn RowReader,
+    span: KeySpan,
+    entry: EntryId,
+    max_bytes: usize,
+) -> StorageResult<SpanRows> {
+    let (mut builder, mut end) = (WriteBatchBuilder::default(), None);
+    reader.scan_fully(&span.0, &span.1, &mut |key, value| {
+        if builder.get_size_bytes() >= max_bytes {
+            end = Some(key.to_vec());
+            return ScanStep::Stop;
+        }
+        builder.put_row(key, value);
+        ScanStep::Continue
+    })?;
+    Ok(SpanRows { span: (span.0, end.unwrap_or(span.1)), entry, batch: builder.take_batch() })
+}
+
+fn copy_changes_within(
+    batch: &WriteBatch,
+    span: &KeySpan,
+    builder: &mut WriteBatchBuilder,
+) -> StorageResult<()> {
+    let is_inside = |key: &[u8]| (&span.0[..]..&span.1[..]).contains(&key);
+    for change in batch.iter_changes() {
+        match change? {
+            RowChange::Put { key, value } if is_inside(key) => builder.put_row(key, value),
+            RowChange::Delete { key } if is_inside(key) => builder.delete_row(key),
+            RowChange::DeleteRange { start, end } => {
+                builder.delete_range(start.max(&span.0), end.min(&span.1))
+            }
+            RowChange::Put { .. } | RowChange::Delete { .. } => {}
+        }
+    }
+    Ok(())
+}
+
+impl Environment {
+    /// Repairs the parts of `damaged_spans` that belong to no replica. Their only rows are tombstones of replicas.
+    pub fn erase_unclaimed_spans(&self, damaged_spans: Vec<KeySpan>) -> StorageResult<()> {
+        let ranges = self.claims.lock_ranges();
+        let claimed_spans = ranges.iter().flat_map(|(&shard_id, range)| {
+            let families = [row_keys::REPLICA_FAMILY, row_keys::SHARD_FAMILY];
+            let own_spans = families.map(|family| row_keys::build_shard_span(family, shard_id));
+            own_spans.into_iter().chain(row_keys::iter_position_spans(range))
+        });
+        let mut builder = WriteBatchBuilder::default();
+        for span in subtract_spans(damaged_spans, claimed_spans.collect()) {
+            builder.delete_range(&span.0, &span.1);
+            for (shard_id, replica_id) in self.tombstones.list_removed_ids() {
+                if intersect_spans(&span, &row_keys::build_shard_span(row_keys::REPLICA_FAMILY, shard_id))
+                    .is_some()
+                {
+                    replica_rows::put_tombstone(shard_id, replica_id, &mut builder);
+                }
+            }
+        }
+        self.engine.write(&[builder.take_batch()])
+    }
+}
+
+impl Replica {
+    /// Takes the next step for this replica's parts of `damaged_spans`. Call at each tick while there is one, and
+    /// once after that.
+    pub fn repair_rows(
+        &mut self,
+        environment: &mut Environment,
+        damaged_spans: &[KeySpan],
+    ) -> StorageResult<()> {
+        let list_damaged_parts = |spans: &[KeySpan]| -> Vec<KeySpan> {
+            let intersect =
+                |span| damaged_spans.iter().filter_map(move |damaged| intersect_spans(damaged, span));
+            spans.iter().filter(|_| !self.header.is_installing).flat_map(intersect).collect()
+        };
+        let own_span = row_keys::build_shard_span(row_keys::REPLICA_FAMILY, self.get_shard_id());
+        if !list_damaged_parts(std::slice::from_ref(&own_span)).is_empty() {
+            let mut builder = WriteBatchBuilder::default();
+            builder.delete_range(&own_span.0, &own_span.1);
+            self.put_own_rows(environment, &mut builder);
+            environment.engine.write(&[builder.take_batch()])?;
+        }
+        let parts = list_damaged_parts(&row_keys::list_spans(&self.header.descriptor));
+        // A random choice keeps a span that no peer has from blocking the others.
+        match parts.choose(&mut environment.rng) {
+            Some(span) => self.fetch_rows(environment, span),
+            None => (self.row_repair.fetch, self.row_repair.timeout_count) = (None, 0),
+        }
+        Ok(())
+    }
+
+    /// Adds every row that the shard has in [`row_keys::REPLICA_FAMILY`].
+    fn put_own_rows(&self, environment: &Environment, builder: &mut WriteBatchBuilder) {
+        if let Some(removed_id) = environment.tombstones.find_removed_id(self.get_shard_id()) {
+            replica_rows::put_tombstone(self.get_shard_id(), removed_id, builder);
+        }
+        self.header.put_row(builder);
+        self.applied.put_row(self.get_shard_id(), builder);
+    }
+
+    /// Does nothing while an earlier request may still be answered.
+    fn fetch_rows(&mut self, environment: &mut Environment, span: &KeySpan) {
+        let (repair, now) = (&mut self.row_repair, environment.now.monotonic);
+        let has_timed_out = |fetch: &mut Fetch| fetch.response.is_none() && fetch.deadline <= now;
+        repair.timeout_count += u32::from(repair.fetch.take_if(has_timed_out).is_some());
+        let members = self.header.membership.members.iter().filter(|_| repair.fetch.is_none());
+        let peers: Vec<_> =
+            members.filter(|member| Self::find_live_member(environment, member).is_some()).collect();
+        let Some(peer) = peers.into_iter().choose(&mut environment.rng) else { return };
+        let request = RowRequest { span: span.clone(), min_index: self.applied.entry.index };
+        let deadline = now + MIN_FETCH_TIMEOUT * (1 << repair.timeout_count.min(MAX_BACKOFF_EXPONENT));
+        repair.fetch = Some(Fetch { request: request.clone(), deadline, response: None });
+        self.send_body(environment, peer.id, Body::RowRequest(request));
+    }
+
+    pub(super) fn handle_row_request(&mut self, from: ReplicaId, request: RowRequest) {
+        self.row_repair.peer_request = Some((from, request));
+    }
+
+    /// `response` is `None` if the peer lacks the rows.
+    pub(super) fn handle_row_response(&mut self, response: Option<SpanRows>) {
+        let Some(fetch) = self.row_repair.fetch.as_mut().filter(|fetch| fetch.response.is_none()) else {
+            return;
+        };
+        match response {
+            Some(rows) => fetch.response = Some(rows).filter(|rows| rows.span.0 == fetch.request.span.0),
+            None => self.row_repair.fetch = None,
+        }
+    }
+
+    /// Call after entries were applied.
+    pub(super) fn advance_row_repair(&mut self, environment: &mut Environment) -> StorageResult<()> {
+        let applied_index = self.applied.entry.index;
+        if let Some((peer, request)) =
+            self.row_repair.peer_request.take_if(|(_, request)| request.min_index <= applied_index)
+        {
+            self.answer_row_request(environment, peer, request.span);
+        }
+        let is_due =
+            |fetch: &mut Fetch| fetch.response.as_ref().is_some_and(|rows| rows.entry.index <= applied_index);
+        match self.row_repair.fetch.take_if(is_due).and_then(|fetch| fetch.response) {
+            Some(rows) => self.replace_rows(environment, rows),
+            None => Ok(()),
+        }
+    }
+
+    /// A split or a snapshot may have taken the span since it was requested.
+    fn has_complete_span(&self, span: &KeySpan) -> bool {
+        let contains_span = |(start, end): &KeySpan| *start <= span.0 && span.0 < span.1 && span.1 <= *end;
+        !self.header.is_installing && row_keys::list_spans(&self.header.descriptor).iter().any(contains_span)
+    }
+
+    /// Sends the rows up to this node's own damage.
+    fn answer_row_request(&self, environment: &mut Environment, peer: ReplicaId, span: KeySpan) {
+        let intact_parts = subtract_spans(vec![span.clone()], environment.engine.list_damaged_spans());
+        let Some(span) =
+            intact_parts.into_iter().find(|part| part.0 == span.0 && self.has_complete_span(part))
+        else {
+            return self.send_body(environment, peer, Body::RowResponse(None));
+        };
+        let reader = environment.engine.clone().create_snapshot();
+        let (entry, max_bytes) = (self.applied.entry, environment.settings.snapshot_chunk_bytes);
+        let job: ReplicaJob = Box::new(move |_| {
+            let rows = read_span_rows(&*reader, span, entry, max_bytes)?;
+            Ok(JobOutput(JobResult::RowsRead { peer, rows }))
+        });
+        environment.jobs.push((self.get_shard_id(), self.header.replica_id, job));
+    }
+
+    fn replace_rows(&mut self, environment: &Environment, rows: SpanRows) -> StorageResult<()> {
+        let (SpanRows { span, entry, batch }, log) = (rows, self.node.store());
+        if !self.has_complete_span(&span) || !log.contains_entry(entry) {
+            return Ok(());
+        }
+        let mut builder = WriteBatchBuilder::default();
+        builder.delete_range(&span.0, &span.1);
+        copy_changes_within(&batch, &span, &mut builder)?;
+        let later_entries =
+            log.iter_entries_after(entry.index).take((self.applied.entry.index - entry.index) as usize);
+        for data in later_entries.map(|entry| &entry.data).filter(|data| !data.is_empty()) {
+            if let Command::ChangeRows { batch, .. } = codec::decode(data)? {
+                copy_changes_within(&WriteBatch(data.slice_ref(batch)), &span, &mut builder)?;
+            }
+        }
+        tracing::debug!(shard_id = self.get_shard_id().0, ?span, log_index = entry.index, "repaired rows");
+        self.row_repair.timeout_count = 0;
+        environment.engine.write(&[builder.take_batch()])
+    }
+
+    /// Call when a job has read a damaged block. Snapshots keep reading the blocks that a repair replaces, so they
+    /// start again.
+    pub fn abort_snapshots(&mut self, environment: &Environment) {
+        for follower in self.leadership.iter_mut().flat_map(|leadership| &mut leadership.followers) {
+            if follower.snapshot_sender.take().is_some() {
+                follower.next_offer_at = environment.now.monotonic + MIN_FETCH_TIMEOUT;
+                self.node.report_snapshot(follower.member.id.0, raft::SnapshotStatus::Failure);
+            }
+        }
+    }
+
+    /// Appends an entry without effect if this replica serves. Returns an index that it reaches only after all of
+    /// its proposals so far.
+    pub fn propose_barrier(&mut self) -> Option<u64> {
+        self.get_serving_term()?;
+        let raft = &mut self.node.raft;
+        assert!(raft.append_entry(&mut [Default::default()]), "the size of uncommitted entries has no limit");
+        raft.bcast_append();
+        Some(raft.raft_log.last_index())
+    }
+}
