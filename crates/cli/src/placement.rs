@@ -39,7 +39,8 @@ pub async fn split_shard(session: &Session, name: ObjectName) -> Result<()> {
 async fn wait_until_idle(session: &Session) -> Result<PlacementStatus> {
     let mut idle_count = 0;
     wait_for_placement(session, |status| {
-        let is_idle = status.move_count == 0 && status.planned_changes.is_empty();
+        let is_idle =
+            !status.is_awaiting_reports && status.move_count == 0 && status.planned_changes.is_empty();
         idle_count = if is_idle { idle_count + 1 } else { 0 };
         Ok((idle_count < IDLE_STATUS_COUNT).then(|| format_summary(status)))
     })
@@ -135,6 +136,9 @@ fn format_nodes(status: &PlacementStatus) -> String {
 }
 
 fn format_summary(status: &PlacementStatus) -> String {
+    if status.is_awaiting_reports {
+        return format!("{} shards: the controller's new leader is collecting reports", status.shard_count);
+    }
     let PlacementStatus {
         shard_count,
         unreported_count,

@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use zonemeta_client::{Client, ClientConfig, ClientTls, Options};
 use zonemeta_http::{DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS, SuccessBody};
 use zonemeta_protocol::{Error, ErrorCode, Output};
-use zonemeta_transport::TlsFiles;
+use zonemeta_transport::{TlsFiles, resolve_address};
 
 use crate::dev;
 use crate::output::{print_json, print_line, print_text};
@@ -99,7 +99,10 @@ async fn probe_endpoints(endpoints: &[String], timeout: Duration) -> Result<(), 
     for endpoint in endpoints {
         let endpoint = endpoint.clone();
         probes.spawn(async move {
-            match tokio::time::timeout(timeout, TcpStream::connect(&endpoint)).await {
+            // The resolver has timeouts of its own, and the client reuses its result.
+            let addresses =
+                resolve_address(&endpoint).await.map_err(|error| format!("{endpoint}: {error}"))?;
+            match tokio::time::timeout(timeout, TcpStream::connect(&*addresses)).await {
                 Ok(Ok(_)) => Ok(()),
                 Ok(Err(error)) => Err(format!("{endpoint}: {error}")),
                 Err(_) => Err(format!("{endpoint}: timed out after {timeout:?}")),

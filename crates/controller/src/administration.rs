@@ -42,6 +42,7 @@ impl ControlMachine {
         let mut status = PlacementStatus {
             last_node_id: self.topology.get_last_node_id(),
             settings: settings.fill_from(get_default_settings()),
+            is_awaiting_reports: self.measurements.is_awaiting_first_reports(now),
             planned_changes: self.planning.latest_plan.clone(),
             ..PlacementStatus::default()
         };
@@ -170,6 +171,7 @@ fn summarize_placement(
     let leaving: Vec<_> =
         nodes.iter().filter(|node| node.mode != NodeMode::Active).map(|node| node.id).collect();
     status.blockers = find_blockers(input, &leaving);
+    status.is_awaiting_reports &= status.unreported_count > 0 || nodes.iter().any(|node| !node.is_live);
     status.shard_count = input.map.shards.len();
     status.nodes = nodes;
 }

@@ -91,7 +91,7 @@ impl Measurements {
     /// The report counts as received `delay` later, which is when the worker resumes its usual interval.
     pub fn record_report(&mut self, now: MonotonicTime, delay: Duration, report: &LoadReport) {
         self.first_report_at.get_or_insert(now);
-        let was_down = matches!(self.get_health(now, report.node_id), NodeHealth::Down(_));
+        let was_down = self.is_down(now, report.node_id);
         let node = self.nodes.entry(report.node_id).or_default();
         node.reported_at = now + delay;
         node.report = report.node.unwrap_or(node.report);
@@ -132,6 +132,15 @@ impl Measurements {
 
     pub fn is_warming_up(&self, now: MonotonicTime) -> bool {
         self.first_report_at.is_none_or(|time| now - time < WARM_UP_TIME)
+    }
+
+    /// Whether this leader is so new that a missing report means nothing yet.
+    pub fn is_awaiting_first_reports(&self, now: MonotonicTime) -> bool {
+        self.expected_since.values().min().is_none_or(|&since| now - since < REPORT_TIMEOUT)
+    }
+
+    pub fn is_down(&self, now: MonotonicTime, node_id: NodeId) -> bool {
+        matches!(self.get_health(now, node_id), NodeHealth::Down(_))
     }
 
     fn get_health(&self, now: MonotonicTime, node_id: NodeId) -> NodeHealth {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use zonemeta_placement::{PlannerInput, PlannerSettings, plan_changes};
 use zonemeta_protocol::limits::{validate_bucket_name, validate_key};
 use zonemeta_protocol::{
-    ClusterSettings, Directives, Error, LoadReport, MonotonicTime, NodeId, NodeMode, PlannedAction,
+    ClusterSettings, Directives, Error, LoadReport, MonotonicTime, NodeId, NodeInfo, NodeMode, PlannedAction,
     PlannedChange, Reconfiguration, ShardChange, ShardDescriptor, ShardId, ShardLoad, SplitPoint,
     SplitProgress,
 };
@@ -69,10 +69,11 @@ impl ControlMachine {
             self.planning.active_at = Some(now);
         }
         let report_delay = self.get_idle_delay(now);
-        if self.topology.get_map().find_node(report.node_id).is_some() {
+        let mut changes = Vec::from_iter(self.find_address_change(now, &report));
+        if !report.is_unreachable && self.topology.get_map().find_node(report.node_id).is_some() {
             self.measurements.record_report(now, report_delay, &report);
         }
-        let (mut changes, mut reconfigurations) = (Vec::new(), Vec::new());
+        let mut reconfigurations = Vec::new();
         for (descriptor, _) in report.shards {
             match self.planning.directives.get(&descriptor.id) {
                 Some(directive) if directive.generation == descriptor.generation => {
@@ -95,6 +96,17 @@ impl ControlMachine {
             max_repair_bytes_per_second: self.settings.max_repair_mib_s.map(|rate| u64::from(rate) << 20),
             is_drained: self.topology.get_mode(report.node_id) == NodeMode::Drained,
         })
+    }
+
+    /// A process that its peers do not reach takes over the registration only while the node is down.
+    fn find_address_change(&self, now: MonotonicTime, report: &LoadReport) -> Option<MapChange> {
+        let (map, address) = (self.topology.get_map(), report.address.as_ref()?);
+        let registered = map.find_node(report.node_id).filter(|node| node.address != *address)?;
+        let info = NodeInfo { address: address.clone(), ..registered.clone() };
+        let is_accepted = (!report.is_unreachable || self.measurements.is_down(now, info.id))
+            && info.validate().is_ok()
+            && map.nodes.iter().all(|node| node.address != *address || !report.is_unreachable);
+        is_accepted.then(|| MapChange::Node { mode: self.topology.get_mode(info.id), info })
     }
 
     fn get_max_idle_delay(&self) -> Duration {

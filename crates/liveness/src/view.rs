@@ -38,6 +38,8 @@ pub struct PeerView {
     pub heard_at: MonotonicTime,
     /// The peer's wall clock minus the local monotonic clock.
     pub wall_offset_ms: i64,
+    /// Whether a second process sends heartbeats under the peer's ID. They are ignored.
+    pub is_duplicated: bool,
     /// Whether the peer is about to stop.
     pub is_draining: bool,
     /// See [`LivenessView::is_lossy`].
@@ -82,6 +84,11 @@ impl LivenessView {
         };
         summarize_node(self) == summarize_node(other)
             && self.peers.iter().map(summarize_peer).eq(other.peers.iter().map(summarize_peer))
+    }
+
+    /// Whether the node has peers, and none is live.
+    pub fn is_isolated(&self) -> bool {
+        !self.peers.is_empty() && self.peers.iter().all(|peer| !peer.is_live)
     }
 
     pub fn find_peer(&self, node_id: NodeId) -> Option<&PeerView> {

@@ -52,6 +52,11 @@ impl Shard {
         self.service.is_some()
     }
 
+    /// Whether this replica leads, and has not lost its quorum.
+    pub fn is_serving(&self, environment: &Environment) -> bool {
+        self.is_leader() && self.replica.is_serving(environment, environment.now.monotonic)
+    }
+
     fn drop_stale_service(&mut self, outbox: &mut Outbox) {
         let term = self.replica.get_serving_term();
         if let Some(mut service) = self.service.take_if(|service| Some(service.term) != term) {

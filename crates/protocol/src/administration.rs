@@ -145,7 +145,9 @@ pub struct PlacementStatus {
     pub settings: ClusterSettings,
     pub traffic: TrafficSummary,
     pub shard_count: usize,
-    /// Shards whose leader has not reported in the last few seconds.
+    /// Whether the controller has a new leader that still lacks reports. `unreported_count` is then no sign of a fault.
+    pub is_awaiting_reports: bool,
+    /// Shards for which no leader with a quorum has reported in the last few seconds.
     pub unreported_count: usize,
     /// The first few of them.
     pub unreported_shards: Vec<ShardId>,

@@ -38,6 +38,10 @@ pub struct LoadReport {
     pub node_id: NodeId,
     /// Only from worker 0.
     pub node: Option<NodeReport>,
+    /// The node's own entry in its configuration, from worker 0.
+    pub address: Option<String>,
+    /// Whether the process has peers, and no heartbeat of theirs has ever reached it. It may be a copy of the node.
+    pub is_unreachable: bool,
     /// Whether the worker has rejected requests for lack of capacity since its previous report.
     pub is_overloaded: bool,
     /// The shards that the worker leads. A report between two measurements has no loads.

@@ -36,7 +36,7 @@ pub struct NodeStatus {
     pub id: NodeId,
     pub zone: String,
     pub address: String,
-    /// Whether the node answered the status request.
+    /// Whether the node answered the status request, or one of its peers hears from it.
     pub is_live: bool,
 }
 
@@ -63,4 +63,12 @@ pub struct ShardVerification {
     pub shard_id: ShardId,
     /// `None` for a replica that reported no digest at that index before the timeout.
     pub replicas: Vec<(NodeId, Option<ReplicaDigest>)>,
+}
+
+/// What one worker sees of other nodes. It stands in for the answers of those that a client cannot reach.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerObservations {
+    /// Whether each peer is live. Empty while the node cannot tell.
+    pub liveness: Vec<(NodeId, bool)>,
+    pub followed_leaders: Vec<(ShardId, NodeId)>,
 }

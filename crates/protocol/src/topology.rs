@@ -104,6 +104,7 @@ pub struct ClusterMap {
 pub struct MapDelta {
     /// The version of the last change included.
     pub version: u64,
+    /// Also those whose address has changed.
     pub added_nodes: Vec<NodeInfo>,
     /// Their IDs are never used again.
     pub removed_nodes: Vec<NodeId>,
@@ -145,8 +146,9 @@ impl ClusterMap {
 
     fn insert_nodes(&mut self, nodes: Vec<NodeInfo>) {
         for node in nodes {
-            if let Err(index) = self.nodes.binary_search_by_key(&node.id, |node| node.id) {
-                self.nodes.insert(index, node);
+            match self.nodes.binary_search_by_key(&node.id, |node| node.id) {
+                Ok(index) => self.nodes[index] = node,
+                Err(index) => self.nodes.insert(index, node),
             }
         }
     }

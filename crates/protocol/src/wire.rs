@@ -132,6 +132,7 @@ pub enum Reply {
     Replicas {
         worker_count: u32,
         replicas: Vec<ReplicaStatus>,
+        peers: Box<crate::PeerObservations>,
     },
     Inspection(Box<NodeInspection>),
     RecoveryStarted,

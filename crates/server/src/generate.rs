@@ -213,10 +213,11 @@ fn build_config(
     config.validate().map(|()| config)
 }
 
-/// A host often resolves its own name to a loopback address, so a named host listens on every interface.
+/// A host often resolves its own name to a loopback address, so a named host listens on every interface, with
+/// IPv4 and IPv6.
 fn get_listen_host(host: &str) -> &str {
     let is_address = host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
-    if is_address || host == "localhost" { host } else { "0.0.0.0" }
+    if is_address || host == "localhost" { host } else { "[::]" }
 }
 
 fn format_address(host: &str, port: u16) -> String {

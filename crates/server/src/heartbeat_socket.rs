@@ -1,19 +1,22 @@
 //! Sends and receives heartbeats without ever blocking, on the socket or on name resolution.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
-use crossbeam_channel::{Receiver, Sender};
+use crossbeam_channel::Sender;
+use rustix::net::SocketType;
 use zonemeta_liveness::Heartbeat;
-use zonemeta_protocol::{MonotonicTime, NodeId, NodeInfo};
-use zonemeta_transport::read_monotonic_clock;
+use zonemeta_protocol::{MonotonicTime, NodeId};
+use zonemeta_transport::{find_cached_addresses, read_monotonic_clock};
 
 use crate::heartbeat_codec::HeartbeatCodec;
 use crate::host::Environment;
+use crate::listener::bind_socket;
 use crate::process::spawn_thread;
 
 const MAX_DATAGRAM_BYTES: usize = 1 << 16;
@@ -25,13 +28,12 @@ const RECEIVE_INTERVAL: Duration = Duration::from_millis(25);
 const RESOLUTION_INTERVAL: Duration = Duration::from_secs(2);
 /// A peer that has had no heartbeat for this long is forgotten.
 const DESTINATION_TIMEOUT: Duration = Duration::from_secs(60);
-const MAX_QUEUED_RESOLUTIONS: usize = 256;
+const MAX_QUEUED_WARNINGS: usize = 16;
 /// `SIOCGSTAMPNS` of `linux/sockios.h`.
 const GET_ARRIVAL_TIME: libc::Ioctl = 0x8907;
 
 struct Destination {
-    /// `None` until the peer's name has resolved.
-    address: Option<SocketAddr>,
+    address: SocketAddr,
     delay: Duration,
     /// When the registry and the name were last consulted.
     refreshed_at: MonotonicTime,
@@ -42,8 +44,8 @@ pub(crate) struct HeartbeatSocket {
     codec: HeartbeatCodec,
     environment: Arc<Environment>,
     destinations: BTreeMap<NodeId, Destination>,
-    resolution_requests: Sender<NodeInfo>,
-    resolutions: Receiver<(NodeId, SocketAddr)>,
+    /// Another thread logs them, because standard error may block.
+    warnings: Sender<String>,
     /// In order of send time, because every injected delay is the same.
     delayed: VecDeque<(MonotonicTime, SocketAddr, Vec<u8>)>,
     buffer: Vec<u8>,
@@ -51,9 +53,9 @@ pub(crate) struct HeartbeatSocket {
 }
 
 pub(crate) fn bind_heartbeat_socket(address: SocketAddr) -> anyhow::Result<UdpSocket> {
-    let socket = UdpSocket::bind(address).with_context(|| format!("cannot listen on {address} (UDP)"))?;
-    socket.set_nonblocking(true)?;
-    Ok(socket)
+    Ok(bind_socket(address, SocketType::DGRAM)
+        .with_context(|| format!("cannot listen on {address} (UDP)"))?
+        .into())
 }
 
 impl HeartbeatSocket {
@@ -62,17 +64,19 @@ impl HeartbeatSocket {
         codec: HeartbeatCodec,
         environment: Arc<Environment>,
     ) -> anyhow::Result<HeartbeatSocket> {
-        let (resolution_requests, requests) = crossbeam_channel::bounded(MAX_QUEUED_RESOLUTIONS);
-        let (sender, resolutions) = crossbeam_channel::bounded(MAX_QUEUED_RESOLUTIONS);
-        let is_ipv6 = socket.local_addr()?.is_ipv6();
-        spawn_thread("resolver".into(), move || resolve_peers(&requests, is_ipv6, &sender))?;
+        let (warnings, receiver) = crossbeam_channel::bounded(MAX_QUEUED_WARNINGS);
+        let log_environment = environment.clone();
+        spawn_thread("liveness-log".into(), move || {
+            loop {
+                log_environment.log_limiter.log_warning(receiver.recv()?);
+            }
+        })?;
         Ok(HeartbeatSocket {
             socket,
             codec,
             environment,
             destinations: BTreeMap::new(),
-            resolution_requests,
-            resolutions,
+            warnings,
             delayed: VecDeque::new(),
             buffer: vec![0; MAX_DATAGRAM_BYTES],
             has_unread_datagrams: false,
@@ -83,17 +87,21 @@ impl HeartbeatSocket {
     fn find_destination(&mut self, now: MonotonicTime, peer_id: NodeId) -> Option<(SocketAddr, Duration)> {
         let known = self.destinations.get(&peer_id);
         if let Some(known) = known.filter(|known| now - known.refreshed_at < RESOLUTION_INTERVAL) {
-            return Some((known.address?, known.delay));
+            return Some((known.address, known.delay));
         }
         let peer = self.environment.find_node(peer_id)?;
         let delay = self.environment.config.get_send_delay(&peer.zone);
-        let address = peer.address.parse().ok().or_else(|| {
-            _ = self.resolution_requests.try_send(peer);
-            known?.address
-        });
+        let address = find_cached_addresses(&peer.address)
+            .and_then(|candidates| choose_address(self.socket.local_addr()?, candidates))
+            .inspect_err(|error| {
+                if error.kind() != io::ErrorKind::WouldBlock {
+                    _ = self.warnings.try_send(format!("cannot send heartbeats to node {peer_id}: {error}"));
+                }
+            })
+            .ok()?;
         self.destinations.retain(|_, destination| now - destination.refreshed_at < DESTINATION_TIMEOUT);
         self.destinations.insert(peer_id, Destination { address, delay, refreshed_at: now });
-        Some((address?, delay))
+        Some((address, delay))
     }
 
     /// Passes the authentic heartbeats that have arrived to `handle_heartbeat`.
@@ -114,9 +122,6 @@ impl HeartbeatSocket {
 
     /// Also sends the delayed datagrams that are due. A failed send is a lost heartbeat.
     pub fn send_heartbeats(&mut self, heartbeats: &[Heartbeat]) {
-        for (peer_id, address) in self.resolutions.try_iter() {
-            self.destinations.entry(peer_id).and_modify(|destination| destination.address = Some(address));
-        }
         let now = read_monotonic_clock();
         for heartbeat in heartbeats {
             let Some((address, delay)) = self.find_destination(now, heartbeat.to) else {
@@ -153,18 +158,13 @@ fn measure_socket_delay(socket: &UdpSocket) -> Option<Duration> {
     SystemTime::now().duration_since(arrived_at).ok()
 }
 
-/// A peer whose name fails to resolve keeps its previous address.
-fn resolve_peers(
-    requests: &Receiver<NodeInfo>,
-    is_ipv6: bool,
-    resolutions: &Sender<(NodeId, SocketAddr)>,
-) -> anyhow::Result<()> {
-    loop {
-        let peer = requests.recv()?;
-        let mut addresses = peer.address.to_socket_addrs().into_iter().flatten();
-        match addresses.find(|address| address.is_ipv6() == is_ipv6) {
-            Some(address) => resolutions.send((peer.id, address))?,
-            None => tracing::warn!("cannot resolve {:?}, the address of node {}", peer.address, peer.id),
-        }
-    }
+/// Prefers IPv4, as a listener does. Only the IPv6 wildcard reaches both families.
+fn choose_address(local: SocketAddr, candidates: Vec<SocketAddr>) -> io::Result<SocketAddr> {
+    let is_dual_stack = local.is_ipv6() && local.ip().is_unspecified();
+    let reachable = candidates.iter().filter(|address| is_dual_stack || address.is_ipv6() == local.is_ipv6());
+    reachable.copied().min_by_key(SocketAddr::is_ipv6).ok_or_else(|| {
+        io::Error::other(format!(
+            "listen_address is {local}, which cannot reach {candidates:?}; expected [::]"
+        ))
+    })
 }

@@ -52,6 +52,7 @@ pub(crate) fn start_http(environment: Arc<Environment>, listener: TcpListener) -
     let router = Router::new()
         .route("/metrics", get(get_metrics))
         .route("/health", get(get_health))
+        .route("/health/live", get(get_liveness))
         .route_layer(middleware::from_fn_with_state(is_loopback, zonemeta_http::reject_foreign_origin))
         .with_state(environment.clone())
         .merge(zonemeta_http::build_router(client.clone(), is_loopback, is_ready));
@@ -166,5 +167,12 @@ async fn get_health(State(environment): State<Arc<Environment>>) -> impl IntoRes
     match environment.metrics.is_ready() {
         true => (StatusCode::OK, "ready\n"),
         false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    }
+}
+
+async fn get_liveness(State(environment): State<Arc<Environment>>) -> impl IntoResponse {
+    match environment.metrics.is_live() {
+        true => (StatusCode::OK, "live\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "a worker is hung\n"),
     }
 }

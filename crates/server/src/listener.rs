@@ -2,10 +2,11 @@
 
 use std::collections::VecDeque;
 use std::net::{SocketAddr, TcpListener, TcpStream, ToSocketAddrs};
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with, sockopt};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use zonemeta_transport::TransportError;
@@ -36,10 +37,28 @@ pub(crate) fn resolve_listen_address(
 }
 
 pub(crate) fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
-    let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address} (TCP)"))?;
-    rustix::net::listen(&listener, LISTEN_BACKLOG)?;
-    listener.set_nonblocking(true)?;
-    Ok(listener)
+    let socket = bind_socket(address, SocketType::STREAM)
+        .with_context(|| format!("cannot listen on {address} (TCP)"))?;
+    rustix::net::listen(&socket, LISTEN_BACKLOG)?;
+    Ok(socket.into())
+}
+
+/// Returns a non-blocking socket. `[::]` covers IPv4 whatever the system's default, and also without IPv6.
+pub(crate) fn bind_socket(address: SocketAddr, socket_type: SocketType) -> rustix::io::Result<OwnedFd> {
+    let family = if address.is_ipv6() { AddressFamily::INET6 } else { AddressFamily::INET };
+    let is_dual_stack = address.is_ipv6() && address.ip().is_unspecified();
+    let socket = match socket_with(family, socket_type, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK, None) {
+        Err(rustix::io::Errno::AFNOSUPPORT) if is_dual_stack => {
+            return bind_socket(([0; 4], address.port()).into(), socket_type);
+        }
+        result => result?,
+    };
+    if is_dual_stack {
+        sockopt::set_ipv6_v6only(&socket, false)?;
+    }
+    sockopt::set_socket_reuseaddr(&socket, socket_type == SocketType::STREAM)?;
+    rustix::net::bind(&socket, &address)?;
+    Ok(socket)
 }
 
 /// A connection that is not authenticated yet, and not bound to a runtime.

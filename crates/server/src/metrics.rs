@@ -14,6 +14,8 @@ use zonemeta_node::{AdmissionLimit, WorkerStatistics};
 use zonemeta_protocol::{LatencyHistogram, MonotonicTime, Rejection, Traffic};
 use zonemeta_transport::read_monotonic_clock;
 
+const HANG_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
+
 pub(crate) struct Metrics {
     pub requests: Counter,
     pub http_requests: Counter,
@@ -228,6 +230,17 @@ impl Metrics {
             statistics.is_ready && now - *reported_at < STALL_TIMEOUT
         };
         !workers.is_empty() && workers.iter().all(|worker| worker.as_ref().is_some_and(is_worker_ready))
+    }
+
+    /// Whether no worker is hung. A restart helps only then: not during recovery, a rebuild or a partition.
+    pub fn is_live(&self) -> bool {
+        let now = read_monotonic_clock();
+        self.workers
+            .lock()
+            .unwrap()
+            .iter()
+            .flatten()
+            .all(|(reported_at, _)| now - *reported_at < HANG_TIMEOUT)
     }
 
     /// Whether no running worker has a leader to transfer away.

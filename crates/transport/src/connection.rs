@@ -248,7 +248,7 @@ impl Handshake {
 }
 
 async fn connect_socket(address: &str, options: &DialOptions) -> Result<TcpStream, TransportError> {
-    let resolution = async { Ok(tokio::net::lookup_host(address).await?) };
+    let resolution = async { Ok(crate::resolve_address(address).await?) };
     let mut result = Err(io::Error::other(format!("{address:?} resolves to no IP address")).into());
     for socket_address in run_with_timeout("name resolution", options.handshake_timeout, resolution).await? {
         let connection = async { Ok(TcpStream::connect(socket_address).await?) };

@@ -15,6 +15,7 @@ mod frame_socket;
 mod frame_writer;
 mod identity;
 mod poller;
+mod resolver;
 mod tls;
 
 pub use clock::{PreciseTimer, read_clocks, read_monotonic_clock};
@@ -28,6 +29,7 @@ pub use frame_socket::{FrameSocket, Received, SocketBuffers};
 pub use frame_writer::{FrameSender, FrameWriter, SendError, create_frame_queue, encode_frame};
 pub use identity::{IDENTITY_SUFFIX, Identity, NODE_SERVER_NAME, Role};
 pub use poller::{Poller, SocketEvent, Waker};
+pub use resolver::{find_cached_addresses, resolve_address};
 pub use tls::{TlsContext, TlsFiles};
 
 /// The largest frame that a client accepts from a node.

@@ -10,8 +10,8 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, future, stream};
 use zonemeta_client::Options;
 use zonemeta_protocol::{
-    ClusterMap, Error, ErrorCode, MIN_RECOVERY_SILENCE, MissedSplit, NodeId, NodeInspection, Operation,
-    Output, RecoveryOrder, Reply, RequestBody, ShardDescriptor, ShardId,
+    ClusterMap, ClusterStatus, Error, ErrorCode, MIN_RECOVERY_SILENCE, MissedSplit, NodeId, NodeInspection,
+    Operation, Output, RecoveryOrder, Reply, RequestBody, ShardDescriptor, ShardId,
 };
 
 use self::plan::{Survey, list_missed_children};
@@ -48,9 +48,7 @@ struct Recovery<'a> {
 }
 
 pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> Result<()> {
-    let status = session.client.get_status().await?;
-    let node_ids: Vec<NodeId> = status.nodes.iter().map(|node| node.id).collect();
-    let survey = survey_nodes(session, &node_ids, ShardId::CONTROLLER).await?;
+    let (survey, status) = survey_cluster(session).await?;
     let (&newest_id, _) =
         survey.0.iter().max_by_key(|(_, node)| node.map_version).context("no node answers")?;
     let shard_ids: Vec<ShardId> = match arguments.shard {
@@ -103,10 +101,22 @@ async fn survey_nodes(session: &Session, node_ids: &[NodeId], shard_id: ShardId)
     Ok(Survey(node_ids.iter().zip(answers).filter_map(|(&id, answer)| Some((id, answer?))).collect()))
 }
 
+/// Fails unless every node that this command cannot reach is down for its peers too.
+async fn survey_cluster(session: &Session) -> Result<(Survey, ClusterStatus)> {
+    // The status also opens the connections, a few at a time.
+    let node_ids: Vec<NodeId> = session.client.get_status().await?.nodes.iter().map(|node| node.id).collect();
+    let survey = survey_nodes(session, &node_ids, ShardId::CONTROLLER).await?;
+    let status = session.client.get_status().await?;
+    survey.require_answers(status.nodes.iter().filter(|node| node.is_live).map(|node| node.id))?;
+    Ok((survey, status))
+}
+
 impl Recovery<'_> {
     /// Every node is asked, because the map may not know where the shard's replicas are.
     async fn survey_shard(&self, shard_id: ShardId) -> Result<Survey> {
-        survey_nodes(self.session, &self.node_ids, shard_id).await
+        let survey = survey_nodes(self.session, &self.node_ids, shard_id).await?;
+        survey.require_answers(self.node_ids.iter().copied())?;
+        Ok(survey)
     }
 
     /// Returns the part of the map from the shard on.

@@ -7,11 +7,25 @@ use zonemeta_protocol::{
     ClusterMap, DiskId, NodeId, NodeInspection, ReplicaInspection, ShardDescriptor, ShardId, VoterIdentity,
 };
 
+use crate::status::format_node_ids;
+
 /// The answers of the nodes that are reachable, for one shard.
 #[derive(Default)]
 pub struct Survey(pub BTreeMap<NodeId, NodeInspection>);
 
 impl Survey {
+    /// A running node without an answer may hold a voter, or the most advanced log.
+    pub fn require_answers(&self, live_ids: impl Iterator<Item = NodeId>) -> Result<()> {
+        let missing_ids: Vec<NodeId> = live_ids.filter(|id| !self.0.contains_key(id)).collect();
+        ensure!(
+            missing_ids.is_empty(),
+            "nodes {} are running, but did not answer this command; repeat it from a host that reaches them, or with \
+             a longer --timeout",
+            format_node_ids(&missing_ids)
+        );
+        Ok(())
+    }
+
     pub fn iter_complete_replicas(&self) -> impl Iterator<Item = (NodeId, &ReplicaInspection)> {
         let replicas = self.0.iter().filter_map(|(&node_id, node)| Some((node_id, node.replica.as_ref()?)));
         replicas.filter(|(_, replica)| replica.is_complete)
@@ -134,6 +148,14 @@ mod tests {
             assert_eq!(survey.has_quorum(), has_quorum);
             assert_eq!(survey.find_survivor().unwrap().0, NodeId(1));
         }
+    }
+
+    #[test]
+    fn refuse_survey_that_lacks_live_node() {
+        let survey = build_survey(&[(1, Some(5)), (4, None)]);
+        assert!(survey.require_answers([1, 4].map(NodeId).into_iter()).is_ok());
+        let error = survey.require_answers([1, 2, 3].map(NodeId).into_iter()).unwrap_err();
+        assert!(error.to_string().starts_with("nodes 2,3 are running"), "{error}");
     }
 
     #[test]

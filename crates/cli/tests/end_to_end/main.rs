@@ -1,5 +1,6 @@
 //! Tests of the `zonemeta` binary on real `zonemeta dev` clusters.
 
+mod addresses;
 mod backup;
 mod cluster;
 mod command_line;

@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use serde_json::{Value, json};
 
 use crate::cluster::{DevCluster, get_shared_cluster};
+use crate::http::get_array;
 use crate::process::*;
 
 /// Returns the document after the dashboard's script has polled the node.
-fn render_dashboard(cluster: &DevCluster, index: usize) -> String {
+fn render_dashboard(cluster: &DevCluster, query: &str) -> String {
     let profile = tempfile::tempdir().unwrap();
     let mut command = build_command("timeout");
     command.args(["60", "chromium", "--headless", "--disable-gpu", "--no-first-run", "--no-proxy-server"]);
@@ -16,12 +17,12 @@ fn render_dashboard(cluster: &DevCluster, index: usize) -> String {
     command.args(rustix::process::geteuid().is_root().then_some("--no-sandbox"));
     command.arg(format!("--user-data-dir={}", profile.path().display()));
     command.args(["--virtual-time-budget=1000", "--dump-dom"]);
-    run_command(command.arg(format!("http://{}/", cluster.nodes[index].http_address))).stdout
+    run_command(command.arg(format!("http://{}/?{query}", cluster.nodes[0].http_address))).stdout
 }
 
 fn wait_for_dashboard(cluster: &DevCluster, expected_texts: &[&str]) {
     wait_until(|| {
-        let document = render_dashboard(cluster, 0);
+        let document = render_dashboard(cluster, "");
         if expected_texts.iter().all(|text| document.contains(text)) { Ok(()) } else { Err(document) }
     });
 }
@@ -49,8 +50,51 @@ fn show_the_loss_of_one_zone_and_of_two() {
     wait_for_metric(&cluster, "zonemeta_under_replicated_shards", |count| count > 0.0);
     wait_for_metric(&cluster, "zonemeta_leaderless_replicas", |count| count == 0.0);
     cluster.kill_node(1);
-    wait_for_dashboard(&cluster, &["The controller does not answer", "48 of 48 shards have no leader"]);
+    wait_for_dashboard(
+        &cluster,
+        &[
+            "The controller does not answer",
+            "49 of 49 shards have no leader",
+            "2 of 3 nodes are down",
+            "shaded: no data",
+        ],
+    );
+    wait_for_metric(&cluster, "zonemeta_leaders", |count| count == 0.0);
+    let get_status = |path| cluster.connect_http(0).send_request("GET", path, &[], b"").unwrap().status;
+    assert_eq!(["/health", "/health/live"].map(get_status), [503, 200]);
     wait_for_metric(&cluster, "zonemeta_leaderless_replicas", |count| count == 49.0);
+}
+
+#[test]
+fn count_shards_whose_leader_has_lost_its_quorum() {
+    let mut cluster = DevCluster::start(6);
+    // The controller keeps its voters on nodes 1 to 3.
+    [4, 5].into_iter().for_each(|index| cluster.kill_node(index));
+    let client = cluster.connect_http(0);
+    let status = client.call_operation("get_status", json!({})).expect_success();
+    let is_lost = |shard: &&Value| [5, 6].iter().all(|id| get_array(&shard["voters"]).contains(&json!(id)));
+    let lost_count = get_array(&status["shards"]).iter().filter(is_lost).count();
+    assert!(lost_count > 0);
+    wait_until(|| {
+        let placement = client.call_operation("get_placement", json!({})).check_success()?;
+        let is_expected =
+            placement["is_awaiting_reports"] == false && placement["unreported_count"] == lost_count;
+        if is_expected { Ok(()) } else { Err(placement.to_string()) }
+    });
+    wait_for_dashboard(&cluster, &[&format!("{lost_count} of 97 shards have no leader")]);
+}
+
+#[test]
+fn filter_dashboard_by_mode_and_by_node_id() {
+    let cluster = DevCluster::start(3);
+    cluster.run_cli(&["admin", "drain", "2", "--timeout", "60s"]).expect_success();
+    for (filter, index) in [("drained", 1), ("1", 0)] {
+        wait_until(|| {
+            let document = render_dashboard(&cluster, &format!("filter={filter}"));
+            let has_row = document.contains(&format!(">{}</td>", cluster.nodes[index].address));
+            if has_row && document.contains("1 of 1 shown") { Ok(()) } else { Err(document) }
+        });
+    }
 }
 
 #[test]

@@ -13,6 +13,8 @@ mod purge;
 mod resolver;
 mod split;
 mod status;
+mod survey;
+mod verification;
 mod write_result;
 
 use std::sync::Arc;
@@ -36,7 +38,8 @@ use self::locate::LocateTask;
 use self::object::ObjectTask;
 use self::purge::PurgeTask;
 use self::split::SplitTask;
-use self::status::{StatusTask, VerificationTask};
+use self::status::StatusTask;
+use self::verification::VerificationTask;
 use crate::buckets::Source;
 use crate::effects::Environment;
 use crate::routing::{CallResult, Failure, build_retry_later};

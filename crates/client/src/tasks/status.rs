@@ -1,67 +1,32 @@
-//! Operations that ask replicas about themselves: cluster status and shard verification.
+//! The cluster status.
+//!
+//! A missing answer shows only that this client did not reach a node in time. The node's peers and followers then
+//! say whether it is live and which shards it leads.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::{BTreeMap, VecDeque};
 
 use zonemeta_protocol::{
-    ClusterMap, ClusterStatus, NodeId, NodeStatus, Output, Position, ReplicaDigest, ReplicaStatus, Reply,
-    RequestBody, ShardDescriptor, ShardId, ShardRequest, ShardStatus, ShardVerification,
+    ClusterMap, ClusterStatus, Error, ErrorCode, NodeId, NodeStatus, Output, Position, RequestBody,
+    ShardDescriptor, ShardStatus,
 };
 
-use super::{Context, Event, Step, build_protocol_error};
-use crate::Options;
-use crate::routing::{CallRequest, CallResult, Failure};
+use super::survey::{SURVEY_OPTIONS, Survey};
+use super::{Context, Event, Step};
+use crate::routing::CallRequest;
 
-/// Short, so that the status is available during a zone loss.
-const SURVEY_OPTIONS: Options = Options::with_single_attempt(Duration::from_millis(300));
-/// A new client needs a TLS handshake with every node.
-const SURVEY_TIMEOUT_PER_NODE: Duration = Duration::from_millis(3);
-const VERIFICATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// Bounds the requests that one node's reply can cause.
-const MAX_WORKER_COUNT: u32 = 4096;
+/// Each query may need a TLS handshake. More at once would spend their timeout in the client's own queue.
+const MAX_CONCURRENT_QUERY_COUNT: u32 = 48;
+/// For a node that its peers do not report as down.
+const MAX_ATTEMPT_COUNT: u32 = 3;
 /// Above every node ID.
 const REGISTRY_TAG: u32 = u32::MAX;
 
-/// Collects the replicas of every worker of some nodes. A call's tag is its node ID.
-#[derive(Default)]
-struct Survey {
-    unanswered_count: u32,
-    live_nodes: BTreeSet<NodeId>,
-    replicas: BTreeMap<ShardId, Vec<(NodeId, ReplicaStatus)>>,
-}
-
-impl Survey {
-    fn query_worker(&mut self, context: &mut Context, node_id: NodeId, worker_index: u32) {
-        self.unanswered_count += 1;
-        let request = CallRequest::Node(node_id, RequestBody::GetReplicas { worker_index });
-        let timeout =
-            SURVEY_OPTIONS.timeout.max(SURVEY_TIMEOUT_PER_NODE * context.get_map().nodes.len() as u32);
-        context.start_call_with_options(node_id.0.into(), request, Options::with_single_attempt(timeout));
-    }
-
-    fn handle_result(&mut self, context: &mut Context, tag: u32, result: CallResult) {
-        self.unanswered_count -= 1;
-        let node_id = NodeId(tag as u16);
-        let Ok(Reply::Replicas { worker_count, replicas }) = result.reply else { return };
-        if self.live_nodes.insert(node_id) {
-            for worker_index in 1..worker_count.min(MAX_WORKER_COUNT) {
-                self.query_worker(context, node_id, worker_index);
-            }
-        }
-        for replica in replicas {
-            self.replicas.entry(replica.shard_id).or_default().push((node_id, replica));
-        }
-    }
-
-    fn get_replicas(&self, shard_id: ShardId) -> &[(NodeId, ReplicaStatus)] {
-        self.replicas.get(&shard_id).map_or(&[], Vec::as_slice)
-    }
-}
-
 #[derive(Default)]
 pub(crate) struct StatusTask {
-    survey: Survey,
-    queried_nodes: BTreeSet<NodeId>,
+    survey: Box<Survey>,
+    /// Has every node that was ever queued.
+    attempt_counts: BTreeMap<NodeId, u32>,
+    queued_nodes: VecDeque<NodeId>,
 }
 
 impl StatusTask {
@@ -71,19 +36,25 @@ impl StatusTask {
             Event::CallFinished { tag: REGISTRY_TAG, result } => {
                 self.survey.unanswered_count -= 1;
                 _ = context.router.merge_map_reply(result);
-                self.query_new_nodes(context);
+                self.queue_new_nodes(context);
             }
-            Event::CallFinished { tag, result } => self.survey.handle_result(context, tag, result),
+            Event::CallFinished { tag, result } => {
+                self.survey.handle_result(context, tag, result);
+                self.queued_nodes.push_back(NodeId(tag as u16));
+            }
             _ => {
-                self.query_new_nodes(context);
+                self.queue_new_nodes(context);
+                self.query_queued_nodes(context);
                 self.survey.unanswered_count += 1;
                 let body = RequestBody::GetMap { start: Position::default(), max_shard_count: 0 };
                 context.start_call_with_options(REGISTRY_TAG, CallRequest::AnyNode(body), SURVEY_OPTIONS);
             }
         }
+        self.query_queued_nodes(context);
         if self.survey.unanswered_count > 0 {
             return Ok(None);
         }
+        self.check_completeness()?;
         let latest = self.survey.replicas.values().filter_map(|replicas| {
             replicas
                 .iter()
@@ -94,10 +65,43 @@ impl StatusTask {
         Ok(Some(Output::Status(self.build_status(&context.get_map()))))
     }
 
-    fn query_new_nodes(&mut self, context: &mut Context) {
-        for node in context.get_map().nodes.iter().filter(|node| self.queried_nodes.insert(node.id)) {
-            self.survey.query_worker(context, node.id, 0);
+    fn queue_new_nodes(&mut self, context: &Context) {
+        for node in &context.get_map().nodes {
+            self.attempt_counts.entry(node.id).or_insert_with(|| {
+                self.queued_nodes.push_back(node.id);
+                0
+            });
         }
+    }
+
+    fn query_queued_nodes(&mut self, context: &mut Context) {
+        while self.survey.unanswered_count < MAX_CONCURRENT_QUERY_COUNT
+            && !context.get_remaining_time().is_zero()
+            && let Some(node_id) = self.queued_nodes.pop_front()
+        {
+            let is_down = self.survey.peer_verdicts.get(&node_id) == Some(&false);
+            let attempt_count = self.attempt_counts.entry(node_id).or_default();
+            if !is_down && !self.survey.has_answer(node_id) && *attempt_count < MAX_ATTEMPT_COUNT {
+                self.survey.query_node(context, node_id, *attempt_count);
+                *attempt_count += 1;
+            }
+        }
+    }
+
+    /// Fails if the timeout has left nothing known about a node.
+    fn check_completeness(&self) -> Result<(), Error> {
+        let is_unknown = |(node_id, attempt_count): &(&NodeId, &u32)| {
+            **attempt_count < MAX_ATTEMPT_COUNT
+                && !self.survey.has_answer(**node_id)
+                && !self.survey.peer_verdicts.contains_key(node_id)
+        };
+        let (unknown_count, node_count) =
+            (self.attempt_counts.iter().filter(is_unknown).count(), self.attempt_counts.len());
+        if unknown_count == 0 {
+            return Ok(());
+        }
+        let message = format!("{unknown_count} of {node_count} nodes were not surveyed within the timeout");
+        Err(Error::new(ErrorCode::RetryLater, message))
     }
 
     fn build_status(&self, map: &ClusterMap) -> ClusterStatus {
@@ -105,7 +109,8 @@ impl StatusTask {
             id: node.id,
             zone: node.zone.clone(),
             address: node.address.clone(),
-            is_live: self.survey.live_nodes.contains(&node.id),
+            is_live: self.survey.has_answer(node.id)
+                || self.survey.peer_verdicts.get(&node.id) == Some(&true),
         });
         ClusterStatus {
             nodes: nodes.collect(),
@@ -125,72 +130,11 @@ impl StatusTask {
             Some((_, replica)) => (replica.voters.clone(), replica.learners.clone()),
             None => (shard.nodes.clone(), Vec::new()),
         };
-        let leader = leader.map(|(node_id, _)| *node_id);
+        let leader = leader.map(|(node_id, _)| *node_id).or_else(|| {
+            shard.nodes.iter().copied().find(|&id| {
+                !self.survey.has_all_answers(id) && self.survey.followed_leaders.contains(&(shard.id, id))
+            })
+        });
         ShardStatus { id: shard.id, leader, successor: shard.get_successor(leader), voters, learners }
-    }
-}
-
-pub(crate) struct VerificationTask {
-    shard_id: ShardId,
-    /// Known once the verification has started.
-    log_index: Option<u64>,
-    digests: Vec<(NodeId, Option<ReplicaDigest>)>,
-    survey: Survey,
-}
-
-impl VerificationTask {
-    pub fn new(shard_id: ShardId) -> VerificationTask {
-        VerificationTask { shard_id, log_index: None, digests: Vec::new(), survey: Survey::default() }
-    }
-
-    pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
-        match event {
-            Event::Start => {
-                context.start_call(0, CallRequest::Shard(self.shard_id, ShardRequest::StartVerification))
-            }
-            Event::CallFinished { result, .. } if self.log_index.is_none() => {
-                let Reply::VerificationStarted { log_index, nodes } =
-                    result.reply.map_err(Failure::into_error)?
-                else {
-                    return Err(build_protocol_error("VerificationStarted"));
-                };
-                self.log_index = Some(log_index);
-                self.digests = nodes.into_iter().map(|node_id| (node_id, None)).collect();
-                self.start_survey(context);
-            }
-            Event::CallFinished { tag, result } => {
-                self.survey.handle_result(context, tag, result);
-                if self.survey.unanswered_count == 0 {
-                    return Ok(self.finish_survey(context));
-                }
-            }
-            Event::Catalog { .. } | Event::DelayElapsed => self.start_survey(context),
-        }
-        Ok(None)
-    }
-
-    fn start_survey(&mut self, context: &mut Context) {
-        self.survey = Survey::default();
-        for (node_id, _) in self.digests.iter().filter(|(_, digest)| digest.is_none()) {
-            if context.get_map().find_node(*node_id).is_none() {
-                context.router.request_refresh();
-            }
-            self.survey.query_worker(context, *node_id, 0);
-        }
-    }
-
-    fn finish_survey(&mut self, context: &mut Context) -> Option<Output> {
-        for (node_id, replica) in self.survey.get_replicas(self.shard_id) {
-            if let Some((_, digest)) = self.digests.iter_mut().find(|(other_id, _)| other_id == node_id) {
-                *digest = replica.verification.filter(|digest| Some(digest.log_index) == self.log_index);
-            }
-        }
-        if self.digests.iter().any(|(_, digest)| digest.is_none()) && !context.get_remaining_time().is_zero()
-        {
-            context.start_delay(VERIFICATION_POLL_INTERVAL);
-            return None;
-        }
-        let replicas = std::mem::take(&mut self.digests);
-        Some(Output::Verification(ShardVerification { shard_id: self.shard_id, replicas }))
     }
 }

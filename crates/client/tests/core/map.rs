@@ -86,11 +86,23 @@ fn learn_unknown_nodes_and_close_connections_to_removed_ones() {
 
 /// Drops each connection to nodes 1 to 3, and answers map requests, until node 4 receives the request for shard 1.
 fn expect_request_on_moved_leader(harness: &mut Harness) {
+    assert_eq!(wait_for_request_on_moved_replica(harness).0, 4);
+}
+
+/// Returns the node that receives the request for shard 1, and the node that has sent the map.
+fn wait_for_request_on_moved_replica(harness: &mut Harness) -> (u16, u16) {
+    let mut map_sender = 0;
     while let Some(sent) = harness.wait_for_request() {
         match sent.request.body {
             _ if sent.node <= 3 => harness.disconnect(sent.connection, Disconnect::Lost),
-            RequestBody::GetMap { .. } => harness.answer(&sent, Ok(Reply::Map(Arc::new(build_moved_map())))),
-            _ => return assert_eq!((sent.node, get_shard_id(&sent)), (4, ShardId(1))),
+            RequestBody::GetMap { .. } => {
+                map_sender = sent.node;
+                harness.answer(&sent, Ok(Reply::Map(Arc::new(build_moved_map()))));
+            }
+            _ => {
+                assert_eq!(get_shard_id(&sent), ShardId(1));
+                return (sent.node, map_sender);
+            }
         }
     }
     panic!("the operation ended with {:?}", harness.results);
@@ -137,7 +149,9 @@ fn probe_suspect_nodes_when_every_known_replica_is_unreachable() {
     harness.advance_time(5000);
     harness.silent_nodes.retain(|&node| node <= 3);
     harness.submit(Operation::VerifyShard { shard_id: ShardId(1) });
-    expect_request_on_moved_leader(&mut harness);
+    // Every node but the random one that has sent the map is still suspect.
+    let (receiver, map_sender) = wait_for_request_on_moved_replica(&mut harness);
+    assert_eq!(receiver, map_sender);
 }
 
 #[test]

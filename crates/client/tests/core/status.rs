@@ -22,22 +22,65 @@ fn merge_status_of_all_workers_while_node_is_silent() {
     harness.submit(Operation::GetStatus);
     harness.take_request(1);
     let replicas = vec![build_replica(1, 4, true, &[1, 2, 3]), build_replica(2, 4, false, &[1, 2, 3])];
-    harness.answer_next(2, Ok(Reply::Replicas { worker_count: 1, replicas }));
+    harness.answer_next(2, Ok(Reply::Replicas { peers: Box::default(), worker_count: 1, replicas }));
     harness.answer_next(
         3,
-        Ok(Reply::Replicas { worker_count: 2, replicas: vec![build_replica(1, 5, true, &[2, 3])] }),
+        Ok(Reply::Replicas {
+            peers: Box::default(),
+            worker_count: 2,
+            replicas: vec![build_replica(1, 5, true, &[2, 3])],
+        }),
     );
     assert!(matches!(harness.take_any_request().request.body, RequestBody::GetMap { .. }));
     let replicas = vec![build_replica(2, 5, false, &[2, 3])];
-    let sent = harness.answer_next(3, Ok(Reply::Replicas { worker_count: 2, replicas }));
+    let sent =
+        harness.answer_next(3, Ok(Reply::Replicas { peers: Box::default(), worker_count: 2, replicas }));
     assert_eq!(sent.request.body, RequestBody::GetReplicas { worker_index: 1 });
-    harness.advance_time(300);
+    while harness.wait_for_request().is_some() {}
 
     let Output::Status(status) = harness.take_output() else { panic!("expected Status") };
     assert_eq!(status.nodes.iter().map(|node| node.is_live).collect::<Vec<_>>(), [false, true, true]);
     assert_eq!(status.shards.iter().map(|shard| shard.leader).collect::<Vec<_>>(), [Some(NodeId(3)), None]);
     assert!(status.shards.iter().all(|shard| shard.voters == [NodeId(2), NodeId(3)]));
     harness.assert_idle();
+}
+
+/// Node 1 never answers. Returns whether it is reported as live, and the leader of shard 1.
+fn survey_without_first_node(is_heard_by_peers: bool) -> (bool, Option<NodeId>) {
+    let mut harness = Harness::new();
+    harness.silent_nodes.insert(1);
+    harness.submit(Operation::GetStatus);
+    let peers = Box::new(PeerObservations {
+        liveness: vec![(NodeId(1), is_heard_by_peers)],
+        followed_leaders: Vec::from_iter(is_heard_by_peers.then_some((ShardId(1), NodeId(1)))),
+    });
+    let reply =
+        Reply::Replicas { worker_count: 1, replicas: vec![build_replica(1, 4, false, &[1, 2, 3])], peers };
+    while let Some(sent) = harness.wait_for_request() {
+        if sent.node != 1 {
+            harness.answer(&sent, Ok(reply.clone()));
+        }
+    }
+    let Output::Status(status) = harness.take_output() else { panic!("expected Status") };
+    (status.nodes[0].is_live, status.shards[0].leader)
+}
+
+#[test]
+fn take_state_of_unreachable_node_from_its_peers() {
+    assert_eq!(survey_without_first_node(true), (true, Some(NodeId(1))));
+    assert_eq!(survey_without_first_node(false), (false, None));
+}
+
+#[test]
+fn fail_status_that_timeout_leaves_incomplete() {
+    let mut harness = Harness::new();
+    harness.silent_nodes.extend([1, 2, 3]);
+    harness.submit_with_options(
+        Operation::GetStatus,
+        Options::with_timeout(std::time::Duration::from_millis(100)),
+    );
+    while harness.wait_for_request().is_some() {}
+    assert!(harness.take_error().message.contains("3 of 3 nodes were not surveyed"));
 }
 
 #[test]
@@ -53,6 +96,7 @@ fn report_nodes_and_shards_that_the_map_lacks() {
         let reply = match sent.request.body {
             RequestBody::GetMap { .. } => Reply::Map(registry.clone().into()),
             _ => Reply::Replicas {
+                peers: Box::default(),
                 worker_count: 1,
                 replicas: Vec::from_iter((sent.node == 4).then(|| child.clone())),
             },
@@ -76,7 +120,7 @@ fn collect_only_digests_of_started_verification() {
         let is_done = sent.node == 1 || (sent.node == 2 && sent.sent_at_ms > start.sent_at_ms + 200);
         let verification = build_digest(if is_done { 9 } else { 4 });
         let replicas = vec![ReplicaStatus { verification, ..build_replica(1, 1, false, &[]) }];
-        harness.answer(&sent, Ok(Reply::Replicas { worker_count: 1, replicas }));
+        harness.answer(&sent, Ok(Reply::Replicas { peers: Box::default(), worker_count: 1, replicas }));
     }
     let replicas = vec![(NodeId(1), build_digest(9)), (NodeId(2), build_digest(9)), (NodeId(3), None)];
     assert_eq!(

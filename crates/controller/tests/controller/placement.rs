@@ -28,8 +28,8 @@ impl Controller {
         let report = LoadReport {
             node_id: NodeId(node_id),
             node: Some(NodeReport { map_version, worker_count: 1, ..NodeReport::default() }),
-            is_overloaded: false,
             shards: shards.iter().map(|descriptor| (descriptor.clone(), None)).collect(),
+            ..LoadReport::default()
         };
         match self.execute_placement(PlacementRequest::Report(report)) {
             Ok(PlacementResponse::Directives(directives)) => directives,
@@ -274,4 +274,30 @@ fn count_no_load_for_the_controller_itself() {
     let report = LoadReport { node_id: NodeId(1), shards, ..LoadReport::default() };
     controller.execute_placement(PlacementRequest::Report(report)).unwrap();
     assert_eq!(controller.fetch_status(PlacementRequest::GetStatus { change: None }).nodes[0].read_rate, 600);
+}
+
+#[test]
+fn count_missing_reports_as_fault_only_after_new_leader_has_waited_for_them() {
+    let mut controller = Controller::new(3);
+    for (tick_count, is_awaiting_reports) in [(1, true), (10, false)] {
+        controller.run_ticks(tick_count);
+        let status = controller.fetch_status(PlacementRequest::GetStatus { change: None });
+        assert_eq!(status.is_awaiting_reports, is_awaiting_reports);
+    }
+}
+
+#[test]
+fn register_address_of_unreachable_process_only_while_node_is_down() {
+    let mut controller = Controller::new(3);
+    controller.send_report(1, 1, &[]);
+    let address = Some("moved:1".to_owned());
+    let report = LoadReport { node_id: NodeId(1), address, is_unreachable: true, ..LoadReport::default() };
+    for (tick_count, is_registered) in [(1, false), (10, true)] {
+        controller.run_ticks(tick_count);
+        controller.execute_placement(PlacementRequest::Report(report.clone())).unwrap();
+        assert_eq!(controller.list_nodes()[0].address == "moved:1", is_registered);
+    }
+    let mut map = ClusterMap::clone(&build_map(3));
+    map.apply_delta(controller.send_report(2, 1, &[]).map_delta.unwrap());
+    assert_eq!(map.nodes[0].address, "moved:1");
 }

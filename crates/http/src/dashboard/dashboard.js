@@ -1,15 +1,22 @@
-// Polls the controller's placement status and renders it. Text from the cluster is only ever appended as text nodes.
+// Polls the controller, or the nodes while it cannot answer, and renders the status.
+// Text from the cluster is only ever appended as text nodes.
 
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 3000;
-const HISTORY_LENGTH = 150;
+const HISTORY_DURATION_MS = 5 * 60_000;
+const CHART_WIDTH = 1000;
+const UNKNOWN = "–";
+const VOTER_COUNT = 3;
+const MAX_NAMED_SHARDS = 8;
 const MAX_TABLE_ROWS = 50;
 const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
 
-const formatCount = new Intl.NumberFormat("en").format;
-const formatRate = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
-const formatLatency = (latencyUs) => (latencyUs === null ? "–" : `${(latencyUs / 1000).toFixed(1)} ms`);
-const formatSize = (sizeBytes) => `${(sizeBytes / 2 ** 30).toFixed(2)} GiB`;
+// A value is null or undefined while it is unknown.
+const allowUnknown = (format) => (value) => (Number.isFinite(value) ? format(value) : UNKNOWN);
+const formatCount = allowUnknown(new Intl.NumberFormat("en").format);
+const formatRate = allowUnknown(new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format);
+const formatLatency = allowUnknown((latencyUs) => `${(latencyUs / 1000).toFixed(1)} ms`);
+const formatSize = allowUnknown((sizeBytes) => `${(sizeBytes / 2 ** 30).toFixed(2)} GiB`);
 const sumValues = (items, getValue) => items.reduce((sum, item) => sum + getValue(item), 0);
 
 const CHARTS = [
@@ -33,7 +40,8 @@ const COLUMNS = [
   ["Rejected/s", (node) => node.traffic.rejection_rate, formatRate],
 ];
 
-const trafficHistory = [];
+// Each sample has `timeMs` and `traffic`, which is null without the controller's reports.
+let trafficHistory = [];
 let nodes = [];
 // Until a column is chosen, nodes that need attention come first.
 let sortColumn = null;
@@ -53,14 +61,20 @@ function createCard(title, ...children) {
   return createElement("div", "card", createElement("h2", "", title), ...children);
 }
 
+// `down_for_s` is 0 while the state is unknown, and null if only the duration is.
+function isDown(node) {
+  return !node.is_live && node.down_for_s !== 0;
+}
+
 function describeNode(node) {
-  const health = node.is_live ? "live" : node.down_for_s > 0 ? `down for ${node.down_for_s} s` : "unknown";
+  const duration = node.down_for_s > 0 ? ` for ${node.down_for_s} s` : "";
+  const health = node.is_live ? "live" : isDown(node) ? `down${duration}` : "unknown";
   return node.mode === "active" ? health : `${health}, ${node.mode}`;
 }
 
 function getSeverity(node) {
-  if (node.down_for_s > 0) return "critical";
-  return node.is_live && node.mode === "active" && node.traffic.rejection_rate === 0 ? "good" : "warning";
+  if (isDown(node)) return "critical";
+  return node.is_live && node.mode === "active" && !node.traffic.rejection_rate ? "good" : "warning";
 }
 
 function groupByZone(members) {
@@ -73,18 +87,18 @@ function renderBanner(severity, text) {
 }
 
 function summarizeHealth(status) {
-  const isDown = (node) => node.down_for_s > 0;
   const lostZones = groupByZone(status.nodes).filter(([, members]) => members.every(isDown));
   const downCount = status.nodes.filter(isDown).length;
   const problems = [
+    status.problem,
     ...lostZones.map(([zone]) => `Zone ${zone} is down`),
     downCount > 0 && `${downCount} of ${status.nodes.length} nodes are down`,
-    status.unreported_count > 0 && `${formatCount(status.unreported_count)} shards have no reporting leader`,
+    status.unreported_count > 0 && `${formatCount(status.unreported_count)} of ${formatCount(status.shard_count + 1)} shards have no leader`,
     status.under_replicated_count > 0 && `${formatCount(status.under_replicated_count)} shards are under-replicated`,
-    status.traffic.rejection_rate > 0 && "Requests are being rejected",
+    status.traffic?.rejection_rate > 0 && "Requests are being rejected",
   ].filter(Boolean);
   if (problems.length === 0) return ["good", "Healthy"];
-  return [lostZones.length + status.unreported_count > 0 ? "critical" : "warning", problems.join(". ")];
+  return [status.problem || lostZones.length + status.unreported_count > 0 ? "critical" : "warning", problems.join(". ")];
 }
 
 function renderCounts(status) {
@@ -94,7 +108,7 @@ function renderCounts(status) {
       createElement("div", `value ${count > 0 ? severity : ""}`, formatCount(count)),
       createElement("p", "detail", detail),
     );
-  const liveCount = status.nodes.filter((node) => node.is_live).length;
+  const liveCount = status.nodes.filter((node) => node.is_live).length || null;
   const unreportedIds = status.unreported_shards.join(", ");
   replaceContent(
     "counts",
@@ -105,30 +119,52 @@ function renderCounts(status) {
   );
 }
 
+function createShape(tag, attributes) {
+  const shape = document.createElementNS(SVG_NAMESPACE, tag);
+  for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, value);
+  return shape;
+}
+
+function computeX({ timeMs }) {
+  return CHART_WIDTH * (1 - (trafficHistory.at(-1).timeMs - timeMs) / HISTORY_DURATION_MS);
+}
+
 function createLine(field, maximum, className) {
-  const line = document.createElementNS(SVG_NAMESPACE, "polyline");
-  const formatPoint = (traffic, index) =>
-    `${HISTORY_LENGTH - trafficHistory.length + index + 1},${98 - (96 * (traffic[field] ?? 0)) / maximum}`;
-  line.setAttribute("points", trafficHistory.map(formatPoint).join(" "));
-  line.setAttribute("class", className);
-  return line;
+  const formatStep = (sample, index) => {
+    if (sample.traffic === null) return "";
+    const command = trafficHistory[index - 1]?.traffic ? "L" : "M";
+    return `${command}${computeX(sample)},${98 - (96 * (sample.traffic[field] ?? 0)) / maximum}`;
+  };
+  return createShape("path", { d: trafficHistory.map(formatStep).join(""), class: className });
+}
+
+// Shades the time up to each sample without traffic.
+function createGaps() {
+  return trafficHistory.flatMap((sample, index) => {
+    if (sample.traffic !== null) return [];
+    const x = computeX(trafficHistory[index - 1] ?? { timeMs: sample.timeMs - POLL_INTERVAL_MS });
+    return createShape("rect", { class: "gap", x, width: computeX(sample) - x, height: 100 });
+  });
 }
 
 function createChart([title, formatValue, fields]) {
   const series = Object.entries(fields).map(([label, field], index) => [label, field, ["first", "second"][index]]);
-  const maximum = Math.max(...trafficHistory.flatMap((traffic) => series.map(([, field]) => traffic[field] ?? 0)));
-  const svg = document.createElementNS(SVG_NAMESPACE, "svg");
-  svg.setAttribute("viewBox", `0 0 ${HISTORY_LENGTH} 100`);
-  svg.setAttribute("preserveAspectRatio", "none");
-  svg.append(...series.map(([, field, className]) => createLine(field, maximum || 1, className)));
+  const maximum = Math.max(...trafficHistory.flatMap(({ traffic }) => series.map(([, field]) => traffic?.[field] ?? 0)));
+  const svg = createShape("svg", { viewBox: `0 0 ${CHART_WIDTH} 100`, preserveAspectRatio: "none" });
+  const gaps = createGaps();
+  svg.append(...gaps, ...series.map(([, field, className]) => createLine(field, maximum || 1, className)));
   const legend = series.map(([label, field, className]) =>
-    createElement("span", className, `${label} ${formatValue(trafficHistory.at(-1)[field])}`),
+    createElement("span", className, `${label} ${formatValue(trafficHistory.at(-1).traffic?.[field])}`),
   );
-  const scale = `Last ${(HISTORY_LENGTH * POLL_INTERVAL_MS) / 60000} minutes; highest ${formatValue(maximum)}`;
+  const scale = `Last ${HISTORY_DURATION_MS / 60000} minutes; highest ${formatValue(maximum)}` +
+    (gaps.length > 0 ? "; shaded: no data" : "");
   return createCard(title, createElement("div", "legend", ...legend), svg, createElement("p", "detail", scale));
 }
 
 function renderRepair(status) {
+  if (!status.settings) {
+    return replaceContent("repair", createCard("Repair", createElement("p", "detail", "Unknown without the controller.")));
+  }
   const { settings, move_count, complete_extra_copy_count, under_replicated_count } = status;
   const lines = [`${formatCount(move_count)} replicas are moving.`];
   const children = [];
@@ -136,7 +172,7 @@ function renderRepair(status) {
     lines.push(`${formatCount(complete_extra_copy_count)} shards have a complete third copy in another zone.`);
     const maximum = Math.max(under_replicated_count, status.extra_copy_count);
     children.push(Object.assign(createElement("progress", ""), { max: maximum, value: complete_extra_copy_count }));
-  } else if (status.nodes.some((node) => node.down_for_s > 0)) {
+  } else if (status.nodes.some(isDown)) {
     lines.push(`Repair starts after a node has been down for ${settings.node_repair_delay_s} s,`);
     lines.push(`or a zone for ${settings.zone_repair_delay_s} s.`);
   }
@@ -154,12 +190,12 @@ function renderRepair(status) {
 function createZone([zone, members]) {
   const createCell = (node) =>
     Object.assign(createElement("span", getSeverity(node)), {
-      title: `Node ${node.id} at ${node.address}: ${describeNode(node)}, ${node.leader_count} leaders`,
+      title: `Node ${node.id} at ${node.address}: ${describeNode(node)}, ${formatCount(node.leader_count)} leaders`,
     });
   const liveCount = members.filter((node) => node.is_live).length;
   const leaderCount = formatCount(sumValues(members, (node) => node.leader_count));
   const requestRate = formatRate(sumValues(members, (node) => node.traffic.read_rate + node.traffic.write_rate));
-  const summary = `${liveCount} of ${members.length} nodes live, ${leaderCount} leaders, ${requestRate} requests/s`;
+  const summary = `${liveCount === 0 && !members.some(isDown) ? UNKNOWN : liveCount} of ${members.length} nodes live, ${leaderCount} leaders, ${requestRate} requests/s`;
   return createCard(
     `Zone ${zone}`,
     createElement("p", liveCount === 0 ? "critical" : "", summary),
@@ -177,10 +213,10 @@ function compareNodes(left, right) {
 
 function renderNodes() {
   const filter = document.getElementById("filter").value.trim().toLowerCase();
-  const isMatch = (node) =>
-    [String(node.id), node.zone.toLowerCase()].includes(filter) ||
-    [node.address.toLowerCase(), describeNode(node)].some((text) => text.startsWith(filter));
-  const matches = nodes.filter(isMatch).sort(compareNodes);
+  // An ID or a zone must not also select every address and state that contains its characters.
+  const isExactMatch = (node) => [String(node.id), node.zone, node.address].some((text) => text.toLowerCase() === filter);
+  const isPartialMatch = (node) => [node.zone, node.address, describeNode(node)].some((text) => text.toLowerCase().includes(filter));
+  const matches = nodes.filter(nodes.some(isExactMatch) ? isExactMatch : isPartialMatch).sort(compareNodes);
   const createRow = (node) =>
     createElement("tr", "", ...COLUMNS.map(([name, getValue, formatValue]) =>
       createElement("td", name === "State" ? getSeverity(node) : "", formatValue(getValue(node))),
@@ -206,8 +242,9 @@ function renderColumns() {
 
 function renderStatus(status) {
   nodes = status.nodes;
-  trafficHistory.push(status.traffic);
-  trafficHistory.splice(0, trafficHistory.length - HISTORY_LENGTH);
+  const timeMs = Date.now();
+  trafficHistory = trafficHistory.filter((sample) => timeMs - sample.timeMs <= HISTORY_DURATION_MS);
+  trafficHistory.push({ timeMs, traffic: status.traffic });
   renderBanner(...summarizeHealth(status));
   renderCounts(status);
   replaceContent("charts", ...CHARTS.map(createChart));
@@ -224,30 +261,60 @@ async function callOperation(name) {
   return response.ok ? response.json() : null;
 }
 
-// `get_status` asks every node, so it needs no controller.
-async function describeOutage() {
-  const status = await callOperation("get_status");
-  if (status === null) return "This node has not joined its cluster";
-  const describeZone = ([zone, members]) =>
-    `${members.filter((node) => node.is_live).length} of ${members.length} in zone ${zone}`;
-  const unavailableCount = status.shards.filter((shard) => shard.leader === null).length;
-  return `The controller does not answer this node. Live nodes: ${groupByZone(status.nodes).map(describeZone).join(", ")}. ` +
-    `${formatCount(unavailableCount)} of ${formatCount(status.shards.length)} shards have no leader`;
+// Returns a status that claims nothing beyond the registry. Modes change rarely, so they stay as last reported.
+function buildUnknownStatus(registry, problem) {
+  const modes = new Map(nodes.map((node) => [node.id, node.mode]));
+  const describe = ({ id, zone, address }) =>
+    ({ id, zone, address, mode: modes.get(id) ?? "active", is_live: false, down_for_s: 0, traffic: {} });
+  return { problem, nodes: registry.map(describe), traffic: null, unreported_shards: [] };
+}
+
+// `get_status` asks the nodes, so it needs no controller.
+async function surveyNodes(problem) {
+  const survey = await callOperation("get_status");
+  if (survey === null) return buildUnknownStatus(nodes, "This node does not reach its cluster");
+  const status = buildUnknownStatus(survey.nodes, problem);
+  const shards = [survey.controller, ...survey.shards];
+  const ledShards = Map.groupBy(shards, (shard) => shard.leader);
+  const replicas = Map.groupBy(shards.flatMap((shard) => [...shard.voters, ...shard.learners]), (id) => id);
+  const liveIds = new Set(survey.nodes.filter((node) => node.is_live).map((node) => node.id));
+  const isUnderReplicated = (shard) => shard.voters.filter((id) => liveIds.has(id)).length < VOTER_COUNT;
+  const leaderless = ledShards.get(null) ?? [];
+  const addSurvey = (node) => ({
+    ...node,
+    is_live: liveIds.has(node.id),
+    down_for_s: null,
+    leader_count: ledShards.get(node.id)?.length ?? 0,
+    replica_count: replicas.get(node.id)?.length ?? 0,
+  });
+  return {
+    ...status,
+    nodes: status.nodes.map(addSurvey),
+    shard_count: survey.shards.length,
+    unreported_count: leaderless.length,
+    unreported_shards: leaderless.slice(0, MAX_NAMED_SHARDS).map((shard) => shard.id),
+    under_replicated_count: shards.filter(isUnderReplicated).length,
+  };
+}
+
+async function fetchStatus() {
+  try {
+    const status = await callOperation("get_placement");
+    if (status === null) return await surveyNodes("The controller does not answer this node");
+    return status.is_awaiting_reports ? await surveyNodes(null) : status;
+  } catch {
+    return buildUnknownStatus(nodes, "This node does not answer. Open the dashboard of a node in another zone");
+  }
 }
 
 async function pollStatus() {
-  let status = null;
-  try {
-    status = await callOperation("get_placement");
-    if (status === null) renderBanner("critical", await describeOutage());
-  } catch {
-    renderBanner("critical", "This node does not answer. Open the dashboard of a node in another zone");
-  }
+  const status = await fetchStatus();
   setTimeout(pollStatus, POLL_INTERVAL_MS);
-  document.querySelector("main").classList.toggle("stale", status === null);
-  if (status !== null) renderStatus(status);
+  renderStatus(status);
 }
 
-document.getElementById("filter").addEventListener("input", renderNodes);
+const filterInput = document.getElementById("filter");
+filterInput.value = new URLSearchParams(location.search).get("filter") ?? "";
+filterInput.addEventListener("input", renderNodes);
 renderColumns();
 pollStatus();

@@ -2,6 +2,7 @@
 
 mod delay;
 mod detector;
+mod duplicate;
 mod loss;
 
 use std::time::Duration;
@@ -10,6 +11,7 @@ use zonemeta_protocol::{MonotonicTime, NodeId};
 
 use self::delay::DelayEstimator;
 use self::detector::FailureDetector;
+use self::duplicate::DuplicateDetector;
 use self::loss::LossWindow;
 use crate::heartbeat::Echo;
 use crate::{
@@ -45,6 +47,7 @@ pub(crate) struct Peer {
     /// The fields that heartbeats set. [`Peer::get_view`] derives the others.
     view: PeerView,
     arrival: Option<Arrival>,
+    duplicates: DuplicateDetector,
     /// The latest local send time that `view.incarnation` has echoed. It orders the peer's incarnations.
     echoed_time: MonotonicTime,
     grant: Option<Grant>,
@@ -67,6 +70,7 @@ impl Peer {
         Peer {
             view: PeerView { node_id, witnesses, ..PeerView::default() },
             arrival: None,
+            duplicates: DuplicateDetector::default(),
             echoed_time: MonotonicTime::default(),
             grant: None,
             is_support_withheld: false,
@@ -138,6 +142,7 @@ impl Peer {
 
     pub fn check_deadlines(&mut self, now: MonotonicTime) {
         self.detector.check_deadline(now);
+        self.view.is_duplicated = self.duplicates.is_duplicated(now);
         if self.find_epoch_end().is_some_and(|end| end <= now) {
             self.grant = None;
         }
@@ -159,7 +164,9 @@ impl Peer {
     ) {
         self.check_deadlines(now);
         let incarnation = heartbeat.sender.incarnation;
-        if !self.record_arrival(now, heartbeat) {
+        if !self.duplicates.admit_heartbeat(now, incarnation, heartbeat.echo)
+            || !self.record_arrival(now, heartbeat)
+        {
             return;
         }
         let is_current = |echo: &Echo| echo.nonce == nonce && (self.added_at..=now).contains(&echo.sent_at);

@@ -76,7 +76,7 @@ impl Worker {
 
     fn build_load_report(&mut self, is_measuring: bool) -> LoadReport {
         let traffic = is_measuring.then(|| self.measure_traffic());
-        let leaders = self.shards.values_mut().filter(|shard| shard.is_leader());
+        let leaders = self.shards.values_mut().filter(|shard| shard.is_serving(&self.environment));
         let shards = leaders.map(|shard| {
             let load = is_measuring.then(|| shard.take_load(&self.environment)).flatten();
             (shard.replica.get_descriptor().clone(), load)
@@ -88,8 +88,13 @@ impl Worker {
             disk_available_bytes: self.space.usable_bytes,
             traffic,
         };
+        let (node_id, peers) = (self.environment.node_id, &self.environment.view.peers);
+        let configured =
+            self.node.settings.initial_nodes.iter().find(|node| node.id == node_id && self.index == 0);
         LoadReport {
-            node_id: self.environment.node_id,
+            node_id,
+            address: configured.map(|node| node.address.clone()),
+            is_unreachable: !peers.is_empty() && peers.iter().all(|peer| peer.incarnation.is_none()),
             node: (self.index == 0).then_some(node),
             is_overloaded: std::mem::take(&mut self.control.is_overloaded),
             shards: shards.collect(),

@@ -20,22 +20,37 @@ use crate::redirect::build_map_page;
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each new target costs a connection, so a node cycles through this many, and replaces one after each cycle.
 const TARGET_COUNT: usize = 8;
+const DUPLICATE_WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Discovery {
     pub controller_silent_since: MonotonicTime,
     exchange_count: usize,
+    duplicate_warning_at: MonotonicTime,
 }
 
 impl Worker {
     /// Call on worker 0, about once a second.
     pub(super) fn tick_discovery(&mut self) {
+        self.warn_of_duplicates();
         let registry = self.build_registry();
         if let Some(node_id) = self.choose_exchange_target() {
             let body = Box::new(RequestBody::ExchangeRegistry(registry.clone()));
             self.outbox.effects.push(Effect::RunOperation(Operation::CallNode { node_id, body }));
         }
         self.merge_registry(registry);
+    }
+
+    fn warn_of_duplicates(&mut self) {
+        let now = self.environment.now.monotonic;
+        let is_due = now >= self.discovery.duplicate_warning_at;
+        for peer in self.environment.view.peers.iter().filter(|peer| is_due && peer.is_duplicated) {
+            self.discovery.duplicate_warning_at = now + DUPLICATE_WARNING_INTERVAL;
+            tracing::warn!(
+                node_id = peer.node_id.0,
+                "two processes use one node ID; stop the one that is not at the registered address"
+            );
+        }
     }
 
     /// Returns any node while the controller is silent, and otherwise a silent peer, which may not know this node.

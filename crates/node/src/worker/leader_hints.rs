@@ -2,7 +2,7 @@
 //!
 //! A node's leaders move together when it fails or returns. A client would otherwise pay a redirect for each.
 
-use zonemeta_protocol::{NodeId, Rejection, ShardId};
+use zonemeta_protocol::{NodeId, PeerObservations, Rejection, ShardId};
 use zonemeta_replication::LeaderHint;
 
 use super::Worker;
@@ -23,6 +23,20 @@ impl Worker {
             }
         }
         self.outbox.effects = effects;
+    }
+
+    pub(super) fn observe_peers(&self) -> PeerObservations {
+        let (view, local_id) = (&self.environment.view, self.environment.node_id);
+        // A node that hears no peer is starting, or may be the one that is cut off.
+        let peers = view.peers.iter().filter(|_| !view.is_isolated());
+        PeerObservations {
+            liveness: peers.map(|peer| (peer.node_id, peer.is_live)).collect(),
+            followed_leaders: self
+                .list_leaders()
+                .into_iter()
+                .filter_map(|(shard_id, leader)| Some((shard_id, leader.filter(|&id| id != local_id)?)))
+                .collect(),
+        }
     }
 
     fn list_leaders(&self) -> Box<[(ShardId, Option<NodeId>)]> {

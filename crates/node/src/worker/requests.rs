@@ -66,6 +66,7 @@ impl Worker {
             RequestBody::GetReplicas { .. } => Ok(Reply::Replicas {
                 worker_count: self.node.settings.worker_count as u32,
                 replicas: self.list_replicas(self.environment.now),
+                peers: Box::new(self.observe_peers()),
             }),
         };
         self.outbox.send_response(connection, request.id, result);

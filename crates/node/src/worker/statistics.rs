@@ -10,7 +10,7 @@ use crate::shard::Shard;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WorkerStatistics {
-    /// Whether the node has passed its startup checks and is registered, and the worker holds all of its voters.
+    /// Whether the node has passed its startup checks, is registered and hears a peer, and the worker holds all of its voters.
     pub is_ready: bool,
     /// Whether the node is draining, and the worker leads no shard that another node could take.
     pub is_drained: bool,
@@ -42,6 +42,7 @@ impl Worker {
         };
         WorkerStatistics {
             is_ready: self.environment.view.is_started
+                && !self.environment.view.is_isolated()
                 && !self.environment.view.is_draining
                 && self.environment.map.find_node(self.environment.node_id).is_some()
                 && self.maintenance.has_all_voters,
@@ -49,7 +50,7 @@ impl Worker {
                 && !self.shards.values().any(|shard| shard.replica.has_transfer_target(&self.environment)),
             election_count: self.environment.election_count,
             transfer_count: self.environment.transfer_count,
-            leader_count: count_shards(&Shard::is_leader),
+            leader_count: count_shards(&|shard| shard.is_serving(&self.environment)),
             replica_count: self.shards.len() as u64,
             leaderless_count: count_shards(&|shard| {
                 !(shard.is_leader()

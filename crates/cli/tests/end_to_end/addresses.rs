@@ -1,0 +1,106 @@
+//! Host names, changed addresses and copies of a node.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use serde_json::json;
+
+use crate::cluster::DevCluster;
+use crate::faults::BucketModel;
+use crate::process::*;
+
+/// Forms a cluster whose nodes are all named `db.test`, and writes to it.
+fn form_cluster_with_resolver(resolved_address: &str, delay_s: u32) {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+    let (library, output_directory) =
+        (directory.path().join("resolver.so"), directory.path().join("cluster"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/slow_resolver.c");
+    run_command(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library)).expect_success();
+    let build_program = || {
+        let mut command = build_command(PROGRAM);
+        command.env("LD_PRELOAD", &library).env("RESOLVED_ADDRESS", resolved_address);
+        command.env("RESOLVER_DELAY_S", delay_s.to_string());
+        command
+    };
+    let hosts = [0, 1, 2].map(|index| format!("zone-{index}=db.test:{}", ports.base_port + 2 * index));
+    run_command(build_program().args(["admin", "init", "--output-dir"]).arg(&output_directory).args(hosts))
+        .expect_success();
+    let _nodes = [1, 2, 3].map(|id| {
+        let path = output_directory.join(format!("node-{id}/node.toml"));
+        fs::write(&path, format!("worker_count = 1\n{}", fs::read_to_string(&path).unwrap())).unwrap();
+        ChildGuard(build_program().args(["node", "--config"]).arg(path).spawn().unwrap())
+    });
+    let mut command = build_program();
+    command.args([
+        "--endpoint",
+        &format!("db.test:{}", ports.base_port),
+        "--timeout",
+        "100s",
+        "--credentials",
+    ]);
+    run_command(command.arg(output_directory.join("administrator")).args(["bucket", "create", "photos"]))
+        .expect_success();
+}
+
+#[test]
+fn connect_although_every_lookup_takes_5_seconds() {
+    form_cluster_with_resolver("127.0.0.1", 5);
+}
+
+#[test]
+fn form_cluster_from_names_with_only_ipv6_addresses() {
+    form_cluster_with_resolver("::1", 0);
+}
+
+#[test]
+fn give_added_node_the_changed_address_of_its_peer() {
+    let mut cluster = DevCluster::start(3);
+    let (old_address, new_address) =
+        (cluster.nodes[2].address.clone(), format!("127.0.0.1:{}", cluster.ports.base_port + 20));
+    for index in [2, 0, 1] {
+        cluster.kill_node(index);
+        let path = cluster.nodes[index].command.last().unwrap();
+        fs::write(path, fs::read_to_string(path).unwrap().replace(&old_address, &new_address)).unwrap();
+        cluster.restart_node(index);
+    }
+    cluster.wait_until_replicated();
+    wait_until(|| {
+        let placement = cluster.connect_http(0).call_operation("get_placement", json!({})).check_success()?;
+        if placement["nodes"][2]["address"] == new_address { Ok(()) } else { Err(placement.to_string()) }
+    });
+    let (directory, host) =
+        (cluster.get_directory(), format!("a=127.0.0.1:{}", cluster.ports.base_port + 24));
+    let arguments =
+        ["admin", "add-node", "--timeout", "60s", "--output-dir", directory.to_str().unwrap(), &host];
+    cluster.run_cli(&arguments).expect_success();
+    let config = fs::read_to_string(directory.join("node-4/node.toml")).unwrap();
+    assert!(config.contains(&new_address) && !config.contains(&old_address), "{config}");
+}
+
+#[test]
+fn warn_of_running_copy_of_node() {
+    let mut cluster = DevCluster::start(3);
+    let mut model = BucketModel::create(&cluster.connect_http(0));
+    cluster.kill_node(2);
+    let [original, copy] = ["node-3", "copy"].map(|name| cluster.get_directory().join(name));
+    run_command(Command::new("cp").arg("-a").args([&original, &copy])).expect_success();
+    cluster.restart_node(2);
+    cluster.wait_until_replicated();
+
+    let path = copy.join("node.toml");
+    let mut config = zonemeta_server::NodeConfig::load(&path).unwrap();
+    config.data_directory = copy.join("data");
+    config.listen_address = Some(format!("127.0.0.1:{}", cluster.ports.base_port + 20));
+    config.http_address = format!("127.0.0.1:{}", cluster.ports.base_port + 21);
+    fs::write(&path, config.to_toml().unwrap()).unwrap();
+    let mut command = build_command(PROGRAM);
+    let _copy =
+        ChildGuard(command.args(["node", "--config"]).arg(path).stderr(Stdio::null()).spawn().unwrap());
+    wait_until(|| {
+        let log = cluster.read_node_log(0);
+        if log.contains("two processes use one node ID") { Ok(()) } else { Err(log) }
+    });
+    // Every quorum now needs the original.
+    cluster.kill_node(1);
+    model.overwrite_keys(&cluster.connect_http(0));
+}

@@ -1,0 +1,73 @@
+//! Asks nodes for their replicas, and for what they see of other nodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use zonemeta_protocol::{NodeId, ReplicaStatus, Reply, RequestBody, ShardId};
+
+use super::Context;
+use crate::Options;
+use crate::routing::{CallRequest, CallResult};
+
+/// Short, so that the status is available during a zone loss. It covers a dial with a TLS handshake.
+pub(super) const SURVEY_OPTIONS: Options = Options::with_single_attempt(Duration::from_millis(300));
+/// Bounds the requests that one node's reply can cause.
+const MAX_WORKER_COUNT: u32 = 4096;
+
+/// A call's tag is its node ID.
+#[derive(Default)]
+pub(super) struct Survey {
+    pub unanswered_count: u32,
+    pub replicas: BTreeMap<ShardId, Vec<(NodeId, ReplicaStatus)>>,
+    /// By each node that has answered, the number of its workers that have not.
+    missing_worker_counts: BTreeMap<NodeId, u32>,
+    /// By each node that an answer names as a peer, whether any names it as live.
+    pub peer_verdicts: BTreeMap<NodeId, bool>,
+    /// The leaders that followers hear from.
+    pub followed_leaders: BTreeSet<(ShardId, NodeId)>,
+}
+
+impl Survey {
+    /// Each attempt after number 0 gets twice the time of the previous one.
+    pub fn query_node(&mut self, context: &mut Context, node_id: NodeId, attempt_number: u32) {
+        self.query_worker(context, node_id, 0, SURVEY_OPTIONS.timeout * (1 << attempt_number));
+    }
+
+    fn query_worker(&mut self, context: &mut Context, node_id: NodeId, worker_index: u32, timeout: Duration) {
+        self.unanswered_count += 1;
+        let request = CallRequest::Node(node_id, RequestBody::GetReplicas { worker_index });
+        context.start_call_with_options(node_id.0.into(), request, Options::with_single_attempt(timeout));
+    }
+
+    pub fn handle_result(&mut self, context: &mut Context, tag: u32, result: CallResult) {
+        self.unanswered_count -= 1;
+        let node_id = NodeId(tag as u16);
+        let Ok(Reply::Replicas { worker_count, replicas, peers }) = result.reply else { return };
+        if !self.has_answer(node_id) {
+            for worker_index in 1..worker_count.min(MAX_WORKER_COUNT) {
+                self.query_worker(context, node_id, worker_index, 4 * SURVEY_OPTIONS.timeout);
+            }
+        }
+        let missing_count = self.missing_worker_counts.entry(node_id).or_insert(worker_count);
+        *missing_count = missing_count.saturating_sub(1);
+        for replica in replicas {
+            self.replicas.entry(replica.shard_id).or_default().push((node_id, replica));
+        }
+        for (peer_id, is_live) in peers.liveness {
+            *self.peer_verdicts.entry(peer_id).or_default() |= is_live;
+        }
+        self.followed_leaders.extend(peers.followed_leaders);
+    }
+
+    pub fn has_answer(&self, node_id: NodeId) -> bool {
+        self.missing_worker_counts.contains_key(&node_id)
+    }
+
+    pub fn has_all_answers(&self, node_id: NodeId) -> bool {
+        self.missing_worker_counts.get(&node_id) == Some(&0)
+    }
+
+    pub fn get_replicas(&self, shard_id: ShardId) -> &[(NodeId, ReplicaStatus)] {
+        self.replicas.get(&shard_id).map_or(&[], Vec::as_slice)
+    }
+}

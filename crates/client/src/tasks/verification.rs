@@ -1,0 +1,76 @@
+//! Compares the digests of a shard's replicas.
+
+use std::time::Duration;
+
+use zonemeta_protocol::{NodeId, Output, ReplicaDigest, Reply, ShardId, ShardRequest, ShardVerification};
+
+use super::survey::Survey;
+use super::{Context, Event, Step, build_protocol_error};
+use crate::routing::{CallRequest, Failure};
+
+const VERIFICATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub(crate) struct VerificationTask {
+    shard_id: ShardId,
+    /// Known once the verification has started.
+    log_index: Option<u64>,
+    digests: Vec<(NodeId, Option<ReplicaDigest>)>,
+    survey: Survey,
+}
+
+impl VerificationTask {
+    pub fn new(shard_id: ShardId) -> VerificationTask {
+        VerificationTask { shard_id, log_index: None, digests: Vec::new(), survey: Survey::default() }
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
+        match event {
+            Event::Start => {
+                context.start_call(0, CallRequest::Shard(self.shard_id, ShardRequest::StartVerification))
+            }
+            Event::CallFinished { result, .. } if self.log_index.is_none() => {
+                let Reply::VerificationStarted { log_index, nodes } =
+                    result.reply.map_err(Failure::into_error)?
+                else {
+                    return Err(build_protocol_error("VerificationStarted"));
+                };
+                self.log_index = Some(log_index);
+                self.digests = nodes.into_iter().map(|node_id| (node_id, None)).collect();
+                self.start_survey(context);
+            }
+            Event::CallFinished { tag, result } => {
+                self.survey.handle_result(context, tag, result);
+                if self.survey.unanswered_count == 0 {
+                    return Ok(self.finish_survey(context));
+                }
+            }
+            Event::Catalog { .. } | Event::DelayElapsed => self.start_survey(context),
+        }
+        Ok(None)
+    }
+
+    fn start_survey(&mut self, context: &mut Context) {
+        self.survey = Survey::default();
+        for (node_id, _) in self.digests.iter().filter(|(_, digest)| digest.is_none()) {
+            if context.get_map().find_node(*node_id).is_none() {
+                context.router.request_refresh();
+            }
+            self.survey.query_node(context, *node_id, 1);
+        }
+    }
+
+    fn finish_survey(&mut self, context: &mut Context) -> Option<Output> {
+        for (node_id, replica) in self.survey.get_replicas(self.shard_id) {
+            if let Some((_, digest)) = self.digests.iter_mut().find(|(other_id, _)| other_id == node_id) {
+                *digest = replica.verification.filter(|digest| Some(digest.log_index) == self.log_index);
+            }
+        }
+        if self.digests.iter().any(|(_, digest)| digest.is_none()) && !context.get_remaining_time().is_zero()
+        {
+            context.start_delay(VERIFICATION_POLL_INTERVAL);
+            return None;
+        }
+        let replicas = std::mem::take(&mut self.digests);
+        Some(Output::Verification(ShardVerification { shard_id: self.shard_id, replicas }))
+    }
+}
