@@ -18,9 +18,9 @@ const STARTUP_ROUND_COUNT: u64 = (SUPPORT_DURATION.as_millis() / HEARTBEAT_INTER
 /// A link is lossy from this many gaps in 3.2 s of heartbeats. A loss of 20% reaches it in about a second, and a loss
 /// of 1% rarely.
 const LOSSY_GAP_COUNT: u8 = 4;
-/// A node withholds support from lossy peers only this long after it was lossy itself. Loss everywhere then causes no
+/// After it has shared a peer's loss, a node keeps supporting lossy peers for this long. Loss everywhere then causes no
 /// election when it ends.
-const LOSS_RECOVERY_TIME: Duration = Duration::from_secs(10);
+const LOSS_RECOVERY_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub struct LivenessOutput {
@@ -186,8 +186,10 @@ impl Liveness {
         // The lower threshold gives hysteresis, and lets the node notice loss everywhere before any peer is lossy.
         let has_loss = is_widespread(LOSSY_GAP_COUNT / 2);
         self.is_lossy = has_loss && (self.is_lossy || is_widespread(LOSSY_GAP_COUNT));
-        if has_loss {
+        if has_loss && self.view.peers.iter().any(|peer| peer.is_live && peer.is_lossy) {
             self.loss_recovered_at = now + LOSS_RECOVERY_TIME;
+        } else if has_loss {
+            self.loss_recovered_at = self.loss_recovered_at.max(now + 2 * HEARTBEAT_INTERVAL);
         }
     }
 

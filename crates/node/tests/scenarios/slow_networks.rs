@@ -117,6 +117,19 @@ fn move_each_leader_once_from_lossy_node_and_once_back() {
 }
 
 #[test]
+fn replace_lossy_leader_soon_after_loss_at_another_node() {
+    let (mut cluster, [first, second, _]) = Cluster::start_with(0, |settings| settings.shards_per_node = 4);
+    for lossy in [first, second] {
+        lose_heartbeats(&mut cluster, 0.4, move |header| header.has_endpoint(lossy));
+        cluster.network.hold_packets(|header| header.kind == Kind::TimeoutNow);
+        cluster.run_for(2 * SECOND);
+        cluster.assert_throughout(SECOND, "the lossy node leads nothing", |c| c.count_leaders(lossy) == 0);
+        cluster.network.remove_all_rules();
+        cluster.run_for(4 * SECOND);
+    }
+}
+
+#[test]
 fn move_no_leader_while_every_link_is_lossy() {
     let (mut cluster, _) = Cluster::start_with(0, |settings| settings.shards_per_node = 2);
     let terms = cluster.list_served_terms();
