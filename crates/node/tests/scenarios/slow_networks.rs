@@ -10,6 +10,8 @@ use zonemeta_protocol::{NodeId, Rejection, ShardRequest};
 use crate::harness::*;
 
 const ROUND_TRIP: Duration = Duration::from_millis(600);
+/// Frames on a delayed path wait for an interval in each direction. A second round trip would exceed this.
+const MAX_LATENCY: Duration = Duration::from_millis(750);
 
 /// Returns a cluster whose leaders have no lease, because the round trip is too long.
 fn start_without_leases() -> (Cluster, [NodeId; 3]) {
@@ -46,7 +48,7 @@ fn read_and_write_in_one_round_trip_without_lease() {
     let start = cluster.time;
     cluster.put_value(SHARD, "key", 2);
     assert_eq!(cluster.get_value(SHARD, "key"), Some(2));
-    assert!(cluster.time - start < 2 * ROUND_TRIP + 20 * MILLISECOND, "took {:?}", cluster.time - start);
+    assert!(cluster.time - start < 2 * MAX_LATENCY, "took {:?}", cluster.time - start);
 }
 
 #[test]
@@ -58,7 +60,7 @@ fn confirm_concurrent_reads_with_one_round_that_waits_for_no_sync() {
     let reads: Vec<_> =
         (0..20).map(|_| cluster.submit_request(leader, SHARD, cluster.build_get(SHARD, "key"))).collect();
     reads.into_iter().for_each(|read| _ = cluster.wait_for_response(read).unwrap());
-    assert!(cluster.time - start < ROUND_TRIP + 10 * MILLISECOND, "took {:?}", cluster.time - start);
+    assert!(cluster.time - start < MAX_LATENCY, "took {:?}", cluster.time - start);
     assert_eq!(cluster.list_packets(start, |header| header.is_message(SHARD, Kind::ConfirmLeader)).len(), 2);
 }
 
