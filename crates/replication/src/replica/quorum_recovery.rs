@@ -86,7 +86,7 @@ impl Replica {
 
     /// A follower cannot see its leader's lease, but it can see the voters that it would come from.
     fn has_leader_with_quorum(&self, environment: &Environment) -> bool {
-        self.election.binding.is_some()
+        self.election.get_bound_leader().is_some()
             && self.header.membership.find_quorum_value(|voter| {
                 voter.id == self.header.replica_id || Self::find_live_member(environment, voter).is_some()
             })

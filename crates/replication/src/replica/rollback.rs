@@ -71,7 +71,7 @@ impl Replica {
     /// Discards a bound that no log may satisfy any more: its source has restarted, or is waived.
     pub fn discard_stale_bound(&self, environment: &mut Environment) {
         let (checks, key) = (&mut environment.rollback, self.get_key());
-        if self.election.binding.is_some() {
+        if self.election.get_bound_leader().is_some() {
             return;
         }
         let Some(bound) = checks.find_bound(key).filter(|&bound| !self.has_reached_bound(bound)) else {

@@ -4,14 +4,17 @@
 //! it neither votes nor campaigns. The binding ends with the epoch, with a release from the leader, with a
 //! transfer, or when a later term has a leader. Every unbound voter campaigns, the successor first.
 
-use std::collections::BTreeMap;
+mod state;
+
 use std::time::Duration;
 
 use raft::StateRole;
 use rand::RngExt;
 use zonemeta_liveness::SUPPORT_DURATION;
-use zonemeta_protocol::{MonotonicTime, NodeId};
+use zonemeta_protocol::NodeId;
 
+pub(super) use self::state::Election;
+use self::state::{Binding, DeferredVote};
 use super::Replica;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::{Environment, ReplicaId};
@@ -21,41 +24,6 @@ const CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 const MAX_JITTER_FACTOR: f64 = 1.5;
 
-#[derive(Clone, Copy)]
-pub(super) struct Binding {
-    pub leader: ReplicaId,
-    term: u64,
-    epoch: u64,
-}
-
-/// The survivors of a failure notice it up to a heartbeat interval apart. The later one keeps the earlier
-/// one's request, so that the election needs no retry.
-struct DeferredVote {
-    candidate: ReplicaId,
-    message: RaftMessage,
-    received_at: MonotonicTime,
-}
-
-#[derive(Default)]
-pub(super) struct Election {
-    pub binding: Option<Binding>,
-    deferred_vote: Option<DeferredVote>,
-    /// A candidate's latest response from each voter. They wait until its own vote is synced.
-    vote_responses: BTreeMap<ReplicaId, RaftMessage>,
-    campaign_at: Option<MonotonicTime>,
-    /// When `campaign_at` was set.
-    delayed_at: MonotonicTime,
-    campaign_count: u32,
-}
-
-impl Election {
-    pub fn find_bound_epoch(&self, leader: ReplicaId, term: u64) -> Option<u64> {
-        self.binding
-            .filter(|binding| binding.leader == leader && binding.term == term)
-            .map(|binding| binding.epoch)
-    }
-}
-
 fn find_granted_epoch(environment: &Environment, replica_id: ReplicaId) -> Option<u64> {
     environment.view.find_peer(replica_id.get_node_id())?.granted_epoch
 }
@@ -63,15 +31,9 @@ fn find_granted_epoch(environment: &Environment, replica_id: ReplicaId) -> Optio
 impl Replica {
     /// `leader` leads the current term.
     pub(super) fn bind_to_leader(&mut self, environment: &mut Environment, leader: ReplicaId) {
-        let term = self.node.raft.term;
-        let binding = find_granted_epoch(environment, leader).map(|epoch| Binding { leader, term, epoch });
-        if self.election.binding.is_none_or(|previous| previous.term != term) {
-            self.election.deferred_vote = None;
-        }
-        self.election.binding = binding;
-        if binding.is_some() {
-            self.election.campaign_at = None;
-            self.election.campaign_count = 0;
+        match find_granted_epoch(environment, leader) {
+            Some(epoch) => self.election.start_binding(Binding { leader, term: self.node.raft.term, epoch }),
+            None => _ = self.election.end_binding(),
         }
     }
 
@@ -84,8 +46,7 @@ impl Replica {
         term: u64,
     ) -> bool {
         let is_supported = |id: ReplicaId| find_granted_epoch(environment, id).is_some();
-        self.election.campaign_at.is_some()
-            && self.election.campaign_count <= MAX_BACKOFF_EXPONENT
+        self.election.get_campaign_count().is_some_and(|count| count <= MAX_BACKOFF_EXPONENT)
             && term == self.node.raft.term
             && !is_supported(leader)
             && self
@@ -97,21 +58,24 @@ impl Replica {
     /// Ends the binding if its epoch has ended. An unbound replica starts its campaigns afresh, because the
     /// set of live voters has changed.
     pub(super) fn check_binding(&mut self, environment: &mut Environment) {
-        match self.election.binding {
+        match self.election.get_binding() {
             Some(binding) => {
                 if find_granted_epoch(environment, binding.leader) != Some(binding.epoch) {
                     self.end_binding(environment);
                 }
             }
-            None if self.election.campaign_at.is_none() => self.schedule_first_campaign(environment, None),
-            None => self.election.campaign_count = 0,
+            None if self.election.get_campaign_count().is_none() => {
+                self.schedule_first_campaign(environment, None)
+            }
+            None => self.election.reset_campaign_count(),
         }
     }
 
     fn end_binding(&mut self, environment: &mut Environment) {
-        let failed_node = self.election.binding.take().map(|binding| binding.leader.get_node_id());
+        let failed_node = self.election.get_bound_leader().map(|leader| leader.get_node_id());
+        let deferred_vote = self.election.end_binding();
         self.schedule_first_campaign(environment, failed_node);
-        if let Some(vote) = self.election.deferred_vote.take()
+        if let Some(vote) = deferred_vote
             && environment.now.monotonic - vote.received_at < SUPPORT_DURATION
         {
             self.handle_vote_request(environment, vote.candidate, vote.message);
@@ -119,7 +83,6 @@ impl Replica {
     }
 
     fn schedule_first_campaign(&mut self, environment: &mut Environment, failed_node: Option<NodeId>) {
-        self.election.campaign_count = 0;
         if self.is_successor(environment, failed_node) {
             self.start_campaign(environment);
         } else {
@@ -136,22 +99,23 @@ impl Replica {
         let Some(message) = self.admit_vote_request(environment, from, message) else { return };
         if message.is_transfer {
             // The leader of the previous term ordered this election, and gave up its lease before.
-            self.election.binding.take_if(|binding| binding.term < message.term);
+            if self.election.get_binding().is_some_and(|binding| binding.term < message.term) {
+                self.election.end_binding();
+            }
         } else if self.has_lease(environment) || self.is_campaign_needless(environment, from, &message) {
             return self.node.ping();
         }
-        if let Some(binding) = self.election.binding {
+        if let Some(binding) = self.election.get_binding() {
             self.send_body(environment, binding.leader, Body::CheckLeader { term: binding.term });
             let received_at = environment.now.monotonic;
-            self.election.deferred_vote = Some(DeferredVote { candidate: from, message, received_at });
-            return;
+            return self.election.defer_vote(DeferredVote { candidate: from, message, received_at });
         }
         let is_candidate_behind = !self.node.raft.raft_log.is_up_to_date(message.index, message.log_term);
         let is_pre_vote = message.kind == Kind::PreVote;
         self.step_raft(environment, from, message);
         // A candidate with a shorter log cannot win this vote, so waiting for it would only lose time.
         let raft = &self.node.raft;
-        let is_undecided = raft.state == StateRole::Follower && self.election.campaign_count == 0;
+        let is_undecided = raft.state == StateRole::Follower && self.count_campaigns() == 0;
         if is_pre_vote && is_candidate_behind && is_undecided {
             self.start_campaign(environment);
         }
@@ -215,38 +179,29 @@ impl Replica {
         message: RaftMessage,
     ) {
         if message.term == self.node.raft.term && !self.header.is_installing {
-            self.election.binding = None;
+            self.election.end_binding();
             self.step_raft(environment, from, message);
             self.delay_campaign(environment);
         }
     }
 
     pub(super) fn tick_campaign(&mut self, environment: &mut Environment) -> bool {
-        if self.election.binding.is_some() {
-            return false;
-        }
-        match self.election.campaign_at {
-            // Without a quorum no timer runs, so the view that brings one lets the successor campaign first.
-            None if !self.has_live_quorum(environment) => {}
-            None => self.delay_campaign(environment),
-            Some(campaign_at) if self.is_campaign_due(environment, campaign_at) => {
-                self.start_campaign(environment)
+        if let Some(count) = self.election.get_campaign_count() {
+            let max_timeout = self.compute_campaign_timeout(environment, count).mul_f64(MAX_JITTER_FACTOR);
+            if self.election.is_campaign_due(environment.now.monotonic, max_timeout) {
+                self.start_campaign(environment);
             }
-            Some(_) => {}
+        } else if self.election.get_binding().is_none() && self.has_live_quorum(environment) {
+            // Without a quorum no timer runs, so the view that brings one lets the successor campaign first.
+            self.delay_campaign(environment);
         }
-        self.election.campaign_at.is_some()
-    }
-
-    /// `campaign_at` may rest on the latency of one hung sync, so the current latency limits the wait too.
-    fn is_campaign_due(&self, environment: &Environment, campaign_at: MonotonicTime) -> bool {
-        let max_timeout = self.compute_campaign_timeout(environment).mul_f64(MAX_JITTER_FACTOR);
-        campaign_at.min(self.election.delayed_at + max_timeout) <= environment.now.monotonic
+        self.election.get_campaign_count().is_some()
     }
 
     /// A vote has just been synced. The election's time counts from here, so a
     /// slow disk does not restart it.
     pub(super) fn restart_campaign_timer(&mut self, environment: &mut Environment) {
-        if self.election.campaign_at.is_some() && self.node.raft.leader_id == raft::INVALID_ID {
+        if self.election.get_campaign_count().is_some() && self.node.raft.leader_id == raft::INVALID_ID {
             self.delay_campaign(environment);
         }
     }
@@ -255,28 +210,34 @@ impl Replica {
         let is_eligible =
             self.node.raft.promotable() && !self.header.is_installing && self.is_current(environment);
         if !is_eligible || !self.has_live_quorum(environment) {
-            self.election.campaign_at = None;
-            return;
+            return self.election.cancel_campaign();
         }
+        let mut count = self.count_campaigns();
         // Without a leader, an unsynced write is a vote in an election that is still in progress.
         if self.unsynced.is_empty() || self.node.raft.leader_id != raft::INVALID_ID {
             self.node.campaign().expect("a campaign has no error case");
-            self.election.campaign_count += 1;
+            count += 1;
             self.check_membership_with_learners(environment);
         }
-        self.delay_campaign(environment);
+        self.schedule_campaign(environment, count);
+    }
+
+    fn count_campaigns(&self) -> u32 {
+        self.election.get_campaign_count().unwrap_or(0)
     }
 
     pub(super) fn delay_campaign(&mut self, environment: &mut Environment) {
-        let timeout = self
-            .compute_campaign_timeout(environment)
-            .mul_f64(environment.rng.random_range(1.0..MAX_JITTER_FACTOR));
-        self.election.delayed_at = environment.now.monotonic;
-        self.election.campaign_at = Some(environment.now.monotonic + timeout);
+        self.schedule_campaign(environment, self.count_campaigns());
     }
 
-    fn compute_campaign_timeout(&self, environment: &Environment) -> Duration {
-        let backoff = 1 << self.election.campaign_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
+    fn schedule_campaign(&mut self, environment: &mut Environment, started_count: u32) {
+        let jitter_factor = environment.rng.random_range(1.0..MAX_JITTER_FACTOR);
+        let timeout = self.compute_campaign_timeout(environment, started_count).mul_f64(jitter_factor);
+        self.election.schedule_campaign(environment.now.monotonic, timeout, started_count);
+    }
+
+    fn compute_campaign_timeout(&self, environment: &Environment, started_count: u32) -> Duration {
+        let backoff = 1 << started_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
         CAMPAIGN_TIMEOUT * backoff + self.estimate_election_time(environment)
     }
 
