@@ -70,6 +70,8 @@ pub static FAULTS: &[Fault] = &[
     define_fault("message_loss", Network(|world, end| world.network.loss = world.draw_probability(end))),
     define_fault("message_duplication", Network(|world, end| world.network.duplication = world.draw_probability(end))),
     define_fault("message_reordering", Network(|world, end| world.network.reordering = world.draw_probability(end))),
+    define_fault("long_round_trip", Network(World::lengthen_round_trip)),
+    define_fault("node_packet_loss", Nodes(|world, node, end| world.network.host_losses[node] = world.draw_probability(end))),
     define_fault("message_delay", Network(|world, end| world.network.delay = world.draw_probability(end))),
     define_fault("disk_wipe", Damage(World::wipe_disk)),
     define_fault("disk_rollback", Damage(World::roll_back_disk)),
@@ -86,6 +88,7 @@ static ADDITIONAL_FAULTS: &[(f64, Fault)] = &[
     (0.075, define_fault("decommission", Cluster(World::decommission_random_node))),
     (0.02, define_fault("isolation_with_restart", Cluster(World::isolate_node_and_restart_followers))),
     (0.03, define_fault("unwitnessed_rollback", Damage(World::prepare_unwitnessed_rollback))),
+    (0.02, define_fault("isolation_without_lease", Cluster(World::isolate_node_without_lease))),
     (0.04, define_fault("isolation_with_drift", Cluster(World::isolate_node_with_slow_clock))),
 ];
 

@@ -30,6 +30,21 @@ impl World {
         true
     }
 
+    /// Above 150 ms each way, no leader has a lease.
+    pub fn lengthen_round_trip(&mut self, end_time: Nanos) {
+        self.network.added_latency = self.random.draw_uniform(100 * MILLISECOND..=400 * MILLISECOND);
+        self.network.added_latency_end_time = end_time;
+    }
+
+    /// The isolated node's workers take their followers for live, so only confirmation rounds prevent stale answers.
+    pub fn isolate_node_without_lease(&mut self) -> bool {
+        let (node, time) = (self.random.draw_index(self.machines.len()), self.get_time());
+        let end_time = self.faults_end_time.min(time + 2 * ISOLATION_DURATION);
+        self.isolate_node(node, time, end_time);
+        self.machines[node].conditions.liveness_paused_until = end_time;
+        true
+    }
+
     /// The isolated node's leases expire as late, and its followers' support as early, as the drift bound allows.
     pub fn isolate_node_with_slow_clock(&mut self) -> bool {
         let ((node, followers), time) = (self.isolate_random_node(), self.get_time());

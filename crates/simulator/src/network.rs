@@ -46,6 +46,11 @@ pub struct Network {
     /// By host. One queue serves the packets of both directions.
     pub interfaces: Vec<ServiceQueue>,
     pub loss: TimedProbability,
+    /// By host, for both directions.
+    pub host_losses: Vec<TimedProbability>,
+    /// Added to every message until `added_latency_end_time`.
+    pub added_latency: Nanos,
+    pub added_latency_end_time: Nanos,
     pub duplication: TimedProbability,
     /// A message is overtaken by those of the next few milliseconds.
     pub reordering: TimedProbability,
@@ -61,6 +66,9 @@ impl Network {
             latency,
             interfaces: vec![ServiceQueue::default(); host_count],
             loss: TimedProbability::default(),
+            host_losses: vec![TimedProbability::default(); host_count],
+            added_latency: 0,
+            added_latency_end_time: 0,
             duplication: TimedProbability::default(),
             reordering: TimedProbability::default(),
             delay: TimedProbability::default(),
@@ -116,9 +124,14 @@ impl Network {
     /// Returns when a message sent at `time` arrives, or `None` if it is lost.
     pub fn draw_delivery_time(&mut self, link: Link, time: Nanos, random: &mut Random) -> Option<Nanos> {
         let queueing_delay = self.queue_packets(link, time, 1)?;
-        let delivery_time = time + queueing_delay + random.draw_uniform(self.latency / 2..=self.latency);
+        let is_lengthened = link.from != link.to && time < self.added_latency_end_time;
+        let added_latency = if is_lengthened { self.added_latency } else { 0 };
+        let delivery_time =
+            time + queueing_delay + added_latency + random.draw_uniform(self.latency / 2..=self.latency);
         if link.from != link.to {
-            if self.get_state(link).block_count > 0 || self.loss.draw_bool(time, random) {
+            let losses = [self.loss, self.host_losses[link.from], self.host_losses[link.to]];
+            if self.get_state(link).block_count > 0 || losses.iter().any(|loss| loss.draw_bool(time, random))
+            {
                 return None;
             } else if self.delay.draw_bool(time, random) {
                 return Some(delivery_time + random.draw_log_uniform(20 * MILLISECOND..=4 * SECOND));
