@@ -28,6 +28,8 @@ pub struct Heartbeat {
     pub(crate) is_draining: bool,
     /// See [`crate::LivenessView::is_lossy`].
     pub(crate) is_lossy: bool,
+    pub(crate) is_congested: bool,
+    pub(crate) local_delay: Duration,
     /// The gaps that loss has left in the receiver's recent heartbeats to the sender.
     pub(crate) gap_count: u8,
     /// Whether a replica of the sender needs the receiver, which then keeps the sender as a peer.

@@ -11,6 +11,7 @@
 //!   that position learns so before anyone accepts a message from it.
 
 mod heartbeat;
+mod network_health;
 mod peer;
 mod suspension;
 mod tracker;

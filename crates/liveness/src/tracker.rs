@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::{ClusterId, MonotonicTime, NodeId, Now};
 
+use crate::network_health::NetworkHealth;
 use crate::peer::{Grantor, Peer};
 use crate::{
     DiskCondition, DiskHistory, HEARTBEAT_INTERVAL, Heartbeat, LivenessView, MAX_PEER_COUNT, STALL_TIMEOUT,
@@ -15,12 +16,6 @@ use crate::{
 /// A node starts after this many heartbeat intervals, which exceeds [`SUPPORT_DURATION`] by more than the
 /// drift margin. Counting rounds instead of time keeps a pause from consuming the wait for objections.
 const STARTUP_ROUND_COUNT: u64 = (SUPPORT_DURATION.as_millis() / HEARTBEAT_INTERVAL.as_millis()) as u64 + 3;
-/// A link is lossy from this many gaps in 3.2 s of heartbeats. A loss of 20% reaches it in about a second, and a loss
-/// of 1% rarely.
-const LOSSY_GAP_COUNT: u8 = 4;
-/// After it has shared a peer's loss, a node keeps supporting lossy peers for this long. Loss everywhere then causes no
-/// election when it ends.
-const LOSS_RECOVERY_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub struct LivenessOutput {
@@ -52,8 +47,7 @@ pub struct Liveness {
     last_epoch: u64,
     workers: Vec<WorkerHealth>,
     is_draining: bool,
-    is_lossy: bool,
-    loss_recovered_at: MonotonicTime,
+    network: NetworkHealth,
     round_count: u64,
     next_round_at: MonotonicTime,
     objection: Option<String>,
@@ -81,8 +75,7 @@ impl Liveness {
             last_epoch: position.incarnation.nonce,
             workers: vec![WorkerHealth::default(); worker_count],
             is_draining: false,
-            is_lossy: false,
-            loss_recovered_at: MonotonicTime::default(),
+            network: NetworkHealth::default(),
             round_count: 0,
             next_round_at: MonotonicTime::default(),
             objection: None,
@@ -117,7 +110,7 @@ impl Liveness {
         if heartbeat.is_needed && has_capacity && heartbeat.from != self.node_id {
             add_peer(&mut self.peers, heartbeat.from, now);
         }
-        let is_network_healthy = now >= self.loss_recovered_at;
+        let is_network_healthy = self.network.is_loss_free(now);
         let grantor =
             self.is_started().then_some(Grantor { last_epoch: &mut self.last_epoch, is_network_healthy });
         if let Some(peer) = self.peers.get_mut(&heartbeat.from) {
@@ -152,7 +145,7 @@ impl Liveness {
             self.next_round_at = now.monotonic + HEARTBEAT_INTERVAL;
             self.round_count += 1;
             self.update_peers(now.monotonic);
-            self.update_loss(now.monotonic);
+            self.update_network_health(now.monotonic);
             output.heartbeats = self.build_heartbeats(now);
         }
         let mut view = self.build_view();
@@ -177,20 +170,10 @@ impl Liveness {
         }
     }
 
-    /// Loss in another zone affects about half of a node's links, and loss at the node all of them.
-    fn update_loss(&mut self, now: MonotonicTime) {
-        let gap_counts = || self.peers.values().filter_map(|peer| peer.count_gaps(now));
-        let is_widespread = |min_count| {
-            4 * gap_counts().filter(|&count| count >= min_count).count() > 3 * gap_counts().count()
-        };
-        // The lower threshold gives hysteresis, and lets the node notice loss everywhere before any peer is lossy.
-        let has_loss = is_widespread(LOSSY_GAP_COUNT / 2);
-        self.is_lossy = has_loss && (self.is_lossy || is_widespread(LOSSY_GAP_COUNT));
-        if has_loss && self.view.peers.iter().any(|peer| peer.is_live && peer.is_lossy) {
-            self.loss_recovered_at = now + LOSS_RECOVERY_TIME;
-        } else if has_loss {
-            self.loss_recovered_at = self.loss_recovered_at.max(now + 2 * HEARTBEAT_INTERVAL);
-        }
+    fn update_network_health(&mut self, now: MonotonicTime) {
+        let gap_counts: Vec<u8> = self.peers.values().filter_map(|peer| peer.count_gaps(now)).collect();
+        self.network.update_loss(now, &self.view.peers, &gap_counts);
+        self.network.update_congestion(now, &self.view.peers);
     }
 
     /// No restored peer is dropped, with its witnesses, before every worker has said what it needs.
@@ -220,7 +203,8 @@ impl Liveness {
             is_started: self.is_started(),
             generation: self.view.generation,
             is_draining: self.is_draining,
-            is_lossy: self.is_lossy,
+            is_lossy: self.network.is_lossy,
+            is_congested: self.network.is_congested,
             disk: self.get_disk_condition(),
             peers: self.peers.values().map(Peer::get_view).collect(),
         }
@@ -243,7 +227,9 @@ impl Liveness {
             wall_ms: now.wall_ms,
             is_healthy: is_healthy && peer.is_receiving_frames(now.monotonic),
             is_draining: self.is_draining,
-            is_lossy: self.is_lossy,
+            is_lossy: self.network.is_lossy,
+            is_congested: self.network.is_congested,
+            local_delay: self.network.local_delay,
             gap_count: peer.count_inbound_gaps(),
             is_needed: self.needed_peers.iter().flatten().any(|node_ids| node_ids.contains(&to)),
             disk,

@@ -44,6 +44,9 @@ pub struct PeerView {
     pub is_draining: bool,
     /// See [`LivenessView::is_lossy`].
     pub is_lossy: bool,
+    pub is_congested: bool,
+    /// The queueing delay that all of the peer's links share.
+    pub local_delay: Duration,
     pub disk: DiskCondition,
     pub witnesses: WitnessList,
 }
@@ -59,6 +62,8 @@ pub struct LivenessView {
     pub is_draining: bool,
     /// Whether nearly all of this node's links lose packets, so that the fault is its own.
     pub is_lossy: bool,
+    /// Whether packets queue much longer at this node than at its peers.
+    pub is_congested: bool,
     pub disk: DiskCondition,
     /// Sorted by node ID.
     pub peers: Vec<PeerView>,
@@ -67,8 +72,9 @@ pub struct LivenessView {
 impl LivenessView {
     /// Whether the two views may share a generation.
     pub(crate) fn is_equivalent(&self, other: &LivenessView) -> bool {
-        let summarize_node =
-            |view: &LivenessView| (view.is_started, view.is_draining, view.is_lossy, view.disk.is_slow);
+        let summarize_node = |view: &LivenessView| {
+            (view.is_started, view.is_draining, view.is_lossy, view.is_congested, view.disk.is_slow)
+        };
         let summarize_peer = |peer: &PeerView| {
             let received_epoch = peer.received_support.map(|support| support.epoch);
             (
@@ -76,6 +82,7 @@ impl LivenessView {
                 peer.incarnation,
                 peer.is_live,
                 peer.is_lossy,
+                peer.is_congested,
                 peer.granted_epoch,
                 received_epoch,
                 peer.is_draining,

@@ -24,7 +24,7 @@ pub(super) struct FailureDetector {
     silent_since: Option<MonotonicTime>,
     peak_silence: Duration,
     heard_at: MonotonicTime,
-    /// `None` while the peer is not live, or loses packets.
+    /// `None` while the peer is not live, or is lossy or congested.
     healthy_since: Option<MonotonicTime>,
     failure_count: u8,
 }
@@ -53,7 +53,7 @@ impl FailureDetector {
         now: MonotonicTime,
         echoed_time: MonotonicTime,
         round_trip: Duration,
-        is_lossy: bool,
+        is_impaired: bool,
     ) {
         // The echo waits for up to one interval at the peer, and the next one arrives an interval later.
         let expected_silence = round_trip + 2 * HEARTBEAT_INTERVAL;
@@ -64,7 +64,7 @@ impl FailureDetector {
         self.heard_at = now;
         self.silent_since = self.silent_since.max(Some(echoed_time));
         self.check_deadline(now);
-        if is_lossy {
+        if is_impaired {
             self.end_healthy_period(now);
         } else if self.silent_since.is_some() {
             self.healthy_since.get_or_insert(now);

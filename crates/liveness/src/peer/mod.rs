@@ -39,7 +39,7 @@ struct Grant {
 /// The state of the local node that support depends on.
 pub(crate) struct Grantor<'a> {
     pub last_epoch: &'a mut u64,
-    /// False while the node loses packets and for a while afterwards. A lossy peer is then no worse a leader.
+    /// False while the node loses packets too. A lossy peer is then no worse a leader.
     pub is_network_healthy: bool,
 }
 
@@ -189,7 +189,8 @@ impl Peer {
             && heartbeat.is_healthy
             && self.is_receiving_frames(now)
         {
-            self.detector.record_echo(now, echo.sent_at, self.delay.get_round_trip(), heartbeat.is_lossy);
+            let is_impaired = heartbeat.is_lossy || heartbeat.is_congested;
+            self.detector.record_echo(now, echo.sent_at, self.delay.get_round_trip(), is_impaired);
             self.is_support_withheld = heartbeat.is_lossy && grantor.is_network_healthy;
             self.grant_support(now, incarnation, grantor.last_epoch);
         }
@@ -217,6 +218,8 @@ impl Peer {
         self.view.disk = heartbeat.disk;
         self.view.is_draining = heartbeat.is_draining;
         self.view.is_lossy = heartbeat.is_lossy;
+        self.view.is_congested = heartbeat.is_congested;
+        self.view.local_delay = heartbeat.local_delay;
         if let Some((epoch, duration)) = echo.support {
             let expires_at = echo.sent_at + duration.min(SUPPORT_DURATION).mul_f64(1.0 - DRIFT_MARGIN);
             self.view.received_support = Some(Support { epoch, expires_at });

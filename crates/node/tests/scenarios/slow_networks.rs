@@ -142,6 +142,20 @@ fn move_no_leader_while_every_link_is_lossy() {
     assert_eq!(cluster.list_served_terms(), terms);
 }
 
+#[test]
+fn transfer_each_leader_once_from_congested_node_and_once_back() {
+    let (mut cluster, [congested, ..]) = Cluster::start_with(0, |settings| settings.shards_per_node = 4);
+    let (start, leader_count, election_count) =
+        (cluster.time, cluster.count_leaders(congested), cluster.count_elections());
+    (cluster.network.delay, cluster.network.delayed_node) = (100 * MILLISECOND, Some(congested));
+    cluster.write_for(100 * MILLISECOND, 4 * SECOND);
+    cluster.assert_throughout(15 * SECOND, "the node leads nothing", |c| c.count_leaders(congested) == 0);
+    cluster.network.delay = Duration::ZERO;
+    cluster.write_until(100 * MILLISECOND, |cluster| cluster.count_leaders(congested) == leader_count);
+    assert_eq!(cluster.count_elections() - election_count, 2 * leader_count as u64);
+    assert!(cluster.list_packets(start, |header| header.kind == Kind::PreVote).is_empty());
+}
+
 /// Pauses the node for 800 ms of every 8 s.
 fn pause_repeatedly(cluster: &mut Cluster, node_id: NodeId) {
     for _ in 0..6 {

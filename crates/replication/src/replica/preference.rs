@@ -13,6 +13,7 @@ struct Rank {
     is_leaving: bool,
     is_lossy: bool,
     is_slow: bool,
+    is_congested: bool,
     /// The node's index in the shard descriptor.
     preference: usize,
 }
@@ -20,16 +21,17 @@ struct Rank {
 impl Replica {
     /// Returns `None` for a voter that is not live.
     fn rank_voter(&self, environment: &Environment, voter: &Member) -> Option<Rank> {
-        let (is_draining, is_lossy, disk) = if voter.id == self.header.replica_id {
-            (environment.view.is_draining, environment.view.is_lossy, environment.view.disk)
+        let (is_draining, is_lossy, is_congested, disk) = if voter.id == self.header.replica_id {
+            let view = &environment.view;
+            (view.is_draining, view.is_lossy, view.is_congested, view.disk)
         } else {
-            Self::find_live_member(environment, voter)
-                .map(|peer| (peer.is_draining, peer.is_lossy, peer.disk))?
+            let peer = Self::find_live_member(environment, voter)?;
+            (peer.is_draining, peer.is_lossy, peer.is_congested, peer.disk)
         };
         let node_id = self.get_replaced_node(voter.id.get_node_id());
         let preference = self.header.descriptor.nodes.iter().position(|&id| id == node_id)?;
         let is_leaving = self.is_leaving(environment, voter);
-        Some(Rank { is_draining, is_leaving, is_lossy, is_slow: disk.is_slow, preference })
+        Some(Rank { is_draining, is_leaving, is_lossy, is_slow: disk.is_slow, is_congested, preference })
     }
 
     /// Returns the live voters, this replica included, best first.

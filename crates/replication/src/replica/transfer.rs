@@ -37,13 +37,11 @@ fn has_recovered(environment: &Environment, peer: &PeerView, shard_id: ShardId) 
     let exponent = peer.failure_count.saturating_sub(1).min(MAX_RETURN_DELAY_EXPONENT);
     let base_delay = environment.settings.leader_return_delay;
     let shard_hash = (shard_id.0 as u16).wrapping_mul(FIBONACCI_HASH_FACTOR);
-    let delay = match environment.view.disk.is_slow {
-        true => base_delay,
-        false => {
-            base_delay * RETURN_DELAY_FACTOR.pow(exponent.into())
-                + base_delay * RETURN_PERIOD_FACTOR * shard_hash.into() / u16::MAX.into()
-        }
-    };
+    let backoff = if environment.view.disk.is_slow { 1 } else { RETURN_DELAY_FACTOR.pow(exponent.into()) };
+    let mut delay = base_delay * backoff;
+    if !environment.view.disk.is_slow && !environment.view.is_congested {
+        delay += base_delay * RETURN_PERIOD_FACTOR * shard_hash.into() / u16::MAX.into();
+    }
     peer.healthy_since.is_some_and(|healthy_since| environment.now.monotonic - healthy_since >= delay)
 }
 
@@ -105,7 +103,10 @@ impl Replica {
         let Some(&Transfer { target, started_at, is_ordered: false, .. }) = transfer else { return };
         let last_index = self.node.raft.raft_log.last_index();
         if self.applied.entry.index == last_index && self.get_matched_index(target) == last_index {
-            if !self.must_transfer(environment) && !environment.view.disk.is_slow {
+            if !self.must_transfer(environment)
+                && !environment.view.disk.is_slow
+                && !environment.view.is_congested
+            {
                 // Finishing the mutations in progress took about one commit.
                 let now = environment.now.monotonic;
                 let interval = ((now - started_at) * COMMITS_PER_OPTIONAL_TRANSFER).min(FAILURE_BACKOFF);

@@ -126,8 +126,7 @@ impl Cluster {
 
     pub fn run_step(&mut self) {
         self.time += STEP;
-        let is_due = |packet: &mut Packet| packet.header.sent_at + self.network.delay <= self.time;
-        for packet in self.network.in_flight.extract_if(.., is_due).collect::<Vec<_>>() {
+        for packet in self.network.take_due_packets(self.time) {
             self[packet.header.to].inbox.push(packet);
         }
         for machine in &mut self.machines {

@@ -74,6 +74,8 @@ pub struct Network {
     pub trace: Vec<Header>,
     /// Added to the latency of every packet.
     pub delay: Duration,
+    /// Limits `delay` to the packets of one node.
+    pub delayed_node: Option<NodeId>,
     pub(super) in_flight: Vec<Packet>,
     rules: BTreeMap<RuleId, Rule>,
     rule_count: usize,
@@ -105,6 +107,14 @@ impl Network {
     /// Holds the shard's messages to and from the node, which otherwise looks healthy.
     pub fn isolate_replica(&mut self, shard_id: ShardId, node_id: NodeId) -> RuleId {
         self.hold_packets(move |header| header.shard_id == Some(shard_id) && header.has_endpoint(node_id))
+    }
+
+    pub(super) fn take_due_packets(&mut self, time: Duration) -> Vec<Packet> {
+        let is_due = |Packet { header, .. }: &mut Packet| {
+            header.sent_at + self.delay <= time
+                || self.delayed_node.is_some_and(|id| !header.has_endpoint(id))
+        };
+        self.in_flight.extract_if(.., is_due).collect()
     }
 
     fn add_rule(&mut self, rule: Rule) -> RuleId {

@@ -1,0 +1,62 @@
+//! Tells a fault of this node's own network from one elsewhere.
+//!
+//! A fault in another zone affects about half of a node's links, and a fault at the node all of them.
+
+use std::time::Duration;
+
+use zonemeta_protocol::MonotonicTime;
+
+use crate::PeerView;
+
+/// A link is lossy from this many gaps in 3.2 s of heartbeats. A loss of 20% reaches it in about a second, and a loss
+/// of 1% rarely.
+const LOSSY_GAP_COUNT: u8 = 4;
+/// After it has shared a peer's loss, a node keeps supporting lossy peers for this long. Loss everywhere then causes no
+/// election when it ends.
+const LOSS_RECOVERY_TIME: Duration = Duration::from_secs(5);
+/// A node is congested once its local delay has exceeded this, and a multiple of its peers' median, for some time.
+const CONGESTED_DELAY: Duration = Duration::from_millis(100);
+const CONGESTED_DELAY_FACTOR: u32 = 4;
+const MIN_CONGESTION_DURATION: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct NetworkHealth {
+    pub is_lossy: bool,
+    pub is_congested: bool,
+    /// The queueing delay that all live links share.
+    pub local_delay: Duration,
+    /// Whether loss has reached half of the threshold.
+    has_loss: bool,
+    shared_loss_until: MonotonicTime,
+    delayed_since: Option<MonotonicTime>,
+}
+
+impl NetworkHealth {
+    /// Whether a lossy peer is a worse leader than this node.
+    pub fn is_loss_free(&self, now: MonotonicTime) -> bool {
+        !self.has_loss && now >= self.shared_loss_until
+    }
+
+    /// `gap_counts` has one element for each peer that is not silent.
+    pub fn update_loss(&mut self, now: MonotonicTime, peers: &[PeerView], gap_counts: &[u8]) {
+        let is_widespread = |min_count| {
+            4 * gap_counts.iter().filter(|&&count| count >= min_count).count() > 3 * gap_counts.len()
+        };
+        // The lower threshold gives hysteresis, and lets the node notice loss everywhere before any peer is lossy.
+        self.has_loss = is_widespread(LOSSY_GAP_COUNT / 2);
+        self.is_lossy = self.has_loss && (self.is_lossy || is_widespread(LOSSY_GAP_COUNT));
+        if self.has_loss && peers.iter().any(|peer| peer.is_live && peer.is_lossy) {
+            self.shared_loss_until = now + LOSS_RECOVERY_TIME;
+        }
+    }
+
+    pub fn update_congestion(&mut self, now: MonotonicTime, peers: &[PeerView]) {
+        let live_peers = || peers.iter().filter(|peer| peer.is_live);
+        self.local_delay = live_peers().map(|peer| peer.queueing_delay).min().unwrap_or_default();
+        let faster_count =
+            live_peers().filter(|peer| peer.local_delay < self.local_delay / CONGESTED_DELAY_FACTOR).count();
+        let is_delayed = self.local_delay > CONGESTED_DELAY && 2 * faster_count > live_peers().count();
+        self.delayed_since = self.delayed_since.or(Some(now)).filter(|_| is_delayed);
+        self.is_congested = self.delayed_since.is_some_and(|since| now - since >= MIN_CONGESTION_DURATION);
+    }
+}
