@@ -7,6 +7,7 @@ use zonemeta_replication::ShardMessage;
 use crate::WorkerAssignment;
 use crate::join::JoinMessage;
 use crate::worker::FenceMessage;
+use crate::worker::{RelayId, RelayMessage};
 
 /// A frame ends with the message that takes it past this size.
 pub(crate) const TARGET_PEER_FRAME_BYTES: usize = 256 << 10;
@@ -26,6 +27,7 @@ pub(crate) enum FrameBody {
     },
     Join(JoinMessage),
     Arbitration(ArbitrationMessage),
+    Relay(Box<RelayMessage>, RelayId),
     Fence(FenceMessage),
 }
 
@@ -51,6 +53,9 @@ impl PeerFrame {
                 parts
                     .map(|(index, messages)| (index, PeerFrame(FrameBody::Replication { sender, messages })))
                     .collect()
+            }
+            body @ FrameBody::Relay(_, id) => {
+                vec![(assignment.find_shard_worker(id.shard_id), PeerFrame(body))]
             }
             body => vec![(0, PeerFrame(body))],
         }

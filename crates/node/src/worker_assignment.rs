@@ -57,9 +57,9 @@ impl WorkerAssignment {
     /// Returns the index of the worker that serves `body`.
     pub fn find_request_worker(&self, body: &RequestBody) -> usize {
         match body {
-            RequestBody::Shard(shard_id, _) | RequestBody::InspectReplica { shard_id } => {
-                self.find_shard_worker(*shard_id)
-            }
+            RequestBody::Shard(shard_id, _)
+            | RequestBody::Relay(shard_id, _)
+            | RequestBody::InspectReplica { shard_id } => self.find_shard_worker(*shard_id),
             RequestBody::RecoverReplica(order) => self.find_shard_worker(order.shard_id),
             RequestBody::GetReplicas { worker_index } => *worker_index as usize % self.worker_count,
             RequestBody::Ping

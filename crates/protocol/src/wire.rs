@@ -54,6 +54,9 @@ pub enum RequestBody {
     GetReplicas {
         worker_index: u32,
     },
+    /// Like `Shard`, for a client that cannot reach the leader. A follower passes the request on, and returns the
+    /// leader's answer.
+    Relay(ShardId, Box<ShardRequest>),
     /// Returns `Inspection`.
     InspectReplica {
         shard_id: ShardId,

@@ -44,7 +44,9 @@ fn exchange_frames(mut joiner: Joiner, mut event_loop: EventLoop) -> anyhow::Res
                 }
                 Input::Request { connection, request, .. } => {
                     let rejection = match request.body {
-                        RequestBody::Shard(..) => Rejection::NotLeader { leader: None },
+                        RequestBody::Shard(..) | RequestBody::Relay(..) => {
+                            Rejection::NotLeader { leader: None }
+                        }
                         _ => OVERLOADED,
                     };
                     event_loop.clients.send_response(connection, &Response::new(request.id, Err(rejection)));

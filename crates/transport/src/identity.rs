@@ -76,6 +76,7 @@ impl Role {
             | RequestBody::WaiveNode { .. } => Role::Administrator,
             RequestBody::ExchangeRegistry(_) => Role::Node,
             RequestBody::Shard(_, request) => get_required_role(request),
+            RequestBody::Relay(_, request) => get_required_role(request),
         })
     }
 

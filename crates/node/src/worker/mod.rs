@@ -12,6 +12,7 @@ mod pacing;
 mod peers;
 mod quorum_recovery;
 mod recovery_fence;
+mod relay;
 mod repair;
 mod requests;
 mod rollback;
@@ -37,6 +38,8 @@ use self::discovery::Discovery;
 use self::maintenance::Maintenance;
 use self::pacing::Pacing;
 pub(crate) use self::recovery_fence::{FenceMessage, RecoveryFence};
+use self::relay::Relay;
+pub(crate) use self::relay::{RelayId, RelayMessage};
 use self::rollback::SuspensionLog;
 use self::space::SpaceState;
 pub use self::statistics::WorkerStatistics;
@@ -71,6 +74,7 @@ pub struct Worker {
     environment: Environment,
     requests: RequestQueue,
     outbox: Outbox,
+    relay: Relay,
     shards: FxHashMap<ShardId, Shard>,
     /// Shards that have had an input since they last advanced.
     dirty_shards: Vec<ShardId>,
@@ -122,6 +126,7 @@ impl Worker {
             batching: Batching::new(node.settings.worker_count),
             pacing: Pacing::default(),
             discovery: Discovery::default(),
+            relay: Relay::default(),
             damage: DamageState::default(),
             suspension_log: SuspensionLog::default(),
             maintenance: Maintenance::default(),
@@ -175,6 +180,7 @@ impl Worker {
             self.advance_shards()?;
             if is_tick_due {
                 self.handle_tick()?;
+                self.expire_relayed_requests();
                 self.advance_shards()?;
             }
             self.drive_checkpoint();
@@ -186,6 +192,7 @@ impl Worker {
         }
         self.messaged_shards.clear();
         self.submit_log_write();
+        self.return_relayed_responses();
         self.attach_leader_hints();
         self.outbox.take_effects(effects);
         Ok(())

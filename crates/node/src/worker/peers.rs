@@ -34,6 +34,7 @@ impl Worker {
                 self.outbox.effects.push(Effect::Send { to: from, frame });
             }
             FrameBody::Join(_) => {}
+            FrameBody::Relay(message, id) => self.handle_relay_message(from, id, *message)?,
             FrameBody::Arbitration(message) => self.handle_arbitration_message(from, message),
         }
         Ok(())

@@ -31,7 +31,14 @@ impl Worker {
         size_bytes: usize,
         received_at: MonotonicTime,
     ) -> StorageResult<()> {
-        let result = match request.body {
+        let (body, may_relay) = match request.body {
+            RequestBody::Relay(shard_id, shard_request) => {
+                (RequestBody::Shard(shard_id, *shard_request), true)
+            }
+            body => (body, false),
+        };
+        let result = match body {
+            RequestBody::Relay(..) => unreachable!("it was replaced by Shard"),
             RequestBody::Shard(shard_id, shard_request) => {
                 let arrival = Arrival {
                     connection,
@@ -42,6 +49,10 @@ impl Worker {
                     received_at,
                     timeout: Duration::from_millis(request.timeout_ms.into()),
                 };
+                if may_relay && let Some(leader) = self.find_relay_target(shard_id) {
+                    self.relay_request(leader, arrival);
+                    return Ok(());
+                }
                 // A redirect is as cheap as a rejection, and tells the client more.
                 if !self.shards.get(&shard_id).is_some_and(Shard::is_leader) {
                     return self.evaluate_request(arrival);
