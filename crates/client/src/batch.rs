@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use zonemeta_protocol::limits::{MAX_BATCH_ITEMS, validate_range};
 use zonemeta_protocol::{Error, ErrorCode, Operation, Output};
 
@@ -13,6 +13,10 @@ use crate::{Client, Completion, Options};
 const MAX_OUTSTANDING_GET_COUNT: usize = 128;
 /// Once the records of a batch have this size, its remaining gets fail with `retry_later`.
 const MAX_RECORD_BYTES: usize = 16 << 20;
+/// Smaller records need no share of [`LARGE_RECORD_BYTES`].
+const MIN_LARGE_RECORD_BYTES: usize = 2 << 10;
+/// One permit per byte of the large records in all unfinished batches of the process.
+static LARGE_RECORD_BYTES: Semaphore = Semaphore::const_new(4 * MAX_RECORD_BYTES);
 
 impl Client {
     /// Runs up to 1,000 operations concurrently, in no defined order, and returns their results in request
@@ -24,8 +28,13 @@ impl Client {
     ) -> Result<Vec<Result<Output, Error>>, Error> {
         validate_range("requests count", operations.len(), 0, MAX_BATCH_ITEMS)?;
         let (sender, receiver) = mpsc::unbounded_channel();
-        let mut batch =
-            Batch { receiver, results: vec![None; operations.len()], outstanding_count: 0, record_bytes: 0 };
+        let mut batch = Batch {
+            receiver,
+            results: vec![None; operations.len()],
+            outstanding_count: 0,
+            record_bytes: 0,
+            permits: Vec::new(),
+        };
         let start_time = Instant::now();
         for (index, operation) in operations.into_iter().enumerate() {
             let is_get = matches!(operation, Operation::GetObject { .. } | Operation::GetVersion { .. });
@@ -33,9 +42,7 @@ impl Client {
                 batch.receive_result().await;
             }
             if is_get && batch.record_bytes >= MAX_RECORD_BYTES {
-                let message =
-                    format!("the records of the batch reached the limit of {MAX_RECORD_BYTES} bytes");
-                batch.results[index] = Some(Err(build_retry_later(message, None)));
+                batch.results[index] = Some(Err(build_size_error()));
                 continue;
             }
             let timeout = options.timeout.saturating_sub(start_time.elapsed());
@@ -55,14 +62,35 @@ struct Batch {
     results: Vec<Option<Result<Output, Error>>>,
     outstanding_count: usize,
     record_bytes: usize,
+    permits: Vec<SemaphorePermit<'static>>,
+}
+
+fn build_size_error() -> Error {
+    let message = format!(
+        "records reached the limit of {MAX_RECORD_BYTES} bytes in this batch, or four times that in all batches"
+    );
+    build_retry_later(message, None)
 }
 
 impl Batch {
+    fn reserve_bytes(&mut self, size_bytes: usize) -> bool {
+        let is_full = self.record_bytes >= MAX_RECORD_BYTES;
+        self.record_bytes += size_bytes;
+        size_bytes < MIN_LARGE_RECORD_BYTES
+            || (!is_full
+                && LARGE_RECORD_BYTES
+                    .try_acquire_many(size_bytes as u32)
+                    .map(|permit| self.permits.push(permit))
+                    .is_ok())
+    }
+
     /// Returns false if no result can arrive any more.
     async fn receive_result(&mut self) -> bool {
-        let Some(Completion { tag, result, .. }) = self.receiver.recv().await else { return false };
-        if let Ok(Output::Record(record)) = &result {
-            self.record_bytes += record.content.estimate_size_bytes();
+        let Some(Completion { tag, mut result, .. }) = self.receiver.recv().await else { return false };
+        if let Ok(Output::Record(record)) = &result
+            && !self.reserve_bytes(record.content.estimate_size_bytes())
+        {
+            (result, self.record_bytes) = (Err(build_size_error()), MAX_RECORD_BYTES);
         }
         self.results[tag as usize] = Some(result);
         self.outstanding_count -= 1;

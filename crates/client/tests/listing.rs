@@ -53,7 +53,7 @@ impl Store {
         }
         self.scan_count += 1;
         self.fetched_entry_count += entries.len();
-        ScanResponse { entries, reached }
+        ScanResponse { entries, reached, is_size_limited: false }
     }
 
     fn fetch_page(&mut self, request: &ListObjects) -> Result<Page, Error> {

@@ -108,7 +108,11 @@ fn build_reply(body: RequestBody, map: &Arc<ClusterMap>) -> Reply {
                     modified_at,
                 })
             });
-            Reply::Scan(ScanResponse { entries: entries.collect(), reached: scan.range.end })
+            Reply::Scan(ScanResponse {
+                is_size_limited: false,
+                entries: entries.collect(),
+                reached: scan.range.end,
+            })
         }
         body => panic!("unexpected {body:?}"),
     }

@@ -23,12 +23,15 @@ impl From<Operation> for Call {
 }
 
 impl Call {
-    pub(crate) fn is_read(&self) -> bool {
-        let operations = match self {
+    pub(crate) fn get_operations(&self) -> &[Operation] {
+        match self {
             Call::Single(operation) => std::slice::from_ref(operation),
             Call::Batch(operations) => operations,
-        };
-        operations.iter().all(|operation| Role::ReadOnly.authorize_operation(operation).is_ok())
+        }
+    }
+
+    pub(crate) fn is_read(&self) -> bool {
+        self.get_operations().iter().all(|operation| Role::ReadOnly.authorize_operation(operation).is_ok())
     }
 }
 

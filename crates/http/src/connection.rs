@@ -16,7 +16,7 @@ use zonemeta_transport::Role;
 
 /// Two of the largest responses.
 const MAX_CONNECTION_UNSENT_BYTES: usize = 32 << 20;
-const MAX_NODE_UNSENT_BYTES: usize = 8 * MAX_CONNECTION_UNSENT_BYTES;
+const MAX_NODE_UNSENT_BYTES: usize = 4 * MAX_CONNECTION_UNSENT_BYTES;
 /// A response up to this size is never refused. Its request permit bounds the total.
 const MAX_SMALL_RESPONSE_BYTES: usize = 16 << 10;
 /// An HTTP/2 client can answer pings and still never open its window, so TCP's timeouts do not detect it.

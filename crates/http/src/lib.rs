@@ -6,6 +6,7 @@
 
 mod body;
 mod call;
+mod call_memory;
 mod connection;
 mod dashboard;
 mod failure;
@@ -28,6 +29,7 @@ use zonemeta_protocol::Error;
 
 use crate::body::{BodyReader, BufferedBody};
 pub use crate::call::{Call, execute_call};
+use crate::call_memory::CallMemory;
 pub use crate::connection::Connection;
 use crate::connection::{ReadResponse, ResponseBudget};
 use crate::failure::{Failure, truncate_text};
@@ -41,6 +43,7 @@ const PATH_PREFIX: &str = "/v1/";
 struct Service {
     client: Client,
     body_reader: BodyReader,
+    call_memory: CallMemory,
     response_budget: ResponseBudget,
 }
 
@@ -54,6 +57,7 @@ pub fn build_router(
     let service = Arc::new(Service {
         client,
         body_reader: BodyReader::default(),
+        call_memory: CallMemory::default(),
         response_budget: ResponseBudget::default(),
     });
     Router::new()
@@ -107,7 +111,8 @@ impl Service {
         timeout: Duration,
     ) -> Result<(SuccessBody, Extensions), Error> {
         let connection = Connection::from_extensions(request_extensions)?;
-        let timeout = connection.compute_remaining_time(timeout)?;
+        let mut timeout = connection.compute_remaining_time(timeout)?;
+        let _permits = self.call_memory.reserve_memory(&call, &mut timeout).await?;
         // The response to a batch of writes can be large, and cannot be refused once they are executed.
         if matches!(call, Call::Batch(_)) {
             self.response_budget.check_capacity(&connection)?;

@@ -44,6 +44,10 @@ impl ExtentSet {
         extents.insert(start, end);
     }
 
+    pub fn count_extents(&self) -> usize {
+        self.0.values().map(BTreeMap::len).sum()
+    }
+
     pub fn overlaps_location(&self, location: &Location) -> bool {
         let (start, end) = get_bounds(location);
         let extents = self.0.get(&(location.volume_id, location.blob_id.clone()));

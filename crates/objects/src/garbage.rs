@@ -13,17 +13,21 @@ use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageResult};
 
 use crate::extents::ExtentSet;
 use crate::lookup::{KeyRequest, KeyRows};
-use crate::machine::{ObjectMachine, ReadResult, start_snapshot_read};
+use crate::machine::{ObjectMachine, ReadResult, Reserved, start_snapshot_read};
 use crate::pipeline::{Sequence, Sequenced};
 use crate::record_row::RecordRow;
 use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY, PART_FAMILY, RECORD_FAMILY, VERSION_FAMILY};
-use crate::scan::scan_family;
+use crate::scan::{ContentBudget, scan_family};
 use crate::shard_time::ShardTime;
 use crate::validation::get_bucket_id;
 
+/// The garbage of a key waits while its references would add more locations than this to it, so that an entry fits
+/// in a response. It takes three versions or uploads that reference distinct extents of the same released blobs.
+const MAX_EXCLUDED_EXTENT_COUNT: usize = 2 * zonemeta_protocol::limits::MAX_LOCATION_COUNT;
+
 pub(crate) struct GarbageScan {
     ticket: Ticket,
-    response: ScanResponse,
+    reply: Reserved<Reply>,
     /// The rows of which nothing remains after the subtraction.
     empty_rows: Vec<(Position, Uuid)>,
 }
@@ -60,16 +64,20 @@ impl ObjectMachine {
         min_age_ms: Option<u64>,
     ) {
         let filter = self.build_age_filter(context).with_min_age(min_age_ms);
-        let shard_end = self.range.end.clone();
+        let (shard_end, memory) = (self.range.end.clone(), self.memory.clone());
         start_snapshot_read(context, move |reader| {
             let (response, empty_rows) = scan_garbage(reader, &scan, &shard_end, filter)?;
-            Ok(ReadResult::Garbage(GarbageScan { ticket, response, empty_rows }))
+            Ok(ReadResult::Garbage(GarbageScan {
+                ticket,
+                reply: memory.reserve_reply(Reply::Scan(response)),
+                empty_rows,
+            }))
         });
     }
 
     /// No collector sees an empty row, so the node acknowledges it.
     pub(crate) fn handle_garbage_scan(&mut self, context: &mut MachineContext<'_>, scan: GarbageScan) {
-        context.effects.responses.push((scan.ticket, Ok(Reply::Scan(scan.response))));
+        context.effects.responses.push((scan.ticket, scan.reply.map(|(reply, _)| reply)));
         context.effects.operations.extend(scan.empty_rows.into_iter().map(|(position, uuid)| {
             let request = Box::new(ShardRequest::AcknowledgeGarbage { position, uuid });
             Operation::CallShard { shard_id: self.shard_id, request }
@@ -115,7 +123,7 @@ impl ObjectMachine {
                     ScanEnd::Incomplete(key) => reached = reached.min(Position(key[1..].to_vec().into())),
                 }
             }
-            Ok(ReadResult::Reply(ticket, Reply::RemainingRows { has_rows, reached, horizon_ms }))
+            Ok(ReadResult::Reply(ticket, Ok((Reply::RemainingRows { has_rows, reached, horizon_ms }, None))))
         });
     }
 }
@@ -131,19 +139,33 @@ fn scan_garbage(
         Ok(filter.is_listed(&garbage).then(|| ListEntry::Garbage { key, uuid, locations: garbage.locations }))
     })?;
     let (slot, bucket_id, _) = request.range.start.split().expect("validation rejects truncated positions");
-    let mut empty_rows = Vec::new();
-    for entries in response.entries.chunk_by_mut(|left, right| left.get_key() == right.get_key()) {
-        let position = Position::new(slot, bucket_id, &encode_key(entries[0].get_key()));
-        let candidates = entries.iter().flat_map(get_locations).collect();
-        let excluded = find_excluded_bytes(reader, &position, &candidates, filter)?;
-        for entry in entries {
-            if let ListEntry::Garbage { uuid, locations, .. } = entry {
-                excluded.subtract_from(locations);
-                empty_rows.extend(locations.is_empty().then(|| (position.clone(), *uuid)));
+    let (mut empty_rows, mut content) = (Vec::new(), ContentBudget::new(request));
+    let mut rows = std::mem::take(&mut response.entries);
+    for key_rows in rows.chunk_by_mut(|left, right| left.get_key() == right.get_key()) {
+        let position = Position::new(slot, bucket_id, &encode_key(key_rows[0].get_key()));
+        let candidates = key_rows.iter().flat_map(get_locations).collect();
+        let Some(excluded) = find_excluded_bytes(reader, &position, &candidates, filter)? else { continue };
+        for row in key_rows {
+            let ListEntry::Garbage { key, uuid, locations } = row else { continue };
+            // The subtraction can divide one location into as many as `excluded` has extents.
+            excluded.subtract_from(locations);
+            if locations.is_empty() {
+                empty_rows.push((position.clone(), *uuid));
+                continue;
             }
+            let entry = ListEntry::Garbage {
+                key: std::mem::take(key),
+                uuid: *uuid,
+                locations: std::mem::take(locations),
+            };
+            if !content.add_entry(&entry) {
+                response.reached = Position::new(slot, bucket_id, &entry.build_start());
+                response.is_size_limited = true;
+                return Ok((response, empty_rows));
+            }
+            response.entries.push(entry);
         }
     }
-    response.entries.retain(|entry| !get_locations(entry).is_empty());
     Ok((response, empty_rows))
 }
 
@@ -154,18 +176,21 @@ fn get_locations(entry: &ListEntry) -> &[Location] {
     }
 }
 
-/// Reads every row of the key, and keeps only the locations that overlap `candidates`.
+/// Reads every row of the key, and keeps only the locations that overlap `candidates`. Returns `None` beyond
+/// [`MAX_EXCLUDED_EXTENT_COUNT`].
 pub(crate) fn find_excluded_bytes(
     reader: &dyn RowReader,
     position: &Position,
     candidates: &ExtentSet,
     filter: AgeFilter,
-) -> StorageResult<ExtentSet> {
-    let mut excluded = ExtentSet::default();
+) -> StorageResult<Option<ExtentSet>> {
+    let (mut excluded, mut is_within_limit) = (ExtentSet::default(), true);
+    let max_extent_count = candidates.count_extents() + MAX_EXCLUDED_EXTENT_COUNT;
     let mut exclude_locations = |locations: Vec<Location>| {
         let overlapping = locations.iter().filter(|location| candidates.overlaps_location(location));
-        overlapping.for_each(|location| excluded.insert_location(location));
-        Ok(true)
+        let inserted_count = overlapping.inspect(|location| excluded.insert_location(location)).count();
+        is_within_limit &= inserted_count == 0 || excluded.count_extents() <= max_extent_count;
+        Ok(is_within_limit)
     };
     if let Some(value) = reader.get(&rows::encode_position_key(RECORD_FAMILY, position))? {
         exclude_locations(RecordRow::decode(&value)?.packed.decode_locations()?)?;
@@ -180,5 +205,5 @@ pub(crate) fn find_excluded_bytes(
         let garbage = rows::decode_garbage(value)?;
         if filter.is_listed(&garbage) { Ok(true) } else { exclude_locations(garbage.locations) }
     })?;
-    Ok(excluded)
+    Ok(is_within_limit.then_some(excluded))
 }

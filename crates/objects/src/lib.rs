@@ -15,6 +15,7 @@
 //! | `pipeline`, `in_flight` | Unapplied proposals, their rows, and the responses that wait for them |
 //! | `shard_time`, `sweep` | Request ID expiry, and the purge of expired outcomes |
 //! | `rows`, `record_row`, `digest`, `machine_state` | Stored formats |
+//! | `memory` | The budgets for large results and large replaced rows |
 //! | `outcome_filter` | Avoidable lookups |
 
 mod buckets;
@@ -26,6 +27,7 @@ mod in_flight;
 mod lookup;
 mod machine;
 mod machine_state;
+mod memory;
 mod outcome_filter;
 mod pipeline;
 mod record_row;
@@ -44,4 +46,5 @@ mod write;
 
 pub use machine::{ObjectMachine, ObjectSettings};
 pub use machine_state::skip_lost_values;
+pub use memory::RequestMemory;
 pub use record_row::RecordRow;

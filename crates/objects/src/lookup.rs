@@ -11,13 +11,14 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use zonemeta_protocol::{Condition, Mutation, Position, Uuid};
+use zonemeta_protocol::{Condition, Mutation, Position, Rejection, Uuid};
 use zonemeta_replication::{MachineContext, Ticket};
 use zonemeta_storage::{CachedRead, StorageResult};
 
 use crate::digest::{RequestDigest, hash_write};
 use crate::machine::{ObjectMachine, ReadResult, start_read};
-use crate::pipeline::{Sequenced, Waiter};
+use crate::memory::{RequestMemory, Reservation};
+use crate::pipeline::{Sequence, Sequenced, Waiter};
 use crate::record_row::{RecordRow, StoredDigest};
 use crate::related_rows::RelatedRows;
 use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY, RECORD_FAMILY, StoredOutcome};
@@ -82,12 +83,27 @@ pub(crate) struct KeyRows {
     pub related: Option<Box<RelatedRows>>,
 }
 
+impl KeyRows {
+    const EMPTY: KeyRows = KeyRows {
+        record: Sequenced { value: None, sequence: Sequence::APPLIED },
+        outcome: None,
+        related: None,
+    };
+
+    fn estimate_size_bytes(&self) -> usize {
+        self.record.value.as_ref().map_or(0, Bytes::len)
+            + self.related.as_ref().map_or(0, |related| related.estimate_size_bytes())
+    }
+}
+
 pub(crate) struct Lookup {
     request: KeyRequest,
     rows: KeyRows,
     is_record_unread: bool,
     /// The families that may still hold the request's outcome.
     unread_families: &'static [u8],
+    /// For `rows`, which are discarded after a rejection.
+    reservation: Result<Option<Reservation>, Rejection>,
 }
 
 impl Lookup {
@@ -116,13 +132,17 @@ impl Lookup {
         Ok(true)
     }
 
-    pub fn start_job(mut self, context: &mut MachineContext<'_>) {
+    pub fn start_job(mut self, context: &mut MachineContext<'_>, memory: RequestMemory) {
         start_read(context, move |reader| {
             self.read_rows(|key| reader.get(key).map(CachedRead::Ready))?;
             if let Some(write) = self.request.find_related_write() {
                 let has_record = self.rows.record.value.is_some();
                 let related = RelatedRows::read_rows(reader, &self.request.position, write, has_record)?;
                 self.rows.related = Some(Box::new(related));
+            }
+            self.reservation = memory.read_results.reserve_bytes(self.rows.estimate_size_bytes());
+            if self.reservation.is_err() {
+                self.rows = KeyRows::EMPTY;
             }
             Ok(ReadResult::Lookup(self))
         });
@@ -149,12 +169,35 @@ impl ObjectMachine {
         lookup: Lookup,
     ) -> StorageResult<()> {
         let mut queue = self.blocked_keys.remove(&lookup.request.position).expect("a lookup blocks its key");
-        self.serve_key_request(context, &lookup.request, &lookup.rows)?;
+        self.finish_lookup(context, &lookup)?;
         while let Some(request) = queue.pop_front() {
             if let Some(position) = self.start_lookup(context, request)? {
                 self.blocked_keys.insert(position, queue);
                 break;
             }
+        }
+        Ok(())
+    }
+
+    fn finish_lookup(&mut self, context: &mut MachineContext<'_>, lookup: &Lookup) -> StorageResult<()> {
+        let Lookup { request, rows, .. } = lookup;
+        let reservation = match &lookup.reservation {
+            Ok(_) => self
+                .memory
+                .replaced_rows
+                .reserve_bytes(request.get_write().map_or(0, |_| rows.estimate_size_bytes())),
+            Err(rejection) => Err(rejection.clone()),
+        };
+        match reservation {
+            Ok(reservation) => {
+                self.serve_key_request(context, request, rows)?;
+                if let Some(reservation) = reservation
+                    && let Some(waiters) = self.pipeline.find_waiters(self.pipeline.get_last_sequence())
+                {
+                    waiters.push(Waiter::Memory(reservation));
+                }
+            }
+            Err(rejection) => context.effects.responses.push((request.ticket, Err(rejection))),
         }
         Ok(())
     }
@@ -168,13 +211,13 @@ impl ObjectMachine {
         let mut lookup = self.copy_in_flight_rows(request);
         let needs_related_rows = lookup.request.find_related_write().is_some();
         if !needs_related_rows && lookup.read_rows(|key| context.engine.get_cached(key))? {
-            self.serve_key_request(context, &lookup.request, &lookup.rows)?;
+            self.finish_lookup(context, &lookup)?;
             return Ok(None);
         }
         let position = lookup.request.position.clone();
         match self.pipeline.find_waiters(self.pipeline.get_last_sequence()) {
             Some(waiters) if needs_related_rows => waiters.push(Waiter::Lookup(Box::new(lookup))),
-            _ => lookup.start_job(context),
+            _ => lookup.start_job(context, self.memory.clone()),
         }
         Ok(Some(position))
     }
@@ -182,8 +225,14 @@ impl ObjectMachine {
     fn copy_in_flight_rows(&self, request: KeyRequest) -> Lookup {
         // Only an applied garbage row can have been listed, and deleting it twice is harmless.
         if let KeyAction::AcknowledgeGarbage = request.action {
-            let rows = KeyRows { record: Sequenced::from_applied(None), outcome: None, related: None };
-            return Lookup { request, rows, is_record_unread: false, unread_families: &[GARBAGE_FAMILY] };
+            let rows = KeyRows::EMPTY;
+            return Lookup {
+                request,
+                rows,
+                is_record_unread: false,
+                unread_families: &[GARBAGE_FAMILY],
+                reservation: Ok(None),
+            };
         }
         let record = self.in_flight_records.get_row(&request.position);
         let (outcome, unread_families) = if self.outcome_filter.may_contain(request.uuid) {
@@ -195,6 +244,6 @@ impl ObjectMachine {
         let is_record_unread = record.is_none();
         let rows =
             KeyRows { record: record.unwrap_or(Sequenced::from_applied(None)), outcome, related: None };
-        Lookup { request, rows, is_record_unread, unread_families }
+        Lookup { request, rows, is_record_unread, unread_families, reservation: Ok(None) }
     }
 }

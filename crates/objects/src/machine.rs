@@ -18,6 +18,7 @@ use crate::garbage::GarbageScan;
 use crate::in_flight::InFlightRows;
 use crate::lookup::{KeyAction, KeyRequest, KeyWrite, Lookup};
 use crate::machine_state::MachineState;
+use crate::memory::{RequestMemory, Reservation};
 use crate::outcome_filter::OutcomeFilter;
 use crate::pipeline::{Pipeline, Waiter};
 use crate::record_row::slice_record;
@@ -29,23 +30,43 @@ use crate::validation::{get_bucket_id, validate_request};
 /// An idle shard replicates its time at this interval. A leader change loses the unreplicated part.
 const IDLE_PROPOSAL_INTERVAL_MS: u64 = 60_000;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct ObjectSettings {
     /// The age in shard time at which a request ID expires.
     pub outcome_retention: Duration,
     /// The age in shard time at which garbage is listed by default.
     pub garbage_grace_period: Duration,
     pub signing_key: SigningKey,
+    pub memory: RequestMemory,
 }
 
 #[expect(clippy::large_enum_variant, reason = "each result is boxed as a ReadOutput")]
 pub(crate) enum ReadResult {
     Buckets(BucketTable),
-    Reply(Ticket, Reply),
+    Reply(Ticket, Reserved<Reply>),
     Lookup(Lookup),
     Emptiness(EmptinessCheck),
     Sweep(SweepStep),
     Garbage(GarbageScan),
+}
+
+/// A value with its share of [`RequestMemory`], or the rejection of its request.
+pub(crate) type Reserved<T> = Result<(T, Option<Reservation>), Rejection>;
+
+impl RequestMemory {
+    pub(crate) fn reserve_reply(&self, reply: Reply) -> Reserved<Reply> {
+        self.read_results.reserve_bytes(reply.estimate_read_bytes()).map(|reservation| (reply, reservation))
+    }
+
+    /// Returns a read job that answers `ticket` with the result of `read_reply`.
+    pub(crate) fn build_reply_job<F: FnOnce(&dyn RowReader) -> StorageResult<Reply>>(
+        &self,
+        ticket: Ticket,
+        read_reply: F,
+    ) -> impl FnOnce(&dyn RowReader) -> StorageResult<ReadResult> + use<F> {
+        let memory = self.clone();
+        move |reader| Ok(ReadResult::Reply(ticket, memory.reserve_reply(read_reply(reader)?)))
+    }
 }
 
 pub(crate) fn start_read(
@@ -92,6 +113,7 @@ pub struct ObjectMachine {
     pub(crate) blocked_keys: FxHashMap<Position, VecDeque<KeyRequest>>,
     pub(crate) outcome_filter: OutcomeFilter,
     pub(crate) sweep: Sweep,
+    pub(crate) memory: RequestMemory,
 }
 
 impl ObjectMachine {
@@ -107,6 +129,7 @@ impl ObjectMachine {
             range: descriptor.range.clone(),
             load_state: LoadState::NotStarted,
             signing_key: settings.signing_key,
+            memory: settings.memory,
             buckets: BucketTable::default(),
             version_counter: state.version_counter,
             clock: ShardClock::new(state.time, settings.outcome_retention),
@@ -175,7 +198,7 @@ impl ObjectMachine {
             }) if self.is_deletion_applied(get_bucket_id(&position)) => {
                 context.effects.responses.push((ticket, Err(Rejection::BucketDeleted)));
             }
-            ShardRequest::Get { position } => serve_get(context, ticket, &position)?,
+            ShardRequest::Get { position } => serve_get(context, &self.memory, ticket, &position)?,
             ShardRequest::Query { position, query } => self.start_query(context, ticket, position, query),
             ShardRequest::Scan(scan) => self.start_scan(context, ticket, scan),
             ShardRequest::Write(WriteRequest {
@@ -221,13 +244,18 @@ impl ObjectMachine {
 }
 
 /// Reads applied state only. An in-flight write is unacknowledged, so the get is ordered before it.
-fn serve_get(context: &mut MachineContext<'_>, ticket: Ticket, position: &Position) -> StorageResult<()> {
+fn serve_get(
+    context: &mut MachineContext<'_>,
+    memory: &RequestMemory,
+    ticket: Ticket,
+    position: &Position,
+) -> StorageResult<()> {
     let build_reply = |value: Option<Bytes>| value.map(slice_record).transpose().map(Reply::Record);
     let key = rows::encode_position_key(RECORD_FAMILY, position);
     match context.engine.get_cached(&key)? {
         CachedRead::Ready(value) => context.effects.responses.push((ticket, Ok(build_reply(value)?))),
         CachedRead::WouldBlock => {
-            start_read(context, move |reader| Ok(ReadResult::Reply(ticket, build_reply(reader.get(&key)?)?)));
+            start_read(context, memory.build_reply_job(ticket, move |reader| build_reply(reader.get(&key)?)));
         }
     }
     Ok(())
@@ -259,7 +287,9 @@ impl StateMachine for ObjectMachine {
     ) -> StorageResult<()> {
         match *output.downcast().expect("every read job returns a ReadResult") {
             ReadResult::Buckets(buckets) => self.handle_buckets(context, buckets)?,
-            ReadResult::Reply(ticket, reply) => context.effects.responses.push((ticket, Ok(reply))),
+            ReadResult::Reply(ticket, reply) => {
+                context.effects.responses.push((ticket, reply.map(|(reply, _)| reply)))
+            }
             ReadResult::Lookup(lookup) => self.handle_lookup(context, lookup)?,
             ReadResult::Emptiness(check) => self.handle_emptiness(context, check),
             ReadResult::Sweep(step) => self.handle_sweep_step(context, step),
@@ -280,7 +310,8 @@ impl StateMachine for ObjectMachine {
             match waiter {
                 Waiter::Response(ticket, result) => context.effects.responses.push((ticket, result)),
                 Waiter::BucketReport(ticket, layout) => self.report_bucket(context, ticket, layout),
-                Waiter::Lookup(lookup) => lookup.start_job(context),
+                Waiter::Lookup(lookup) => lookup.start_job(context, self.memory.clone()),
+                Waiter::Memory(reservation) => drop(reservation),
             }
         }
         let applied = self.pipeline.get_applied_sequence();

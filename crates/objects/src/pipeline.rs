@@ -8,6 +8,7 @@ use zonemeta_storage::WriteBatchBuilder;
 
 use crate::lookup::Lookup;
 use crate::machine_state::MachineState;
+use crate::memory::Reservation;
 use crate::shard_time::ShardTime;
 
 /// A proposal is sealed once it reaches this size. One request's changes are never divided.
@@ -44,6 +45,7 @@ pub(crate) enum Waiter {
     BucketReport(Ticket, BucketLayout),
     /// Its read job starts once the earlier writes of its key are applied.
     Lookup(Box<Lookup>),
+    Memory(Reservation),
 }
 
 #[derive(Default)]

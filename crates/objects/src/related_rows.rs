@@ -5,7 +5,8 @@ use std::cell::LazyCell;
 use bytes::Bytes;
 use zonemeta_protocol::limits::MAX_PART_COUNT;
 use zonemeta_protocol::{
-    ImportedVersion, Location, Mutation, Part, Position, Relocation, WriteOutcome, codec, get_uuid_time_ms,
+    ImportedVersion, Location, Mutation, Part, Position, Relocation, WriteOutcome, codec,
+    estimate_location_bytes, get_uuid_time_ms,
 };
 use zonemeta_storage::{RowReader, StorageResult};
 
@@ -33,6 +34,12 @@ pub(crate) struct RelatedRows {
 impl RelatedRows {
     pub fn is_needed(mutation: &Mutation) -> bool {
         !matches!(mutation, Mutation::Put(_) | Mutation::Delete | Mutation::CreateUpload { .. })
+    }
+
+    pub fn estimate_size_bytes(&self) -> usize {
+        let parts =
+            self.parts.iter().map(|part| size_of_val(part) + estimate_location_bytes(&part.locations));
+        self.version.iter().chain(&self.newest_versions).map(Bytes::len).chain(parts).sum()
     }
 
     /// Requires that the key has no unapplied write.

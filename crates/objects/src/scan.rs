@@ -4,7 +4,7 @@
 use std::io;
 
 use bytes::Bytes;
-use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
+use zonemeta_protocol::limits::{MAX_PAGE_ENTRIES, MAX_SCAN_CONTENT_BYTES};
 use zonemeta_protocol::{
     KeyQuery, ListEntry, ObjectSummary, Position, Reply, ScanKind, ScanRequest, ScanResponse, decode_key,
 };
@@ -12,7 +12,7 @@ use zonemeta_replication::{MachineContext, Ticket};
 use zonemeta_storage::{Engine, RowReader, RowVisitor, ScanEnd, ScanStep, StorageError, StorageResult};
 
 use crate::garbage::find_excluded_bytes;
-use crate::machine::{ObjectMachine, ReadResult, start_read, start_snapshot_read};
+use crate::machine::{ObjectMachine, start_read, start_snapshot_read};
 use crate::record_row::RecordRow;
 use crate::rows::{RECORD_FAMILY, encode_position_key};
 use crate::upload_reads::{read_parts, scan_uploads};
@@ -46,7 +46,6 @@ impl RowReader for CachedReader<'_> {
 impl ObjectMachine {
     pub(crate) fn start_scan(&mut self, context: &mut MachineContext<'_>, ticket: Ticket, scan: ScanRequest) {
         let shard_end = self.range.end.clone();
-        let build_result = move |response| ReadResult::Reply(ticket, Reply::Scan(response));
         match scan.kind {
             ScanKind::Objects => {
                 // An error other than a cache miss recurs on the read pool, which reports it.
@@ -56,14 +55,27 @@ impl ObjectMachine {
                 {
                     return context.effects.responses.push((ticket, Ok(Reply::Scan(response))));
                 }
-                start_read(context, move |reader| scan_objects(reader, &scan, &shard_end).map(build_result));
+                start_read(
+                    context,
+                    self.memory.build_reply_job(ticket, move |reader| {
+                        scan_objects(reader, &scan, &shard_end).map(Reply::Scan)
+                    }),
+                );
             }
             ScanKind::Uploads => {
-                start_read(context, move |reader| scan_uploads(reader, &scan, &shard_end).map(build_result));
+                start_read(
+                    context,
+                    self.memory.build_reply_job(ticket, move |reader| {
+                        scan_uploads(reader, &scan, &shard_end).map(Reply::Scan)
+                    }),
+                );
             }
-            ScanKind::Versions { include_content } => start_snapshot_read(context, move |reader| {
-                scan_versions(reader, &scan, &shard_end, include_content).map(build_result)
-            }),
+            ScanKind::Versions { include_content } => start_snapshot_read(
+                context,
+                self.memory.build_reply_job(ticket, move |reader| {
+                    scan_versions(reader, &scan, &shard_end, include_content).map(Reply::Scan)
+                }),
+            ),
             ScanKind::Garbage { min_age_ms } => self.start_garbage_scan(context, ticket, scan, min_age_ms),
             ScanKind::RemainingRows => self.start_remaining_row_scan(context, ticket, scan),
         }
@@ -77,22 +89,34 @@ impl ObjectMachine {
         query: KeyQuery,
     ) {
         let age_filter = self.build_age_filter(context);
-        start_snapshot_read(context, move |reader| {
-            let reply = match query {
-                KeyQuery::Version(version) => Reply::Record(read_version(reader, &position, version)?),
-                KeyQuery::Parts { upload_id, start_after_part_number, max_parts } => Reply::Parts(
-                    read_parts(reader, &position, upload_id, start_after_part_number, max_parts as usize)?,
-                ),
-                KeyQuery::FilterGarbage { mut locations, min_age_ms } => {
-                    let (candidates, filter) =
-                        (locations.iter().collect(), age_filter.with_min_age(min_age_ms));
-                    find_excluded_bytes(reader, &position, &candidates, filter)?
-                        .subtract_from(&mut locations);
-                    Reply::Locations(locations)
-                }
-            };
-            Ok(ReadResult::Reply(ticket, reply))
-        });
+        start_snapshot_read(
+            context,
+            self.memory.build_reply_job(ticket, move |reader| {
+                Ok(match query {
+                    KeyQuery::Version(version) => Reply::Record(read_version(reader, &position, version)?),
+                    KeyQuery::Parts { upload_id, start_after_part_number, max_parts } => {
+                        Reply::Parts(read_parts(
+                            reader,
+                            &position,
+                            upload_id,
+                            start_after_part_number,
+                            max_parts as usize,
+                        )?)
+                    }
+                    KeyQuery::FilterGarbage { mut locations, min_age_ms } => {
+                        let (candidates, filter) =
+                            (locations.iter().collect(), age_filter.with_min_age(min_age_ms));
+                        find_excluded_bytes(reader, &position, &candidates, filter)?.map_or(
+                            Reply::Done,
+                            |excluded| {
+                                excluded.subtract_from(&mut locations);
+                                Reply::Locations(locations)
+                            },
+                        )
+                    }
+                })
+            }),
+        );
     }
 }
 
@@ -119,8 +143,14 @@ pub(crate) fn scan_family(
 ) -> StorageResult<ScanResponse> {
     let start = encode_position_key(family, &request.range.start);
     let end = encode_position_key(family, shard_end.min(&request.range.end));
-    let mut scanner =
-        Scanner { request, entries: Vec::new(), reached: Vec::new(), size_bytes: 0, seek_count: 0 };
+    let mut scanner = Scanner {
+        request,
+        entries: Vec::new(),
+        reached: Vec::new(),
+        size_bytes: 0,
+        content: ContentBudget::new(request),
+        seek_count: 0,
+    };
     let mut error = None;
     let scan_end = reader.scan(&start, &end, &mut |key, value| {
         scanner.visit_row(key, value, &mut build_entry).unwrap_or_else(|row_error| {
@@ -137,7 +167,38 @@ pub(crate) fn scan_family(
         ScanEnd::Incomplete(key) => scanner.reached.max(key.min(end.to_vec())),
     };
     let reached = Position(Bytes::from(reached).slice(1..)).min(request.range.end.clone());
-    Ok(ScanResponse { entries: scanner.entries, reached })
+    Ok(ScanResponse { entries: scanner.entries, reached, is_size_limited: scanner.content.is_exceeded })
+}
+
+/// Enforces [`ScanRequest::max_content_bytes`].
+pub(crate) struct ContentBudget {
+    max_bytes: u32,
+    used_bytes: usize,
+    is_exceeded: bool,
+}
+
+impl ContentBudget {
+    pub fn new(request: &ScanRequest) -> ContentBudget {
+        ContentBudget {
+            max_bytes: request.max_content_bytes.min(MAX_SCAN_CONTENT_BYTES),
+            used_bytes: 0,
+            is_exceeded: false,
+        }
+    }
+
+    fn check_fit(&mut self, size_bytes: usize) -> bool {
+        let is_exempt = self.used_bytes == 0 && self.max_bytes == MAX_SCAN_CONTENT_BYTES;
+        self.is_exceeded = !is_exempt && self.used_bytes + size_bytes > self.max_bytes as usize;
+        !self.is_exceeded
+    }
+
+    /// Returns whether `entry` fits.
+    pub fn add_entry(&mut self, entry: &ListEntry) -> bool {
+        let size_bytes = entry.estimate_content_bytes();
+        let is_fitting = self.check_fit(size_bytes);
+        self.used_bytes += size_bytes;
+        is_fitting
+    }
 }
 
 struct Scanner<'a> {
@@ -148,6 +209,7 @@ struct Scanner<'a> {
     reached: Vec<u8>,
     size_bytes: usize,
     seek_count: usize,
+    content: ContentBudget,
 }
 
 impl Scanner<'_> {
@@ -171,7 +233,19 @@ impl Scanner<'_> {
             self.reached = [&row_key[..ROW_KEY_PREFIX_BYTES + prefix_length], &[0xFF]].concat();
             return Ok(ScanStep::Seek(self.reached.clone()));
         }
-        self.entries.extend(build_entry(key, row_key, value)?);
+        // The content of an entry is hardly smaller than its row, so a large row is not decoded in vain.
+        let has_content =
+            !matches!(self.request.kind, ScanKind::Objects | ScanKind::Versions { include_content: false });
+        if (!has_content || self.content.check_fit(value.len() / 2))
+            && let Some(entry) = build_entry(key, row_key, value)?
+            && self.content.add_entry(&entry)
+        {
+            self.entries.push(entry);
+        }
+        if self.content.is_exceeded {
+            self.reached = row_key.to_vec();
+            return Ok(ScanStep::Stop);
+        }
         Ok(ScanStep::Continue)
     }
 

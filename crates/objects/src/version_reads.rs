@@ -60,7 +60,7 @@ pub(crate) fn scan_versions(
         let prefix_end = build_position(&[&encode_key(prefix)[..], &[0xFF]].concat());
         reached = reached.max(prefix_end).min(request.range.end.clone());
     }
-    Ok(ScanResponse { entries, reached })
+    Ok(ScanResponse { entries, reached, is_size_limited: current.is_size_limited || history.is_size_limited })
 }
 
 /// For a scan that starts within the versions of a key, returns the key's newest version. The row of a current

@@ -77,6 +77,7 @@ fn rule_11_keeps_a_tombstone_across_leaders() {
         prefix_length: 0,
         delimiter: String::new(),
         max_entries: 1,
+        max_content_bytes: u32::MAX,
         kind: Default::default(),
     });
     for request in

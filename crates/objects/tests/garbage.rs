@@ -15,6 +15,7 @@ fn build_scan(kind: ScanKind) -> ShardRequest {
         prefix_length: 0,
         delimiter: String::new(),
         max_entries: 1000,
+        max_content_bytes: u32::MAX,
         kind,
     })
 }

@@ -265,6 +265,7 @@ fn rule_12_bounds_the_rows_bytes_and_seeks_of_a_scan() {
             prefix_length: 0,
             delimiter: delimiter.to_owned(),
             max_entries: u32::MAX,
+            max_content_bytes: u32::MAX,
             kind: Default::default(),
         };
         let entry_count = execute_scan(&mut cluster.shards[0], scan).entries.len();
@@ -286,13 +287,14 @@ fn scan_omits_uncommitted_objects() {
         prefix_length: 0,
         delimiter: String::new(),
         max_entries: 1,
+        max_content_bytes: u32::MAX,
         kind: Default::default(),
     };
     let ticket = shard.submit_request(ShardRequest::Scan(scan.clone()));
     shard.finish_reads();
     assert_eq!(
         shard.take_answer(ticket),
-        Ok(Reply::Scan(ScanResponse { entries: Vec::new(), reached: range.end }))
+        Ok(Reply::Scan(ScanResponse { is_size_limited: false, entries: Vec::new(), reached: range.end }))
     );
     shard.commit_proposals();
     assert_eq!(execute_scan(&mut shard, scan).entries.len(), 1);
@@ -305,7 +307,10 @@ fn fetch_no_more_entries_after_a_scan_that_ends_at_an_empty_shard() {
     let scans: Vec<_> = std::iter::from_fn(|| merge.poll_scan()).collect();
     for (stripe_index, scan) in &scans {
         let reached = Position([&scan.range.start.0[..], b"m"].concat().into());
-        merge.handle_scan(*stripe_index, ScanResponse { entries: Vec::new(), reached });
+        merge.handle_scan(
+            *stripe_index,
+            ScanResponse { is_size_limited: false, entries: Vec::new(), reached },
+        );
     }
     assert_eq!(merge.poll_scan().unwrap().1.max_entries, scans[0].1.max_entries);
 }

@@ -229,6 +229,7 @@ fn invalid_requests_are_rejected_without_a_proposal() {
             prefix_length: 0,
             delimiter: String::new(),
             max_entries,
+            max_content_bytes: u32::MAX,
             kind: Default::default(),
         })
     };

@@ -20,6 +20,8 @@ pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 pub const DEFAULT_STRIPE_COUNT: u16 = 16;
 pub const MAX_STRIPE_COUNT: u16 = 1024;
 pub const MAX_PAGE_ENTRIES: u32 = 1000;
+/// The highest [`crate::ScanRequest::max_content_bytes`].
+pub const MAX_SCAN_CONTENT_BYTES: u32 = 1 << 20;
 /// The largest integer that every JSON implementation represents exactly.
 pub const MAX_INTEGER: u64 = (1 << 53) - 1;
 /// How far the timestamp of a request ID may be ahead of the voters' median wall clock.

@@ -4,7 +4,10 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Location, ObjectSummary, Record, Timestamp, Uuid, encode_key};
+use crate::{
+    ControlResponse, Location, ObjectSummary, Record, Reply, Timestamp, Uuid, encode_key,
+    estimate_location_bytes,
+};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ScanKind {
@@ -123,8 +126,45 @@ impl ListEntry {
         match self {
             ListEntry::Object(_) | ListEntry::CommonPrefix(_) => 0,
             ListEntry::Version(version) => version.record.content.estimate_size_bytes(),
-            ListEntry::Upload(upload) => crate::record::count_metadata_bytes(&upload.metadata),
-            ListEntry::Garbage { locations, .. } => size_of_val(&locations[..]),
+            ListEntry::Upload(upload) => crate::record::estimate_metadata_bytes(&upload.metadata),
+            ListEntry::Garbage { locations, .. } => estimate_location_bytes(locations),
+        }
+    }
+}
+
+impl Reply {
+    /// Estimates the memory of the reply to a read. The reply to a mutation counts as 0.
+    pub fn estimate_read_bytes(&self) -> usize {
+        fn sum_sizes<T>(items: &[T], get_owned_bytes: impl Fn(&T) -> usize) -> usize {
+            size_of_val(items) + items.iter().map(get_owned_bytes).sum::<usize>()
+        }
+        let get_range_bytes =
+            |shard: &crate::ShardDescriptor| shard.range.start.0.len() + shard.range.end.0.len();
+        let get_entry_bytes = |entry: &crate::CatalogEntry| {
+            size_of_val(&entry.deleted[..]) + entry.fences.get_uuid_count() * size_of::<Uuid>()
+        };
+        match self {
+            Reply::Record(Some(record)) => record.len(),
+            Reply::Scan(scan) => {
+                sum_sizes(&scan.entries, |entry| entry.get_key().len() + entry.estimate_content_bytes())
+            }
+            Reply::Parts(Some(page)) => {
+                sum_sizes(&page.parts, |part| estimate_location_bytes(&part.locations))
+            }
+            Reply::Locations(locations) => estimate_location_bytes(locations),
+            Reply::Map(map) => {
+                sum_sizes(&map.shards, get_range_bytes) + sum_sizes(&map.nodes, |node| node.address.len())
+            }
+            Reply::Replicas { replicas, .. } => {
+                sum_sizes(replicas, |replica| get_range_bytes(&replica.descriptor))
+            }
+            Reply::CachedBucket(Some(entry)) => get_entry_bytes(entry),
+            Reply::CachedBuckets(entries) => sum_sizes(entries, get_entry_bytes),
+            Reply::Control(response) => match &**response {
+                ControlResponse::Entries(entries) => sum_sizes(entries, get_entry_bytes),
+                _ => 0,
+            },
+            _ => 0,
         }
     }
 }

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_INTEGER, MAX_PART_COUNT, validate_range};
-use crate::record::{validate_checksum, validate_locations, validate_metadata};
+use crate::record::{
+    estimate_location_bytes, estimate_metadata_bytes, validate_checksum, validate_locations,
+    validate_metadata,
+};
 use crate::{Error, HexBytes, Location, ObjectContent, Record};
 
 /// The latest time that RFC 3339 text can be converted to and from, in the year 9999.
@@ -144,9 +147,9 @@ impl Mutation {
         match self {
             Mutation::Put(content) => content.estimate_size_bytes(),
             Mutation::Import(import) => import.record.content.estimate_size_bytes(),
-            Mutation::Relocate(relocation) => size_of_val(&relocation.locations[..]),
-            Mutation::CreateUpload { metadata } => crate::record::count_metadata_bytes(metadata),
-            Mutation::PutPart { part, .. } => size_of_val(&part.locations[..]),
+            Mutation::Relocate(relocation) => estimate_location_bytes(&relocation.locations),
+            Mutation::CreateUpload { metadata } => estimate_metadata_bytes(metadata),
+            Mutation::PutPart { part, .. } => estimate_location_bytes(&part.locations),
             Mutation::CompleteUpload(completion) => size_of_val(&completion.parts[..]),
             Mutation::Delete | Mutation::DeleteVersion { .. } | Mutation::AbortUpload { .. } => 0,
         }

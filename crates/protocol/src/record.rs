@@ -131,8 +131,19 @@ impl ObjectContent {
 
     /// Estimates the memory of the locations and metadata.
     pub fn estimate_size_bytes(&self) -> usize {
-        size_of_val(&self.locations[..]) + count_metadata_bytes(&self.metadata)
+        estimate_location_bytes(&self.locations) + estimate_metadata_bytes(&self.metadata)
     }
+}
+
+/// Estimates the memory of decoded locations, which is up to 30 times their stored size.
+pub fn estimate_location_bytes(locations: &[Location]) -> usize {
+    let blob_ids = locations.iter().map(|location| &location.blob_id.0);
+    size_of_val(locations) + blob_ids.filter(|blob_id| blob_id.spilled()).map(SmallVec::len).sum::<usize>()
+}
+
+pub(crate) fn estimate_metadata_bytes(metadata: &BTreeMap<String, String>) -> usize {
+    // The nodes of a B-tree are at least half full.
+    count_metadata_bytes(metadata) + 2 * metadata.len() * size_of::<(String, String)>()
 }
 
 pub(crate) fn validate_checksum(checksum: &HexBytes) -> Result<(), Error> {
@@ -150,7 +161,7 @@ pub(crate) fn validate_locations(locations: &[Location]) -> Result<(), Error> {
     Ok(())
 }
 
-pub(crate) fn count_metadata_bytes(metadata: &BTreeMap<String, String>) -> usize {
+fn count_metadata_bytes(metadata: &BTreeMap<String, String>) -> usize {
     metadata.iter().map(|(name, value)| name.len() + value.len()).sum()
 }
 

@@ -85,6 +85,7 @@ mod tests {
                 prefix_length: 0,
                 delimiter: "/".into(),
                 max_entries: 1,
+                max_content_bytes: 0,
                 kind: Default::default(),
             }),
             ShardRequest::Write(WriteRequest {

@@ -58,6 +58,9 @@ pub struct ScanRequest {
     pub delimiter: String,
     /// At least 1.
     pub max_entries: u32,
+    /// The scan ends before the entry whose locations and metadata would exceed this much memory. Only with
+    /// [`crate::limits::MAX_SCAN_CONTENT_BYTES`] is the first entry returned whatever its size.
+    pub max_content_bytes: u32,
     pub kind: ScanKind,
 }
 
@@ -70,6 +73,7 @@ pub enum KeyQuery {
     Parts { upload_id: u64, start_after_part_number: u32, max_parts: u32 },
     /// Returns `Locations`: the bytes of `locations` that the key neither references nor has released within
     /// `min_age_ms`, which defaults to the grace period. Also served for a deleted bucket.
+    /// Returns `Done` if the key references too many extents of them.
     FilterGarbage { locations: Vec<Location>, min_age_ms: Option<u64> },
 }
 
@@ -77,9 +81,11 @@ pub enum KeyQuery {
 pub struct ScanResponse {
     /// In key order.
     pub entries: Vec<ListEntry>,
-    /// `entries` accounts for every object from `range.start` up to this position, exclusive. It is above
-    /// `range.start`, at most `range.end`, and past all keys of a common prefix that `entries` contains.
+    /// `entries` accounts for every object from `range.start` up to this position, exclusive. It is at most
+    /// `range.end`, and past all keys of a common prefix that `entries` contains.
     pub reached: Position,
+    /// Whether `max_content_bytes` ended the scan. Only then can `reached` be `range.start`.
+    pub is_size_limited: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

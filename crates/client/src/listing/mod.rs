@@ -7,7 +7,7 @@
 mod output;
 pub(crate) mod token;
 
-use zonemeta_protocol::limits::{MAX_KEY_BYTES, MAX_PAGE_ENTRIES, validate_range};
+use zonemeta_protocol::limits::{MAX_KEY_BYTES, MAX_PAGE_ENTRIES, MAX_SCAN_CONTENT_BYTES, validate_range};
 use zonemeta_protocol::{
     BucketLayout, Error, KeySuffix, ListEntry, ListObjects, Position, PositionRange, ScanKind, ScanRequest,
     ScanResponse, encode_key,
@@ -17,8 +17,9 @@ use zonemeta_protocol::{
 const MAX_ROUND_COUNT: u32 = 8;
 /// Common prefixes repeat in every stripe, so a stripe may have to supply a whole page.
 const REFETCH_GROWTH_FACTOR: usize = 4;
-/// A page ends with the entry at which its locations and metadata reach this size.
-const MAX_PAGE_CONTENT_BYTES: usize = 4 << 20;
+/// A page ends with the entry at which its locations and metadata reach this size. The scans of a round
+/// share the same amount.
+pub(crate) const MAX_PAGE_CONTENT_BYTES: usize = 4 << 20;
 
 pub(crate) fn validate_listing(request: &ListObjects) -> Result<(), Error> {
     validate_range("prefix length in bytes", request.prefix.len(), 0, MAX_KEY_BYTES)?;
@@ -50,6 +51,9 @@ pub struct ListingMerge {
     entries_per_scan: usize,
     /// Whether `entries_per_scan` has ended a scan of this round. The end of a shard is no reason to fetch more.
     has_full_scan: bool,
+    content_bytes_per_scan: u32,
+    /// Whether `content_bytes_per_scan` has ended a scan of this round.
+    is_size_limited: bool,
     round_count: u32,
 }
 
@@ -85,6 +89,9 @@ impl ListingMerge {
             unanswered_count: 0,
             entries_per_scan: mean_share + 3 * mean_share.isqrt() + 1,
             has_full_scan: false,
+            content_bytes_per_scan: (MAX_PAGE_CONTENT_BYTES as u32 / u32::from(layout.stripe_count))
+                .min(MAX_SCAN_CONTENT_BYTES),
+            is_size_limited: false,
             round_count: 0,
         };
         merge.plan_round();
@@ -105,6 +112,7 @@ impl ListingMerge {
             prefix_length: self.prefix_length,
             delimiter: self.delimiter.clone(),
             max_entries: (max_entries as u32).min(MAX_PAGE_ENTRIES),
+            max_content_bytes: self.content_bytes_per_scan,
             kind: self.kind,
         };
         Some((stripe_index, request))
@@ -120,12 +128,17 @@ impl ListingMerge {
             *reached = bound.max(reached).to_vec();
         }
         self.has_full_scan |= response.entries.len() >= self.entries_per_scan;
+        self.is_size_limited |= response.is_size_limited;
         self.entries.extend(response.entries);
         self.unanswered_count -= 1;
         if self.unanswered_count == 0 {
             self.compact_entries();
             if std::mem::take(&mut self.has_full_scan) {
                 self.entries_per_scan *= REFETCH_GROWTH_FACTOR;
+            }
+            if std::mem::take(&mut self.is_size_limited) {
+                self.content_bytes_per_scan =
+                    (self.content_bytes_per_scan * REFETCH_GROWTH_FACTOR as u32).min(MAX_SCAN_CONTENT_BYTES);
             }
             self.plan_round();
         } else if self.entries.len() > 4 * MAX_PAGE_ENTRIES as usize || self.kind != ScanKind::Objects {
@@ -160,6 +173,11 @@ impl ListingMerge {
         let stripe_indexes = (0..self.layout.stripe_count).rev();
         self.unsent_stripes =
             stripe_indexes.filter(|&index| self.reached[usize::from(index)] < required_bound).collect();
+        let max_scan_count = MAX_PAGE_CONTENT_BYTES / self.content_bytes_per_scan as usize;
+        if self.unsent_stripes.len() > max_scan_count {
+            self.unsent_stripes.sort_by_key(|&index| &self.reached[usize::from(index)]);
+            self.unsent_stripes.truncate(max_scan_count);
+        }
         self.unanswered_count = self.unsent_stripes.len();
     }
 

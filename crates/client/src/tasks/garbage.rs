@@ -7,12 +7,14 @@ use zonemeta_protocol::limits::{MAX_BATCH_ITEMS, MAX_PAGE_ENTRIES, validate_buck
 use zonemeta_protocol::{
     BucketId, BucketLayout, CatalogEntry, Error, ErrorCode, GarbageEntry, GarbagePage, KeyQuery, ListEntry,
     ListGarbage, ListObjects, Location, Output, Position, Reply, ScanKind, ShardRequest, Uuid,
+    estimate_location_bytes,
 };
 
 use super::list::{expect_scan, start_scans};
 use super::{Context, Event, Step, build_no_such_bucket, build_outcome_unknown, build_protocol_error};
 use crate::ListingMerge;
 use crate::buckets::Source;
+use crate::listing::MAX_PAGE_CONTENT_BYTES;
 use crate::listing::token::{decode_checked, describe_invalid_token, encode_checked, encode_token};
 use crate::routing::{CallRequest, Failure};
 
@@ -87,6 +89,8 @@ struct FilteredEntry {
     key: String,
     uuid: Uuid,
     locations: Vec<Location>,
+    /// Of the locations that the latest filter returned.
+    size_bytes: usize,
     /// The index of the last layout that the entry was sent to.
     layout_index: usize,
 }
@@ -104,12 +108,13 @@ impl ListGarbageTask {
             }
             (Event::CallFinished { tag, result }, Phase::Filtering { entries, unanswered_count, .. }) => {
                 *unanswered_count -= 1;
-                if tag != ACKNOWLEDGEMENT_TAG {
-                    let Reply::Locations(locations) = result.reply.map_err(Failure::into_error)? else {
-                        return Err(build_protocol_error("Locations"));
-                    };
-                    entries[tag as usize].locations = locations;
-                    self.advance_entry(context, tag as usize);
+                // Any other call is an acknowledgement, or its entry was left to the next page.
+                if (tag as usize) < entries.len() {
+                    self.handle_filtered_entry(
+                        context,
+                        tag as usize,
+                        result.reply.map_err(Failure::into_error)?,
+                    )?;
                 }
             }
             // A deleted bucket's shards still answer, so nothing would reveal a stale cached entry.
@@ -151,7 +156,7 @@ impl ListGarbageTask {
             .into_iter()
             .filter_map(|entry| {
                 let ListEntry::Garbage { key, uuid, locations } = entry else { return None };
-                Some(FilteredEntry { key, uuid, locations, layout_index: 0 })
+                Some(FilteredEntry { key, uuid, locations, size_bytes: 0, layout_index: 0 })
             })
             .collect();
         let next_cursor = match next_start {
@@ -165,10 +170,44 @@ impl ListGarbageTask {
         (0..entry_count).for_each(|index| self.advance_entry(context, index));
     }
 
+    /// Filtering can divide locations, so it may shorten the page.
+    fn handle_filtered_entry(
+        &mut self,
+        context: &mut Context,
+        index: usize,
+        reply: Reply,
+    ) -> Result<(), Error> {
+        let Phase::Filtering { entries, next_cursor, .. } = &mut self.phase else { return Ok(()) };
+        match reply {
+            Reply::Locations(locations) => {
+                entries[index].size_bytes = estimate_location_bytes(&locations);
+                entries[index].locations = locations;
+            }
+            // The entry is neither listed nor acknowledged.
+            Reply::Done => return Ok(()),
+            _ => return Err(build_protocol_error("Locations")),
+        }
+        let mut size_bytes = 0;
+        let last_index = entries.iter().position(|entry| {
+            size_bytes += entry.size_bytes;
+            size_bytes >= MAX_PAGE_CONTENT_BYTES
+        });
+        if let Some(FilteredEntry { key, uuid, .. }) =
+            last_index.and_then(|index| entries.drain(index + 1..).next())
+        {
+            let start = ListEntry::Garbage { key, uuid, locations: Vec::new() }.build_start();
+            *next_cursor = Some(Cursor { bucket_id: self.layouts[0].bucket_id, start });
+        }
+        if index < entries.len() {
+            self.advance_entry(context, index);
+        }
+        Ok(())
+    }
+
     /// Sends an entry to the next bucket. No collector sees an empty entry, so this task acknowledges it.
     fn advance_entry(&mut self, context: &mut Context, index: usize) {
         let Phase::Filtering { entries, unanswered_count, .. } = &mut self.phase else { return };
-        let FilteredEntry { key, uuid, locations, layout_index } = &mut entries[index];
+        let FilteredEntry { key, uuid, locations, layout_index, .. } = &mut entries[index];
         *layout_index += 1;
         let (tag, request) = if locations.is_empty() {
             (

@@ -62,6 +62,7 @@ impl PurgeTask {
             prefix_length: 0,
             delimiter: String::new(),
             max_entries: 1,
+            max_content_bytes: 0,
             kind: ScanKind::RemainingRows,
         };
         context.start_call(stripe_index as u32, CallRequest::Positioned(ShardRequest::Scan(scan)));

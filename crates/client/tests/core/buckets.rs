@@ -187,8 +187,14 @@ fn bypass_cache_when_no_shard_is_asked() {
 
 fn answer_empty_scan(harness: &mut Harness, sent: &Sent) {
     let ShardRequest::Scan(scan) = sent.get_shard_request() else { panic!("{sent:?}") };
-    harness
-        .answer(sent, Ok(Reply::Scan(ScanResponse { entries: Vec::new(), reached: scan.range.end.clone() })));
+    harness.answer(
+        sent,
+        Ok(Reply::Scan(ScanResponse {
+            is_size_limited: false,
+            entries: Vec::new(),
+            reached: scan.range.end.clone(),
+        })),
+    );
 }
 
 #[test]

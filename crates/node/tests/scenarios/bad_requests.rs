@@ -136,6 +136,7 @@ impl Generator {
                 prefix_length: self.choose_value(&[0, 1, 2, u16::MAX]),
                 delimiter: self.draw_text(),
                 max_entries: self.choose_value(&[0, 1, u32::MAX]),
+                max_content_bytes: integer as u32,
                 kind: self.choose_value(&[
                     ScanKind::Objects,
                     ScanKind::Versions { include_content: true },

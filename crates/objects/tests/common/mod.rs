@@ -57,9 +57,10 @@ impl Shard {
             outcome_retention: Duration::from_millis(RETENTION_MS),
             garbage_grace_period: Duration::from_millis(GRACE_PERIOD_MS),
             signing_key: SigningKey::default(),
+            memory: Default::default(),
         };
         Shard {
-            machine: ObjectMachine::new(&descriptor, &[], settings).unwrap(),
+            machine: ObjectMachine::new(&descriptor, &[], settings.clone()).unwrap(),
             engine: Arc::new(MemoryEngine::new(seed)),
             descriptor,
             settings,
@@ -161,7 +162,8 @@ impl Shard {
 
     /// Loses everything that is not written to the engine.
     pub fn change_leader(&mut self) {
-        self.machine = ObjectMachine::new(&self.descriptor, &self.machine_state, self.settings).unwrap();
+        self.machine =
+            ObjectMachine::new(&self.descriptor, &self.machine_state, self.settings.clone()).unwrap();
         self.proposals.clear();
         self.read_jobs.clear();
         self.read_outputs.clear();

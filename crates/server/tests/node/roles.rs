@@ -46,6 +46,7 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
         prefix_length: 0,
         delimiter: "/".into(),
         max_entries: 10,
+        max_content_bytes: u32::MAX,
         kind: Default::default(),
     };
     vec![

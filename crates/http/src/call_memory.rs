@@ -1,0 +1,163 @@
+//! Bounds the memory that calls take in the client while they run.
+//!
+//! The size of a result is unknown until it arrives, so a call reserves an upper bound. One bucket can hold only a
+//! part of the budget, and its other calls wait behind it, not in front of other buckets.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+use zonemeta_protocol::limits::{MAX_KEY_BYTES, MAX_PAGE_ENTRIES};
+use zonemeta_protocol::{Error, ErrorCode, ListObjects, Operation};
+
+use crate::Call;
+
+const MAX_TOTAL_BYTES: usize = 192 << 20;
+const MAX_BUCKET_BYTES: usize = 64 << 20;
+/// The parsed requests that wait for a reservation.
+const MAX_WAITING_BYTES: usize = 32 << 20;
+/// Smaller calls need no reservation. The limit on requests in progress bounds their total.
+const MIN_RESERVED_BYTES: usize = 16 << 10;
+/// The state of one operation in the client, and a result other than a large record or a page.
+const OPERATION_BYTES: usize = 3 << 10;
+/// The operation, its request to a shard, and the encoded frame.
+const REQUEST_COPY_COUNT: usize = 3;
+/// The calls to the stripes of a bucket.
+const STRIPE_CALL_BYTES: usize = 256 << 10;
+/// A page with locations and metadata, and the scans of one round.
+const CONTENT_PAGE_BYTES: usize = 10 << 20;
+
+pub(crate) struct CallMemory {
+    total: Arc<Semaphore>,
+    waiting: Semaphore,
+    buckets: Mutex<HashMap<String, Weak<Semaphore>>>,
+}
+
+impl Default for CallMemory {
+    fn default() -> CallMemory {
+        CallMemory {
+            total: Arc::new(Semaphore::new(MAX_TOTAL_BYTES)),
+            waiting: Semaphore::new(MAX_WAITING_BYTES),
+            buckets: Mutex::default(),
+        }
+    }
+}
+
+impl CallMemory {
+    /// Returns the permits to hold while `call` runs, and subtracts the wait for them from `timeout`. A batch
+    /// counts toward the bucket of its last operation.
+    pub async fn reserve_memory(
+        &self,
+        call: &Call,
+        timeout: &mut Duration,
+    ) -> Result<Vec<OwnedSemaphorePermit>, Error> {
+        let (mut bucket, mut request_bytes, mut size_bytes) = ("", 0, 0);
+        for (name, owned_bytes, result_bytes) in call.get_operations().iter().map(estimate_memory) {
+            bucket = name;
+            request_bytes += size_of::<Operation>() + owned_bytes;
+            size_bytes += OPERATION_BYTES + REQUEST_COPY_COUNT * owned_bytes + result_bytes;
+        }
+        if size_bytes < MIN_RESERVED_BYTES {
+            return Ok(Vec::new());
+        }
+        let build_error = || {
+            let message = format!(
+                "calls in progress reached the limit of {MAX_BUCKET_BYTES} bytes per bucket or {MAX_TOTAL_BYTES} in total"
+            );
+            Error::new(ErrorCode::RetryLater, message)
+        };
+        let (start_time, permit_count) = (Instant::now(), size_bytes.min(MAX_BUCKET_BYTES) as u32);
+        let mut permits = Vec::new();
+        for budget in [self.get_bucket_budget(bucket), self.total.clone()] {
+            if let Ok(permit) = budget.clone().try_acquire_many_owned(permit_count) {
+                permits.push(permit);
+                continue;
+            }
+            let _waiting = self.waiting.try_acquire_many(request_bytes as u32).map_err(|_| build_error())?;
+            // A call that starts later would likely time out after its work is done.
+            let permit =
+                tokio::time::timeout_at(start_time + *timeout / 2, budget.acquire_many_owned(permit_count));
+            permits.push(permit.await.map_err(|_| build_error())?.expect("the semaphore is never closed"));
+        }
+        *timeout = timeout.saturating_sub(start_time.elapsed());
+        Ok(permits)
+    }
+
+    fn get_bucket_budget(&self, bucket: &str) -> Arc<Semaphore> {
+        let mut buckets = self.buckets.lock().unwrap();
+        buckets.get(bucket).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if buckets.len() == buckets.capacity() {
+                buckets.retain(|_, budget| budget.strong_count() > 0);
+            }
+            let budget = Arc::new(Semaphore::new(MAX_BUCKET_BYTES));
+            buckets.insert(crate::failure::truncate_text(bucket).to_string(), Arc::downgrade(&budget));
+            budget
+        })
+    }
+}
+
+/// Returns the bucket, the bytes that the operation owns, and the bytes that its result can take.
+fn estimate_memory(operation: &Operation) -> (&str, usize, usize) {
+    match operation {
+        Operation::PutObject(put) => (&put.bucket, put.key.len() + put.content.estimate_size_bytes(), 0),
+        Operation::Write { target, mutation } => {
+            (&target.bucket, target.key.len() + mutation.estimate_size_bytes(), 0)
+        }
+        Operation::DeleteObject(delete) => (&delete.bucket, delete.key.len(), 0),
+        Operation::GetObject { bucket, key } | Operation::GetVersion { bucket, key, .. } => {
+            (bucket, key.len(), 0)
+        }
+        Operation::ListObjects(listing) => estimate_listing_memory(listing, 0),
+        Operation::ListVersions(request) => estimate_listing_memory(
+            &request.listing,
+            usize::from(request.include_content) * CONTENT_PAGE_BYTES,
+        ),
+        Operation::ListUploads(request) => estimate_listing_memory(&request.listing, CONTENT_PAGE_BYTES),
+        Operation::ListParts(request) => (&request.bucket, request.key.len(), CONTENT_PAGE_BYTES / 4),
+        Operation::ListGarbage(request) => (&request.bucket, 0, CONTENT_PAGE_BYTES),
+        Operation::AcknowledgeGarbage { bucket, garbage_ids } => (
+            bucket,
+            garbage_ids.iter().map(|id| size_of_val(id) + id.len()).sum(),
+            garbage_ids.len() * OPERATION_BYTES,
+        ),
+        Operation::DeleteBucket { bucket } => (bucket, 0, STRIPE_CALL_BYTES),
+        Operation::ListBuckets | Operation::GetStatus => ("", 0, CONTENT_PAGE_BYTES),
+        _ => ("", 0, 0),
+    }
+}
+
+fn estimate_listing_memory(listing: &ListObjects, content_bytes: usize) -> (&str, usize, usize) {
+    // The scans of a page return about twice its entries.
+    let entry_count = 2 * listing.max_keys.unwrap_or(MAX_PAGE_ENTRIES) as usize;
+    let owned_bytes = listing.prefix.len()
+        + listing.start_after.len()
+        + listing.continuation_token.as_ref().map_or(0, String::len);
+    (&listing.bucket, owned_bytes, STRIPE_CALL_BYTES + entry_count * MAX_KEY_BYTES + content_bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use zonemeta_protocol::ListGarbage;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn admit_other_buckets_while_one_has_exhausted_its_share() {
+        let memory = CallMemory::default();
+        let reserve_page = async |bucket: &str| {
+            let call =
+                Operation::ListGarbage(ListGarbage { bucket: bucket.into(), ..Default::default() }).into();
+            memory.reserve_memory(&call, &mut Duration::from_millis(2)).await
+        };
+        let mut permits = Vec::new();
+        for _ in 0..MAX_BUCKET_BYTES / CONTENT_PAGE_BYTES {
+            permits.push(reserve_page("flooded").await.unwrap());
+        }
+        assert_eq!(reserve_page("flooded").await.unwrap_err().code, ErrorCode::RetryLater);
+        assert!(reserve_page("other").await.is_ok());
+        permits.pop();
+        assert!(reserve_page("flooded").await.is_ok());
+    }
+}
