@@ -13,7 +13,7 @@
 //! | `buckets` | Bucket fences, tombstones and the emptiness check |
 //! | `scan`, `version_reads`, `upload_reads` | Bounded scans of a stripe, and reads of versions and parts |
 //! | `pipeline`, `in_flight` | Unapplied proposals, their rows, and the responses that wait for them |
-//! | `shard_time`, `sweep` | Request ID expiry, and the purge of expired outcomes |
+//! | `shard_time`, `used_times`, `sweep` | Request ID expiry, and the purge of expired outcomes |
 //! | `rows`, `record_row`, `digest`, `machine_state` | Stored formats |
 //! | `memory` | The budgets for large results and large replaced rows |
 //! | `outcome_filter` | Avoidable lookups |
@@ -39,6 +39,7 @@ mod shard_time;
 mod sweep;
 mod upload_reads;
 mod uploads;
+mod used_times;
 mod validation;
 mod version_reads;
 mod versions;

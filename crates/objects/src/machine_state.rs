@@ -20,7 +20,21 @@ pub(crate) struct MachineState {
 
 impl MachineState {
     pub fn decode(bytes: &[u8]) -> StorageResult<MachineState> {
-        Ok(if bytes.is_empty() { MachineState::default() } else { codec::decode(bytes)? })
+        if bytes.is_empty() {
+            return Ok(MachineState::default());
+        }
+        let (mut state, remainder): (MachineState, _) = codec::decode_prefix(bytes)?;
+        if remainder.is_empty() {
+            // Disk format 4 did not record the used times.
+            state.time.wall.used_times = UsedTimes::UNKNOWN;
+        } else {
+            state.time.wall = codec::decode(remainder)?;
+        }
+        Ok(state)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        codec::encode(&(self, &self.time.wall))
     }
 }
 
@@ -28,5 +42,5 @@ impl MachineState {
 pub fn skip_lost_values(machine_state: &[u8], era_count: u64) -> StorageResult<Vec<u8>> {
     let mut state = MachineState::decode(machine_state)?;
     state.version_counter += era_count * MAX_LOST_VERSION_COUNT;
-    Ok(codec::encode(&state))
+    Ok(state.encode())
 }

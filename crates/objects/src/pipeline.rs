@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use zonemeta_protocol::{BucketLayout, Rejection, Reply, codec};
+use zonemeta_protocol::{BucketLayout, Rejection, Reply};
 use zonemeta_replication::{MachineEffects, Proposal, Ticket};
 use zonemeta_storage::WriteBatchBuilder;
 
@@ -107,10 +107,8 @@ impl Pipeline {
     pub fn seal_proposal(&mut self, state: &MachineState) {
         if let (Some(mut batch), Some(unapplied)) = (self.open_batch.take(), self.unapplied.back_mut()) {
             unapplied.time = state.time;
-            self.sealed.push_back(Proposal {
-                batch: batch.take_batch(),
-                machine_state: codec::encode(state).into(),
-            });
+            self.sealed
+                .push_back(Proposal { batch: batch.take_batch(), machine_state: state.encode().into() });
         }
     }
 

@@ -1,28 +1,90 @@
-//! The replicated clock against which request IDs expire (safety rule 10).
+//! The replicated time against which garbage ages and request IDs expire (safety rule 10).
+//!
+//! It advances with the leader's monotonic clock. Request IDs carry wall time, so the horizon follows the voters'
+//! median clock: forward once a difference has lasted for the retention, and backward across times in which the
+//! shard has accepted no ID.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
 use zonemeta_protocol::{MonotonicTime, Uuid, get_uuid_time_ms};
 use zonemeta_replication::MedianClock;
 
-/// Shard time never catches up, so it starts only once the median clock is known this exactly.
-const MAX_START_UNCERTAINTY_MS: u64 = 10_000;
+use crate::used_times::UsedTimes;
 
-/// Unix milliseconds. No field ever decreases.
+/// The time starts only once the median clock is known this exactly.
+const MAX_START_UNCERTAINTY_MS: u64 = 10_000;
+/// A smaller lag behind the median clock is not corrected.
+const MIN_LAG_MS: u64 = 1000;
+
+/// Milliseconds.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct ShardTime {
-    /// 0 until the time starts.
+    /// 0 until the time starts at the median clock. Never decreases.
     pub now_ms: u64,
     /// The first `now_ms` above 0. Garbage from before the start ages from here.
     pub start_ms: u64,
     /// Stored, not derived, so that raising the retention cannot revive an ID whose outcome was purged.
     pub horizon_ms: u64,
+    /// Stored at the end of the machine state.
+    #[serde(skip)]
+    pub wall: WallTracking,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct WallTracking {
+    /// Added to `now_ms`, gives the Unix time from which the horizon is derived.
+    offset_ms: i64,
+    lag: Option<Lag>,
+    /// Covers every request ID that the shard has executed or fenced.
+    pub used_times: UsedTimes,
+    /// The start and the exclusive end of the used times that the horizon had passed before it moved back.
+    purged_range_ms: (u64, u64),
+}
+
+/// The median clock has been ahead by at least `lag_ms` since the shard time `since_ms`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Lag {
+    since_ms: u64,
+    lag_ms: u64,
 }
 
 impl ShardTime {
+    /// Once true for an ID in `used_times`, it stays true.
     pub fn is_expired(&self, uuid: Uuid) -> bool {
-        get_uuid_time_ms(uuid) < self.horizon_ms
+        let (time_ms, (start_ms, end_ms)) = (get_uuid_time_ms(uuid), self.wall.purged_range_ms);
+        time_ms < self.horizon_ms || (start_ms..end_ms).contains(&time_ms)
+    }
+
+    fn get_wall_ms(&self) -> u64 {
+        self.now_ms.saturating_add_signed(self.wall.offset_ms)
+    }
+
+    /// Downtime and a forward step of the clocks look alike. After `retention_ms`, the IDs from before either
+    /// have had their retention.
+    fn correct_offset(&mut self, median_clock: MedianClock, retention_ms: u64) {
+        self.wall.offset_ms -= self.get_wall_ms().saturating_sub(median_clock.latest_ms) as i64;
+        let lag_ms = median_clock.earliest_ms.saturating_sub(self.get_wall_ms());
+        let mut lag = self.wall.lag.take().unwrap_or(Lag { since_ms: self.now_ms, lag_ms });
+        lag.lag_ms = lag.lag_ms.min(lag_ms);
+        if self.now_ms - lag.since_ms >= retention_ms {
+            self.wall.offset_ms += lag.lag_ms as i64;
+        } else if lag.lag_ms >= MIN_LAG_MS {
+            self.wall.lag = Some(lag);
+        }
+    }
+
+    /// Accepts current IDs again after clocks that were ahead have been corrected to `median_ms`.
+    fn lower_horizon(&mut self, median_ms: u64, retention_ms: u64) {
+        let unused = self.wall.used_times.find_unused_range(median_ms);
+        let horizon_ms = median_ms.saturating_sub(retention_ms).max(unused.start).min(self.horizon_ms);
+        if horizon_ms < self.horizon_ms && unused.end < self.horizon_ms {
+            let (start_ms, end_ms) = self.wall.purged_range_ms;
+            let start_ms = if end_ms > horizon_ms { start_ms.min(unused.end) } else { unused.end };
+            self.wall.purged_range_ms = (start_ms, end_ms.max(self.horizon_ms));
+        }
+        self.horizon_ms = horizon_ms;
     }
 }
 
@@ -51,10 +113,19 @@ impl ShardClock {
         let time = &mut self.time;
         let MedianClock { earliest_ms, latest_ms } = median_clock;
         if time.now_ms > 0 {
-            time.now_ms = time.now_ms.max(time.now_ms.saturating_add(elapsed_ms).min(earliest_ms));
+            time.now_ms += elapsed_ms;
+            time.correct_offset(median_clock, self.retention_ms);
         } else if latest_ms.saturating_sub(earliest_ms) <= MAX_START_UNCERTAINTY_MS {
             (time.now_ms, time.start_ms) = (earliest_ms, earliest_ms);
         }
-        time.horizon_ms = time.horizon_ms.max(time.now_ms.saturating_sub(self.retention_ms));
+        time.horizon_ms =
+            time.horizon_ms.max(time.get_wall_ms().min(earliest_ms).saturating_sub(self.retention_ms));
+        time.wall
+            .used_times
+            .bound_unknown_times(latest_ms.max(time.now_ms).saturating_add(MAX_REQUEST_ID_SKEW_MS));
+        let tolerance_ms = MAX_REQUEST_ID_SKEW_MS.min(self.retention_ms / 2);
+        if time.horizon_ms > latest_ms.saturating_sub(self.retention_ms - tolerance_ms) {
+            time.lower_horizon(latest_ms, self.retention_ms);
+        }
     }
 }

@@ -42,6 +42,7 @@ struct Pass {
 
 #[derive(Default)]
 pub(crate) struct SweepStep {
+    horizon_ms: u64,
     expired_keys: Vec<Vec<u8>>,
     oldest_kept_ms: Option<u64>,
     unused_row_count: usize,
@@ -108,6 +109,11 @@ impl ObjectMachine {
 
     /// The proposal that deletes the rows also carries a horizon above them.
     pub(crate) fn handle_sweep_step(&mut self, context: &mut MachineContext<'_>, step: SweepStep) {
+        if step.horizon_ms > self.clock.time.horizon_ms {
+            // The horizon has moved back, so the step may have found new rows.
+            self.sweep.pass = None;
+            return;
+        }
         for key in &step.expired_keys {
             self.pipeline.open_proposal().1.delete_row(key);
             self.seal_full_proposal();
@@ -145,7 +151,7 @@ fn find_expired_rows(
         ScanEnd::Incomplete(key) => Some(key),
     };
     let unused_row_count = row_limit.saturating_sub(keys.len().max(MIN_ROWS_PER_JOB));
-    let mut step = SweepStep { cursor, unused_row_count, ..SweepStep::default() };
+    let mut step = SweepStep { horizon_ms, cursor, unused_row_count, ..SweepStep::default() };
     for key in keys {
         let time_ms = get_uuid_time_ms(decode_outcome_key_uuid(&key)?);
         if time_ms < horizon_ms {

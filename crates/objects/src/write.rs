@@ -70,6 +70,7 @@ impl ObjectMachine {
         if let Some(rejection) = self.find_rejection(context, request) {
             return Ok(rejection);
         }
+        self.clock.time.wall.used_times.insert_time(get_uuid_time_ms(uuid));
         let outcome = match request.get_write() {
             None => self.record_fence(request),
             Some(write) => {

@@ -5,8 +5,10 @@ mod common;
 use std::time::Duration;
 
 use common::*;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use zonemeta_objects::rows::OUTCOME_FAMILY;
-use zonemeta_protocol::WriteOutcome::{Aborted, Expired};
+use zonemeta_protocol::WriteOutcome::{self, Aborted, Expired};
 use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
 
 #[test]
@@ -143,4 +145,72 @@ fn idle_shard_proposes_once_a_minute_and_reads_nothing() {
         shard.commit_proposals();
     }
     assert_eq!(shard.commit_count - commit_count, 10);
+}
+
+#[test]
+fn rule_10_accepts_writes_after_clocks_that_were_ahead_are_corrected() {
+    for (is_ahead_at_start, duration_ms) in
+        [(true, 1000), (true, 3 * RETENTION_MS), (false, 3 * RETENTION_MS)]
+    {
+        let mut shard = Shard::new();
+        if !is_ahead_at_start {
+            shard.put_object("key", &[]);
+        }
+        shard.set_wall_clocks(START_MS + 8 * RETENTION_MS);
+        let (future_uuid, future_version) = shard.put_object("key", &[]);
+        shard.put_object("key", &[]);
+        shard.run_ticks(duration_ms / 1000);
+        shard.set_wall_clocks(START_MS + duration_ms);
+        let (uuid, version) = shard.put_object("key", &[]);
+        shard.put_object("key", &[]);
+        shard.change_leader();
+        shard.run_ticks(RETENTION_MS / 1000);
+        assert_eq!(get_version(shard.execute_request(build_put("key", uuid, &[]))), version);
+
+        // The clocks reach the time of the first write, which must not apply twice.
+        shard.advance_time(7 * RETENTION_MS - duration_ms);
+        let committed = WriteOutcome::Committed { version: future_version, revision: future_version };
+        let expected = build_answer(if duration_ms > RETENTION_MS { Expired } else { committed });
+        assert_eq!(shard.execute_request(build_put("key", future_uuid, &[])), expected);
+    }
+}
+
+#[test]
+fn rule_10_adds_downtime_only_to_the_retention_of_earlier_outcomes() {
+    let mut shard = Shard::new();
+    let earlier = shard.put_object("key", &[]);
+    shard.advance_time(10 * RETENTION_MS);
+    shard.change_leader();
+    let later = shard.put_object("key", &[]);
+    shard.run_ticks(RETENTION_MS / 1000 - 1);
+    for (uuid, version) in [earlier, later] {
+        assert_eq!(get_version(shard.execute_request(build_lookup("key", uuid))), version);
+    }
+    shard.run_ticks(2);
+    assert_eq!(shard.execute_request(build_lookup("key", later.0)), build_answer(Expired));
+}
+
+#[test]
+fn rule_10_applies_no_write_twice_under_random_clock_steps() {
+    for seed in 0..200 {
+        let (mut shard, mut random, mut writes) = (Shard::new(), SmallRng::seed_from_u64(seed), Vec::new());
+        for _ in 0..30 {
+            if random.random_ratio(1, 4) {
+                shard.set_wall_clocks(START_MS + random.random_range(0..20 * RETENTION_MS));
+                shard.change_leader();
+            }
+            let put = build_put("key", shard.generate_uuid(), &[]);
+            writes.push((shard.execute_request(put.clone()), put));
+            writes.pop_if(|(answer, _)| *answer == build_answer(Expired));
+            shard.advance_time(random.random_range(0..2 * RETENTION_MS));
+            shard.run_ticks(1);
+            for (first_answer, put) in &writes {
+                let answer = shard.execute_request(put.clone());
+                assert!(
+                    answer == *first_answer || answer == build_answer(Expired),
+                    "seed {seed}: {answer:?}"
+                );
+            }
+        }
+    }
 }
