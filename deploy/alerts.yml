@@ -56,3 +56,8 @@ groups:
         expr: zonemeta_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."}
+      - alert: ZonemetaClockError
+        expr: abs(zonemeta_clock_error_milliseconds) > 5000
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The clock of {{ $labels.instance }} differs from its peers' by {{ $value }} ms."}

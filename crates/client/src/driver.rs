@@ -5,8 +5,9 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 use zonemeta_protocol::{Error, Hello, NodeInfo, Now, Operation, Output, Request, WIRE_VERSION};
-use zonemeta_transport::{PreciseTimer, SendError, read_clocks};
+use zonemeta_transport::{PreciseTimer, SendError};
 
+use crate::clock::read_clocks;
 use crate::connection::{ConnectionEvent, ConnectionHandle, ConnectionSettings};
 use crate::{
     AttemptCounts, ClientConfig, ClientCore, Completion, ConnectionId, Disconnect, Effect, OperationId,

@@ -7,6 +7,7 @@ mod batch;
 mod buckets;
 mod client;
 mod client_core;
+mod clock;
 mod connection;
 mod driver;
 mod effects;
@@ -24,6 +25,7 @@ mod validation;
 
 pub use client::{Client, ClientConfig, Completion, Paginator, generate_request_id};
 pub use client_core::ClientCore;
+pub use clock::set_wall_clock_error;
 pub use effects::{ConnectionId, Disconnect, Effect, OperationId};
 pub use listing::ListingMerge;
 pub use options::{AttemptCounts, CoreSettings, Options, RetryPolicy};

@@ -132,6 +132,7 @@ fn recover_node(
         suspensions: suspensions.into(),
         restated_bytes: Arc::default(),
         incomplete_worker_count: AtomicUsize::new(worker_count),
+        request_memory: Default::default(),
     });
     let create_worker = |(index, replicas)| {
         let mut environment = create_environment(liveness.get_view(), rng.random());

@@ -5,6 +5,7 @@ use zonemeta_protocol::codec;
 use zonemeta_storage::StorageResult;
 
 use crate::shard_time::ShardTime;
+use crate::used_times::UsedTimes;
 
 /// The writes of 80 days at 10,000 per second.
 const MAX_LOST_VERSION_COUNT: u64 = 1 << 36;

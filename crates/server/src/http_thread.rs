@@ -56,6 +56,7 @@ pub(crate) fn start_http(environment: Arc<Environment>, listener: TcpListener) -
         .route_layer(middleware::from_fn_with_state(is_loopback, zonemeta_http::reject_foreign_origin))
         .with_state(environment.clone())
         .merge(zonemeta_http::build_router(client.clone(), is_loopback, is_ready));
+    tokio::spawn(crate::clock_error::log_clock_errors(environment.clone()));
     drop(context);
     let connection_permits = Semaphore::new(environment.max_client_count);
     let server = Arc::new(HttpServer { environment, router, connection_permits });

@@ -12,6 +12,7 @@
 
 mod certificates;
 mod client_connections;
+mod clock_error;
 mod config;
 mod event_loop;
 mod generate;

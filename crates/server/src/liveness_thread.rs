@@ -7,6 +7,7 @@ use zonemeta_liveness::{Liveness, WorkerReport};
 use zonemeta_node::compute_local_queueing_delay;
 use zonemeta_transport::read_clocks;
 
+use crate::clock_error::measure_clock_error;
 use crate::heartbeat_socket::HeartbeatSocket;
 use crate::host::Host;
 use crate::termination::Terminator;
@@ -47,6 +48,7 @@ pub(crate) fn run_liveness(
         }
         socket.send_heartbeats(&output.heartbeats);
         if !output.heartbeats.is_empty() {
+            measure_clock_error(read_clocks(), &liveness.get_view(), host.get_metrics());
             let queueing_delay = compute_local_queueing_delay(&liveness.get_view());
             host.get_metrics().network_delay.set(queueing_delay.as_millis() as i64);
         }

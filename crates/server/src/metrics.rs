@@ -31,6 +31,7 @@ pub(crate) struct Metrics {
     pub catch_up_bytes: Counter,
     pub background_budget: Gauge,
     pub network_delay: Gauge,
+    pub clock_error: Gauge,
     pub log_sync_seconds: Histogram,
     rejections: Family<[(&'static str, &'static str); 1], Counter>,
     admission_rejections: Family<[(&'static str, &'static str); 1], Counter>,
@@ -117,9 +118,10 @@ impl Metrics {
         );
         let damage_incidents =
             register_metric(&mut registry, "damage_incidents", "Times that damaged blocks were found");
-        let [background_budget, network_delay, client_connections, leaders, replicas, ready] = [
+        let [background_budget, network_delay, clock_error, client_connections, leaders, replicas, ready] = [
             ("background_budget_bytes_per_second", "The learned limit on flush, compaction and repair"),
             ("network_queueing_milliseconds", "The queueing delay that the round trips to all peers share"),
+            ("clock_error_milliseconds", "How far the wall clock is ahead of the median of the peers"),
             ("client_connections", "Open native connections from clients"),
             ("leaders", "Shards that this node leads"),
             ("replicas", "Shards of which this node has a replica"),
@@ -146,6 +148,7 @@ impl Metrics {
             ),
             background_budget,
             network_delay,
+            clock_error,
             log_sync_seconds,
             rejections,
             admission_rejections,

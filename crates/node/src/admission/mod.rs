@@ -35,6 +35,9 @@ const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(100);
 const READ_JOB_COUNTS: RangeInclusive<usize> = 64..=8192;
 const TARGET_READ_DELAY: Duration = Duration::from_millis(50);
 const MAX_READ_BYTES: usize = 16 << 20;
+/// Copies of the map, the catalog and replica statuses per round. It also bounds the time spent on them.
+const MAX_WORKER_REPLY_BYTES: usize = 2 << 20;
+const MAX_ORDINARY_REPLY_BYTES: usize = 4 << 10;
 /// The memory of a request in progress beyond its encoded size.
 const REQUEST_OVERHEAD_BYTES: usize = 512;
 const SCAN_ENTRY_BYTES: usize = 256;
@@ -111,8 +114,10 @@ pub(crate) struct Outbox {
     paced_charges: VecDeque<(MonotonicTime, Charge)>,
     /// Whether writes have reached half of the rate that their pressure allows. The I/O scheduler resets it.
     pub has_paced_writes: bool,
-    /// The records in `effects`. They count as reads until the host takes them.
+    /// The replies in `effects`.
     response_bytes: usize,
+    /// The large ones stay in `read_bytes` until the host takes them.
+    response_charges: Vec<Charge>,
     /// Follows large records at once and decays with each small one. It prices a get before it is read.
     record_bytes: usize,
 }
@@ -133,6 +138,7 @@ impl Outbox {
             paced_charges: VecDeque::new(),
             has_paced_writes: false,
             response_bytes: 0,
+            response_charges: Vec::new(),
             record_bytes: 0,
         }
     }
@@ -176,8 +182,7 @@ impl Outbox {
         let exceeded_limit = if !self.read_jobs.has_capacity(flow) {
             Some(AdmissionLimit::ReadJobs)
         } else if !is_new_mutation {
-            let max_bytes = MAX_READ_BYTES.saturating_sub(self.response_bytes);
-            (!self.read_bytes.has_capacity(flow, max_bytes)).then_some(AdmissionLimit::ReadBytes)
+            (!self.read_bytes.has_capacity(flow, MAX_READ_BYTES)).then_some(AdmissionLimit::ReadBytes)
         } else if !self.mutation_bytes.has_capacity(flow) {
             Some(AdmissionLimit::WriteWindow)
         } else {
@@ -233,7 +238,7 @@ impl Outbox {
         if is_new_mutation { &mut self.mutation_bytes.budget } else { &mut self.read_bytes }
     }
 
-    pub fn answer_caller(&mut self, caller: Caller, result: Result<Reply, Rejection>) {
+    pub fn answer_caller(&mut self, caller: Caller, mut result: Result<Reply, Rejection>) {
         self.get_budget(caller.is_new_mutation).release_charge(caller.charge);
         if result.is_ok() && caller.charge.flow.bucket_id != BucketId(0) {
             let histogram =
@@ -244,8 +249,20 @@ impl Outbox {
             self.write_hashes.remove(&hash);
         }
         if let Ok(Reply::Record(Some(record))) = &result {
-            self.response_bytes += record.len();
             self.record_bytes = record.len().max(self.record_bytes / 2);
+        }
+        let charge =
+            Charge { amount: result.as_ref().map_or(0, Reply::estimate_read_bytes), ..caller.charge };
+        if charge.amount > REQUEST_OVERHEAD_BYTES {
+            // Reads that were admitted together can all turn out to be large.
+            if charge.amount > MAX_ORDINARY_REPLY_BYTES && self.response_bytes >= MAX_READ_BYTES {
+                self.rejection_counts[AdmissionLimit::ReadBytes as usize] += 1;
+                result = Err(BUDGET_REJECTION);
+            } else {
+                self.response_bytes += charge.amount;
+                self.read_bytes.add_charge(charge);
+                self.response_charges.push(charge);
+            }
         }
         self.send_timed_response(caller.connection, caller.request_id, caller.received_at, result);
     }
@@ -253,9 +270,20 @@ impl Outbox {
     pub fn take_effects(&mut self, effects: &mut Vec<Effect>) {
         effects.append(&mut self.effects);
         self.response_bytes = 0;
+        self.response_charges.drain(..).for_each(|charge| self.read_bytes.release_charge(charge));
+    }
+
+    /// Admits a read of the worker's own state, which belongs to no flow and is answered at once.
+    pub fn admit_worker_read(&mut self) -> Result<(), Rejection> {
+        if self.response_bytes < MAX_WORKER_REPLY_BYTES {
+            return Ok(());
+        }
+        self.rejection_counts[AdmissionLimit::ReadBytes as usize] += 1;
+        Err(BUDGET_REJECTION)
     }
 
     pub fn send_response(&mut self, connection: ConnectionId, id: u64, result: Result<Reply, Rejection>) {
+        self.response_bytes += result.as_ref().map_or(0, Reply::estimate_read_bytes);
         self.send_timed_response(connection, id, self.now, result);
     }
 

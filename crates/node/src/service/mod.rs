@@ -75,6 +75,7 @@ impl Service {
                 outcome_retention: node.settings.outcome_retention,
                 garbage_grace_period: node.settings.garbage_grace_period,
                 signing_key: node.derive_signing_key(),
+                memory: node.request_memory.clone(),
             };
             Box::new(ObjectMachine::new(descriptor, state, settings)?)
         };

@@ -64,6 +64,7 @@ pub(crate) struct NodeContext {
     pub suspensions: Mutex<Suspensions>,
     /// The workers that do not hold all of their voters yet.
     pub incomplete_worker_count: AtomicUsize,
+    pub request_memory: zonemeta_objects::RequestMemory,
     /// What the checkpoints of all workers have added to the log.
     pub restated_bytes: Arc<AtomicU64>,
 }

@@ -31,6 +31,17 @@ impl Worker {
         size_bytes: usize,
         received_at: MonotonicTime,
     ) -> StorageResult<()> {
+        let is_large_read = matches!(
+            request.body,
+            RequestBody::GetMap { .. }
+                | RequestBody::GetCachedBucket { .. }
+                | RequestBody::ListCachedBuckets { .. }
+                | RequestBody::GetReplicas { .. }
+        );
+        if is_large_read && let Err(rejection) = self.outbox.admit_worker_read() {
+            self.outbox.send_response(connection, request.id, Err(rejection));
+            return Ok(());
+        }
         let (body, may_relay) = match request.body {
             RequestBody::Relay(shard_id, shard_request) => {
                 (RequestBody::Shard(shard_id, *shard_request), true)
