@@ -38,6 +38,8 @@ The survey is the recovery protocol of Viewstamped Replication, applied to a nod
 - **The bound can come from any member.** In seed 4 an extra copy had an entry that no voter had, and no log ever reached
   the bound. In seed 138 the bound's source then lost its disk. Only voters count, and the answer of a source that has
   restarted is discarded.
+- **Only silence should suspend a link.** The original reproduction then could not even be set up: it stops C gracefully
+  and restarts B at once, and that waited for C. A stopping node now announces its departure.
 
 ## Cost
 

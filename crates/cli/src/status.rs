@@ -62,9 +62,10 @@ fn format_shards(shards: &[&ShardStatus]) -> String {
             format_node_ids(shard.successor.as_slice()),
             format_node_ids(&shard.voters),
             format_node_ids(&shard.learners),
+            format_node_ids(&shard.awaited_nodes),
         ]
     });
-    format_table_with_header(["SHARD", "LEADER", "SUCCESSOR", "VOTERS", "LEARNERS"], rows)
+    format_table_with_header(["SHARD", "LEADER", "SUCCESSOR", "VOTERS", "LEARNERS", "WAITS FOR"], rows)
 }
 
 fn format_summary(status: &ClusterStatus) -> String {

@@ -48,6 +48,8 @@ pub struct ShardStatus {
     pub successor: Option<NodeId>,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+    /// Without a leader: the down nodes that the shard waits for, to rule out a lost write.
+    pub awaited_nodes: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

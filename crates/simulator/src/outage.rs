@@ -103,8 +103,10 @@ impl World {
         for replicas in self.list_replicas().into_values() {
             let statuses = || replicas.iter().map(|(_, status)| status);
             let latest = statuses().map(|status| &status.descriptor).max_by_key(|shard| shard.generation);
+            // A child that one survivor lacks waits with its parent.
+            let voter_count = replicas.iter().filter(|(id, status)| status.voters.contains(id)).count();
             let may_wait = latest.is_some_and(|shard| !stable_shards.contains(shard))
-                && statuses().any(|status| status.awaited_nodes.iter().any(is_in_zone));
+                && (voter_count < 2 || statuses().any(|status| status.awaited_nodes.iter().any(is_in_zone)));
             if !may_wait && !statuses().any(|status| status.is_serving) {
                 return Err(failure);
             }

@@ -156,6 +156,7 @@ class ShardStatus(Struct):
     successor: int | None
     voters: list[int]
     learners: list[int]
+    awaited_nodes: list[int]
 
 
 class ClusterStatus(Struct):

@@ -3,6 +3,7 @@
 //! A missing answer shows only that this client did not reach a node in time. The node's peers and followers then
 //! say whether it is live and which shards it leads.
 
+use std::collections::BTreeSet;
 use std::collections::{BTreeMap, VecDeque};
 
 use zonemeta_protocol::{
@@ -135,6 +136,10 @@ impl StatusTask {
                 !self.survey.has_all_answers(id) && self.survey.followed_leaders.contains(&(shard.id, id))
             })
         });
-        ShardStatus { id: shard.id, leader, successor: shard.get_successor(leader), voters, learners }
+        let waiting = self.survey.get_replicas(shard.id).iter().filter(|_| leader.is_none());
+        let awaited: BTreeSet<NodeId> =
+            waiting.flat_map(|(_, replica)| replica.awaited_nodes.clone()).collect();
+        let (successor, awaited_nodes) = (shard.get_successor(leader), Vec::from_iter(awaited));
+        ShardStatus { id: shard.id, leader, successor, voters, learners, awaited_nodes }
     }
 }

@@ -7,6 +7,7 @@ use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId};
 
 use super::arbiter::{Action, Verdict};
 use super::{RETRY_INTERVAL, SuspendedLink, Suspension, SuspensionKey};
+use crate::HEARTBEAT_INTERVAL;
 
 const CANDIDATES_PER_ZONE: usize = 2;
 /// The time that candidates get to answer.
@@ -32,6 +33,7 @@ pub(super) struct Link {
     pub suspension: Suspension,
     pub phase: Phase,
     created_at: MonotonicTime,
+    activated_at: MonotonicTime,
     send_at: MonotonicTime,
     /// The latest from each node, with its arrival time.
     verdicts: BTreeMap<NodeId, (Verdict, MonotonicTime)>,
@@ -42,7 +44,15 @@ pub(super) struct Link {
 impl Link {
     pub fn new(suspension: Suspension, phase: Phase, now: MonotonicTime) -> Link {
         let (verdicts, revoked_arbiters) = Default::default();
-        Link { suspension, phase, created_at: now, send_at: now, verdicts, revoked_arbiters }
+        Link {
+            suspension,
+            phase,
+            created_at: now,
+            activated_at: now,
+            send_at: now,
+            verdicts,
+            revoked_arbiters,
+        }
     }
 
     pub fn is_suspended(&self) -> bool {
@@ -51,6 +61,11 @@ impl Link {
 
     pub fn is_held(&self) -> bool {
         self.count_verdicts(|verdict| verdict == Verdict::Held) >= self.suspension.get_confirmation_quorum()
+    }
+
+    /// Whether the suspension is held, and every worker has had a tick to log its replicas under it.
+    pub fn is_established(&self, now: MonotonicTime) -> bool {
+        self.phase == Phase::Active && self.is_held() && now - self.activated_at >= 2 * HEARTBEAT_INTERVAL
     }
 
     fn count_verdicts(&self, is_counted: impl Fn(Verdict) -> bool) -> usize {
@@ -96,7 +111,7 @@ impl Link {
                 let arbiters = self.choose_arbiters(now, map);
                 if arbiters.len() > usize::from(silence < SINGLE_ARBITER_SILENCE_TIMEOUT) {
                     self.suspension.arbiters = arbiters;
-                    (self.phase, self.send_at) = (Phase::Active, now);
+                    (self.phase, self.activated_at, self.send_at) = (Phase::Active, now, now);
                 }
             }
             Phase::Restored if self.is_held() => self.phase = Phase::Active,

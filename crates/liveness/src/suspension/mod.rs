@@ -8,6 +8,7 @@
 //! docs/rollback.md has the protocol, and journal/old-disks.md the alternatives.
 
 mod arbiter;
+mod departure;
 mod link;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,10 +18,11 @@ use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId};
 
 use self::arbiter::{Action, Arbiter, Verdict};
+use self::departure::{DEPARTURE_TIMEOUT, Departure};
 use self::link::{Link, Phase};
 use crate::{KEEPALIVE_INTERVAL, LivenessView};
 
-/// A peer is silent once it has no support, and no frame of it has arrived for this long.
+/// A peer is silent once no frame and no healthy heartbeat of it has arrived for this long.
 const SILENCE_TIMEOUT: Duration = KEEPALIVE_INTERVAL.saturating_mul(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(150);
 /// Bounds the messages that wait for a hung log.
@@ -72,6 +74,9 @@ pub struct ArbitrationMessage {
 enum Body {
     Request(Action),
     Response(Verdict),
+    /// The sender is about to stop.
+    Departure,
+    DepartureAcknowledgement,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -89,6 +94,8 @@ pub struct SuspensionView {
     pub confirmed_keys: BTreeSet<SuspensionKey>,
     /// The nodes that an operator has told this one not to wait for.
     pub waived_nodes: BTreeSet<NodeId>,
+    /// Whether the peers are prepared for this node to stop.
+    pub has_departed: bool,
 }
 
 impl SuspensionView {
@@ -111,6 +118,10 @@ pub struct Suspensions {
     last_id: u64,
     links: BTreeMap<NodeId, Link>,
     heard_at: BTreeMap<NodeId, MonotonicTime>,
+    drained_workers: BTreeSet<usize>,
+    departure: Option<Departure>,
+    /// The nonce of each peer that is about to stop, and the time of its latest announcement.
+    departing_peers: BTreeMap<NodeId, (u64, MonotonicTime)>,
     arbiter: Arbiter,
     inquiries: BTreeMap<SuspensionKey, Inquiry>,
     confirmed_keys: BTreeSet<SuspensionKey>,
@@ -130,6 +141,9 @@ impl Suspensions {
             last_id: nonce,
             links: stored.local.into_iter().map(restore_link).collect(),
             heard_at: BTreeMap::new(),
+            drained_workers: BTreeSet::new(),
+            departure: None,
+            departing_peers: BTreeMap::new(),
             arbiter: Arbiter::new(stored.held_keys, nonce),
             inquiries: BTreeMap::new(),
             confirmed_keys: BTreeSet::new(),
@@ -138,8 +152,25 @@ impl Suspensions {
         }
     }
 
-    /// Call when a frame of `peer_id` has arrived.
-    pub fn record_contact(&mut self, now: MonotonicTime, peer_id: NodeId) {
+    /// Call when a worker of a stopping node leads no shard that it could transfer. The last one starts the departure.
+    pub fn record_drain(
+        &mut self,
+        now: MonotonicTime,
+        view: &LivenessView,
+        worker_index: usize,
+        worker_count: usize,
+    ) {
+        if self.drained_workers.insert(worker_index) && self.drained_workers.len() == worker_count {
+            self.departure = Some(Departure::new(now, view));
+        }
+    }
+
+    /// Call when a frame of `peer_id` has arrived. `nonce` is that of its incarnation.
+    pub fn record_contact(&mut self, now: MonotonicTime, peer_id: NodeId, nonce: u64) {
+        if self.departing_peers.get(&peer_id).is_some_and(|&(departing_nonce, _)| departing_nonce == nonce) {
+            return;
+        }
+        self.departing_peers.remove(&peer_id);
         self.heard_at.insert(peer_id, now);
         self.waived_nodes.remove(&peer_id);
         if let Some(link) = self.links.get_mut(&peer_id) {
@@ -187,16 +218,37 @@ impl Suspensions {
                     inquiry.holders.insert(from);
                 }
             }
+            Body::Departure => {
+                self.departing_peers.insert(from, (nonce, now));
+                if self.links.get(&from).is_some_and(|link| link.is_established(now)) {
+                    self.send_message(from, key, nonce, Body::DepartureAcknowledgement);
+                }
+            }
+            Body::DepartureAcknowledgement => {
+                self.departure.iter_mut().for_each(|departure| _ = departure.awaited_peers.remove(&from));
+            }
             Body::Request(_) | Body::Response(_) => {}
         }
     }
 
     /// Call at each tick and after each message.
     pub fn update_links(&mut self, now: MonotonicTime, view: &LivenessView, map: &ClusterMap) {
+        for peer_id in
+            self.departure.as_mut().map_or(Vec::new(), |departure| departure.take_due_peers(now, view))
+        {
+            let key = SuspensionKey { node_id: peer_id, peer_id: self.node_id, id: 0 };
+            self.send_message(peer_id, key, self.nonce, Body::Departure);
+        }
+        self.departing_peers.retain(|&peer_id, &mut (nonce, announced_at)| {
+            let incarnation = view.find_peer(peer_id).and_then(|peer| peer.incarnation);
+            now - announced_at < DEPARTURE_TIMEOUT && incarnation.is_some_and(|known| known.nonce == nonce)
+        });
         self.heard_at.retain(|&peer_id, _| view.find_peer(peer_id).is_some());
-        for peer_id in view.peers.iter().map(|peer| peer.node_id) {
-            let is_silent = now - *self.heard_at.entry(peer_id).or_insert(now) >= SILENCE_TIMEOUT;
-            if is_silent && view.find_live_peer(peer_id).is_none() && !self.links.contains_key(&peer_id) {
+        for (peer_id, heartbeat_time) in view.peers.iter().map(|peer| (peer.node_id, peer.heard_at)) {
+            let heard_at = heartbeat_time.max(*self.heard_at.entry(peer_id).or_insert(now));
+            if (now - heard_at >= SILENCE_TIMEOUT || self.departing_peers.contains_key(&peer_id))
+                && !self.links.contains_key(&peer_id)
+            {
                 self.last_id = self.last_id.wrapping_add(1);
                 let key = SuspensionKey { node_id: self.node_id, peer_id, id: self.last_id };
                 let suspension = Suspension { key, arbiters: Vec::new() };
@@ -208,6 +260,7 @@ impl Suspensions {
                 link.start_revocation(now);
             }
             let silence = self.heard_at.get(&peer_id).map_or(Duration::ZERO, |&time| now - time);
+            let silence = if self.departing_peers.contains_key(&peer_id) { Duration::MAX } else { silence };
             link.update_phase(now, silence, map, |id| {
                 self.waived_nodes.contains(&id) || map.find_node(id).is_none()
             });
@@ -247,6 +300,7 @@ impl Suspensions {
             links: self.iter_suspended_links().map(Link::build_view).collect(),
             confirmed_keys: self.confirmed_keys.clone(),
             waived_nodes: self.waived_nodes.clone(),
+            has_departed: self.departure.as_ref().is_some_and(|departure| departure.awaited_peers.is_empty()),
         }
     }
 }

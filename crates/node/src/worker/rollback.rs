@@ -29,7 +29,17 @@ impl Worker {
     pub(super) fn tick_rollback_checks(&mut self) {
         let now = self.environment.now.monotonic;
         let mut suspensions = self.node.lock_suspensions();
-        self.senders.iter().for_each(|&(node_id, _)| suspensions.record_contact(now, node_id));
+        self.senders
+            .iter()
+            .for_each(|(id, sender)| suspensions.record_contact(now, *id, sender.incarnation.nonce));
+        if self.has_transferred_leaders() {
+            suspensions.record_drain(
+                now,
+                &self.environment.view,
+                self.index,
+                self.node.settings.worker_count,
+            );
+        }
         for suspension in self.environment.rollback.iter_unconfirmed_suspensions() {
             if self.environment.view.find_live_peer(suspension.key.node_id).is_none() {
                 suspensions.request_confirmation(now, suspension);
@@ -44,6 +54,15 @@ impl Worker {
                 self.advance_survey(shard_id);
             }
         }
+    }
+
+    fn has_transferred_leaders(&self) -> bool {
+        self.environment.view.is_draining
+            && !self.shards.values().any(|shard| shard.replica.has_transfer_target(&self.environment))
+    }
+
+    pub(super) fn is_drained(&self) -> bool {
+        self.environment.rollback.suspensions.has_departed && self.has_transferred_leaders()
     }
 
     pub(super) fn advance_survey(&mut self, shard_id: ShardId) {

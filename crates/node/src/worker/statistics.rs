@@ -46,8 +46,7 @@ impl Worker {
                 && !self.environment.view.is_draining
                 && self.environment.map.find_node(self.environment.node_id).is_some()
                 && self.maintenance.has_all_voters,
-            is_drained: self.environment.view.is_draining
-                && !self.shards.values().any(|shard| shard.replica.has_transfer_target(&self.environment)),
+            is_drained: self.is_drained(),
             election_count: self.environment.election_count,
             transfer_count: self.environment.transfer_count,
             leader_count: count_shards(&|shard| shard.is_serving(&self.environment)),

@@ -19,6 +19,7 @@ mod preference;
 mod quorum_recovery;
 mod removal;
 mod replacement;
+mod rollbacks;
 mod slow_disks;
 mod slow_networks;
 mod split_overlaps;
