@@ -110,7 +110,6 @@ pub(crate) enum JobResult {
     Read { shard_id: ShardId, service_id: u64, output: Option<ReadOutput>, permit: Option<ReadPermit> },
     Replica { shard_id: ShardId, replica_id: ReplicaId, output: Option<JobOutput> },
     CheckpointFlushed,
-    SnapshotsFlushed { replicas: Vec<(ShardId, ReplicaId)> },
     RecoveryFlushed(Vec<ChildReplica>),
     DiskSpace(DiskSpace),
     Done,

@@ -19,8 +19,8 @@ use crate::{
 pub struct ReplicationSettings {
     /// Row bytes per snapshot message.
     pub snapshot_chunk_bytes: usize,
-    /// The highest rate at which one worker sends repair data, and at which it receives it. It limits the CPU
-    /// time of repair where the disk does not.
+    /// The highest rate at which one worker sends repair data, and at which it receives it, whatever the I/O
+    /// scheduler and the operator allow.
     pub repair_bytes_per_second: u64,
     /// How long a preferred node must have been live before leadership returns to it.
     pub leader_return_delay: Duration,
@@ -30,7 +30,7 @@ impl Default for ReplicationSettings {
     fn default() -> ReplicationSettings {
         ReplicationSettings {
             snapshot_chunk_bytes: 256 << 10,
-            repair_bytes_per_second: 32 << 20,
+            repair_bytes_per_second: u64::MAX,
             leader_return_delay: Duration::from_secs(3),
         }
     }
@@ -79,8 +79,6 @@ pub struct Environment {
     pub messages: Vec<(NodeId, ShardMessage)>,
     pub repair: RepairPacer,
     pub jobs: Vec<(ShardId, ReplicaId, ReplicaJob)>,
-    /// Replicas that expect [`crate::Replica::finish_installation`] after the next [`Engine::flush`] to begin.
-    pub flush_requests: Vec<(ShardId, ReplicaId)>,
     /// Oldest first.
     pub children: VecDeque<ChildReplica>,
     /// Encoded [`LogRecord`]s that the worker submits as write number `log_write_number`.
@@ -127,7 +125,6 @@ impl Environment {
             are_peers_stale: true,
             messages: Vec::new(),
             jobs: Vec::new(),
-            flush_requests: Vec::new(),
             log_buffer: Vec::new(),
             log_write_number: 1,
             election_count: 0,

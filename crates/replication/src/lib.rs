@@ -9,6 +9,7 @@
 //! - Snapshots are streamed outside raft-rs, which only learns that one has ended.
 //! - Messages and entries have their own encoding, so protobuf never parses network input.
 
+mod change_history;
 mod command;
 mod environment;
 mod log_record;
@@ -23,6 +24,7 @@ mod replica_rows;
 mod rollback;
 pub mod row_keys;
 pub mod row_sizes;
+mod snapshot;
 mod state_machine;
 mod tombstones;
 

@@ -4,13 +4,13 @@ use bytes::Bytes;
 use raft::prelude::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::ShardId;
-use zonemeta_storage::WriteBatch;
 
 use crate::ReplicaId;
 use crate::log_record::{EntryId, StoredEntry};
 use crate::replica::{RowRequest, SpanRows};
-use crate::replica_rows::{AppliedState, ReplicaHeader};
+use crate::replica_rows::ReplicaHeader;
 use crate::rollback::RollbackMessage;
+use crate::snapshot::{SnapshotAcceptance, SnapshotChunk, SnapshotOffer};
 
 /// The context by which raft-rs marks the vote request of a transfer.
 const TRANSFER_CONTEXT: &[u8] = b"CampaignTransfer";
@@ -37,10 +37,14 @@ impl ShardMessage {
     pub fn estimate_size_bytes(&self) -> usize {
         128 + match &self.body {
             Body::Raft(message) => message.estimate_entry_bytes(),
-            Body::SnapshotOffer(_) | Body::CreateVoter(_) => 4096,
-            Body::SnapshotChunk { batch, .. } => batch.0.len(),
             Body::RowRequest(_) => 4096,
             Body::RowResponse(Some(rows)) => 4096 + rows.batch.0.len(),
+            Body::SnapshotOffer(offer) => 4096 * (1 + offer.children.len()),
+            Body::SnapshotAcceptance(acceptance) => 2048 * acceptance.bases.len(),
+            Body::CreateVoter(_) => 4096,
+            Body::SnapshotChunk(chunk) => {
+                chunk.table.blocks.len() + chunk.table.start.len() + chunk.table.end.len()
+            }
             _ => 0,
         }
     }
@@ -68,18 +72,13 @@ pub(crate) enum Body {
     },
     /// From a replica that has no usable rows, or does not exist yet.
     RequestSnapshot,
-    /// Part 0 of a snapshot.
     SnapshotOffer(Box<SnapshotOffer>),
-    SnapshotChunk {
-        snapshot_id: u64,
-        part_number: u64,
-        batch: WriteBatch,
-        is_last: bool,
-    },
-    /// The receiver has stored `part_number`, and asks for the next part.
+    SnapshotAcceptance(Box<SnapshotAcceptance>),
+    SnapshotChunk(Box<SnapshotChunk>),
+    /// The receiver has staged the chunks below this number.
     SnapshotAcknowledgement {
         snapshot_id: u64,
-        part_number: u64,
+        staged_count: u64,
     },
     /// The receiver has installed the snapshot, does not need it, or does not know it.
     SnapshotEnd {
@@ -91,10 +90,11 @@ pub(crate) enum Body {
     Removed {
         split_entries: Vec<EntryId>,
     },
-    /// The receiver cannot take the snapshot's range yet. `split_entries` are those of its header.
+    /// The receiver cannot take the snapshot yet. `committed_entries` are its splits, and the entry of its
+    /// staged rows.
     SnapshotRefusal {
         snapshot_id: u64,
-        split_entries: Vec<EntryId>,
+        committed_entries: Vec<EntryId>,
     },
     /// Answers a vote request to a replica that does not exist yet.
     MissingVoter,
@@ -105,18 +105,6 @@ pub(crate) enum Body {
     /// Answers `MissingVoter`, with the sender's header.
     CreateVoter(Box<ReplicaHeader>),
     Rollback(Box<RollbackMessage>),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct SnapshotOffer {
-    /// Random. It distinguishes two transfers of the same state.
-    pub snapshot_id: u64,
-    pub term: u64,
-    /// The entry before the first that the leader retains.
-    pub log_base: EntryId,
-    /// The leader's.
-    pub header: ReplicaHeader,
-    pub applied: AppliedState,
 }
 
 /// The raft-rs messages that cross the network. Proposals are not among them: a write is evaluated in one

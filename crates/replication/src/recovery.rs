@@ -7,6 +7,7 @@ use zonemeta_liveness::{StoredSuspensions, WitnessList};
 use zonemeta_protocol::{NodeId, ShardId, codec};
 use zonemeta_storage::{Engine, StorageError, StorageResult};
 
+use crate::change_history::ChangeHistory;
 use crate::command::Command;
 use crate::log_record::{LogChange, LogRecord, ReplicaRecord, VoteState};
 use crate::log_store::LogStore;
@@ -19,6 +20,7 @@ const MAX_LOG_INDEX: u64 = 1 << 62;
 pub struct RecoveredReplica {
     pub(crate) header: ReplicaHeader,
     pub(crate) applied: AppliedState,
+    pub(crate) history: ChangeHistory,
     pub(crate) vote_state: VoteState,
     pub(crate) log: LogStore,
     /// Whether a replay of the shared log yields `log`. Restating it would then only write the replay again.
@@ -40,7 +42,15 @@ impl RecoveredReplica {
             vote_state = VoteState { term: applied.entry.term, ..VoteState::default() };
         }
         vote_state.commit_index = vote_state.commit_index.clamp(applied.entry.index, log.get_last_index());
-        RecoveredReplica { header, applied, vote_state, log, is_in_shared_log: false }
+        let history = ChangeHistory::new(header.replica_id, None);
+        RecoveredReplica { header, applied, history, vote_state, log, is_in_shared_log: false }
+    }
+
+    fn load_history(mut self, engine: &dyn Engine) -> StorageResult<RecoveredReplica> {
+        let history = replica_rows::load_history(engine, self.get_shard_id())?;
+        self.history =
+            history.filter(|history| history.replica_id == self.header.replica_id).unwrap_or(self.history);
+        Ok(self)
     }
 
     fn has_unapplied_split(&self) -> bool {
@@ -130,7 +140,8 @@ impl LogReplay {
                 else {
                     continue;
                 };
-                let recovered = RecoveredReplica::new(header, applied, *vote_state, log.clone());
+                let recovered = RecoveredReplica::new(header, applied, *vote_state, log.clone())
+                    .load_history(&*environment.engine)?;
                 if recovered.has_unapplied_split() {
                     Replica::new(&mut environment, recovered).advance(&mut environment)?;
                 }
@@ -163,7 +174,7 @@ impl LogReplay {
             }
             replicas.push(RecoveredReplica {
                 is_in_shared_log,
-                ..RecoveredReplica::new(header, applied, vote_state, log)
+                ..RecoveredReplica::new(header, applied, vote_state, log).load_history(engine)?
             });
         }
         // A replica that the engine lacks was still receiving its first snapshot, unless it has entries

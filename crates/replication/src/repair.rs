@@ -17,7 +17,7 @@ const MAX_CREDIT: Duration = Duration::from_millis(10);
 /// The receiver slows down as the engine's write pressure approaches this, well before clients notice it.
 const MAX_WRITE_PRESSURE: f64 = 0.3;
 /// The fraction of its rate that a receiver keeps under that pressure, so that repair finishes.
-const MIN_RECEIVE_SHARE: f64 = 1.0 / 32.0;
+const MIN_RECEIVE_SHARE: f64 = 1.0 / 8.0;
 /// Covers the gaps in a repair, such as the flush between two rounds of snapshots.
 const RECEIVE_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -25,9 +25,6 @@ pub(crate) struct RepairMessage {
     pub message: ShardMessage,
     /// The data that the message carries or acknowledges.
     pub size_bytes: usize,
-    /// Whether that data is read from or written to the disk directly: a snapshot at the sender, and entries at
-    /// the receiver. The scheduler counts a received snapshot when the engine flushes it.
-    pub uses_disk: bool,
 }
 
 /// First in, first out. It needs no bound of its own, because nothing is retransmitted while it is queued.
@@ -36,7 +33,6 @@ pub(crate) struct RepairQueue {
     messages: VecDeque<RepairMessage>,
     /// The bytes of the last released message that are not paid for yet. Negative for credit.
     debt_bytes: f64,
-    is_debt_for_disk: bool,
     updated_at: MonotonicTime,
     release_at: Option<MonotonicTime>,
 }
@@ -50,33 +46,25 @@ impl RepairQueue {
         self.messages.iter().any(|queued| (queued.message.shard_id, queued.message.to) == (shard_id, to))
     }
 
-    fn uses_disk(&self) -> bool {
-        self.messages.iter().any(|queued| queued.uses_disk)
-    }
-
-    /// Both rates are in bytes per second. `disk_rate` may be 0.
+    /// Returns the size of the released messages. `bytes_per_second` may be 0.
     fn release_messages(
         &mut self,
         now: MonotonicTime,
-        [max_rate, disk_rate]: [f64; 2],
-        usage: &mut RepairUsage,
+        bytes_per_second: f64,
         send_message: &mut impl FnMut(ShardMessage),
-    ) {
-        let select_rate = |uses_disk| if uses_disk { disk_rate.min(max_rate) } else { max_rate };
-        let rate = select_rate(self.is_debt_for_disk);
-        let paid_bytes = rate * (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f64();
-        self.debt_bytes = (self.debt_bytes - paid_bytes).max(-rate * MAX_CREDIT.as_secs_f64());
+    ) -> u64 {
+        let paid_bytes =
+            bytes_per_second * (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f64();
+        self.debt_bytes = (self.debt_bytes - paid_bytes).max(-bytes_per_second * MAX_CREDIT.as_secs_f64());
+        let mut released_bytes = 0;
         while let Some(queued) = self.messages.pop_front_if(|_| self.debt_bytes <= 0.0) {
-            usage.is_receiving = true;
             self.debt_bytes += queued.size_bytes as f64;
-            self.is_debt_for_disk = queued.uses_disk;
-            usage.size_bytes += if queued.uses_disk { queued.size_bytes as u64 } else { 0 };
+            released_bytes += queued.size_bytes as u64;
             send_message(queued.message);
         }
-        let (rate, is_waiting) = (select_rate(self.is_debt_for_disk), !self.messages.is_empty());
-        usage.is_limited |= is_waiting && rate < max_rate;
-        self.release_at = (is_waiting && rate > 0.0)
-            .then(|| now + Duration::from_secs_f64(self.debt_bytes / rate).max(MAX_CREDIT / 4));
+        self.release_at = (!self.messages.is_empty() && bytes_per_second > 0.0)
+            .then(|| now + Duration::from_secs_f64(self.debt_bytes / bytes_per_second).max(MAX_CREDIT / 4));
+        released_bytes
     }
 }
 
@@ -91,6 +79,8 @@ pub struct RepairPacer {
     pub disk_share: RepairShare,
     /// For the I/O scheduler.
     pub usage: RepairUsage,
+    /// The size of the snapshot chunks and missed entries received, for the host's metrics.
+    pub received_bytes: u64,
 }
 
 impl RepairPacer {
@@ -105,6 +95,7 @@ impl RepairPacer {
                 read_bytes_per_second: max_bytes_per_second,
             },
             usage: RepairUsage::default(),
+            received_bytes: 0,
         }
     }
 
@@ -134,21 +125,19 @@ impl RepairPacer {
         mut send_message: impl FnMut(ShardMessage),
     ) {
         self.update_receiving_state(now);
-        self.usage.uses_budget |= self.data.uses_disk() || self.acknowledgements.uses_disk();
+        let (usage, data, acknowledgements) = (&mut self.usage, &mut self.data, &mut self.acknowledgements);
+        usage.uses_budget |= !data.messages.is_empty() || !acknowledgements.messages.is_empty();
+        usage.is_receiving |= !acknowledgements.messages.is_empty();
         let RepairShare { write_bytes_per_second, read_bytes_per_second } = self.disk_share;
-        let [max_rate, write_rate, read_rate] =
-            [self.max_bytes_per_second, write_bytes_per_second, read_bytes_per_second]
-                .map(|rate| rate as f64);
-        let receive_rate = max_rate * (1.0 - write_pressure / MAX_WRITE_PRESSURE).max(MIN_RECEIVE_SHARE);
-        let mut reads = RepairUsage::default();
-        self.data.release_messages(now, [max_rate, read_rate], &mut reads, &mut send_message);
-        self.usage.read_bytes += reads.size_bytes;
-        self.usage.is_read_limited |= reads.is_limited;
-        self.acknowledgements.release_messages(
-            now,
-            [receive_rate, write_rate],
-            &mut self.usage,
-            &mut send_message,
-        );
+        let [receive_rate, send_rate] = [write_bytes_per_second, read_bytes_per_second]
+            .map(|rate| rate.min(self.max_bytes_per_second) as f64);
+        let receive_share = (1.0 - write_pressure / MAX_WRITE_PRESSURE).max(MIN_RECEIVE_SHARE);
+        usage.read_bytes += data.release_messages(now, send_rate, &mut send_message);
+        usage.is_read_limited |=
+            !data.messages.is_empty() && read_bytes_per_second < self.max_bytes_per_second;
+        usage.size_bytes +=
+            acknowledgements.release_messages(now, receive_rate * receive_share, &mut send_message);
+        usage.is_limited |=
+            !acknowledgements.messages.is_empty() && write_bytes_per_second < self.max_bytes_per_second;
     }
 }

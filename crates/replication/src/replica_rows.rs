@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{DiskId, NodeId, ShardDescriptor, ShardId, codec};
-use zonemeta_storage::{Engine, ScanStep, StorageError, StorageResult, WriteBatchBuilder};
+use zonemeta_storage::{Engine, KeySpan, ScanStep, StorageError, StorageResult, WriteBatchBuilder};
 
 use crate::ReplicaId;
+use crate::change_history::ChangeHistory;
 use crate::log_record::EntryId;
 use crate::membership::{Membership, Role};
 use crate::row_keys::REPLICA_FAMILY;
@@ -13,6 +14,7 @@ use crate::row_keys::REPLICA_FAMILY;
 const HEADER_SUFFIX: u8 = 0;
 const APPLIED_SUFFIX: u8 = 1;
 const TOMBSTONE_SUFFIX: u8 = 2;
+const HISTORY_SUFFIX: u8 = 3;
 /// Initial voters and the children of splits start after this entry. A replica at index 0 has never had rows.
 pub(crate) const INITIAL_ENTRY: EntryId = EntryId { index: 1, term: 1 };
 
@@ -24,8 +26,8 @@ pub(crate) struct ReplicaHeader {
     pub membership: Membership,
     /// The entries that have split this shard, in order.
     pub split_entries: Vec<EntryId>,
-    /// Set while the rows are an incomplete snapshot. The replica then votes, but neither
-    /// campaigns, appends nor applies.
+    /// Set while the replica waits for a snapshot, and its rows need not be those of its applied entry. It then
+    /// votes, but neither campaigns, appends nor applies.
     pub is_installing: bool,
 }
 
@@ -55,10 +57,27 @@ impl AppliedState {
     }
 }
 
+impl ChangeHistory {
+    pub fn put_row(&self, shard_id: ShardId, builder: &mut WriteBatchBuilder) {
+        builder.put_row(&encode_row_key(shard_id, HISTORY_SUFFIX), &codec::encode(self));
+    }
+}
+
+pub(crate) fn load_history(engine: &dyn Engine, shard_id: ShardId) -> StorageResult<Option<ChangeHistory>> {
+    let value = engine.get(&encode_row_key(shard_id, HISTORY_SUFFIX))?;
+    Ok(value.map(|value| codec::decode(&value)).transpose()?)
+}
+
+/// Returns the keys of the replica's own rows.
+pub(crate) fn get_own_span(shard_id: ShardId) -> KeySpan {
+    (encode_row_key(shard_id, 0).into(), encode_row_key(shard_id, u8::MAX).into())
+}
+
 /// Replaces the replica's own rows by the record that it is removed.
 pub(crate) fn put_tombstone(shard_id: ShardId, replica_id: ReplicaId, builder: &mut WriteBatchBuilder) {
     builder.delete_row(&encode_row_key(shard_id, HEADER_SUFFIX));
     builder.delete_row(&encode_row_key(shard_id, APPLIED_SUFFIX));
+    builder.delete_row(&encode_row_key(shard_id, HISTORY_SUFFIX));
     builder.put_row(&encode_row_key(shard_id, TOMBSTONE_SUFFIX), &codec::encode(&(shard_id, replica_id)));
 }
 

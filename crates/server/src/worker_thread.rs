@@ -135,12 +135,10 @@ impl WorkerDriver {
     }
 
     fn update_repair_budget(&mut self) {
-        let (environment, usage) = (&self.services.host.environment, self.worker.take_repair_usage());
-        environment.metrics.catch_up_bytes.inc_by(usage.size_bytes);
+        let environment = &self.services.host.environment;
+        environment.metrics.catch_up_bytes.inc_by(self.worker.take_received_repair_bytes());
         environment.scheduler.update_scheduler(|scheduler, now| {
-            scheduler.record_demand(now, usage, self.worker.take_write_backlog());
-            self.worker.set_repair_budget(scheduler.assign_repair_share(now, self.worker_index, usage));
-            self.worker.set_flush_pressure(scheduler.get_flush_pressure());
+            self.worker.update_scheduler(scheduler, now);
             environment.metrics.background_budget.set(scheduler.get_bytes_per_second() as i64);
         });
     }

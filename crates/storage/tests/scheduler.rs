@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zonemeta_protocol::MonotonicTime;
-use zonemeta_storage::{IoScheduler, PACING_PRESSURE, RepairUsage, WriteBacklog, WriteClass};
+use zonemeta_storage::{IoScheduler, PACING_PRESSURE, RepairUsage, Urgency, WriteClass};
 
 const MIB: u64 = 1 << 20;
 const CHUNK_BYTES: u64 = 256 << 10;
@@ -17,6 +17,10 @@ struct Model {
     disk_bytes_per_second: u64,
     /// Added to every sync, whatever the load.
     sync_delay: Duration,
+    /// Limits `sync_delay` to 100 ms of every 500 ms.
+    is_delay_uneven: bool,
+    /// Replaces the 50 ms that the disk absorbs by an allowance that it grants once per period.
+    throttle_period_ms: Option<u64>,
     /// Bytes submitted and not yet written. The disk absorbs 50 ms of them without a delay.
     queued_bytes: u64,
     /// The completion time and latency of the sync in progress.
@@ -57,8 +61,12 @@ impl Model {
         let convert_to_rate = |size_bytes: u64| size_bytes as f64 / (MIB * duration_s) as f64;
         for _ in 0..duration_s * 1000 {
             self.now = self.now + STEP;
-            self.queued_bytes = (self.queued_bytes + LOG_BYTES_PER_SECOND / 1000)
-                .saturating_sub(self.disk_bytes_per_second / 1000);
+            self.queued_bytes += LOG_BYTES_PER_SECOND / 1000;
+            let period_ms = self.throttle_period_ms.unwrap_or(1);
+            if self.get_time_ms().is_multiple_of(period_ms) {
+                self.queued_bytes =
+                    self.queued_bytes.saturating_sub(self.disk_bytes_per_second * period_ms / 1000);
+            }
             summary.max_sync_latency = summary.max_sync_latency.max(self.advance_log());
             summary.repair_rate += convert_to_rate(self.advance_repair());
             // Like the engine, a writer waits for its previous chunk.
@@ -80,7 +88,17 @@ impl Model {
         summary
     }
 
+    fn get_time_ms(&self) -> u64 {
+        self.now.0 / 1_000_000
+    }
+
     fn compute_queue_delay(&self) -> Duration {
+        if let Some(period_ms) = self.throttle_period_ms {
+            let period_count = self.queued_bytes * 1000 / (self.disk_bytes_per_second * period_ms);
+            return Duration::from_millis(
+                (period_count * period_ms).saturating_sub(self.get_time_ms() % period_ms),
+            );
+        }
         Duration::from_secs_f64(self.queued_bytes as f64 / self.disk_bytes_per_second as f64)
             .saturating_sub(Duration::from_millis(50))
     }
@@ -93,7 +111,8 @@ impl Model {
                 self.sync.1,
                 LOG_BYTES_PER_SECOND * self.sync.1.as_millis() as u64 / 1000,
             );
-            let latency = STEP + self.sync_delay + self.compute_queue_delay();
+            let is_delayed = !self.is_delay_uneven || self.get_time_ms() % 500 < 100;
+            let latency = STEP + self.sync_delay * u32::from(is_delayed) + self.compute_queue_delay();
             self.sync = (self.now + latency, latency);
         }
         self.sync.1
@@ -110,8 +129,9 @@ impl Model {
     }
 
     fn advance_repair(&mut self) -> u64 {
-        let size_bytes =
-            u64::from(self.is_repairing) * self.scheduler.get_repair_bytes_per_second(self.now) / 1000;
+        // Like the engine, a receiver waits for its previous chunk.
+        let is_writing = self.is_repairing && self.compute_queue_delay().is_zero();
+        let size_bytes = u64::from(is_writing) * self.scheduler.get_repair_bytes_per_second(self.now) / 1000;
         self.scheduler.record_demand(
             self.now,
             RepairUsage {
@@ -121,7 +141,7 @@ impl Model {
                 uses_budget: self.is_repairing,
                 ..RepairUsage::default()
             },
-            if self.is_engine_current { WriteBacklog::None } else { WriteBacklog::Tolerated },
+            if self.is_engine_current { Urgency::None } else { Urgency::Behind },
         );
         self.queued_bytes += size_bytes;
         size_bytes
@@ -178,6 +198,28 @@ fn keep_flushing_when_syncs_are_slow_for_another_reason() {
         model.sync_delay = Duration::ZERO;
         model.assert_convergence();
     }
+}
+
+#[test]
+fn repair_at_most_of_the_spare_bandwidth_whatever_the_period_of_a_throttle() {
+    for (disk_mib_s, period_ms) in [(32, 10), (32, 100), (128, 30), (128, 100), (128, 250), (1000, 100)] {
+        let mut model =
+            Model { is_repairing: true, throttle_period_ms: Some(period_ms), ..Model::new(disk_mib_s, &[]) };
+        model.run_seconds(10);
+        let summary = model.run_seconds(30);
+        assert!(
+            summary.repair_rate > 0.8 * (disk_mib_s - 6) as f64 && summary.max_sync_latency < 60 * STEP,
+            "{summary:?}; disk_mib_s={disk_mib_s} period_ms={period_ms}"
+        );
+    }
+}
+
+#[test]
+fn keep_repairing_when_syncs_are_uneven() {
+    let mut model =
+        Model { is_repairing: true, sync_delay: 50 * STEP, is_delay_uneven: true, ..Model::new(128, &[]) };
+    let summary = model.run_seconds(60);
+    assert!(summary.repair_rate > 0.7 * 122.0, "{summary:?}");
 }
 
 #[test]
@@ -294,7 +336,7 @@ fn send_snapshots(compute_read_latency: impl Fn(u64) -> Duration) -> [u64; 2] {
         _ = scheduler.request_write(now, WriteClass::Compaction, CHUNK_BYTES);
         let usage =
             RepairUsage { read_bytes: read_rate / 1000, is_read_limited: true, ..RepairUsage::default() };
-        scheduler.record_demand(now, usage, WriteBacklog::None);
+        scheduler.record_demand(now, usage, Urgency::None);
         read_rate = scheduler.assign_repair_share(now, 0, usage).read_bytes_per_second;
     }
     [scheduler.get_bytes_per_second(), read_rate]
@@ -319,7 +361,7 @@ fn react_to_stalls_that_are_shorter_than_an_outdated_baseline() {
     let (mut scheduler, mut now) = (model.scheduler, model.now);
     let initial_rate = scheduler.get_bytes_per_second();
     // A throttle lets syncs pass until the period's allowance is used, and then holds one until the next.
-    for latency_ms in [[1; 40].as_slice(), &[60]].concat().repeat(5) {
+    for latency_ms in [[1; 40].as_slice(), &[60]].concat().repeat(15) {
         now = now + Duration::from_millis(latency_ms);
         scheduler.record_log_sync(now, Duration::from_millis(latency_ms), 4096);
         _ = scheduler.request_write(now, WriteClass::Compaction, CHUNK_BYTES);

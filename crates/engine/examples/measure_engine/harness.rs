@@ -111,7 +111,7 @@ impl Harness {
             self.controlled_at = Instant::now();
             self.scheduler.update_scheduler(|scheduler, now| {
                 scheduler.record_log_sync(now, Duration::from_millis(1), 0);
-                scheduler.record_demand(now, Default::default(), zonemeta_storage::WriteBacklog::Tolerated);
+                scheduler.record_demand(now, Default::default(), zonemeta_storage::Urgency::Behind);
             });
         }
         Ok(self.engine.get_write_pressure()?)

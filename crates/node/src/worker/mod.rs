@@ -67,6 +67,8 @@ pub(crate) struct NodeContext {
     pub request_memory: zonemeta_objects::RequestMemory,
     /// What the checkpoints of all workers have added to the log.
     pub restated_bytes: Arc<AtomicU64>,
+    /// By worker, the first change sequence that its replicas may have to export.
+    pub retained_sequences: Vec<AtomicU64>,
 }
 
 pub struct Worker {
@@ -102,7 +104,6 @@ pub struct Worker {
     damage: DamageState,
     suspension_log: SuspensionLog,
     maintenance: Maintenance,
-    is_flushing_snapshots: bool,
 }
 
 impl Worker {
@@ -145,7 +146,6 @@ impl Worker {
             frame_sent_at: BTreeMap::new(),
             catalog: CatalogCache::default(),
             control: ControlLink::default(),
-            is_flushing_snapshots: false,
         };
         worker.update_all_shards(|_, _| ());
         worker
@@ -185,7 +185,6 @@ impl Worker {
                 self.advance_shards()?;
             }
             self.drive_checkpoint();
-            self.flush_snapshots();
             self.environment.release_repair_messages();
             self.send_due_frames();
         } else {
@@ -271,7 +270,6 @@ impl Worker {
                 });
             }
             JobResult::CheckpointFlushed => self.log.record_flush(),
-            JobResult::SnapshotsFlushed { replicas } => self.handle_snapshots_flushed(replicas),
             JobResult::DiskSpace(space) => self.handle_disk_space(space),
             JobResult::RecoveryFlushed(replicas) => {
                 replicas.into_iter().for_each(|child| self.forward_child(child))

@@ -1,26 +1,25 @@
-//! A worker's part in repair: its exchange with the I/O scheduler, and the flushes that end snapshots.
+//! A worker's part in repair: its exchange with the I/O scheduler, and the changes that the engine retains.
 
-use zonemeta_protocol::ShardId;
-use zonemeta_replication::ReplicaId;
-use zonemeta_storage::{RepairShare, RepairUsage, StorageResult, WriteBacklog};
+use std::sync::atomic::Ordering;
+
+use zonemeta_protocol::MonotonicTime;
+use zonemeta_storage::{IoScheduler, StorageResult, Urgency};
 
 use super::Worker;
-use crate::effect::JobResult;
-use crate::{Effect, Job};
 
 impl Worker {
-    /// Returns the write pressure, and its effect since the previous call.
-    pub fn take_write_backlog(&mut self) -> WriteBacklog {
-        match std::mem::take(&mut self.outbox.has_paced_writes) {
-            _ if self.environment.write_pressure <= 0.0 => WriteBacklog::None,
-            false => WriteBacklog::Tolerated,
-            true => WriteBacklog::RejectingWrites,
-        }
-    }
-
-    /// Takes the write pressure of a flush that is slower than the log.
-    pub fn set_flush_pressure(&mut self, flush_pressure: f64) {
-        self.maintenance.flush_pressure = flush_pressure;
+    /// Reports this worker's demand since the previous call, and takes its share of the budgets. Call with each
+    /// [`crate::Effect::Report`]. `now` is the scheduler's time.
+    pub fn update_scheduler(&mut self, scheduler: &mut IoScheduler, now: MonotonicTime) {
+        let urgency = match std::mem::take(&mut self.outbox.has_paced_writes) {
+            _ if self.environment.write_pressure <= 0.0 => Urgency::None,
+            false => Urgency::Behind,
+            true => Urgency::RejectingWrites,
+        };
+        let usage = std::mem::take(&mut self.environment.repair.usage);
+        scheduler.record_demand(now, usage, urgency);
+        self.environment.repair.disk_share = scheduler.assign_repair_share(now, self.index, usage);
+        self.maintenance.flush_pressure = scheduler.get_flush_pressure();
     }
 
     pub(super) fn update_write_pressure(&mut self) -> StorageResult<()> {
@@ -30,14 +29,9 @@ impl Worker {
         Ok(())
     }
 
-    /// Returns the log writes of repair since the previous call.
-    pub fn take_repair_usage(&mut self) -> RepairUsage {
-        std::mem::take(&mut self.environment.repair.usage)
-    }
-
-    /// Limits the disk traffic of this worker's repair.
-    pub fn set_repair_budget(&mut self, share: RepairShare) {
-        self.environment.repair.disk_share = share;
+    /// Returns the size of the snapshot chunks and missed entries received since the previous call.
+    pub fn take_received_repair_bytes(&mut self) -> u64 {
+        std::mem::take(&mut self.environment.repair.received_bytes)
     }
 
     /// Applies the operator's limit, which is for all workers of the node.
@@ -47,27 +41,17 @@ impl Worker {
             share.min(self.environment.settings.repair_bytes_per_second);
     }
 
-    /// Snapshots that end during a flush share the next one.
-    pub(super) fn flush_snapshots(&mut self) {
-        if self.environment.flush_requests.is_empty()
-            || std::mem::replace(&mut self.is_flushing_snapshots, true)
-        {
-            return;
+    /// Lets the engine drop the changes that no replica of the node needs to export. Leaders must advance afterwards.
+    pub(super) fn update_histories(&mut self) -> StorageResult<()> {
+        let mut first_sequence = self.environment.engine.get_change_sequence();
+        for shard in self.shards.values_mut() {
+            first_sequence =
+                first_sequence.min(shard.replica.update_history(&self.environment)?.unwrap_or(u64::MAX));
         }
-        let replicas = std::mem::take(&mut self.environment.flush_requests);
-        let job =
-            Job::new(false, move |engine| engine.flush().map(|()| JobResult::SnapshotsFlushed { replicas }));
-        self.outbox.effects.push(Effect::Run(job));
-    }
-
-    pub(super) fn handle_snapshots_flushed(&mut self, replicas: Vec<(ShardId, ReplicaId)>) {
-        self.is_flushing_snapshots = false;
-        for (shard_id, replica_id) in replicas {
-            self.update_shard(shard_id, |shard, environment, _| {
-                if shard.replica.get_replica_id() == replica_id {
-                    shard.replica.finish_installation(environment);
-                }
-            });
-        }
+        let sequences = &self.node.retained_sequences;
+        sequences[self.index].store(first_sequence, Ordering::Relaxed);
+        let sequences = sequences.iter().map(|sequence| sequence.load(Ordering::Relaxed));
+        self.environment.engine.retain_changes(sequences.fold(first_sequence, u64::min));
+        Ok(())
     }
 }

@@ -22,6 +22,7 @@ mod replacement;
 mod rollbacks;
 mod slow_disks;
 mod slow_networks;
+mod snapshots;
 mod split_overlaps;
 mod split_races;
 mod splits;

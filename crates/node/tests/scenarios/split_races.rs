@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use zonemeta_protocol::{NodeId, ShardChange, SplitPoint};
+use zonemeta_storage::FileSystem;
 
 use crate::harness::*;
 use crate::moves::{move_to_new_node, start_move, wait_for_move};
@@ -91,10 +92,15 @@ fn start_with_lagging_node() -> (Cluster, [NodeId; 3]) {
 }
 
 #[test]
-fn erase_the_child_range_when_a_snapshot_skips_the_split() {
-    let (mut cluster, [.., third]) = start_with_lagging_node();
+fn erase_the_child_range_when_a_snapshot_skips_a_forgotten_split() {
+    let (mut cluster, [leader, _, third]) = start_with_lagging_node();
     cluster.split_shard();
-    cluster.run_for(SECOND);
+    // A nearly full disk makes the leader release its history.
+    let fs = cluster[leader].disk.fs.clone();
+    let space = fs.get_space("/".as_ref()).unwrap();
+    fs.set_capacity((space.total_bytes - space.available_bytes) * 5 / 4);
+    cluster.run_for(3 * SECOND);
+    fs.set_capacity(space.total_bytes);
     cluster.network.isolate_replica(CHILD, third);
     cluster[third].power_on();
     cluster.wait_for_message(SHARD, Kind::SnapshotEnd);

@@ -8,7 +8,7 @@ use crate::repair::RepairMessage;
 use crate::{Environment, ReplicaId, ShardMessage};
 
 const CATCH_UP_INFLIGHT_APPEND_COUNT: usize = 2;
-/// For a lagging follower that commits wait for. Its appends are full, so this is 1 MiB.
+/// For a lagging follower that is not paced. Its appends are full, so this is 1 MiB.
 const URGENT_INFLIGHT_APPEND_COUNT: usize = 16;
 /// A follower has caught up when one window holds all committed entries that were not sent to it.
 const CAUGHT_UP_LAG_BYTES: usize = CATCH_UP_INFLIGHT_APPEND_COUNT * MAX_APPEND_BYTES as usize;
@@ -16,7 +16,8 @@ const CAUGHT_UP_LAG_BYTES: usize = CATCH_UP_INFLIGHT_APPEND_COUNT * MAX_APPEND_B
 const MAX_LIVE_LAG_BYTES: usize = 2 << 20;
 
 impl Replica {
-    /// Decides which followers are paced. None is if a commit would wait for it.
+    /// Decides which followers are paced. None is if a commit would wait for it, or once it has the entries that it
+    /// missed: it could never catch up if the later ones were written faster than its pace.
     pub(super) fn classify_followers(&mut self, environment: &Environment) {
         let Some(leadership) = &mut self.leadership else { return };
         let raft = &mut self.node.raft;
@@ -31,13 +32,20 @@ impl Replica {
                 is_live && (follower.is_lagging || progress.state != ProgressState::Replicate);
             follower.catch_up_index =
                 follower.catch_up_index.filter(|_| is_catching_up).map(|index| index.max(progress.matched));
+            follower.last_missed_index =
+                follower.last_missed_index.or(Some(raft.raft_log.committed)).filter(|_| is_catching_up);
+            follower.is_paced = follower.is_lagging
+                && follower.last_missed_index.is_none_or(|index| progress.next_idx <= index);
+            if !is_catching_up {
+                follower.snapshot_round_count = 0;
+            }
         }
         let has_current_quorum = leadership.followers.iter().all(|follower| !follower.is_lagging)
             || self.header.membership.find_quorum_value(|member| {
                 leadership.find_follower(member.id).is_none_or(|follower| !follower.is_lagging)
             });
         for follower in &mut leadership.followers {
-            follower.is_paced = follower.is_lagging && has_current_quorum;
+            follower.is_paced &= has_current_quorum;
             let count = match (follower.is_paced, follower.is_lagging) {
                 (true, _) => CATCH_UP_INFLIGHT_APPEND_COUNT,
                 (false, true) => URGENT_INFLIGHT_APPEND_COUNT,
@@ -59,15 +67,17 @@ impl Replica {
         to: ReplicaId,
         mut message: RaftMessage,
     ) {
+        if message.kind == Kind::Heartbeat {
+            self.history.announced_index = message.replicated_index;
+        }
         let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(to));
         message.is_paced = follower.is_some_and(|follower| follower.is_paced);
         let (shard_id, from, repair) = (self.get_shard_id(), self.header.replica_id, &mut environment.repair);
-        let (queue, size_bytes, uses_disk) = match (message.kind, &mut self.catch_up_bytes) {
-            (Kind::Append, _) if message.is_paced => {
-                (&mut repair.data, message.estimate_entry_bytes(), false)
-            }
+        let (queue, size_bytes) = match (message.kind, &mut self.catch_up_bytes) {
+            (Kind::Append, _) if message.is_paced => (&mut repair.data, message.estimate_entry_bytes()),
             (Kind::AppendResponse, Some(size_bytes)) => {
-                (&mut repair.acknowledgements, std::mem::take(size_bytes), true)
+                repair.received_bytes += *size_bytes as u64;
+                (&mut repair.acknowledgements, std::mem::take(size_bytes))
             }
             // A heartbeat response makes the leader send beyond its window, as if a queued message were lost.
             (Kind::Heartbeat, _) if message.is_paced && repair.data.has_message(shard_id, to) => return,
@@ -75,6 +85,6 @@ impl Replica {
             _ => return self.send_body(environment, to, Body::Raft(message)),
         };
         let message = ShardMessage { shard_id, from, to, body: Body::Raft(message) };
-        queue.push_message(RepairMessage { message, size_bytes, uses_disk });
+        queue.push_message(RepairMessage { message, size_bytes });
     }
 }

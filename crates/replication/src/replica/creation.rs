@@ -1,4 +1,4 @@
-//! Creates a replica without rows, and gives a replica the range of a snapshot.
+//! Creates a replica without rows.
 //!
 //! A learner is created by its first snapshot offer. So is the child of a split that the node's parent replica has
 //! skipped through a snapshot. That child is a voter, and may be needed to elect the leader that sends the offer,
@@ -7,6 +7,7 @@
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::{JobOutput, JobResult, Replica};
+use crate::change_history::ChangeHistory;
 use crate::log_record::VoteState;
 use crate::log_store::LogStore;
 use crate::message::{Body, Kind, RaftMessage};
@@ -38,12 +39,14 @@ impl Replica {
                     replica.handle_snapshot_offer(environment, from, *offer)?;
                     return Ok(Some(replica));
                 }
-                None => Body::SnapshotRefusal { snapshot_id: offer.snapshot_id, split_entries: Vec::new() },
+                None => {
+                    Body::SnapshotRefusal { snapshot_id: offer.snapshot_id, committed_entries: Vec::new() }
+                }
             },
             Body::CreateVoter(header) => return Self::create_empty(environment, previous, to, &header),
             Body::Raft(RaftMessage { kind: Kind::Append | Kind::Heartbeat, .. }) => Body::RequestSnapshot,
             Body::Raft(RaftMessage { kind: Kind::PreVote | Kind::Vote, .. }) => Body::MissingVoter,
-            Body::SnapshotChunk { snapshot_id, .. } => Body::SnapshotEnd { snapshot_id },
+            Body::SnapshotChunk(chunk) => Body::SnapshotEnd { snapshot_id: chunk.snapshot_id },
             _ => return Ok(None),
         };
         environment.send_message(ShardMessage { shard_id, from: to, to: from, body: reply });
@@ -129,9 +132,11 @@ pub(super) fn claim_empty_range(
     if let Some(previous) = ranges.insert(shard_id, range.clone()) {
         erased.range.end = erased.range.end.max(previous.end);
     }
+    environment.engine.discard_staging(shard_id.0);
     let mut builder = WriteBatchBuilder::default();
     header.put_row(&mut builder);
     applied.put_row(shard_id, &mut builder);
+    ChangeHistory::new(header.replica_id, None).put_row(shard_id, &mut builder);
     for (start, end) in row_keys::list_spans(&erased) {
         builder.delete_range(&start, &end);
     }

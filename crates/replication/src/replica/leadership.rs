@@ -30,6 +30,10 @@ pub(super) struct Follower {
     pub is_lagging: bool,
     /// Whether its entries count as repair.
     pub is_paced: bool,
+    /// The last entry that the follower missed. Later ones are live writes, which repair does not pace.
+    pub last_missed_index: Option<u64>,
+    /// The snapshots that the follower has received since it was last current.
+    pub snapshot_round_count: u32,
     pub needs_snapshot: bool,
     /// Set when the follower refuses a snapshot.
     pub next_offer_at: MonotonicTime,
@@ -140,6 +144,8 @@ impl Replica {
                     waiting_since: None,
                     is_lagging: false,
                     is_paced: false,
+                    last_missed_index: None,
+                    snapshot_round_count: 0,
                     needs_snapshot: false,
                     next_offer_at: MonotonicTime::default(),
                     snapshot_sender: None,

@@ -8,6 +8,7 @@ mod confirmation;
 mod creation;
 mod election;
 mod flow_control;
+mod history;
 mod leadership;
 mod persistence;
 mod preference;
@@ -17,8 +18,10 @@ mod removal;
 mod replacement;
 mod rollback;
 mod row_repair;
+mod skipped_splits;
 mod snapshot_receiver;
 mod snapshot_sender;
+mod snapshot_staging;
 mod split;
 mod status;
 mod transfer;
@@ -30,7 +33,7 @@ use bytes::Bytes;
 use raft::prelude::{Entry, EntryType, HardState};
 use raft::{Config, RaftState, RawNode, StateRole};
 use zonemeta_protocol::{ReplicaDigest, ShardDescriptor, ShardId, codec};
-use zonemeta_storage::StorageResult;
+use zonemeta_storage::{RowStaging, StorageResult};
 
 pub use self::confirmation::{ConfirmationRound, RoundStatus};
 use self::creation::HeaderState;
@@ -40,10 +43,11 @@ use self::leadership::Leadership;
 use self::persistence::UnsyncedReady;
 use self::row_repair::RowRepair;
 pub(crate) use self::row_repair::{RowRequest, SpanRows};
-use self::snapshot_receiver::SnapshotReceiver;
-use self::snapshot_sender::Chunk;
+use self::snapshot_sender::ChunksRead;
+use self::snapshot_staging::SnapshotReceiver;
 pub use self::split::ChildReplica;
 pub use self::status::LeaderHint;
+use crate::change_history::ChangeHistory;
 use crate::command::Command;
 use crate::log_store::LogStore;
 use crate::message::{Body, Kind, RaftMessage};
@@ -59,7 +63,9 @@ const MAX_APPEND_BYTES: u64 = 64 << 10;
 pub struct JobOutput(JobResult);
 
 enum JobResult {
-    ChunkRead { snapshot_id: u64, chunk: Chunk },
+    ChunksRead(ChunksRead),
+    ChunksStaged { session_id: u64, staging: Option<Box<dyn RowStaging>> },
+    Installed,
     Verified(ReplicaDigest),
     HeaderFlushed,
     RowsRead { peer: ReplicaId, rows: SpanRows },
@@ -69,6 +75,7 @@ pub struct Replica {
     header: ReplicaHeader,
     header_state: HeaderState,
     applied: AppliedState,
+    history: ChangeHistory,
     node: RawNode<LogStore>,
     unsynced: VecDeque<UnsyncedReady>,
     election: Election,
@@ -87,7 +94,7 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(environment: &mut Environment, recovered: RecoveredReplica) -> Replica {
-        let RecoveredReplica { header, applied, vote_state, mut log, is_in_shared_log } = recovered;
+        let RecoveredReplica { header, applied, history, vote_state, mut log, is_in_shared_log } = recovered;
         environment.rollback.register_replica(&header.descriptor, header.replica_id);
         let hard_state = HardState {
             term: vote_state.term,
@@ -114,6 +121,7 @@ impl Replica {
             header,
             header_state: HeaderState::Durable,
             applied,
+            history,
             node,
             unsynced: VecDeque::new(),
             election: Election::default(),
@@ -132,6 +140,7 @@ impl Replica {
             replica.write_checkpoint(environment);
         }
         replica.wait_for_log_write(environment);
+        replica.mark_applied_entry(environment);
         environment.are_peers_stale = true;
         replica
     }
@@ -208,15 +217,14 @@ impl Replica {
             }
             Body::RequestSnapshot => self.handle_snapshot_request(environment, from),
             Body::SnapshotOffer(offer) => self.handle_snapshot_offer(environment, from, *offer)?,
-            Body::SnapshotChunk { snapshot_id, part_number, batch, is_last } => {
-                self.handle_snapshot_chunk(environment, from, snapshot_id, part_number, batch, is_last)?;
-            }
-            Body::SnapshotAcknowledgement { snapshot_id, part_number } => {
-                self.handle_snapshot_acknowledgement(environment, snapshot_id, part_number);
+            Body::SnapshotAcceptance(acceptance) => self.handle_snapshot_acceptance(environment, *acceptance),
+            Body::SnapshotChunk(chunk) => self.handle_snapshot_chunk(environment, from, *chunk),
+            Body::SnapshotAcknowledgement { snapshot_id, staged_count } => {
+                self.handle_snapshot_acknowledgement(environment, snapshot_id, staged_count);
             }
             Body::SnapshotEnd { snapshot_id } => self.end_snapshot(snapshot_id),
-            Body::SnapshotRefusal { snapshot_id, split_entries } => {
-                self.handle_snapshot_refusal(environment, snapshot_id, &split_entries)
+            Body::SnapshotRefusal { snapshot_id, committed_entries } => {
+                self.handle_snapshot_refusal(environment, snapshot_id, &committed_entries)
             }
             Body::RowRequest(request) => self.handle_row_request(from, request),
             Body::RowResponse(response) => self.handle_row_response(response),
@@ -329,9 +337,11 @@ impl Replica {
 
     pub fn handle_job_output(&mut self, environment: &mut Environment, output: JobOutput) {
         match output.0 {
-            JobResult::ChunkRead { snapshot_id, chunk } => {
-                self.handle_chunk_read(environment, snapshot_id, chunk)
+            JobResult::ChunksRead(read) => self.handle_chunks_read(environment, read),
+            JobResult::ChunksStaged { session_id, staging } => {
+                self.handle_chunks_staged(environment, session_id, staging)
             }
+            JobResult::Installed => self.finish_installation(environment),
             JobResult::Verified(digest) => self.record_digest(digest),
             JobResult::RowsRead { peer, rows } => {
                 self.send_body(environment, peer, Body::RowResponse(Some(rows)))

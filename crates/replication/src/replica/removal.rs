@@ -109,6 +109,7 @@ impl Replica {
     pub fn erase_rows(&self, environment: &mut Environment) -> StorageResult<()> {
         let (shard_id, replica_id) = (self.get_shard_id(), self.header.replica_id);
         tracing::debug!(shard_id = shard_id.0, ?replica_id, "erasing a removed replica");
+        environment.engine.discard_staging(shard_id.0);
         let mut builder = WriteBatchBuilder::default();
         for (start, end) in row_keys::list_spans(&self.header.descriptor) {
             builder.delete_range(&start, &end);

@@ -159,6 +159,7 @@ impl Replica {
         }
         self.header.put_row(builder);
         self.applied.put_row(self.get_shard_id(), builder);
+        self.history.put_row(self.get_shard_id(), builder);
     }
 
     /// Does nothing while an earlier request may still be answered.

@@ -1,25 +1,21 @@
-//! Installs a snapshot directly into the engine.
+//! Decides whether to accept a snapshot, and installs it once all its chunks are staged.
 //!
-//! A replica erases its rows only if it lacks the snapshot's entry, which is committed. A majority without it
-//! then holds everything that it erases, and it could not have won an election anyway.
+//! A replica accepts one only if it lacks the snapshot's entry, which is committed. It could therefore not win an
+//! election, and a majority without it holds every entry that the installation drops. Its rows stay as they are until
+//! one atomic change of the engine replaces them.
 
-use zonemeta_storage::{StorageResult, WriteBatch, WriteBatchBuilder};
+use rand::RngExt;
+use zonemeta_protocol::codec;
+use zonemeta_storage::{RowStaging, StorageResult, WriteBatchBuilder};
 
-use super::Replica;
-use super::creation::claim_empty_range;
+use super::snapshot_staging::{SnapshotReceiver, StagingProgress};
+use super::{JobOutput, JobResult, Replica};
+use crate::change_history::ChangeHistory;
 use crate::log_record::EntryId;
-use crate::message::{Body, Kind, RaftMessage, SnapshotOffer};
-use crate::repair::RepairMessage;
-use crate::replica_rows::ReplicaHeader;
-use crate::{Environment, RecoveredReplica, ReplicaId, ShardMessage};
-
-pub(super) struct SnapshotReceiver {
-    leader: ReplicaId,
-    offer: SnapshotOffer,
-    part_number: u64,
-    /// All rows are written, and the engine is making them durable.
-    is_flushing: bool,
-}
+use crate::message::{Body, Kind, RaftMessage};
+use crate::replica_rows::{self, ReplicaHeader};
+use crate::snapshot::{SnapshotChunk, SnapshotOffer};
+use crate::{Environment, RecoveredReplica, ReplicaId, ReplicaJob, row_keys};
 
 impl Replica {
     pub(super) fn handle_snapshot_offer(
@@ -30,46 +26,33 @@ impl Replica {
     ) -> StorageResult<()> {
         let heartbeat = RaftMessage { kind: Kind::Heartbeat, term: offer.term, ..RaftMessage::default() };
         self.handle_leader_message(environment, leader, heartbeat);
+        let snapshot_id = offer.snapshot_id;
         match &self.snapshot_receiver {
-            Some(receiver) if receiver.is_flushing => return Ok(()),
-            Some(receiver) if receiver.offer.snapshot_id == offer.snapshot_id => {
-                self.repeat_acknowledgement(environment);
+            Some(receiver) if receiver.offer.snapshot_id == snapshot_id => {
+                receiver.send_acceptance(environment, offer.sent_count);
                 return Ok(());
             }
+            Some(receiver) if receiver.is_installing => return Ok(()),
             _ => {}
         }
-        if offer.term != self.node.raft.term || !self.needs_snapshot(&offer) {
-            self.send_body(environment, leader, Body::SnapshotEnd { snapshot_id: offer.snapshot_id });
+        if offer.sent_count > 0 || offer.term != self.node.raft.term || !self.needs_snapshot(&offer) {
+            self.send_body(environment, leader, Body::SnapshotEnd { snapshot_id });
             return Ok(());
         }
-        if !self.prepare_installation(environment, &offer.header)? {
-            let (snapshot_id, split_entries) = (offer.snapshot_id, self.header.split_entries.clone());
-            self.send_body(environment, leader, Body::SnapshotRefusal { snapshot_id, split_entries });
-            return Ok(());
-        }
-        self.snapshot_receiver = Some(SnapshotReceiver { leader, offer, part_number: 0, is_flushing: false });
-        self.acknowledge_snapshot_part(environment, 0);
-        Ok(())
-    }
-
-    /// Takes the range of `source`, and gives up the rest, which belongs to the children of skipped splits. Returns
-    /// false if this replica must first apply a split, or if `source` precedes one that it has skipped.
-    fn prepare_installation(
-        &mut self,
-        environment: &Environment,
-        source: &ReplicaHeader,
-    ) -> StorageResult<bool> {
-        if self.commit_known_splits(&source.split_entries)
-            || source.descriptor.range.end > self.header.descriptor.range.end
+        let staged_entry = self.find_staged_entry(environment);
+        if self.commit_offered_entries(&offer)
+            || offer.header.descriptor.range.end > self.header.descriptor.range.end
+            || staged_entry.is_some_and(|entry| entry.index > offer.applied.entry.index)
         {
-            return Ok(false);
+            let committed_entries = self.header.split_entries.iter().copied().chain(staged_entry).collect();
+            self.send_body(environment, leader, Body::SnapshotRefusal { snapshot_id, committed_entries });
+            return Ok(());
         }
-        self.header.is_installing = true;
-        if source.descriptor.generation > self.header.descriptor.generation {
-            self.header.descriptor = source.descriptor.clone();
-            self.header.split_entries = source.split_entries.clone();
+        if offer.header.descriptor.range.end < self.header.descriptor.range.end {
+            self.skip_splits(environment, &offer)?;
         }
-        claim_empty_range(environment, &self.header, &self.applied, false)
+        self.accept_snapshot(environment, offer);
+        Ok(())
     }
 
     fn needs_snapshot(&self, offer: &SnapshotOffer) -> bool {
@@ -83,82 +66,131 @@ impl Replica {
         !has_entry(offer.log_base) && !has_entry(offer.applied.entry)
     }
 
+    /// Returns whether this replica must first apply a split, or the entry that spares it a full copy.
+    fn commit_offered_entries(&mut self, offer: &SnapshotOffer) -> bool {
+        self.commit_known_splits(&offer.header.split_entries)
+            | self.commit_known_splits(offer.history_base.as_slice())
+    }
+
+    /// Returns the progress of earlier snapshots, if it is valid for this replica and its range.
+    fn find_staging_progress(&self, environment: &Environment) -> Option<StagingProgress> {
+        let progress: StagingProgress =
+            codec::decode(&environment.engine.find_staging_progress(self.get_shard_id().0)?).ok()?;
+        (progress.replica_id == self.header.replica_id
+            && progress.range_end == self.header.descriptor.range.end)
+            .then_some(progress)
+    }
+
+    /// Returns the latest entry whose rows are staged. It is that of the lowest keys.
+    fn find_staged_entry(&self, environment: &Environment) -> Option<EntryId> {
+        Some(self.find_staging_progress(environment)?.bases.first()?.state?.entry)
+    }
+
+    /// Frees the chunks of a snapshot that the log has overtaken.
+    pub(super) fn discard_obsolete_staging(&mut self, environment: &Environment) {
+        let is_applied = |entry: EntryId| entry.index <= self.applied.entry.index;
+        self.snapshot_receiver.take_if(|receiver| is_applied(receiver.offer.applied.entry));
+        if self.snapshot_receiver.is_none() && self.find_staged_entry(environment).is_none_or(is_applied) {
+            environment.engine.discard_staging(self.get_shard_id().0);
+        }
+    }
+
+    fn accept_snapshot(&mut self, environment: &mut Environment, offer: SnapshotOffer) {
+        let (descriptor, engine) = (&self.header.descriptor, &environment.engine);
+        let open_staging = || {
+            let own_span = replica_rows::get_own_span(descriptor.id);
+            engine.open_staging(descriptor.id.0, [vec![own_span], row_keys::list_spans(descriptor)].concat())
+        };
+        // Until a new handle is open, a job of the previous snapshot may still change the progress.
+        let mut staging = open_staging();
+        let is_ahead =
+            self.find_staged_entry(environment).is_some_and(|entry| entry.index > offer.applied.entry.index);
+        let progress = self.find_staging_progress(environment).filter(|_| !is_ahead).unwrap_or_else(|| {
+            engine.discard_staging(descriptor.id.0);
+            staging = open_staging();
+            let (replica_id, range_end) = (self.header.replica_id, descriptor.range.end.clone());
+            StagingProgress { replica_id, range_end, bases: Vec::new() }
+        });
+        let receiver =
+            SnapshotReceiver::new(offer, environment.rng.random(), staging, progress, self.find_row_state());
+        self.snapshot_receiver.insert(receiver).send_acceptance(environment, 0);
+    }
+
     pub(super) fn handle_snapshot_chunk(
         &mut self,
         environment: &mut Environment,
         leader: ReplicaId,
-        snapshot_id: u64,
-        part_number: u64,
-        batch: WriteBatch,
-        is_last: bool,
-    ) -> StorageResult<()> {
-        let receiver =
-            self.snapshot_receiver.as_mut().filter(|receiver| receiver.offer.snapshot_id == snapshot_id);
-        let Some(receiver) = receiver else {
-            self.send_body(environment, leader, Body::SnapshotEnd { snapshot_id });
-            return Ok(());
+        chunk: SnapshotChunk,
+    ) {
+        environment.repair.received_bytes += chunk.table.blocks.len() as u64;
+        match self.snapshot_receiver.as_mut().filter(|receiver| receiver.session_id == chunk.session_id) {
+            Some(receiver) => receiver.handle_chunk(environment, chunk),
+            None => self.send_body(environment, leader, Body::SnapshotEnd { snapshot_id: chunk.snapshot_id }),
+        }
+    }
+
+    /// `staging` is `None` after a malformed chunk.
+    pub(super) fn handle_chunks_staged(
+        &mut self,
+        environment: &mut Environment,
+        session_id: u64,
+        staging: Option<Box<dyn RowStaging>>,
+    ) {
+        let receiver = self.snapshot_receiver.take_if(|receiver| receiver.session_id == session_id);
+        let Some(mut receiver) = receiver else { return };
+        // Another leader may have sent entries since the offer.
+        let is_usable = self.needs_snapshot(&receiver.offer) && !self.commit_offered_entries(&receiver.offer);
+        let Some(staging) = staging.filter(|_| is_usable) else {
+            let body = Body::SnapshotEnd { snapshot_id: receiver.offer.snapshot_id };
+            return environment.send_message(receiver.build_message(body));
         };
-        if part_number > receiver.part_number + 1 {
-            // A duplicate of the offer restarted a transfer that had advanced.
-            self.send_body(environment, leader, Body::SnapshotEnd { snapshot_id });
-            return Ok(());
+        receiver.handle_chunks_staged(environment, staging);
+        if let Some(staging) = receiver.staging.take_if(|_| receiver.remaining_bytes.is_none()) {
+            receiver.is_installing = true;
+            self.start_installation(environment, &receiver.offer, staging);
         }
-        if part_number <= receiver.part_number {
-            self.repeat_acknowledgement(environment);
-            return Ok(());
-        }
-        receiver.part_number = part_number;
-        receiver.is_flushing = is_last;
-        let size_bytes = batch.0.len();
+        self.snapshot_receiver = Some(receiver);
+    }
+
+    /// Whether a job is replacing the replica's rows, its own included. Nothing else may write them meanwhile.
+    pub fn is_installation_running(&self) -> bool {
+        self.snapshot_receiver.as_ref().is_some_and(|receiver| receiver.is_installing)
+    }
+
+    fn start_installation(
+        &mut self,
+        environment: &mut Environment,
+        offer: &SnapshotOffer,
+        staging: Box<dyn RowStaging>,
+    ) {
+        self.suspend_rows();
+        let (shard_id, replica_id) = (self.get_shard_id(), self.header.replica_id);
         let mut builder = WriteBatchBuilder::default();
-        if is_last {
-            let shard_id = self.header.descriptor.id;
-            build_header(self.header.replica_id, &receiver.offer).put_row(&mut builder);
-            receiver.offer.applied.put_row(shard_id, &mut builder);
-            environment.flush_requests.push((shard_id, self.header.replica_id));
-        }
-        environment.engine.write(&[batch, builder.take_batch()])?;
-        self.acknowledge_snapshot_part(environment, size_bytes);
-        Ok(())
-    }
-
-    fn repeat_acknowledgement(&self, environment: &mut Environment) {
-        if let Some(receiver) = &self.snapshot_receiver
-            && !environment.repair.acknowledgements.has_message(self.get_shard_id(), receiver.leader)
-        {
-            self.acknowledge_snapshot_part(environment, 0);
-        }
-    }
-
-    /// Queues the acknowledgement of the latest part, which has `size_bytes` that are not paid for yet.
-    fn acknowledge_snapshot_part(&self, environment: &mut Environment, size_bytes: usize) {
-        let Some(receiver) = self.snapshot_receiver.as_ref().filter(|receiver| !receiver.is_flushing) else {
-            return;
-        };
-        let (snapshot_id, part_number) = (receiver.offer.snapshot_id, receiver.part_number);
-        let body = Body::SnapshotAcknowledgement { snapshot_id, part_number };
-        let (shard_id, from, to) = (self.get_shard_id(), self.header.replica_id, receiver.leader);
-        let message = ShardMessage { shard_id, from, to, body };
-        environment.repair.acknowledgements.push_message(RepairMessage {
-            message,
-            size_bytes,
-            uses_disk: false,
+        build_header(replica_id, offer).put_row(&mut builder);
+        offer.applied.put_row(shard_id, &mut builder);
+        ChangeHistory::new(replica_id, None).put_row(shard_id, &mut builder);
+        let job: ReplicaJob = Box::new(move |engine| {
+            staging.install_rows(engine, builder.take_batch()).map(|()| JobOutput(JobResult::Installed))
         });
+        environment.jobs.push((shard_id, replica_id, job));
     }
 
     /// The snapshot is durable, so the replica may now claim its entries. It keeps its vote and its
     /// binding, and any acknowledged entries that follow the snapshot.
-    pub fn finish_installation(&mut self, environment: &mut Environment) {
-        let receiver = self.snapshot_receiver.take_if(|receiver| receiver.is_flushing);
-        let Some(SnapshotReceiver { leader, offer, .. }) = receiver else { return };
-        let entry = offer.applied.entry;
-        tracing::debug!(shard_id = self.get_shard_id().0, log_index = entry.index, "installed a snapshot");
+    pub(super) fn finish_installation(&mut self, environment: &mut Environment) {
+        let Some(receiver) = self.snapshot_receiver.take_if(|receiver| receiver.is_installing) else {
+            return;
+        };
+        let end_message =
+            receiver.build_message(Body::SnapshotEnd { snapshot_id: receiver.offer.snapshot_id });
+        let (offer, shard_id) = (receiver.offer, self.get_shard_id().0);
+        tracing::debug!(shard_id, log_index = offer.applied.entry.index, "installed a snapshot");
         let header = build_header(self.header.replica_id, &offer);
         let (vote_state, log) = (self.node.raft.hard_state().into(), std::mem::take(self.node.mut_store()));
         let recovered = RecoveredReplica::new(header, offer.applied, vote_state, log);
         let election = std::mem::take(&mut self.election);
         *self = Replica { election, ..Replica::new(environment, recovered) };
-        self.send_body(environment, leader, Body::SnapshotEnd { snapshot_id: offer.snapshot_id });
+        environment.send_message(end_message);
     }
 }
 

@@ -1,95 +1,107 @@
-//! Streams a shard's rows to a follower that the log cannot serve. One part is in flight at a time.
+//! Streams the rows that a follower lacks, when the retained entries cannot serve it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use raft::SnapshotStatus;
 use rand::RngExt;
 use zonemeta_protocol::MonotonicTime;
-use zonemeta_storage::{RowReader, ScanStep, StorageResult, WriteBatch, WriteBatchBuilder};
+use zonemeta_storage::{ExportSpan, RowExport, TableChunk};
 
 use super::leadership::Follower;
 use super::{JobOutput, JobResult, Replica};
 use crate::log_record::EntryId;
-use crate::message::{Body, SnapshotOffer};
+use crate::message::Body;
 use crate::repair::RepairMessage;
+use crate::snapshot::{RangeBase, SnapshotAcceptance, SnapshotChunk, SnapshotOffer, WINDOW_CHUNK_COUNT};
 use crate::{Environment, ReplicaId, ReplicaJob, ShardMessage, row_keys};
 
 /// Per worker. Each snapshot pins engine files and log entries until it ends.
 const MAX_CONCURRENT_SNAPSHOT_COUNT: usize = 4;
+/// One half of the window is read while the other is in transit.
+const READ_CHUNK_COUNT: usize = WINDOW_CHUNK_COUNT / 2;
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(500);
 const REFUSAL_BACKOFF: Duration = Duration::from_millis(200);
 
-/// The start and end keys of the rows that remain to be read, in reverse order.
-type Spans = Vec<(Vec<u8>, Vec<u8>)>;
-
-pub(super) struct Chunk {
-    batch: WriteBatch,
-    remaining_spans: Spans,
-}
-
-enum Phase {
-    /// A job is reading the next chunk.
-    Reading,
-    /// The message is queued at `send_at`, and again until it is acknowledged.
-    Sending { message: ShardMessage, send_at: MonotonicTime, remaining_spans: Spans },
+pub(super) struct ChunksRead {
+    snapshot_id: u64,
+    chunks: Vec<TableChunk>,
+    /// The export and its remaining bytes, unless it has ended.
+    remainder: Option<(Box<dyn RowExport>, u64)>,
 }
 
 pub(super) struct SnapshotSender {
-    snapshot_id: u64,
-    log_index: u64,
-    reader: Arc<dyn RowReader>,
-    part_number: u64,
-    phase: Phase,
-    _permit: Arc<()>,
+    to: ReplicaId,
+    offer: SnapshotOffer,
+    /// Present once the offer is accepted.
+    session_id: Option<u64>,
+    /// Absent while a job reads it, and after its end.
+    export: Option<Box<dyn RowExport>>,
+    unacknowledged_chunks: VecDeque<SnapshotChunk>,
+    offer_at: MonotonicTime,
+    /// Released when the last chunk is acknowledged.
+    permit: Option<Arc<()>>,
 }
 
 impl SnapshotSender {
-    fn send_part(&mut self, environment: &mut Environment) {
-        let now = environment.now.monotonic;
-        if let Phase::Sending { message, send_at, .. } = &mut self.phase
-            && *send_at <= now
-        {
-            *send_at = now + RETRANSMISSION_TIMEOUT;
-            let queue = &mut environment.repair.data;
-            if !queue.has_message(message.shard_id, message.to) {
-                let size_bytes = message.estimate_size_bytes();
-                queue.push_message(RepairMessage { message: message.clone(), size_bytes, uses_disk: true });
-            }
-        }
+    fn queue_message(&self, environment: &mut Environment, body: Body) {
+        let (shard_id, from) = (self.offer.header.descriptor.id, self.offer.header.replica_id);
+        let message = ShardMessage { shard_id, from, to: self.to, body };
+        let size_bytes = self.offer.compute_paced_bytes(message.estimate_size_bytes());
+        environment.repair.data.push_message(RepairMessage { message, size_bytes });
     }
-}
 
-fn read_chunk(reader: &dyn RowReader, mut spans: Spans, chunk_bytes: usize) -> StorageResult<Chunk> {
-    let mut builder = WriteBatchBuilder::default();
-    while let Some((start, end)) = spans.pop() {
-        let mut next_key = None;
-        reader.scan_fully(&start, &end, &mut |key, value| {
-            if builder.get_size_bytes() >= chunk_bytes {
-                next_key = Some(key.to_vec());
-                return ScanStep::Stop;
-            }
-            builder.put_row(key, value);
-            ScanStep::Continue
-        })?;
-        if let Some(next_key) = next_key {
-            spans.push((next_key, end));
-            break;
+    fn send_chunk(&self, environment: &mut Environment, chunk: &SnapshotChunk) {
+        self.queue_message(environment, Body::SnapshotChunk(Box::new(chunk.clone())));
+    }
+
+    fn send_offer_if_due(&mut self, environment: &mut Environment) {
+        let now = environment.now.monotonic;
+        if self.session_id.is_some() && self.permit.is_some() && self.unacknowledged_chunks.is_empty() {
+            // A job is reading, so no message can be lost.
+            self.offer_at = now + RETRANSMISSION_TIMEOUT;
+        } else if self.offer_at <= now
+            && !environment.repair.data.has_message(self.offer.header.descriptor.id, self.to)
+        {
+            self.offer_at = now + RETRANSMISSION_TIMEOUT;
+            self.queue_message(environment, Body::SnapshotOffer(Box::new(self.offer.clone())));
         }
     }
-    Ok(Chunk { batch: builder.take_batch(), remaining_spans: spans })
+
+    /// `spans` are those to select before the first read.
+    fn fill_window(&mut self, environment: &mut Environment, spans: Option<Vec<ExportSpan>>) {
+        let has_room = self.unacknowledged_chunks.len() + READ_CHUNK_COUNT <= WINDOW_CHUNK_COUNT;
+        let Some(mut export) = self.export.take_if(|_| has_room) else { return };
+        let (snapshot_id, chunk_bytes) = (self.offer.snapshot_id, environment.settings.snapshot_chunk_bytes);
+        let job: ReplicaJob = Box::new(move |_| {
+            spans.map_or(Ok(()), |spans| export.select_spans(spans))?;
+            let chunks = export.read_chunks(chunk_bytes, READ_CHUNK_COUNT)?;
+            let remainder = export.estimate_remaining_bytes().map(|size_bytes| (export, size_bytes));
+            Ok(JobOutput(JobResult::ChunksRead(ChunksRead { snapshot_id, chunks, remainder })))
+        });
+        environment.jobs.push((self.offer.header.descriptor.id, self.offer.header.replica_id, job));
+    }
 }
 
 impl Replica {
-    pub(super) fn iter_snapshot_indexes(&self) -> impl Iterator<Item = u64> {
+    fn iter_snapshot_senders(&self) -> impl Iterator<Item = &SnapshotSender> {
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
-        followers.filter_map(|follower| follower.snapshot_sender.as_ref().map(|sender| sender.log_index))
+        followers.filter_map(|follower| follower.snapshot_sender.as_ref())
+    }
+
+    pub(super) fn iter_snapshot_indexes(&self) -> impl Iterator<Item = u64> {
+        self.iter_snapshot_senders().map(|sender| sender.offer.applied.entry.index)
     }
 
     fn find_snapshot_follower(&mut self, snapshot_id: u64) -> Option<&mut Follower> {
         self.leadership.as_mut()?.followers.iter_mut().find(|follower| {
-            follower.snapshot_sender.as_ref().is_some_and(|sender| sender.snapshot_id == snapshot_id)
+            follower.snapshot_sender.as_ref().is_some_and(|sender| sender.offer.snapshot_id == snapshot_id)
         })
+    }
+
+    fn find_snapshot_sender(&mut self, snapshot_id: u64) -> Option<&mut SnapshotSender> {
+        self.find_snapshot_follower(snapshot_id)?.snapshot_sender.as_mut()
     }
 
     pub(super) fn collect_snapshot_requests(&mut self, environment: &mut Environment) {
@@ -113,78 +125,119 @@ impl Replica {
         }
         let (shard_id, log_index) = (self.header.descriptor.id, self.applied.entry.index);
         tracing::debug!(shard_id = shard_id.0, to = id.get_node_id().0, log_index, "sending a snapshot");
-        let snapshot_id = environment.rng.random();
-        let body = Body::SnapshotOffer(Box::new(SnapshotOffer {
-            snapshot_id,
+        let offer = SnapshotOffer {
+            snapshot_id: environment.rng.random(),
             term: self.node.raft.term,
             log_base: self.node.store().get_base(),
             header: self.header.clone(),
             applied: self.applied.clone(),
-        }));
-        let phase = Phase::Sending {
-            message: ShardMessage { shard_id, from: self.header.replica_id, to: id, body },
-            send_at: environment.now.monotonic,
-            remaining_spans: row_keys::list_spans(&self.header.descriptor).into_iter().rev().collect(),
+            history_base: self.history.find_first_entry(shard_id),
+            children: self.history.splits.iter().map(|(_, child)| child.clone()).collect(),
+            round_count: follower.snapshot_round_count,
+            sent_count: 0,
         };
-        let reader = environment.engine.clone().create_snapshot();
-        let _permit = environment.snapshot_permit.clone();
-        let sender = SnapshotSender { snapshot_id, log_index, reader, part_number: 0, phase, _permit };
+        let sender = SnapshotSender {
+            to: id,
+            offer,
+            session_id: None,
+            export: Some(environment.engine.create_export()),
+            unacknowledged_chunks: VecDeque::new(),
+            offer_at: environment.now.monotonic,
+            permit: Some(environment.snapshot_permit.clone()),
+        };
         follower.needs_snapshot = false;
-        follower.snapshot_sender.insert(sender).send_part(environment);
+        follower.snapshot_sender.insert(sender).send_offer_if_due(environment);
+        self.mark_applied_entry(environment);
         let progress = self.node.raft.mut_prs().get_mut(id.0).expect("every member has a progress");
         progress.become_snapshot(log_index);
+    }
+
+    /// Divides the shard's rows at the ends of `bases`.
+    fn list_export_spans(&self, offer: &SnapshotOffer, bases: &[RangeBase]) -> Vec<ExportSpan> {
+        let mut spans = Vec::new();
+        for (mut start, span_end) in row_keys::list_spans(&offer.header.descriptor) {
+            while start < span_end {
+                let base = bases.iter().find(|base| start < base.end_key);
+                let end = base.map_or(&span_end, |base| (&base.end_key).min(&span_end)).clone();
+                let first_sequence = base.and_then(|base| self.history.find_sequence(base.state?));
+                spans.push(ExportSpan {
+                    start: std::mem::replace(&mut start, end.clone()),
+                    end,
+                    first_sequence,
+                });
+            }
+        }
+        spans
+    }
+
+    pub(super) fn handle_snapshot_acceptance(
+        &mut self,
+        environment: &mut Environment,
+        acceptance: SnapshotAcceptance,
+    ) {
+        let SnapshotAcceptance { snapshot_id, session_id, bases, missing_numbers } = acceptance;
+        let Some(sender) =
+            self.iter_snapshot_senders().find(|sender| sender.offer.snapshot_id == snapshot_id)
+        else {
+            return;
+        };
+        match sender.session_id {
+            None => {
+                let spans = self.list_export_spans(&sender.offer, &bases);
+                let sender = self.find_snapshot_sender(snapshot_id).expect("the sender was just found");
+                sender.session_id = Some(session_id);
+                sender.fill_window(environment, Some(spans));
+            }
+            Some(id) if id == session_id => {
+                let chunks = sender.unacknowledged_chunks.iter();
+                let missing_chunks = chunks.filter(|chunk| missing_numbers.contains(&chunk.number));
+                missing_chunks.for_each(|chunk| sender.send_chunk(environment, chunk));
+            }
+            Some(_) => self.end_snapshot(snapshot_id),
+        }
     }
 
     pub(super) fn handle_snapshot_acknowledgement(
         &mut self,
         environment: &mut Environment,
         snapshot_id: u64,
-        part_number: u64,
+        staged_count: u64,
     ) {
-        let shard_id = self.get_shard_id();
-        let sender =
-            self.find_snapshot_follower(snapshot_id).and_then(|follower| follower.snapshot_sender.as_mut());
-        let Some(sender) = sender.filter(|sender| sender.part_number == part_number) else { return };
-        let Phase::Sending { remaining_spans, .. } = std::mem::replace(&mut sender.phase, Phase::Reading)
-        else {
-            return;
-        };
-        sender.part_number += 1;
-        let (reader, chunk_bytes) = (sender.reader.clone(), environment.settings.snapshot_chunk_bytes);
-        let job: ReplicaJob = Box::new(move |_| {
-            let chunk = read_chunk(&*reader, remaining_spans, chunk_bytes)?;
-            Ok(JobOutput(JobResult::ChunkRead { snapshot_id, chunk }))
-        });
-        environment.jobs.push((shard_id, self.header.replica_id, job));
+        let Some(sender) = self.find_snapshot_sender(snapshot_id) else { return };
+        while let Some(chunk) = sender.unacknowledged_chunks.pop_front_if(|chunk| chunk.number < staged_count)
+        {
+            sender.offer_at = environment.now.monotonic + RETRANSMISSION_TIMEOUT;
+            sender.permit.take_if(|_| chunk.remaining_bytes.is_none());
+        }
+        if sender.session_id.is_some() {
+            sender.fill_window(environment, None);
+        }
     }
 
-    pub(super) fn handle_chunk_read(
-        &mut self,
-        environment: &mut Environment,
-        snapshot_id: u64,
-        chunk: Chunk,
-    ) {
-        let (shard_id, from) = (self.get_shard_id(), self.header.replica_id);
-        let Some(Follower { member, snapshot_sender: Some(sender), .. }) =
-            self.find_snapshot_follower(snapshot_id)
-        else {
-            return;
-        };
-        let Chunk { batch, remaining_spans } = chunk;
-        let is_last = remaining_spans.is_empty();
-        let body = Body::SnapshotChunk { snapshot_id, part_number: sender.part_number, batch, is_last };
-        let message = ShardMessage { shard_id, from, to: member.id, body };
-        sender.phase = Phase::Sending { message, send_at: environment.now.monotonic, remaining_spans };
-        sender.send_part(environment);
+    pub(super) fn handle_chunks_read(&mut self, environment: &mut Environment, read: ChunksRead) {
+        let ChunksRead { snapshot_id, chunks, remainder } = read;
+        let Some(sender) = self.find_snapshot_sender(snapshot_id) else { return };
+        let session_id = sender.session_id.expect("reads start after the acceptance");
+        let remaining_bytes;
+        (sender.export, remaining_bytes) = remainder.unzip();
+        let end_number = sender.offer.sent_count + chunks.len() as u64;
+        for (table, number) in chunks.into_iter().zip(sender.offer.sent_count..) {
+            let remaining_bytes = remaining_bytes.or((number + 1 < end_number).then_some(0));
+            let chunk = SnapshotChunk { snapshot_id, session_id, number, table, remaining_bytes };
+            sender.send_chunk(environment, &chunk);
+            sender.unacknowledged_chunks.push_back(chunk);
+        }
+        sender.offer.sent_count = end_number;
     }
 
     /// Whatever ended the snapshot, the leader next probes at its index. A follower that did not install it
     /// rejects the probe, which leads to the log or to another snapshot.
     pub(super) fn end_snapshot(&mut self, snapshot_id: u64) {
         let Some(follower) = self.find_snapshot_follower(snapshot_id) else { return };
-        follower.catch_up_index = follower.snapshot_sender.take().map(|sender| sender.log_index);
-        let id = follower.member.id;
-        self.node.report_snapshot(id.0, SnapshotStatus::Finish);
+        let Some(sender) = follower.snapshot_sender.take() else { return };
+        follower.catch_up_index = Some(sender.offer.applied.entry.index);
+        follower.snapshot_round_count += u32::from(sender.permit.is_none());
+        self.node.report_snapshot(sender.to.0, SnapshotStatus::Finish);
         self.node.ping();
     }
 
@@ -193,12 +246,12 @@ impl Replica {
         &mut self,
         environment: &Environment,
         snapshot_id: u64,
-        split_entries: &[EntryId],
+        committed_entries: &[EntryId],
     ) {
         let Some(follower) = self.find_snapshot_follower(snapshot_id) else { return };
         follower.next_offer_at = environment.now.monotonic + REFUSAL_BACKOFF;
         // A new leader that needs this follower for a quorum has no other way to learn of these commits.
-        self.commit_known_splits(split_entries);
+        committed_entries.iter().for_each(|&entry| _ = self.commit_known_splits(&[entry]));
         self.end_snapshot(snapshot_id);
     }
 
@@ -209,8 +262,8 @@ impl Replica {
         for follower in &mut leadership.followers {
             let is_live = Self::find_live_member(environment, &follower.member).is_some();
             match &mut follower.snapshot_sender {
-                Some(sender) if is_live => sender.send_part(environment),
-                Some(sender) => failed_snapshot_ids.push(sender.snapshot_id),
+                Some(sender) if is_live => sender.send_offer_if_due(environment),
+                Some(sender) => failed_snapshot_ids.push(sender.offer.snapshot_id),
                 None if follower.needs_snapshot => waiting_ids.push(follower.member.id),
                 None => {}
             }

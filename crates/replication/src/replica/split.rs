@@ -15,6 +15,8 @@ use zonemeta_protocol::{Position, PositionRange, ShardDescriptor, ShardId};
 use zonemeta_storage::{StorageResult, WriteBatch, WriteBatchBuilder};
 
 use super::Replica;
+use super::creation::HeaderState;
+use crate::change_history::{ChangeHistory, RowState};
 use crate::command::Command;
 use crate::log_record::{EntryId, VoteState};
 use crate::log_store::LogStore;
@@ -36,6 +38,11 @@ impl ChildReplica {
         ChildReplica { recovered, parent_id, write_number: 0, is_parent_leader: false }
     }
 
+    pub(super) fn with_history(mut self, history: ChangeHistory) -> ChildReplica {
+        self.recovered.history = history;
+        self
+    }
+
     pub fn get_shard_id(&self) -> ShardId {
         self.recovered.get_shard_id()
     }
@@ -43,6 +50,9 @@ impl ChildReplica {
     /// The parent's leader campaigns at once. The child has no leader to disturb, so it needs no pre-vote.
     pub fn start_replica(self, environment: &mut Environment) -> Replica {
         let mut replica = Replica::new(environment, self.recovered);
+        if replica.header.is_installing {
+            replica.header_state = HeaderState::Unflushed;
+        }
         if self.is_parent_leader && replica.node.raft.promotable() {
             replica.node.raft.campaign(raft::CAMPAIGN_ELECTION);
             replica.delay_campaign(environment);
@@ -112,6 +122,12 @@ impl Replica {
             AppliedState { entry: INITIAL_ENTRY, machine_state: self.applied.machine_state.clone() };
         let mut builder = WriteBatchBuilder::default();
         self.header.put_row(&mut builder);
+        let mut history = self.history.add_split(self.applied.entry.index, &header);
+        history.add_mark(
+            RowState { shard_id: child_id, entry: INITIAL_ENTRY },
+            environment.engine.get_change_sequence(),
+        );
+        self.history.put_row(parent_id, &mut builder);
         self.persist_commit_index(environment);
 
         let claims = environment.claims.clone();
@@ -131,11 +147,12 @@ impl Replica {
         } else {
             header.put_row(&mut builder);
             applied.put_row(child_id, &mut builder);
+            history.put_row(child_id, &mut builder);
             ranges.insert(child_id, header.descriptor.range.clone());
             environment.children.push_back(ChildReplica {
                 write_number: environment.log_write_number,
                 is_parent_leader: self.leadership.is_some(),
-                ..ChildReplica::new(header, applied, parent_id)
+                ..ChildReplica::new(header, applied, parent_id).with_history(history)
             });
         }
         batches.push(builder.take_batch());

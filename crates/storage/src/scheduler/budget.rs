@@ -1,277 +1,209 @@
 //! Learns from the latency of log syncs how much background I/O the disk has room for.
 //!
-//! The budget grows while background work exhausts it, and drops below the measured throughput when syncs
-//! become slower than they are without background I/O. journal/io-scheduler.md has the measurements.
+//! The budget grows while background work exhausts it, slowly near the throughput of the latest stall and faster
+//! away from it. A stall lowers it below the measured throughput. Stalls that continue at half of it have another
+//! cause, so their latency becomes the baseline. journal/io-scheduler.md has the measurements.
 
-use std::ops::Range;
 use std::time::Duration;
 
-use super::CONTROL_INTERVAL;
-
-/// The budget at a start and after a long time without demand.
+/// The budget at a start and after a long time without demand. Slow cache misses and a busy processor lower it only
+/// to this, because both last longer while merges and repair are unfinished.
 const INITIAL_BYTES_PER_SECOND: f64 = (12 << 20) as f64;
 /// Background work finishes at this rate even if every sync suffers from it.
 const MIN_BYTES_PER_SECOND: f64 = (2 << 20) as f64;
-/// Cache misses can be slow whatever background work does, and get more frequent while repair and merges are
-/// unfinished. They therefore lower the budget only to this.
-const MIN_READ_LIMITED_BYTES_PER_SECOND: f64 = INITIAL_BYTES_PER_SECOND;
 const DECREASE_FACTOR: f64 = 0.85;
-/// A disk hides an overload for a few intervals, so the stall that reveals it grows with this step.
-const MIN_GROWTH: f64 = 0.005;
-/// After a decrease, this many increases stay at the minimum. They take the budget past the previous limit.
-const CAUTIOUS_INCREASE_COUNT: u32 = 60;
-/// Otherwise, while the engine is behind, each increase is larger than the previous one by this much.
-const GROWTH_ACCELERATION: f64 = 0.002;
-const MAX_GROWTH: f64 = 0.1;
-/// Between these multiples of the throughput at the latest stall, a budget that nothing urgently needs grows by
-/// [`PLATEAU_GROWTH`]. Long merges then stall the log about once a minute, and not every four seconds.
-const PLATEAU_FACTORS: Range<f64> = 0.9..1.05;
-const PLATEAU_GROWTH: f64 = 0.0002;
-/// A node receives paced repair only while the other replicas commit without it, so a stall costs little.
-const REPAIR_GROWTH: f64 = 0.03;
-/// An unused budget is no evidence that the disk still allows it. Decay mirrors growth, so a disk with room to
-/// spare settles at twice the mean demand.
-const UNUSED_DECAY_FACTOR: f64 = 1.0 - MIN_GROWTH;
 /// A sync is slow above 1.5 times the baseline plus this.
 const LATENCY_MARGIN: Duration = Duration::from_millis(8);
-/// A sync that exceeds the threshold by this much lowers the budget without confirmation by a second one.
-const SEVERE_DELAY: Duration = Duration::from_millis(30);
-/// Clients whose writes are being rejected gain more from a finished flush than from syncs faster than this.
-const PACED_SYNC_LATENCY: Duration = Duration::from_millis(100);
-/// An episode of congestion ends after this many intervals without a slow sync.
-const EPISODE_END_INTERVAL_COUNT: u32 = 10;
-/// If this many decreases have not ended an episode, a pause tests whether background I/O is its cause.
-const DECREASES_BEFORE_PAUSE: u32 = 3;
-/// A pause ends after this many syncs, or when there would have been time for them.
-const PAUSE_SYNC_COUNT: u32 = 3;
-const MAX_PAUSE_DURATION: Duration = Duration::from_millis(1500);
-/// Pauses therefore take at most a third of the time.
-const MIN_INTERVALS_BETWEEN_PAUSES: u32 = 30;
-/// A baseline above [`LATENCY_MARGIN`] could hide a saturated disk, so a pause measures it again this often.
-const BASELINE_CHECK_INTERVAL_COUNT: u32 = 100;
-/// One sync that is this many times faster than the baseline disproves it.
-const STALE_BASELINE_FACTOR: u32 = 16;
+/// Clients whose writes are being rejected gain more from a finished flush than from a lower margin than this.
+const REJECTING_LATENCY_MARGIN: Duration = Duration::from_millis(100);
+/// Slow syncs that are at most this many intervals apart have the same cause. The budget does not grow meanwhile.
+const WINDOW_INTERVAL_COUNT: usize = 10;
+/// The change per interval of a value that no measurement confirms: an unused budget, and the baseline, which could
+/// hide a saturated disk.
+const DECAY_FACTOR: f64 = 0.995;
+
+/// What waits for background work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    #[default]
+    None,
+    /// Flushes, merges or the snapshots to send are behind, and all writes are still admitted.
+    Behind,
+    /// The node receives repair. Other replicas commit without it meanwhile, so a stall costs little.
+    Repairing,
+    /// Admission control rejects writes, or is about to.
+    RejectingWrites,
+}
+
+impl Urgency {
+    /// Returns the growth per interval near the latest stall, and far from it. A disk hides an overload for a few
+    /// intervals, so the stall that reveals it grows with this step.
+    fn get_growth_limits(self) -> (f64, f64) {
+        match self {
+            Urgency::None => (0.0002, 0.005),
+            Urgency::Behind => (0.003, 0.05),
+            Urgency::Repairing => (0.02, 0.2),
+            Urgency::RejectingWrites => (0.1, 0.1),
+        }
+    }
+}
 
 /// What happened in one control interval.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Interval {
     pub max_latency: Option<Duration>,
     pub max_read_latency: Option<Duration>,
-    pub min_sync_latency: Option<Duration>,
+    pub is_processor_busy: bool,
     pub background_bytes: u64,
     /// Whether background work waited for the budget.
     pub is_limited: bool,
-    pub is_engine_behind: bool,
-    /// Whether admission control slows writes until flushes and compactions catch up.
-    pub is_pacing_writes: bool,
-    pub is_repairing: bool,
+    pub urgency: Urgency,
 }
 
-/// Consecutive decreases, and the budget before them.
+/// Decreases that are at most a window apart.
+#[derive(Clone, Copy)]
 struct Episode {
-    initial_bytes_per_second: f64,
-    decrease_count: u32,
-}
-
-struct Pause {
-    remaining_duration: Duration,
-    latencies: Vec<Duration>,
-}
-
-impl Pause {
-    fn new(expected_latency: Duration) -> Pause {
-        let remaining_duration =
-            ((expected_latency + CONTROL_INTERVAL) * PAUSE_SYNC_COUNT).min(MAX_PAUSE_DURATION);
-        Pause { remaining_duration, latencies: Vec::new() }
-    }
+    /// The throughput at the first, and at the stall before it.
+    first_stall: f64,
+    previous_stall: f64,
 }
 
 pub(super) struct BudgetController {
     bytes_per_second: f64,
-    /// The usual slowest sync of an interval without background I/O.
+    /// The background throughput at the latest decrease, or 0.
+    stall_bytes_per_second: f64,
+    /// The slowest sync of a window that background I/O does not explain.
     baseline: Duration,
+    /// The slowest sync of the latest intervals that had one, newest first.
+    latencies: [Duration; WINDOW_INTERVAL_COUNT],
     /// The background throughput of the latest intervals, newest first.
     throughputs: [f64; 3],
-    growth: f64,
-    /// The background throughput at the latest decrease.
-    stall_bytes_per_second: f64,
-    remaining_cautious_increase_count: u32,
-    intervals_since_slow_sync: u32,
-    intervals_since_decrease: u32,
-    intervals_since_pause: u32,
+    intervals_since_decrease: usize,
     episode: Option<Episode>,
-    pause: Option<Pause>,
 }
 
 impl Default for BudgetController {
     fn default() -> BudgetController {
         BudgetController {
             bytes_per_second: INITIAL_BYTES_PER_SECOND,
+            stall_bytes_per_second: 0.0,
             baseline: Duration::ZERO,
+            latencies: Default::default(),
             throughputs: [0.0; 3],
-            growth: MIN_GROWTH,
-            stall_bytes_per_second: f64::INFINITY,
-            remaining_cautious_increase_count: 0,
-            intervals_since_slow_sync: u32::MAX,
-            intervals_since_decrease: u32::MAX,
-            intervals_since_pause: MIN_INTERVALS_BETWEEN_PAUSES,
+            intervals_since_decrease: WINDOW_INTERVAL_COUNT,
             episode: None,
-            pause: None,
         }
     }
 }
 
+fn push_sample<T>(samples: &mut [T], sample: T) {
+    samples.rotate_right(1);
+    samples[0] = sample;
+}
+
 impl BudgetController {
-    /// Returns 0 during a pause.
     pub fn get_bytes_per_second(&self) -> u64 {
-        if self.pause.is_some() { 0 } else { self.bytes_per_second as u64 }
+        self.bytes_per_second as u64
     }
 
-    pub fn record_interval(&mut self, duration: Duration, mut interval: Interval) {
-        let sync_latency = interval.max_latency;
-        if self.bytes_per_second > MIN_READ_LIMITED_BYTES_PER_SECOND {
-            interval.max_latency = sync_latency.max(interval.max_read_latency);
-        }
-        self.throughputs.rotate_right(1);
-        self.throughputs[0] = interval.background_bytes as f64 / duration.as_secs_f64();
-        if let Some(episode) = self.episode.as_mut().filter(|_| interval.is_pacing_writes) {
-            // The log saturates the disk by itself, so slow syncs in a pause do not justify the earlier budget.
-            episode.initial_bytes_per_second = episode.initial_bytes_per_second.min(self.bytes_per_second);
-        }
-        if self.pause.is_some() {
-            return self.continue_pause(duration, interval.max_latency);
-        }
-        if interval.max_latency.is_none() && self.intervals_since_slow_sync == 0 {
-            // The next sync is taking even longer.
-            return;
-        }
-        self.advance_counters();
-        // A baseline that was measured while the log saturated the disk would hide stalls long afterwards.
-        if interval.min_sync_latency.is_some_and(|latency| latency * STALE_BASELINE_FACTOR < self.baseline) {
-            self.baseline = self.baseline.min(LATENCY_MARGIN);
-        }
-        if interval.is_pacing_writes
-            && interval.max_latency.is_none_or(|latency| latency <= PACED_SYNC_LATENCY)
-        {
-            if interval.is_limited && self.find_peak_throughput() >= self.bytes_per_second / 2.0 {
-                // A flush at the rate of the log may be far above the budget, and must gain on the log.
-                self.bytes_per_second = self.bytes_per_second.max(self.throughputs[0]) * (1.0 + MAX_GROWTH);
-            }
-            return;
-        }
-        let is_idle = self.throughputs[..2] == [0.0; 2];
-        let threshold = self.compute_threshold();
+    pub fn record_interval(&mut self, duration: Duration, interval: Interval) {
+        push_sample(&mut self.throughputs, interval.background_bytes as f64 / duration.as_secs_f64());
+        let is_rejecting = interval.urgency == Urgency::RejectingWrites;
+        let threshold =
+            self.baseline * 3 / 2 + if is_rejecting { REJECTING_LATENCY_MARGIN } else { LATENCY_MARGIN };
         match interval.max_latency {
-            Some(latency) if is_idle || latency < self.baseline => {
-                // One long stall must not raise the threshold for seconds.
-                self.baseline = (self.baseline * 7 + latency.min(threshold * 2)) / 8;
-            }
-            Some(latency) if sync_latency > Some(threshold) => {
-                return self.handle_slow_sync(latency, MIN_BYTES_PER_SECOND);
-            }
-            Some(latency) if latency > threshold => {
-                return self.handle_slow_sync(latency, MIN_READ_LIMITED_BYTES_PER_SECOND);
-            }
-            _ => {}
+            Some(latency) => self.record_latency(latency),
+            // The next sync is taking even longer.
+            None if self.latencies[0] > threshold => return,
+            None => {}
         }
-        if is_idle {
-            self.intervals_since_pause = self.intervals_since_pause.min(MIN_INTERVALS_BETWEEN_PAUSES);
-        }
-        if self.baseline > LATENCY_MARGIN && self.intervals_since_pause >= BASELINE_CHECK_INTERVAL_COUNT {
-            self.pause = Some(Pause::new(self.baseline));
+        self.intervals_since_decrease += 1;
+        self.episode.take_if(|_| self.intervals_since_decrease > WINDOW_INTERVAL_COUNT);
+        let delays_requests = interval.is_processor_busy || interval.max_read_latency > Some(threshold * 2);
+        if self.is_idle() {
+            self.decay_budget();
+        } else if interval.max_latency > Some(threshold) {
+            self.handle_slow_sync(threshold, is_rejecting);
+        } else if delays_requests && self.bytes_per_second > INITIAL_BYTES_PER_SECOND {
+            self.decrease_budget(INITIAL_BYTES_PER_SECOND);
         } else if !interval.is_limited {
             self.decay_budget();
-        } else if self.find_peak_throughput() >= self.bytes_per_second / 2.0 {
-            self.increase_budget(interval);
+        } else if (self.episode.is_none() || is_rejecting)
+            && self.find_peak_throughput() >= self.bytes_per_second / 2.0
+        {
+            self.increase_budget(interval.urgency);
         }
     }
 
-    fn advance_counters(&mut self) {
-        for count in [
-            &mut self.intervals_since_slow_sync,
-            &mut self.intervals_since_decrease,
-            &mut self.intervals_since_pause,
-        ] {
-            *count = count.saturating_add(1);
-        }
-        if self.intervals_since_slow_sync > EPISODE_END_INTERVAL_COUNT {
-            self.episode = None;
-        }
-    }
-
-    fn compute_threshold(&self) -> Duration {
-        self.baseline * 3 / 2 + LATENCY_MARGIN
+    fn is_idle(&self) -> bool {
+        self.find_peak_throughput() == 0.0
     }
 
     fn find_peak_throughput(&self) -> f64 {
         self.throughputs.into_iter().fold(0.0, f64::max)
     }
 
-    fn increase_budget(&mut self, interval: Interval) {
-        self.remaining_cautious_increase_count = self.remaining_cautious_increase_count.saturating_sub(1);
-        if self.remaining_cautious_increase_count == 0 {
-            // A flush at the rate of a fast log exceeds the budget, and shows that the disk allows more.
-            let sustained_throughput = self.throughputs.into_iter().fold(f64::INFINITY, f64::min);
-            self.bytes_per_second = self.bytes_per_second.max(sustained_throughput * DECREASE_FACTOR);
+    fn find_peak_latency(&self) -> Duration {
+        self.latencies.into_iter().fold(Duration::ZERO, Duration::max)
+    }
+
+    fn record_latency(&mut self, latency: Duration) {
+        push_sample(&mut self.latencies, latency);
+        // Once the cause of the baseline has ended, the stalls that remain may be those of background I/O.
+        let is_outdated = self.find_peak_latency() < self.baseline / 2;
+        self.baseline = if is_outdated { Duration::ZERO } else { self.baseline.mul_f64(DECAY_FACTOR) };
+        if self.is_idle() {
+            self.baseline = self.baseline.max(latency);
         }
-        let is_accelerating = interval.is_engine_behind && self.remaining_cautious_increase_count == 0;
-        self.growth =
-            if is_accelerating { (self.growth + GROWTH_ACCELERATION).min(MAX_GROWTH) } else { MIN_GROWTH };
-        let is_near_stall = PLATEAU_FACTORS.contains(&(self.bytes_per_second / self.stall_bytes_per_second));
-        let growth = match (interval.is_repairing, interval.is_engine_behind) {
-            (true, _) => self.growth.max(REPAIR_GROWTH),
-            (false, false) if is_near_stall => PLATEAU_GROWTH,
-            (false, _) => self.growth,
-        };
-        self.bytes_per_second *= 1.0 + growth;
+    }
+
+    fn increase_budget(&mut self, urgency: Urgency) {
+        // A flush at the rate of a fast log exceeds the budget, and shows that the disk allows more.
+        let sustained_throughput = self.throughputs.into_iter().fold(f64::INFINITY, f64::min);
+        self.bytes_per_second = self.bytes_per_second.max(sustained_throughput * DECREASE_FACTOR);
+        let distance = self.bytes_per_second / self.stall_bytes_per_second - DECREASE_FACTOR.midpoint(1.0);
+        let (min_growth, max_growth) = urgency.get_growth_limits();
+        self.bytes_per_second *= 1.0 + (distance * distance / 4.0).clamp(min_growth, max_growth);
     }
 
     fn decay_budget(&mut self) {
         let floor = INITIAL_BYTES_PER_SECOND.max(self.find_peak_throughput()).min(self.bytes_per_second);
-        self.bytes_per_second = (self.bytes_per_second * UNUSED_DECAY_FACTOR).max(floor);
+        self.bytes_per_second = (self.bytes_per_second * DECAY_FACTOR).max(floor);
     }
 
-    fn handle_slow_sync(&mut self, latency: Duration, min_bytes_per_second: f64) {
-        // A saturated disk delays syncs in every interval, whereas other delays are mostly isolated.
-        let is_confirmed = std::mem::take(&mut self.intervals_since_slow_sync) <= 2
-            || latency >= self.compute_threshold() + SEVERE_DELAY;
-        // The interval after a decrease still has the queue that caused it.
-        if !is_confirmed || self.intervals_since_decrease < 2 {
+    fn handle_slow_sync(&mut self, threshold: Duration, is_rejecting: bool) {
+        // A saturated disk delays syncs repeatedly, whereas other short delays are mostly isolated.
+        let excess_latency: Duration =
+            self.latencies.iter().map(|latency| latency.saturating_sub(threshold)).sum();
+        if self.latencies[1].max(self.latencies[2]) <= threshold && excess_latency < threshold * 3 {
             return;
         }
-        let throughput = self.find_peak_throughput();
-        let episode = self
-            .episode
-            .get_or_insert(Episode { initial_bytes_per_second: self.bytes_per_second, decrease_count: 0 });
-        if episode.decrease_count >= DECREASES_BEFORE_PAUSE
-            && self.intervals_since_pause >= MIN_INTERVALS_BETWEEN_PAUSES
-        {
-            self.pause = Some(Pause::new(latency));
-            return;
+        let (throughput, previous_stall) = (self.find_peak_throughput(), self.stall_bytes_per_second);
+        let is_halved =
+            |episode: &mut Episode| throughput <= (episode.first_stall / 2.0).max(MIN_BYTES_PER_SECOND * 2.0);
+        if let Some(episode) = self.episode.take_if(is_halved) {
+            self.baseline = self.latencies[0];
+            // While writes are rejected, the other cause is the log, which needs the bandwidth.
+            if !is_rejecting {
+                (self.bytes_per_second, self.stall_bytes_per_second) =
+                    (episode.first_stall, episode.previous_stall);
+            }
+        } else if self.decrease_budget(MIN_BYTES_PER_SECOND) {
+            // The later decreases of an episode only drain the queue, so they understate the disk's limit.
+            let episode = Episode { first_stall: self.stall_bytes_per_second, previous_stall };
+            self.stall_bytes_per_second = self.episode.get_or_insert(episode).first_stall;
         }
-        episode.decrease_count += 1;
-        let limit = throughput.clamp(self.bytes_per_second / 2.0, self.bytes_per_second);
-        self.stall_bytes_per_second = limit;
-        self.bytes_per_second = (limit * DECREASE_FACTOR).max(min_bytes_per_second);
-        (self.remaining_cautious_increase_count, self.intervals_since_decrease) =
-            (CAUTIOUS_INCREASE_COUNT, 0);
     }
 
-    fn continue_pause(&mut self, duration: Duration, latency: Option<Duration>) {
-        let Some(pause) = &mut self.pause else { return };
-        pause.remaining_duration = pause.remaining_duration.saturating_sub(duration);
-        pause.latencies.extend(latency);
-        if pause.latencies.len() < PAUSE_SYNC_COUNT as usize && !pause.remaining_duration.is_zero() {
-            return;
+    /// Returns false in the interval after a decrease, which still has the queue that caused it.
+    fn decrease_budget(&mut self, min_bytes_per_second: f64) -> bool {
+        let is_due = self.intervals_since_decrease > 1;
+        if is_due {
+            self.stall_bytes_per_second =
+                self.find_peak_throughput().clamp(self.bytes_per_second / 2.0, self.bytes_per_second);
+            self.bytes_per_second = (self.stall_bytes_per_second * DECREASE_FACTOR).max(min_bytes_per_second);
+            self.intervals_since_decrease = 0;
         }
-        // The first sync may have queued behind background I/O.
-        let idle_latencies = pause.latencies.split_off(pause.latencies.len().min(1));
-        if let Some(episode) = self.episode.take()
-            && idle_latencies.iter().any(|&latency| latency > self.compute_threshold())
-        {
-            self.bytes_per_second = episode.initial_bytes_per_second;
-        }
-        self.baseline = idle_latencies.into_iter().min().unwrap_or(self.baseline);
-        (self.pause, self.intervals_since_pause) = (None, 0);
+        is_due
     }
 }

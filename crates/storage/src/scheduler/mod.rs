@@ -12,13 +12,14 @@ use std::time::Duration;
 
 use zonemeta_protocol::MonotonicTime;
 
+pub use self::budget::Urgency;
 use self::budget::{BudgetController, Interval};
 use self::flush_debt::FlushDebt;
 use self::flush_ramp::FlushRamp;
 
 /// Admission control paces mutations beyond this write pressure. Repair has slowed to its minimum below it.
 pub const PACING_PRESSURE: f64 = 0.5;
-/// The period over which Linux enforces a cgroup's I/O limit, so every interval of a saturated disk has a stall.
+/// Long enough for several syncs and chunks. It need not match the period of a disk's throttle.
 const CONTROL_INTERVAL: Duration = Duration::from_millis(100);
 /// A smaller write costs as much as this, so the budget limits operations as well as bytes.
 const MIN_WRITE_COST_BYTES: u64 = 64 << 10;
@@ -37,20 +38,23 @@ pub enum WriteClass {
     Compaction,
 }
 
-/// The log writes of one worker's repair since its previous report.
+/// The traffic of one worker's repair since its previous report.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RepairUsage {
+    /// The size of the entries and snapshot chunks received.
     pub size_bytes: u64,
-    /// Whether entries or snapshots arrived. The latter reach the disk as flushes.
+    /// Whether entries or snapshots arrived.
     pub is_receiving: bool,
     /// Whether repair waited for its share of the budget.
     pub is_limited: bool,
     /// Whether repair drew on the budget, also by reading snapshots.
     pub uses_budget: bool,
-    /// The size of the snapshot chunks sent.
+    /// The size of the entries and snapshot chunks sent.
     pub read_bytes: u64,
     /// Whether a chunk waited for its share of the read budget.
     pub is_read_limited: bool,
+    /// Whether the worker has no processor time to spare for reading snapshots.
+    pub is_processor_busy: bool,
 }
 
 /// The disk traffic that one worker's repair may cause.
@@ -58,16 +62,6 @@ pub struct RepairUsage {
 pub struct RepairShare {
     pub write_bytes_per_second: u64,
     pub read_bytes_per_second: u64,
-}
-
-/// Whether flushes or compactions are behind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum WriteBacklog {
-    None,
-    /// They are, and all writes are still admitted.
-    Tolerated,
-    /// Admission control rejects writes, or is about to.
-    RejectingWrites,
 }
 
 /// `now` must not decrease between calls.
@@ -137,7 +131,6 @@ impl IoScheduler {
     pub fn record_log_sync(&mut self, now: MonotonicTime, latency: Duration, size_bytes: u64) {
         self.flush_debt.record_log_write(now, size_bytes);
         self.interval_log_bytes += size_bytes;
-        self.interval.min_sync_latency = self.interval.min_sync_latency.into_iter().chain([latency]).min();
         self.interval.max_latency = self.interval.max_latency.max(Some(latency));
         self.advance_interval(now);
     }
@@ -149,10 +142,10 @@ impl IoScheduler {
     }
 
     /// Call at least once per 100 ms.
-    pub fn record_demand(&mut self, now: MonotonicTime, usage: RepairUsage, backlog: WriteBacklog) {
-        self.interval.is_engine_behind |= backlog != WriteBacklog::None;
-        self.interval.is_pacing_writes |= backlog == WriteBacklog::RejectingWrites;
-        self.interval.is_repairing |= usage.is_receiving;
+    pub fn record_demand(&mut self, now: MonotonicTime, usage: RepairUsage, urgency: Urgency) {
+        let repair_urgency = if usage.is_receiving { Urgency::Repairing } else { Urgency::None };
+        self.interval.urgency = self.interval.urgency.max(urgency).max(repair_urgency);
+        self.read_interval.is_processor_busy |= usage.is_processor_busy;
         self.interval.is_limited |= usage.is_limited;
         self.read_interval.is_limited |= usage.is_read_limited;
         self.read_interval.background_bytes += usage.read_bytes;
@@ -169,9 +162,6 @@ impl IoScheduler {
     ) -> Result<(), Duration> {
         self.advance_interval(now);
         let mut start_at = self.available_at.max(now);
-        if self.get_bytes_per_second() == 0 {
-            start_at = now + CONTROL_INTERVAL;
-        }
         self.interval.is_limited |= start_at > now;
         self.engine_active_until = start_at + CONTROL_INTERVAL;
         match class {
@@ -182,7 +172,9 @@ impl IoScheduler {
         let mut bytes_per_second = self.get_bytes_per_second();
         if class == WriteClass::Flush {
             self.flush_debt.record_request(now, cost_bytes);
-            bytes_per_second = self.flush_ramp.scale_rate(bytes_per_second.max(self.log_bytes_per_second));
+            // A table is smaller than the log of its rows. At the log's full rate, a queue might never drain.
+            let min_rate = self.log_bytes_per_second - self.log_bytes_per_second / 32;
+            bytes_per_second = self.flush_ramp.scale_rate(bytes_per_second.max(min_rate));
         }
         self.charge_bytes(now, cost_bytes, bytes_per_second);
         if start_at > now { Err(start_at - now) } else { Ok(()) }
@@ -201,7 +193,7 @@ impl IoScheduler {
     fn update_log_rate(&mut self, duration: Duration) {
         let log_rate = (std::mem::take(&mut self.interval_log_bytes) as f64 / duration.as_secs_f64()) as u64;
         self.log_bytes_per_second = (self.log_bytes_per_second * 7 + log_rate) / 8;
-        let is_demand_limited = !self.interval.is_pacing_writes
+        let is_demand_limited = self.interval.urgency != Urgency::RejectingWrites
             && self.interval.max_latency.is_some_and(|latency| latency <= MAX_UNCONGESTED_LATENCY);
         if is_demand_limited {
             self.log_bytes_per_second = self.log_bytes_per_second.min(log_rate + log_rate / 4);
@@ -213,14 +205,12 @@ impl IoScheduler {
         if duration >= CONTROL_INTERVAL {
             self.interval_started_at = now;
             self.update_log_rate(duration);
-            let Interval { max_latency, max_read_latency, min_sync_latency, .. } = self.interval;
+            let Interval { max_latency, max_read_latency, .. } = self.interval;
             // A snapshot that waits is a backlog, so its budget does not rest below the latest stall.
             let read_interval =
-                Interval { is_engine_behind: true, ..std::mem::take(&mut self.read_interval) };
-            self.read_budget.record_interval(
-                duration,
-                Interval { max_latency, max_read_latency, min_sync_latency, ..read_interval },
-            );
+                Interval { urgency: Urgency::Behind, ..std::mem::take(&mut self.read_interval) };
+            self.read_budget
+                .record_interval(duration, Interval { max_latency, max_read_latency, ..read_interval });
             self.flush_ramp.record_interval(self.interval.max_latency, self.flush_debt.is_flushing(now));
             self.budget.record_interval(duration, std::mem::take(&mut self.interval));
             // A writer that is still waiting may not ask again within the new interval.

@@ -1,0 +1,117 @@
+//! What a snapshot copies, and how it resumes.
+
+use zonemeta_protocol::NodeId;
+
+use crate::harness::*;
+
+const KEY_COUNT: usize = 400;
+/// About the size of one record in a chunk.
+const ROW_BYTES: usize = 60;
+
+/// Returns a function that sums the size of the chunks sent from now on.
+fn record_chunks(cluster: &mut Cluster) -> impl Fn(&Cluster) -> usize + use<> {
+    let rule = cluster.network.copy_packets(|header| header.kind == Kind::SnapshotChunk);
+    move |cluster| cluster.network.get_packets(rule).iter().map(|packet| packet.bytes.len()).sum()
+}
+
+/// Returns a cluster whose third node is down, and has all rows so far.
+fn start_with_stopped_follower() -> (Cluster, [NodeId; 3]) {
+    let (mut cluster, nodes) = Cluster::start_with(0, force_snapshots);
+    for index in 0..KEY_COUNT {
+        cluster.put_value(SHARD, &format!("{}{index:0100}", [LOWER_KEY, UPPER_KEY][index % 2]), 1);
+    }
+    cluster.run_for(2 * SECOND);
+    cluster[nodes[2]].power_off();
+    (cluster, nodes)
+}
+
+/// Starts the node, and asserts that it catches up with a tenth of the keys' bytes.
+#[track_caller]
+fn assert_incremental_recovery(cluster: &mut Cluster, node_id: NodeId) {
+    cluster.run_for(3 * SECOND);
+    let sum_chunk_bytes = record_chunks(cluster);
+    cluster[node_id].power_on();
+    cluster.run_for(5 * SECOND);
+    cluster.wait_for_health();
+    let size_bytes = sum_chunk_bytes(cluster);
+    cluster.assert_recovery();
+    assert!((ROW_BYTES..KEY_COUNT * 10).contains(&size_bytes), "the chunks have {size_bytes} bytes");
+}
+
+#[test]
+fn copy_only_the_changed_rows_after_both_survivors_restart() {
+    let (mut cluster, [first, second, third]) = start_with_stopped_follower();
+    cluster.is_waiving_nodes = true;
+    for (node_id, value) in [(first, 2), (second, 3)] {
+        cluster.put_values_on_both_sides(value);
+        cluster.run_for(2 * SECOND);
+        cluster[node_id].get_node().unwrap().engine.flush().unwrap();
+        cluster[node_id].cycle_power();
+    }
+    assert_incremental_recovery(&mut cluster, third);
+}
+
+#[test]
+fn copy_only_the_changed_rows_of_a_missed_split() {
+    let (mut cluster, [.., third]) = start_with_stopped_follower();
+    cluster.put_values_on_both_sides(2);
+    cluster.split_shard();
+    cluster.put_value(CHILD, UPPER_KEY, 3);
+    assert_incremental_recovery(&mut cluster, third);
+    cluster.assert_shard_recovery(CHILD);
+}
+
+#[test]
+fn keep_the_old_rows_until_all_chunks_have_arrived() {
+    let (mut cluster, [.., third]) = start_with_stopped_follower();
+    cluster.put_values(SHARD, 100, 2);
+    cluster.run_for(SECOND);
+    cluster.network.hold_messages(SHARD, Kind::SnapshotAcknowledgement);
+    cluster[third].power_on();
+    cluster.wait_for_message(SHARD, Kind::SnapshotAcknowledgement);
+    assert!(cluster.has_record(third, &format!("{LOWER_KEY}{:0100}", 0)));
+    assert!(cluster.has_record(third, &format!("{UPPER_KEY}{:0100}", 1)));
+    cluster.assert_recovery();
+}
+
+#[test]
+fn resume_a_full_copy_after_either_side_restarts() {
+    let [uninterrupted_bytes, interrupted_bytes] = [0, 4].map(|interruption_count| {
+        let (mut cluster, [.., third]) = start_with_stopped_follower();
+        cluster.is_waiving_nodes = true;
+        let sum_chunk_bytes = record_chunks(&mut cluster);
+        cluster[third].wipe_disk();
+        for number in 1..=interruption_count {
+            cluster
+                .wait_until("more chunks are sent", |c| sum_chunk_bytes(c) > number * KEY_COUNT * ROW_BYTES);
+            let node_id = if number % 2 == 0 { third } else { cluster.wait_for_leader(SHARD) };
+            cluster[node_id].cycle_power();
+        }
+        cluster.wait_for_health();
+        let size_bytes = sum_chunk_bytes(&cluster);
+        cluster.assert_recovery();
+        size_bytes
+    });
+    assert!(
+        interrupted_bytes < uninterrupted_bytes * 3 / 2,
+        "{interrupted_bytes} against {uninterrupted_bytes} bytes"
+    );
+}
+
+#[test]
+fn finish_a_rebuild_while_writes_exceed_the_repair_limit() {
+    let (mut cluster, [.., third]) = Cluster::start_with(0, |settings| {
+        settings.replication.snapshot_chunk_bytes = 4 << 10;
+        settings.replication.repair_bytes_per_second = 32 << 10;
+    });
+    let overwrite_keys = |cluster: &mut Cluster| {
+        (0..100).for_each(|index| cluster.put_value(SHARD, &format!("{index:01000}"), 1));
+    };
+    overwrite_keys(&mut cluster);
+    cluster[third].wipe_disk();
+    let start = cluster.time;
+    while !cluster.is_ready(third) {
+        overwrite_keys(&mut cluster);
+        assert!(cluster.time - start < 30 * SECOND, "the rebuild has not finished");
+    }
+}

@@ -1,0 +1,59 @@
+//! Maintains the replica's [`ChangeHistory`].
+
+use zonemeta_storage::{StorageResult, WriteBatchBuilder};
+
+use super::Replica;
+use crate::Environment;
+use crate::change_history::{ChangeHistory, RowState};
+
+impl Replica {
+    /// Returns `None` if the replica has no rows.
+    pub(super) fn find_row_state(&self) -> Option<RowState> {
+        match self.header.is_installing {
+            true => self.history.suspended_state,
+            false => Some(RowState { shard_id: self.get_shard_id(), entry: self.applied.entry }),
+        }
+    }
+
+    /// Requires that all applied entries are written. Returns whether any is new since the previous mark.
+    pub(super) fn mark_applied_entry(&mut self, environment: &Environment) -> bool {
+        let state = RowState { shard_id: self.get_shard_id(), entry: self.applied.entry };
+        !self.header.is_installing && self.history.add_mark(state, environment.engine.get_change_sequence())
+    }
+
+    /// Stops applying entries until a snapshot is installed, and records the state of the rows, which it will
+    /// build on. The caller writes the header and the history in one batch.
+    pub(super) fn suspend_rows(&mut self) {
+        self.history = ChangeHistory::new(self.header.replica_id, self.find_row_state());
+        self.header.is_installing = true;
+    }
+
+    /// Call about once per second, which bounds the excess of a snapshot. Returns the first change sequence that
+    /// another replica may need.
+    pub fn update_history(&mut self, environment: &Environment) -> StorageResult<Option<u64>> {
+        if self.header.is_installing {
+            return Ok(None);
+        }
+        self.discard_obsolete_staging(environment);
+        let (shard_id, has_new_entries) = (self.get_shard_id(), self.mark_applied_entry(environment));
+        // The tombstones that the history retains must not fill the disk.
+        let needed_index = if environment.view.disk.fullness != Default::default() {
+            u64::MAX
+        } else {
+            self.replicated_index
+        };
+        if self.history.release_marks(shard_id, needed_index) || has_new_entries {
+            let mut builder = WriteBatchBuilder::default();
+            self.history.put_row(shard_id, &mut builder);
+            environment.engine.write(&[builder.take_batch()])?;
+        }
+        // The followers of an idle shard have no other way to learn that they may release their marks.
+        if !has_new_entries
+            && self.leadership.is_some()
+            && self.history.announced_index < self.replicated_index
+        {
+            self.node.ping();
+        }
+        Ok(self.history.find_first_sequence())
+    }
+}
