@@ -27,9 +27,11 @@ const FAILURE_BACKOFF: Duration = Duration::from_secs(2);
 /// Each repeated failure of a node multiplies the time for which it must be healthy before leaders return to it.
 const RETURN_DELAY_FACTOR: u32 = 4;
 const MAX_RETURN_DELAY_EXPONENT: u8 = 2;
-/// The shards of a recovered node return over a period of this many times `leader_return_delay`. Clients connect to a
+/// The shards of a recovered node return over a period of this many times the first one's delay. Clients connect to a
 /// node at a rate proportional to its leader count, so this spreads their handshakes too.
 const RETURN_PERIOD_FACTOR: u32 = 2;
+/// When a zone returns, each client connects to a third of the nodes. At 600 nodes, leaders wait 6 s longer for that.
+const RECONNECTION_TIME_PER_NODE: Duration = Duration::from_millis(10);
 /// Its multiples are spread evenly over the integers below 65,536.
 const FIBONACCI_HASH_FACTOR: u16 = 40_503;
 
@@ -40,7 +42,9 @@ fn has_recovered(environment: &Environment, peer: &PeerView, shard_id: ShardId) 
     let backoff = if environment.view.disk.is_slow { 1 } else { RETURN_DELAY_FACTOR.pow(exponent.into()) };
     let mut delay = base_delay * backoff;
     if !environment.view.disk.is_slow && !environment.view.is_congested {
-        delay += base_delay * RETURN_PERIOD_FACTOR * shard_hash.into() / u16::MAX.into();
+        let reconnection_time = RECONNECTION_TIME_PER_NODE * environment.map.nodes.len() as u32;
+        let return_period = (base_delay + reconnection_time) * RETURN_PERIOD_FACTOR;
+        delay += reconnection_time + return_period * shard_hash.into() / u16::MAX.into();
     }
     peer.healthy_since.is_some_and(|healthy_since| environment.now.monotonic - healthy_since >= delay)
 }
