@@ -17,6 +17,7 @@ mod load;
 mod moves;
 mod preference;
 mod quorum_recovery;
+mod relay;
 mod removal;
 mod replacement;
 mod rollbacks;

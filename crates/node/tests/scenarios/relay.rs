@@ -1,0 +1,52 @@
+//! A follower serves a client that cannot reach the leader.
+
+use zonemeta_protocol::{Rejection, Reply, RequestBody, ShardRequest, WriteOutcome};
+
+use crate::harness::*;
+
+fn build_relayed_put(cluster: &mut Cluster, value: u64) -> RequestBody {
+    RequestBody::Relay(SHARD, ShardRequest::Write(cluster.build_put(SHARD, "key", value)).into())
+}
+
+#[test]
+fn write_and_read_through_every_voter() {
+    let (mut cluster, nodes) = Cluster::start_with(0, |settings| settings.worker_count = 2);
+    for (value, node_id) in (1..).zip(nodes) {
+        let put = build_relayed_put(&mut cluster, value);
+        let result = cluster.call_worker(node_id, put);
+        assert!(matches!(result, Ok(Reply::Outcome(WriteOutcome::Committed { .. }))), "got {result:?}");
+        assert_eq!(cluster.get_value(SHARD, "key"), Some(value));
+        let get = cluster.build_get(SHARD, "key");
+        let expected = cluster.call_leader(SHARD, get.clone());
+        assert_eq!(cluster.call_worker(node_id, RequestBody::Relay(SHARD, get.into())), expected);
+    }
+}
+
+#[test]
+fn report_unknown_outcome_only_of_write_whose_answer_is_lost() {
+    let (mut cluster, [leader, follower, _]) = Cluster::start();
+    cluster.network.hold_packets(move |header| header.kind == Kind::Relay && header.from == leader);
+    let put = build_relayed_put(&mut cluster, 1);
+    assert_eq!(cluster.call_worker(follower, put), Err(Rejection::Indeterminate));
+    let get = RequestBody::Relay(SHARD, cluster.build_get(SHARD, "key").into());
+    assert_eq!(cluster.call_worker(follower, get), Err(Rejection::NotLeader { leader: None }));
+    assert_eq!(cluster.get_value(SHARD, "key"), Some(1));
+}
+
+#[test]
+fn ignore_duplicate_of_relayed_request_even_after_restart() {
+    for is_restarted in [false, true] {
+        let (mut cluster, [leader, follower, _]) = Cluster::start();
+        let duplicates = cluster.network.copy_packets(|header| header.kind == Kind::Relay);
+        let put = build_relayed_put(&mut cluster, 1);
+        cluster.call_worker(follower, put).unwrap();
+        if is_restarted {
+            cluster[leader].cycle_power();
+            cluster.run_for(3 * SECOND);
+        }
+        let start = cluster.time;
+        cluster.network.release_packets(duplicates);
+        cluster.run_for(SECOND);
+        assert!(cluster.list_packets(start, |header| header.kind == Kind::Relay).is_empty());
+    }
+}
