@@ -3,6 +3,7 @@
 mod administration;
 mod cache;
 mod catalog;
+mod load_trend;
 mod machine;
 mod measurements;
 mod pending_fences;

@@ -90,8 +90,11 @@ impl Measurements {
 
     /// The report counts as received `delay` later, which is when the worker resumes its usual interval.
     pub fn record_report(&mut self, now: MonotonicTime, delay: Duration, report: &LoadReport) {
-        self.first_report_at.get_or_insert(now);
-        let was_down = self.is_down(now, report.node_id);
+        // A new leader allows for an idle delay before a node counts as down, which can outlast a zone's outage.
+        let is_late = now - *self.first_report_at.get_or_insert(now) >= WARM_UP_TIME
+            && !self.nodes.contains_key(&report.node_id)
+            && self.expected_since.get(&report.node_id) == self.expected_since.values().min();
+        let was_down = self.is_down(now, report.node_id) || (is_late && delay.is_zero());
         let node = self.nodes.entry(report.node_id).or_default();
         node.reported_at = now + delay;
         node.report = report.node.unwrap_or(node.report);
@@ -182,5 +185,23 @@ impl Measurements {
     ) -> impl Iterator<Item = (ShardId, NodeId, Option<ShardLoad>)> {
         let recent = self.shards.iter().filter(move |(_, shard)| now - shard.reported_at < REPORT_TIMEOUT);
         recent.map(|(&id, shard)| (id, shard.leader, shard.load.map(SmoothedLoad::to_load)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn count_a_late_first_report_as_a_recovery_unless_the_node_is_new() {
+        let convert_time = |time_s| MonotonicTime::default() + Duration::from_secs(time_s);
+        let mut measurements = Measurements::default();
+        for (id, expected_since_s, reported_s) in [(1, 29, 0), (2, 29, 20), (3, 49, 20)] {
+            measurements.expect_node(convert_time(expected_since_s), NodeId(id));
+            let report = LoadReport { node_id: NodeId(id), ..LoadReport::default() };
+            measurements.record_report(convert_time(reported_s), Duration::ZERO, &report);
+        }
+        let healths = [2, 3].map(|id| measurements.get_health(convert_time(21), NodeId(id)));
+        assert_eq!(healths, [NodeHealth::Recovered(Duration::from_secs(1)), NodeHealth::Live]);
     }
 }

@@ -15,6 +15,7 @@ use zonemeta_protocol::{
 };
 use zonemeta_replication::MachineContext;
 
+use crate::load_trend::LoadTrend;
 use crate::machine::{ControlMachine, ReadResult, start_read};
 use crate::topology::MapChange;
 
@@ -33,6 +34,7 @@ const IDLE_INTERVAL_PER_NODE: Duration = Duration::from_millis(50);
 pub(crate) struct Planning {
     active_at: Option<MonotonicTime>,
     planned_at: MonotonicTime,
+    load_trend: LoadTrend,
     is_running: bool,
     /// Whether the operator has acted since the running plan's input was taken.
     is_superseded: bool,
@@ -172,6 +174,9 @@ impl ControlMachine {
             return;
         }
         self.planning.planned_at = now;
+        let loads = self.measurements.iter_shards(now).filter_map(|(_, _, load)| load);
+        let total_rate = loads.map(|load| f64::from(load.read_rate) + f64::from(load.write_rate)).sum();
+        self.planning.load_trend.record_total_rate(now, total_rate);
         self.remove_decommissioned_nodes(now);
         if now >= self.planning.directives_expire_at {
             self.planning.directives.clear();
@@ -210,7 +215,7 @@ impl ControlMachine {
         let input = PlannerInput {
             nodes: map.nodes.iter().map(|node| get_state(node.id)).collect(),
             loads: Default::default(),
-            is_warming_up: self.measurements.is_warming_up(now),
+            is_warming_up: self.measurements.is_warming_up(now) || self.planning.load_trend.is_changing(now),
             settings: build_planner_settings(self.settings),
             map,
         };
