@@ -56,7 +56,7 @@ pub fn generate_cluster(hosts: &[HostSpec], output_directory: &Path) -> anyhow::
         "output_directory {output_directory:?} has entries; expected an empty or missing directory"
     );
 
-    let authority_key = KeyPair::generate()?;
+    let authority_key = generate_key()?;
     let authority_files = create_credentials_directory(&output_directory.join(AUTHORITY_DIRECTORY))?;
     write_new_file(&authority_files.key, &authority_key.serialize_pem(), SECRET_MODE)?;
     let authority_pem = CertificateAuthority::new(authority_key)?.build_certificate_pem()?;
@@ -122,7 +122,7 @@ impl NodeGenerator {
                 let source = self.output_directory.join(AUTHORITY_DIRECTORY).join(name);
                 fs::copy(&source, path).with_context(|| format!("cannot copy {source:?}"))
             };
-            let key = KeyPair::generate()?;
+            let key = generate_key()?;
             let certificate =
                 authority.issue_certificate(identity, config.map(get_host).transpose()?, &key)?;
             write_new_file(&files.key, &key.serialize_pem(), SECRET_MODE)?;
@@ -230,6 +230,11 @@ fn format_address(host: &str, port: u16) -> String {
 fn get_host(config: &NodeConfig) -> anyhow::Result<&str> {
     let node = config.find_node(config.id).expect("a validated configuration lists its own node");
     Ok(split_address("nodes.address", &node.address)?.0)
+}
+
+/// With the library's default, P-384, a handshake takes several times the processor time.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn read_key(path: &Path) -> anyhow::Result<KeyPair> {
