@@ -1,7 +1,7 @@
 //! Dialing, accepting and the `Hello` exchange.
 
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -24,9 +24,14 @@ use crate::{
 const MAX_HELLO_BYTES: usize = 256;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Keepalive probes close an idle connection whose remote host has vanished.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
-/// Closes an accepted connection whose remote end has stopped reading, or stopped answering probes.
-const ACCEPTED_USER_TIMEOUT: Duration = Duration::from_secs(40);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
+/// Closes a connection whose remote end has stopped reading, or stopped answering probes. Connections outlast a
+/// partition of a minute, so that its end needs no handshakes.
+const USER_TIMEOUT: Duration = Duration::from_secs(90);
+/// A connection with unacknowledged data resumes at most this long after a partition, instead of after as long again.
+const MAX_RETRANSMISSION_TIMEOUT_MS: libc::c_int = 3000;
+/// From `linux/tcp.h` of Linux 6.15.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
 /// The first two bytes of a TLS alert record and of a handshake record, as a little-endian integer.
 const TLS_RECORD_PREFIXES: [u16; 2] = [0x0315, 0x0316];
 
@@ -69,7 +74,7 @@ impl Default for DialOptions {
             tls: None,
             connect_timeout: Duration::from_secs(1),
             handshake_timeout: HANDSHAKE_TIMEOUT,
-            user_timeout: Duration::from_secs(10),
+            user_timeout: USER_TIMEOUT,
         }
     }
 }
@@ -162,7 +167,7 @@ async fn authenticate_accepted_socket(
     socket: TcpStream,
     tls: Option<&TlsContext>,
 ) -> Result<Socket, TransportError> {
-    configure_socket(&socket, ACCEPTED_USER_TIMEOUT)?;
+    configure_socket(&socket, USER_TIMEOUT)?;
     let Some(tls) = tls else { return Ok(Socket::Tcp(socket)) };
     // A dialer that timed out in the accept queue costs no signature, so a long queue cannot sustain itself.
     if is_closed_by_remote(&socket) {
@@ -269,9 +274,18 @@ async fn connect_socket(address: &str, options: &DialOptions) -> Result<TcpStrea
 fn configure_socket(socket: &TcpStream, user_timeout: Duration) -> io::Result<()> {
     socket.set_nodelay(true)?;
     set_user_timeout(socket, user_timeout)?;
+    limit_retransmission_timeout(socket);
     sockopt::set_socket_keepalive(socket, true)?;
     sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
     Ok(sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?)
+}
+
+/// An older kernel rejects the option, and keeps its limit of 120 s.
+fn limit_retransmission_timeout(socket: &TcpStream) {
+    let timeout_ms = MAX_RETRANSMISSION_TIMEOUT_MS;
+    let (value, size_bytes) = ((&raw const timeout_ms).cast(), size_of_val(&timeout_ms) as libc::socklen_t);
+    // SAFETY: `value` points to `size_bytes` readable bytes.
+    unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, size_bytes) };
 }
 
 pub(crate) fn set_user_timeout(socket: impl AsFd, user_timeout: Duration) -> io::Result<()> {
