@@ -2,8 +2,8 @@
 
 use zonemeta_protocol::limits::{MAX_INTEGER, MAX_REQUEST_ID_SKEW_MS};
 use zonemeta_protocol::{
-    BucketState, Condition, Mutation, Position, Rejection, Reply, Timestamp, Uuid, WriteFailure,
-    WriteOutcome, get_uuid_time_ms,
+    BucketState, Condition, DiskFullness, Mutation, Position, Rejection, Reply, Timestamp, Uuid,
+    WriteFailure, WriteOutcome, get_uuid_time_ms,
 };
 use zonemeta_replication::MachineContext;
 use zonemeta_storage::StorageResult;
@@ -141,9 +141,10 @@ impl ObjectMachine {
                     self.version_counter + 1
                 ))
             }
-            (_, Some(write)) if context.is_disk_full && write.mutation.is_growing() => {
+            (_, Some(write)) if !context.disk_fullness.has_room_for(&write.mutation, write.is_versioned) => {
                 Rejection::InsufficientStorage
             }
+            (_, None) if context.disk_fullness == DiskFullness::Exhausted => Rejection::InsufficientStorage,
             _ => return None,
         };
         Some(Sequenced { value: Err(rejection), sequence: bucket.sequence })

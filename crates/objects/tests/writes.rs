@@ -115,7 +115,7 @@ fn outcome_lookup_fences_a_delayed_write() {
 fn rule_9_answers_a_retry_with_its_outcome_instead_of_a_rejection() {
     let mut shard = Shard::new();
     let (put_uuid, put_version) = shard.put_object("key", &[build_location(1)]);
-    shard.is_disk_full = true;
+    shard.disk_fullness = DiskFullness::Full;
     let [delete_uuid, rejected_uuid] = [(); 2].map(|()| shard.generate_uuid());
     assert_eq!(
         shard.execute_request(build_put("key", rejected_uuid, &[])),
@@ -260,4 +260,25 @@ fn invalid_requests_are_rejected_without_a_proposal() {
         assert_invalid(shard.execute_request(request), expected_text);
     }
     assert_eq!(shard.commit_count, 0);
+}
+
+#[test]
+fn refuse_every_write_that_the_disk_has_no_room_for() {
+    let mut shard = Shard::new();
+    let (_, version) = shard.put_object("key", &[build_location(1)]);
+    let relocation = zonemeta_protocol::Relocation {
+        version: None,
+        if_revision: version,
+        locations: vec![build_location(2)],
+    };
+    for (fullness, mutation, is_versioned) in [
+        (DiskFullness::Full, Mutation::Relocate(relocation), false),
+        (DiskFullness::Full, Mutation::Delete, true),
+        (DiskFullness::Exhausted, Mutation::Delete, false),
+    ] {
+        shard.disk_fullness = fullness;
+        let request = build_write("key", shard.generate_uuid(), Condition::None, mutation);
+        let request = set_bucket_properties(request, 0, is_versioned);
+        assert_eq!(shard.execute_request(request), Err(Rejection::InsufficientStorage));
+    }
 }

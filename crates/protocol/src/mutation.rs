@@ -134,14 +134,6 @@ impl Mutation {
         }
     }
 
-    /// Whether the mutation is refused while a replica's disk is nearly full.
-    pub fn is_growing(&self) -> bool {
-        matches!(
-            self,
-            Mutation::Put(_) | Mutation::Import(_) | Mutation::CreateUpload { .. } | Mutation::PutPart { .. }
-        )
-    }
-
     /// Estimates the memory that the mutation owns.
     pub fn estimate_size_bytes(&self) -> usize {
         match self {

@@ -8,7 +8,7 @@ use std::any::Any;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zonemeta_protocol::{Now, Operation, Position, Rejection, Reply, ShardRequest, Timestamp};
+use zonemeta_protocol::{DiskFullness, Now, Operation, Position, Rejection, Reply, ShardRequest, Timestamp};
 use zonemeta_storage::{Engine, RowReader, StorageResult, WriteBatch};
 
 /// Names one request until it is answered.
@@ -51,8 +51,7 @@ pub struct MachineEffects {
 pub struct MachineContext<'a> {
     pub now: Now,
     pub median_clock: MedianClock,
-    /// Whether a voter's disk is too full for new objects.
-    pub is_disk_full: bool,
+    pub disk_fullness: DiskFullness,
     /// Holds every applied entry. Only [`Engine::get_cached`] and [`Engine::create_snapshot`] may be called.
     pub engine: &'a Arc<dyn Engine>,
     pub effects: &'a mut MachineEffects,

@@ -8,6 +8,7 @@ mod damage;
 mod disk;
 mod engine;
 mod faults;
+mod full_disks;
 mod health;
 mod invariants;
 mod large_cluster;

@@ -36,7 +36,7 @@ impl World {
         if self.workload.outstanding_count == 0 {
             self.check_history()?;
         }
-        result
+        result.and_then(|()| self.run_full_disk_phase())
     }
 
     fn schedule_first_events(&mut self) {

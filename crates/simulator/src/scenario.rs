@@ -28,6 +28,8 @@ pub struct Scenario {
     pub shards_per_node: usize,
     /// Whether nodes keep the default settings instead of tiny ones.
     pub has_default_tunables: bool,
+    /// Set in the phase that fills the disks.
+    pub has_small_disks: bool,
     pub initial_map: Option<Arc<ClusterMap>>,
     pub outcome_retention: Duration,
     pub engine_faults: EngineFaults,
@@ -85,6 +87,7 @@ impl Scenario {
             client_count: 2 + random.draw_index(3),
             shards_per_node: if initial_node_count == 3 { 1 + random.draw_index(2) } else { 1 },
             has_default_tunables: false,
+            has_small_disks: false,
             initial_map: None,
             outcome_retention: Duration::from_secs(random.choose_item(&[8, 3_600])),
             engine_faults: EngineFaults {
@@ -148,6 +151,10 @@ impl Scenario {
         settings.replication.leader_return_delay =
             Duration::from_millis(random.choose_item(&[100, 1_000, 3_000]));
         settings.round_cost = random.choose_item(&[1, 8, 1024]);
+        if self.has_small_disks {
+            settings.checkpoint_bytes = crate::full_disks::SMALL_DISK_CHECKPOINT_BYTES;
+            (settings.log.segment_bytes, settings.min_free_bytes) = (8 << 10, None);
+        }
         settings
     }
 }

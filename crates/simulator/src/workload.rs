@@ -200,6 +200,11 @@ impl World {
         if self.random.draw_bool(0.02) {
             content.metadata.insert("padding".into(), "x".repeat(self.random.draw_index(6_000)));
         }
+        // One such record can exceed `checkpoint_bytes`, and its deletion logs its locations again.
+        if self.random.draw_bool(0.005) {
+            let size_bytes = self.random.draw_log_uniform(4 << 10..=128 << 10);
+            content.locations.extend(self.generate_large_locations(size_bytes as usize));
+        }
         Operation::PutObject(PutObject {
             bucket: bucket.into(),
             key: key.into(),

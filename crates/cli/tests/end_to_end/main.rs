@@ -6,6 +6,7 @@ mod cluster;
 mod command_line;
 mod compatibility;
 mod dev;
+mod disks;
 mod faults;
 mod grpc;
 mod http;

@@ -55,7 +55,7 @@ impl Controller {
         let mut context = MachineContext {
             now: self.now,
             median_clock: MedianClock { earliest_ms: self.now.wall_ms, latest_ms: self.now.wall_ms },
-            is_disk_full: false,
+            disk_fullness: Default::default(),
             engine: &self.engine,
             effects: &mut self.effects,
         };

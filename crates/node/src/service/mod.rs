@@ -10,7 +10,8 @@ use rustc_hash::FxHashMap;
 use zonemeta_controller::ControlMachine;
 use zonemeta_objects::{ObjectMachine, ObjectSettings};
 use zonemeta_protocol::{
-    Flow, MonotonicTime, Now, Reconfiguration, Rejection, Reply, ShardChange, ShardId, ShardRequest,
+    DiskFullness, Flow, MonotonicTime, Now, Reconfiguration, Rejection, Reply, ShardChange, ShardId,
+    ShardRequest,
 };
 use zonemeta_replication::{
     ConfirmationRound, Environment, MachineContext, MachineEffects, MedianClock, ReadOutput, Replica,
@@ -51,9 +52,9 @@ pub(crate) struct Service {
     replica_requests: Vec<(u64, Ticket, BuildReply)>,
     split_requests: VecDeque<SplitRequest>,
     proposed_split: Option<ProposedSplit>,
-    /// The median clock, and whether a voter's disk is full. A round's requests share one time, and one lookup
+    /// The median clock, and the fullest disk of a voter. A round's requests share one time, and one lookup
     /// of these in the liveness view.
-    voter_summary: Option<(Now, MedianClock, bool)>,
+    voter_summary: Option<(Now, MedianClock, DiskFullness)>,
 }
 
 impl Service {
@@ -195,17 +196,13 @@ impl Service {
         call: impl FnOnce(&mut dyn StateMachine, &mut MachineContext<'_>) -> T,
     ) -> T {
         self.voter_summary.take_if(|(time, ..)| *time != environment.now);
-        let &mut (now, median_clock, is_disk_full) = self.voter_summary.get_or_insert_with(|| {
-            (
-                environment.now,
-                replica.get_median_clock(environment),
-                replica.find_disk_fullness(environment) >= zonemeta_protocol::DiskFullness::Full,
-            )
+        let &mut (now, median_clock, disk_fullness) = self.voter_summary.get_or_insert_with(|| {
+            (environment.now, replica.get_median_clock(environment), replica.find_disk_fullness(environment))
         });
         let mut context = MachineContext {
             now,
             median_clock,
-            is_disk_full,
+            disk_fullness,
             engine: &environment.engine,
             effects: &mut self.machine_effects,
         };

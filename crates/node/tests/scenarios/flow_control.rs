@@ -1,6 +1,8 @@
 //! A follower whose engine is behind slows its leader, but cannot stop it.
 
-use zonemeta_protocol::{NodeId, Rejection};
+use zonemeta_protocol::{
+    Location, Mutation, NodeId, ObjectContent, Rejection, ShardId, ShardRequest, WriteRequest,
+};
 use zonemeta_storage::memory::EngineFaults;
 
 use crate::harness::*;
@@ -33,5 +35,24 @@ fn slow_leader_until_follower_falls_behind() {
     let [unpaced, paced, capped, stopped, dropping, recovered] = counts;
     assert_eq!([unpaced, dropping, recovered], [WRITE_COUNT; 3]);
     assert!(WRITE_COUNT > paced && paced > capped && capped == stopped && stopped > 0, "{counts:?}");
+    cluster.assert_recovery();
+}
+
+#[test]
+fn count_no_restated_entry_as_pressure_or_toward_a_checkpoint() {
+    let (mut cluster, [leader, ..]) = Cluster::start_with(0, |settings| settings.checkpoint_bytes = 1 << 20);
+    cluster.network.hold_messages(SHARD, Kind::AppendResponse);
+    let locations = vec![Location { blob_id: [1; 64][..].into(), ..Location::default() }; 10_000];
+    for index in 0..4 {
+        let mutation = Mutation::Put(ObjectContent { locations: locations.clone(), ..Default::default() });
+        let write = WriteRequest { mutation, ..cluster.build_put(SHARD, &format!("large-{index}"), 1) };
+        cluster.submit_request(leader, SHARD, ShardRequest::Write(write));
+    }
+    cluster.run_for(300 * MILLISECOND);
+    for node_id in NODE_IDS {
+        let log_bytes: usize = cluster[node_id].log_records.iter().map(|record| record.len()).sum();
+        assert!((2 << 20..8 << 20).contains(&log_bytes), "node {node_id} logged {log_bytes} bytes");
+    }
+    cluster.put_value(ShardId(2), "key", 1);
     cluster.assert_recovery();
 }

@@ -125,8 +125,11 @@ fn reject_writes_and_serve_reads_while_compaction_is_behind() {
 #[test]
 fn refuse_puts_and_serve_reads_and_deletes_on_nearly_full_disk() {
     for full_index in [0, 2] {
-        let (mut cluster, nodes) =
-            Cluster::start_with(0, |settings| settings.min_free_bytes = Some(64 << 20));
+        let (mut cluster, nodes) = Cluster::start_with(0, |settings| {
+            // As the server chooses it for a disk of 32 MiB.
+            settings.checkpoint_bytes = 256 << 10;
+            settings.min_free_bytes = Some(64 << 20);
+        });
         cluster.put_value(SHARD, "key", 1);
         cluster[nodes[full_index]].disk.fs.set_capacity(32 << 20);
         cluster.run_for(1500 * MILLISECOND);

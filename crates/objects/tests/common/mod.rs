@@ -28,7 +28,7 @@ pub struct Shard {
     pub settings: ObjectSettings,
     pub now: Now,
     pub median_clock: MedianClock,
-    pub is_disk_full: bool,
+    pub disk_fullness: DiskFullness,
     pub read_jobs: Vec<ReadJob>,
     /// The outputs of jobs that have run and whose machine has not received them.
     pub read_outputs: Vec<ReadOutput>,
@@ -66,7 +66,7 @@ impl Shard {
             settings,
             now: Now { monotonic: MonotonicTime(0), wall_ms: START_MS },
             median_clock: MedianClock { earliest_ms: START_MS, latest_ms: START_MS },
-            is_disk_full: false,
+            disk_fullness: DiskFullness::Available,
             read_jobs: Vec::new(),
             read_outputs: Vec::new(),
             proposals: VecDeque::new(),
@@ -85,7 +85,7 @@ impl Shard {
         let mut context = MachineContext {
             now: self.now,
             median_clock: self.median_clock,
-            is_disk_full: self.is_disk_full,
+            disk_fullness: self.disk_fullness,
             engine: &engine,
             effects: &mut effects,
         };

@@ -55,7 +55,7 @@ impl World {
     }
 
     /// Repeats `operation` while its outcome is unknown.
-    fn execute_operation(&mut self, operation: Operation) -> Result<Result<Output, Error>, String> {
+    pub fn execute_operation(&mut self, operation: Operation) -> Result<Result<Output, Error>, String> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             self.workload.results = Some(Vec::new());
             let options = Options::with_timeout(Duration::from_nanos(OPERATION_TIMEOUT));
@@ -72,7 +72,7 @@ impl World {
         Err(format!("no service after the faults: {operation:?} has no definitive result"))
     }
 
-    fn fetch_output(&mut self, operation: Operation) -> Result<Output, String> {
+    pub fn fetch_output(&mut self, operation: Operation) -> Result<Output, String> {
         let result = self.execute_operation(operation.clone())?;
         result.map_err(|error| format!("no service after the faults: {operation:?} returned {error}"))
     }
@@ -133,7 +133,7 @@ impl World {
         Ok(contents)
     }
 
-    fn fetch_garbage(&mut self, bucket: &str) -> Result<Vec<GarbageEntry>, String> {
+    pub fn fetch_garbage(&mut self, bucket: &str) -> Result<Vec<GarbageEntry>, String> {
         let pages =
             self.fetch_pages(bucket, |ListObjects { bucket, max_keys, continuation_token, .. }| {
                 Operation::ListGarbage(ListGarbage {

@@ -1,0 +1,188 @@
+//! Damaged blocks, full disks and large records.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::thread::UnshareFlags;
+use serde_json::{Value, json};
+
+use crate::cluster::DevCluster;
+use crate::faults::BucketModel;
+use crate::http::{HttpClient, get_array};
+use crate::process::{run_command, wait_until};
+
+/// About 20 KB that do not compress.
+fn generate_content() -> Value {
+    let generate_location =
+        |_| json!({ "volume_id": 1, "blob_id": format!("{:032x}", rand::random::<u128>()) });
+    json!({ "locations": Vec::from_iter((0..1000).map(generate_location)) })
+}
+
+fn restart_nodes(cluster: &mut DevCluster, prepare_node: impl Fn(&DevCluster, usize)) {
+    (0..3).for_each(|index| cluster.kill_node(index));
+    (0..3).for_each(|index| prepare_node(cluster, index));
+    (0..3).for_each(|index| cluster.restart_node(index));
+}
+
+fn wait_until_ready(cluster: &DevCluster) {
+    for client in (0..3).map(|index| cluster.connect_http(index)) {
+        wait_until(|| client.send_request("GET", "/health", &[], b"")?.check_success());
+    }
+}
+
+/// Returns a cluster whose nodes flush after every 3 MB.
+fn start_small_nodes() -> DevCluster {
+    let mut cluster = DevCluster::start(3);
+    restart_nodes(&mut cluster, |cluster, index| {
+        let path = cluster.nodes[index].command.last().unwrap();
+        let text = fs::read_to_string(path).unwrap();
+        let lines: Vec<_> = text.lines().filter(|line| !line.starts_with("memory_mib")).collect();
+        fs::write(path, format!("memory_mib = 128\n{}\n", lines.join("\n"))).unwrap();
+    });
+    wait_until_ready(&cluster);
+    cluster
+}
+
+fn find_largest_table(data_directory: &Path) -> Option<PathBuf> {
+    let list_paths =
+        |path: PathBuf| fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
+    list_paths(data_directory.into())
+        .flat_map(|path| list_paths(path.join("engine")))
+        .filter(|path| path.extension().is_some_and(|extension| extension == "table"))
+        .max_by_key(|path| path.metadata().unwrap().len())
+}
+
+#[test]
+fn repair_a_flipped_bit_on_every_node_without_any_read() {
+    let mut cluster = start_small_nodes();
+    let client = cluster.connect_http(0);
+    let (bucket, keys) =
+        (client.create_bucket(), Vec::from_iter((0..400).map(|index| format!("key-{index}"))));
+    let put_key = |key: &String| client.put_object(&bucket, key, generate_content()).expect_version();
+    let versions: Vec<u64> = keys.iter().map(put_key).collect();
+    restart_nodes(&mut cluster, |cluster, index| {
+        let path = find_largest_table(&cluster.nodes[index].data_dir).unwrap();
+        let contents = fs::read(&path).unwrap();
+        let offset = contents.len() * (index + 1) / 4;
+        let file = fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(&[contents[offset] ^ 1], offset as u64).unwrap();
+    });
+    for index in 0..3 {
+        wait_until(|| {
+            let log = cluster.read_node_log(index);
+            assert!(!log.contains("abandoning"), "{log}");
+            if log.contains("all damaged rows are repaired") { Ok(()) } else { Err(log) }
+        });
+    }
+    cluster.wait_until_replicated();
+    for (key, version) in keys.iter().zip(versions) {
+        assert_eq!(cluster.connect_http(0).get_object(&bucket, key).expect_version(), version, "{key}");
+    }
+}
+
+#[test]
+fn keep_accepting_writes_after_a_batch_delete_of_large_records() {
+    let cluster = start_small_nodes();
+    let client = cluster.connect_http(0);
+    let (bucket, content) = (client.create_bucket(), generate_content());
+    let keys = Vec::from_iter((0..1000).map(|index| format!("key-{index}")));
+    keys.iter().for_each(|key| _ = client.put_object(&bucket, key, content.clone()).expect_version());
+    let requests = Vec::from_iter(keys.iter().map(|key| json!({ "bucket": bucket, "key": key })));
+    wait_until(|| {
+        client.call_operation("batch_delete_objects", json!({ "requests": requests })).check_success()?;
+        let key_count = client.list_all(&bucket, json!({})).0.len();
+        if key_count == 0 { Ok(()) } else { Err(format!("{key_count} keys remain")) }
+    });
+    BucketModel::create(&client).check_keys(&client);
+}
+
+/// A tmpfs on each node's data directory, which only the current thread and its child processes see.
+struct SmallDisks(Vec<PathBuf>);
+
+impl SmallDisks {
+    /// Returns `None` without the privilege to mount.
+    fn mount_in(directory: &Path) -> Option<SmallDisks> {
+        // SAFETY: The flags leave the table of file descriptors shared.
+        unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS) }.ok()?;
+        run_command(Command::new("mount").args(["--make-rprivate", "/"])).expect_success();
+        let paths = Vec::from_iter((1..=3).map(|id| directory.join(format!("node-{id}/data"))));
+        for path in &paths {
+            fs::create_dir_all(path).unwrap();
+            run_command(Command::new("mount").args(["-t", "tmpfs", "-o", "size=96m", "none"]).arg(path))
+                .expect_success();
+        }
+        Some(SmallDisks(paths))
+    }
+}
+
+impl Drop for SmallDisks {
+    fn drop(&mut self) {
+        run_command(Command::new("umount").arg("--lazy").args(&self.0));
+    }
+}
+
+fn acknowledge_garbage(client: &HttpClient, bucket: &str) {
+    let mut token = Value::Null;
+    loop {
+        let request = json!({ "bucket": bucket, "min_age_ms": 0, "continuation_token": token });
+        let page = client.call_operation("list_garbage", request).expect_success();
+        let ids = Vec::from_iter(get_array(&page["entries"]).iter().map(|entry| &entry["garbage_id"]));
+        if !ids.is_empty() {
+            client
+                .call_operation("acknowledge_garbage", json!({ "bucket": bucket, "garbage_ids": ids }))
+                .expect_success();
+        }
+        token = page["next_continuation_token"].clone();
+        if token.is_null() {
+            return;
+        }
+    }
+}
+
+#[test]
+fn serve_reads_restart_and_regain_space_on_full_disks() {
+    let directory = tempfile::tempdir().unwrap();
+    let Some(disks) = SmallDisks::mount_in(directory.path()) else {
+        return eprintln!("skipped: mounting a tmpfs needs root");
+    };
+    let (mut cluster, disks) = (DevCluster::start_in_directory(directory, 3), disks);
+    let (client, content) = (cluster.connect_http(0), generate_content());
+    let bucket = client.create_bucket();
+    let put_key = |index: usize| client.put_object(&bucket, &format!("key-{index}"), content.clone());
+    let key_count = (0..10_000).position(|index| put_key(index).status == 507).unwrap();
+    assert!(key_count > 2000, "the disks were full after {key_count} puts");
+
+    let (mut revision, mut refusal_count) =
+        (client.get_object(&bucket, "key-0").expect_success()["revision"].clone(), 0);
+    while refusal_count < 500 {
+        let fields = json!({ "if_revision": revision, "locations": generate_content()["locations"] });
+        match client.call_on_key("relocate_object", &bucket, "key-0", fields) {
+            response if response.status == 507 => refusal_count += 1,
+            response => revision = response.expect_success()["revision"].clone(),
+        }
+    }
+
+    restart_nodes(&mut cluster, |_, index| {
+        _ = fs::write(disks.0[index].join("filler"), vec![1; 96 << 20]).unwrap_err()
+    });
+    wait_until_ready(&cluster);
+    let client = cluster.connect_http(0);
+    assert_eq!(client.get_object(&bucket, "key-0").expect_success()["revision"], revision);
+    disks.0.iter().for_each(|path| fs::remove_file(path.join("filler")).unwrap());
+
+    for key in (0..key_count / 4).map(|index| format!("key-{index}")) {
+        wait_until(|| {
+            client
+                .delete_object(&bucket, &key, json!({}))
+                .check_success()
+                .inspect_err(|_| acknowledge_garbage(&client, &bucket))
+        });
+    }
+    acknowledge_garbage(&client, &bucket);
+    for key in (0..key_count / 8).map(|index| format!("new-{index}")) {
+        wait_until(|| client.put_object(&bucket, &key, content.clone()).check_success());
+    }
+    cluster.wait_until_replicated();
+}
