@@ -1,6 +1,7 @@
 //! The sans-I/O client: admits operations, and runs their tasks on the router.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use slotmap::{Key, SlotMap};
 use zonemeta_protocol::{
@@ -70,6 +71,13 @@ impl ClientCore {
         OperationId(key.data().as_ffi())
     }
 
+    /// Reports how long an input waited for the host's processor. Such delay does not count as congestion, because
+    /// rejecting operations would hardly shorten it.
+    pub fn record_scheduling_delay(&mut self, delay: Duration) {
+        let recent_delay = &mut self.router.environment.scheduling_delay;
+        *recent_delay = delay.max(*recent_delay - *recent_delay / 8);
+    }
+
     pub fn handle_response(&mut self, now: Now, connection: ConnectionId, response: Response) {
         self.router.environment.set_time(now);
         self.router.handle_response(connection, response);
@@ -137,9 +145,6 @@ impl ClientCore {
         self.outstanding_bytes -= size_bytes;
         progress.end_wait(&mut self.router);
         progress.cancel_calls(&mut self.router);
-        if self.operations.is_empty() && progress.attempts.is_last_timed_out {
-            self.router.stop_retries();
-        }
         let (operation, attempts) = (OperationId(key.data().as_ffi()), progress.attempts);
         self.router.environment.effects.push_back(Effect::Finished { operation, result, attempts });
     }
@@ -153,7 +158,8 @@ impl ClientCore {
             Wait::Map => format!("timed out fetching the cluster map: {}", self.router.describe_seeds()),
             Wait::Catalog => "timed out reading the bucket catalog".to_owned(),
         };
-        progress.attempts.record_failure(true);
+        // Under congestion, the shared call was most likely waiting for the window.
+        progress.attempts.record_failure(!self.router.environment.window.is_congested());
         self.finish_operation(key, Err(build_retry_later(message, None)));
     }
 
@@ -161,7 +167,11 @@ impl ClientCore {
         loop {
             self.router.dispatch_resumed_calls();
             self.router.dispatch_window_waiters();
-            self.router.fetch_map_if_needed(!self.map_waiters.is_empty());
+            if self.operations.is_empty() {
+                self.router.stop_retries();
+            } else {
+                self.router.fetch_map_if_needed(!self.map_waiters.is_empty());
+            }
             let Some((owner, result)) = self.router.finished_calls.pop_front() else { return };
             match owner {
                 Owner::Operation { key, tag, .. } => {
@@ -193,10 +203,6 @@ impl ClientCore {
 
     fn handle_lookup_result(&mut self, key: LookupKey, result: CallResult) {
         let mut lookup = self.buckets.remove_lookup(&key);
-        if let Err(Failure::WindowFull(error)) = result.reply {
-            let waiters = lookup.waiters.into_iter().chain(lookup.later_waiters);
-            return waiters.for_each(|waiter| self.finish_operation(waiter, Err(error.clone())));
-        }
         let source = key.source;
         let entry = parse_lookup_reply(source, result.reply).map(Arc::new);
         if entry.as_ref().is_err_and(|error| error.code == ErrorCode::RetryLater) {

@@ -1,6 +1,7 @@
 //! What the core asks of its host, and what the host reports about connections.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -72,6 +73,9 @@ pub(crate) struct Environment {
     pub effects: VecDeque<Effect>,
     pub window: Window,
     pub budget: Budget,
+    /// How long the host has recently kept an input waiting.
+    pub scheduling_delay: Duration,
+    has_retry_budget: bool,
 }
 
 impl Environment {
@@ -82,13 +86,20 @@ impl Environment {
             timers: TimerWheel::new(),
             effects: VecDeque::new(),
             window: Window::new(),
-            budget: Budget::new(has_retry_budget),
+            budget: Budget::default(),
+            scheduling_delay: Duration::ZERO,
+            has_retry_budget,
         }
     }
 
     /// Returns whether the budget had a token.
     pub fn withdraw_token(&mut self) -> bool {
-        self.budget.withdraw_token(self.now.monotonic, &self.window)
+        !self.has_retry_budget || self.budget.withdraw_token(self.now.monotonic, &self.window)
+    }
+
+    /// A response waits for the host to poll its socket, and then to run the core.
+    pub fn get_local_delay(&self) -> Duration {
+        2 * self.scheduling_delay
     }
 
     pub fn set_time(&mut self, now: Now) {

@@ -86,13 +86,13 @@ pub struct CoreSettings {
     pub endpoints: Vec<String>,
     /// Operations beyond this estimate of their memory fail with `retry_later`.
     pub max_outstanding_bytes: usize,
-    /// Limits retries, repeated probes and background dials to about one per ten successful requests.
+    /// Limits retries and repeated probes to about one per ten successful requests.
     pub has_retry_budget: bool,
-    /// A node that has outstanding requests and is silent for this long, plus two round trips, gets a ping.
+    /// A node that has several outstanding requests and is silent for this long, plus two round trips, gets a ping.
     pub ping_after: Duration,
     /// A node that is silent for this long, plus four round trips, is suspect: its requests go to other replicas.
     pub suspect_after: Duration,
-    /// A connection that is silent for this long, plus eight round trips, is closed. A dial gets three times as long.
+    /// A connection that is silent for this long, plus eight round trips, is closed.
     pub reconnect_after: Duration,
 }
 
@@ -104,7 +104,7 @@ impl CoreSettings {
             has_retry_budget: true,
             ping_after: Duration::from_millis(100),
             suspect_after: Duration::from_millis(250),
-            reconnect_after: Duration::from_secs(1),
+            reconnect_after: Duration::from_secs(3),
         }
     }
 }

@@ -1,45 +1,56 @@
 //! One token bucket for everything that a client sends besides the first copy of each request.
 //!
 //! What is bounded per operation or per failure is *charged*: the first redirects, a ping, a bucket lookup, a dial
-//! that an operation waits for. What could repeat must *withdraw* a token: retries, further probes for a leader,
-//! and background dials. Trouble therefore leaves less for repetition.
+//! that an operation waits for. What could repeat must *withdraw* a token: retries, and further probes for a leader.
+//! Background dials need a surplus. Trouble therefore leaves less for repetition.
+
+use std::time::Duration;
 
 use zonemeta_protocol::MonotonicTime;
 
 use super::window::Window;
 
-/// One stall of an idle node rejects all that it has queued, such as a batch of the HTTP API.
-const MAX_TOKEN_COUNT: f64 = 1000.0;
+/// The capacity is this plus the window, so that every request in flight can be repeated once.
+const RESERVE_TOKEN_COUNT: f64 = 24.0;
 const TOKENS_PER_SUCCESS: f64 = 0.1;
-const TOKENS_PER_SECOND: f64 = 10.0;
+/// Without successes, the window's share of the capacity is refilled in this time.
+const REFILL_TIME: Duration = Duration::from_secs(2);
+/// A handshake takes about as many packets as this many requests.
+pub(crate) const TOKENS_PER_DIAL: u32 = 4;
 
+#[derive(Default)]
 pub(crate) struct Budget {
-    is_enforced: bool,
-    token_count: f64,
+    /// The capacity minus the available tokens.
+    spent_count: f64,
     refilled_at: MonotonicTime,
 }
 
 impl Budget {
-    pub fn new(is_enforced: bool) -> Budget {
-        Budget { is_enforced, token_count: MAX_TOKEN_COUNT, refilled_at: MonotonicTime::default() }
-    }
-
     pub fn record_success(&mut self) {
-        self.token_count = MAX_TOKEN_COUNT.min(self.token_count + TOKENS_PER_SUCCESS);
+        self.spent_count = (self.spent_count - TOKENS_PER_SUCCESS).max(0.0);
     }
 
-    pub fn charge_token(&mut self) {
-        self.token_count = (self.token_count - 1.0).max(0.0);
+    pub fn charge_tokens(&mut self, token_count: u32) {
+        self.spent_count += f64::from(token_count);
     }
 
-    /// Returns whether there was a token. Under congestion, the burst and the rate are at most the window.
+    /// Returns whether there was a token.
     pub fn withdraw_token(&mut self, now: MonotonicTime, window: &Window) -> bool {
-        let limit = if window.is_congested() { window.get_size() } else { MAX_TOKEN_COUNT };
+        let has_token = self.count_tokens(now, window) >= 1.0;
+        self.charge_tokens(has_token.into());
+        has_token
+    }
+
+    /// Returns whether the client can afford work that no operation waits for.
+    pub fn has_surplus(&mut self, now: MonotonicTime, window: &Window) -> bool {
+        self.count_tokens(now, window) >= RESERVE_TOKEN_COUNT / 2.0
+    }
+
+    fn count_tokens(&mut self, now: MonotonicTime, window: &Window) -> f64 {
+        let capacity = window.get_size() + if window.is_congested() { 1.0 } else { RESERVE_TOKEN_COUNT };
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
-        let refill_count = elapsed.as_secs_f64() * TOKENS_PER_SECOND.min(limit);
-        self.token_count = (self.token_count + refill_count).min(limit.clamp(1.0, MAX_TOKEN_COUNT));
-        let has_token = self.token_count >= 1.0 && now >= window.silence.get_send_time();
-        self.token_count -= f64::from(u8::from(has_token));
-        has_token || !self.is_enforced
+        let refill_count = window.get_size() * elapsed.div_duration_f64(REFILL_TIME);
+        self.spent_count = (self.spent_count.min(capacity) - refill_count).max(0.0);
+        if now < window.silence.get_send_time() { 0.0 } else { capacity - self.spent_count }
     }
 }

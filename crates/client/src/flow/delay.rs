@@ -21,29 +21,29 @@ pub(crate) struct Delays {
     pub queueing_delay: Duration,
 }
 
-/// A round trip whose effect on timeouts fades, so that past congestion does not delay a failover.
+/// A delay whose effect fades, so that past congestion does not delay a failover.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct RecentRoundTrip {
+pub(crate) struct RecentDelay {
     pub duration: Duration,
     pub measured_at: MonotonicTime,
 }
 
-impl RecentRoundTrip {
+impl RecentDelay {
     pub fn get_duration(self, now: MonotonicTime) -> Duration {
-        self.duration.saturating_sub((now - self.measured_at) / 16)
+        self.duration.saturating_sub((now - self.measured_at) / 32)
     }
 }
 
 /// Averages over *rounds*. A round lasts at least [`TARGET_DELAY`], and until one of its own requests is answered.
 #[derive(Default)]
 pub(crate) struct DelayEstimator {
-    /// Of the latest complete round.
+    /// As of the latest complete round.
     pub mean: Delays,
-    /// The lowest queueing delay of the latest complete round, and of the current one.
-    pub min_queueing_delay: Duration,
-    current_min: Option<Duration>,
+    /// The lowest queueing delay of that round and of the answer before it, which all their paths may share.
+    pub shared_delay: Duration,
     sum: Delays,
     sample_count: u32,
+    min_queueing_delay: Duration,
     round_started_at: MonotonicTime,
 }
 
@@ -55,19 +55,22 @@ impl DelayEstimator {
         // With this limit, the mean exceeds the target only if most answers are delayed.
         self.sum.queueing_delay += sample.queueing_delay.min(2 * TARGET_DELAY);
         self.sample_count += 1;
-        let min_queueing_delay = self.current_min.unwrap_or(Duration::MAX).min(sample.queueing_delay);
-        self.current_min = Some(min_queueing_delay);
+        self.min_queueing_delay = self.min_queueing_delay.min(sample.queueing_delay);
         let round_duration = now - self.round_started_at;
         if round_duration < sample.latency.max(TARGET_DELAY) {
             return None;
         }
-        let mean = Delays {
-            latency: self.sum.latency / self.sample_count,
-            round_trip: self.sum.round_trip / self.sample_count,
-            queueing_delay: self.sum.queueing_delay / self.sample_count,
+        *self = DelayEstimator {
+            mean: Delays {
+                latency: self.sum.latency / self.sample_count,
+                round_trip: self.sum.round_trip / self.sample_count,
+                queueing_delay: self.sum.queueing_delay / self.sample_count,
+            },
+            shared_delay: self.min_queueing_delay,
+            min_queueing_delay: sample.queueing_delay,
+            round_started_at: now,
+            ..DelayEstimator::default()
         };
-        *self =
-            DelayEstimator { mean, min_queueing_delay, round_started_at: now, ..DelayEstimator::default() };
         Some(round_duration)
     }
 
@@ -76,7 +79,7 @@ impl DelayEstimator {
         *self = DelayEstimator { mean: sample, round_started_at: now, ..DelayEstimator::default() };
     }
 
-    pub fn get_round_trip(&self) -> RecentRoundTrip {
-        RecentRoundTrip { duration: self.mean.round_trip, measured_at: self.round_started_at }
+    pub fn get_round_trip(&self) -> RecentDelay {
+        RecentDelay { duration: self.mean.round_trip, measured_at: self.round_started_at }
     }
 }

@@ -27,6 +27,10 @@ pub(crate) struct Distance {
     plateau: Option<Plateau>,
 }
 
+pub(crate) fn is_steady(earlier: Duration, later: Duration) -> bool {
+    earlier.abs_diff(later) <= later / 32
+}
+
 impl Distance {
     pub fn get_min_round_trip(&self) -> Duration {
         self.min_round_trip.unwrap_or_default()
@@ -46,7 +50,7 @@ impl Distance {
             return;
         }
         self.round_started_at = now;
-        self.plateau.take_if(|plateau| plateau.round_trip.abs_diff(round_min) > round_min / 32);
+        self.plateau.take_if(|plateau| !is_steady(plateau.round_trip, round_min));
         let plateau =
             self.plateau.get_or_insert(Plateau { round_trip: round_min, started_at: now, round_count: 0 });
         plateau.round_count = plateau.round_count.saturating_add(1);

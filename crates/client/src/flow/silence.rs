@@ -1,8 +1,8 @@
 //! Exponential backoff for a client that no node answers.
 //!
-//! The window learns from answers, which a queue that grows by seconds delivers too late. One silent node is a
-//! failure, and deserves a ping and a copy. If nothing sent since has been answered by any node, the cause is more
-//! likely a queue on a shared path, and every further request lengthens it.
+//! The window learns from answers, which a queue that grows by seconds delivers too late. One silent zone is a
+//! failure, and deserves pings and copies. If the latest requests to several zones are all unanswered, the cause is
+//! more likely a queue on a shared path, and every further request lengthens it.
 
 use std::time::Duration;
 
@@ -13,11 +13,13 @@ use super::delay::TARGET_DELAY;
 const BACKOFF_FACTOR: u32 = 3;
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct SilenceBackoff {
     /// No request that was sent at or after this time has been answered.
     unanswered_since: Option<MonotonicTime>,
     last_sent_at: MonotonicTime,
+    /// The latest send time among the answered requests.
+    answered_sent_at: MonotonicTime,
     last_zone_index: usize,
     /// Whether those requests went to several zones.
     spans_zones: bool,
@@ -36,22 +38,26 @@ impl SilenceBackoff {
 
     pub fn record_answer(&mut self, sent_at: MonotonicTime, distance: Duration) {
         self.distance = distance;
+        self.answered_sent_at = self.answered_sent_at.max(sent_at);
         if self.unanswered_since.is_some_and(|since| since <= sent_at) {
             self.spans_zones = false;
             self.unanswered_since = Some(self.last_sent_at).filter(|&last_sent_at| last_sent_at > sent_at);
         }
     }
 
-    /// Returns the earliest time for a ping, or for closing a silent connection. Silence that spans zones, or that
-    /// follows delayed answers, is rarely a failure.
-    pub fn get_escalation_time(&self, has_seen_queue: bool) -> MonotonicTime {
-        let since = self.unanswered_since.filter(|_| self.spans_zones || has_seen_queue);
-        self.get_send_time().max(since.map_or(MonotonicTime::default(), |since| since + MAX_BACKOFF))
+    /// Returns the earliest time to ping, suspect or disconnect a node that is silent since `silent_since`. Unless
+    /// another node has answered a later request, that takes `min_silence`, and longer if the silence spans zones.
+    pub fn get_escalation_time(&self, silent_since: MonotonicTime, min_silence: Duration) -> MonotonicTime {
+        if self.answered_sent_at >= silent_since {
+            return silent_since;
+        }
+        self.get_send_time().max(silent_since + if self.spans_zones { MAX_BACKOFF } else { min_silence })
     }
 
     /// Returns the earliest time for a new call or a retry.
     pub fn get_send_time(&self) -> MonotonicTime {
-        let silence = self.unanswered_since.map_or(Duration::ZERO, |since| self.last_sent_at - since);
+        let since = self.unanswered_since.filter(|_| self.spans_zones);
+        let silence = since.map_or(Duration::ZERO, |since| self.last_sent_at - since);
         self.last_sent_at
             + (silence.saturating_sub(self.distance + TARGET_DELAY / 2) * BACKOFF_FACTOR).min(MAX_BACKOFF)
     }

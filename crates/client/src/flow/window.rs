@@ -8,6 +8,7 @@ use std::time::Duration;
 use zonemeta_protocol::MonotonicTime;
 
 use super::delay::{DelayEstimator, Delays, MAX_ROUND_TRIP, TARGET_DELAY};
+use super::distance::is_steady;
 use super::silence::SilenceBackoff;
 
 const INITIAL_SIZE: f64 = 16.0;
@@ -15,6 +16,8 @@ const INITIAL_SIZE: f64 = 16.0;
 const HEADROOM_FACTOR: f64 = 2.0;
 /// Added in every round, so that competing windows converge. The smallest window is twice this.
 const ADDITIVE_INCREASE: f64 = 1.0 / 32.0;
+/// An open window extrapolates a rising delay by this many rounds.
+const RISE_GAIN: u32 = 3;
 /// How long the window remembers congestion, debt and earlier use.
 const MEMORY_TIME: Duration = Duration::from_secs(1);
 
@@ -38,6 +41,7 @@ pub(crate) struct Window {
     /// In request-seconds, as of `updated_at`.
     debt: f64,
     updated_at: MonotonicTime,
+    released_at: MonotonicTime,
     state: State,
 }
 
@@ -51,6 +55,7 @@ impl Window {
             peak_count: 0,
             debt: 0.0,
             updated_at: MonotonicTime::default(),
+            released_at: MonotonicTime::default(),
             state: State::Open,
         }
     }
@@ -65,6 +70,9 @@ impl Window {
 
     /// Returns when the next request fits, or `None` if an answer must arrive first.
     pub fn find_send_time(&mut self, now: MonotonicTime) -> Option<MonotonicTime> {
+        if self.in_flight_count == 0 && now - self.released_at > MEMORY_TIME + self.get_max_pause() {
+            (self.state, self.size, self.debt) = (State::Open, self.size.max(1.0), 0.0);
+        }
         let spare_size = self.size - f64::from(self.in_flight_count);
         let earliest_time = now.max(self.silence.get_send_time());
         if spare_size >= 1.0 {
@@ -75,9 +83,9 @@ impl Window {
         (spare_size > 0.0).then(|| earliest_time.max(now + Duration::from_secs_f64(delay_s)))
     }
 
-    /// Returns the earliest time for a ping, or for closing a silent connection.
-    pub fn get_escalation_time(&self) -> MonotonicTime {
-        self.silence.get_escalation_time(self.state != State::Open)
+    /// See [`SilenceBackoff::get_escalation_time`].
+    pub fn get_escalation_time(&self, silent_since: MonotonicTime) -> MonotonicTime {
+        self.silence.get_escalation_time(silent_since, 8 * self.estimator.shared_delay)
     }
 
     /// Returns the time that the window needs to pass `request_count` requests.
@@ -94,20 +102,26 @@ impl Window {
     pub fn remove_request(&mut self, now: MonotonicTime) {
         self.update_debt(now);
         self.in_flight_count -= 1;
+        self.released_at = now;
+    }
+
+    /// Returns the longest time for which debt can block requests.
+    fn get_max_pause(&self) -> Duration {
+        MEMORY_TIME + 2 * self.estimator.mean.round_trip.min(MAX_ROUND_TRIP)
     }
 
     fn update_debt(&mut self, now: MonotonicTime) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         if self.state != State::Open {
             let change = (f64::from(self.in_flight_count) - self.size) * elapsed.as_secs_f64();
-            let max_idle_time = MEMORY_TIME + 2 * self.estimator.mean.round_trip.min(MAX_ROUND_TRIP);
-            self.debt = (self.debt + change).clamp(0.0, self.size * max_idle_time.as_secs_f64());
+            self.debt = (self.debt + change).clamp(0.0, self.size * self.get_max_pause().as_secs_f64());
         }
     }
 
     /// Call before [`Window::remove_request`].
     pub fn record_answer(&mut self, now: MonotonicTime, sample: Delays) {
         let is_timely = sample.queueing_delay < TARGET_DELAY / 2;
+        let previous = self.estimator.mean;
         let round_duration = self.estimator.add_sample(now, sample);
         match self.state {
             State::Decreased { decreased_at, .. } if now - decreased_at < sample.latency => {}
@@ -125,14 +139,32 @@ impl Window {
             State::Congested => {}
         }
         if let Some(round_duration) = round_duration {
-            self.adjust_size(now, round_duration);
+            self.adjust_size(now, round_duration, previous.queueing_delay);
+            // This may be a longer route, which only further answers can confirm.
+            if self.estimator.shared_delay > 2 * TARGET_DELAY
+                && is_steady(previous.round_trip, sample.round_trip)
+            {
+                self.debt = 0.0;
+            }
         }
     }
 
-    fn adjust_size(&mut self, now: MonotonicTime, round_duration: Duration) {
+    /// Takes the place of [`Window::record_answer`] for an answer that waited for a handshake.
+    pub fn record_handshake(&mut self) {
+        if self.state == State::Open {
+            self.size = self.size.max(f64::from(self.in_flight_count + 1));
+        }
+    }
+
+    fn adjust_size(&mut self, now: MonotonicTime, round_duration: Duration, previous_delay: Duration) {
         self.update_debt(now);
         let peak_count = f64::from(std::mem::take(&mut self.peak_count).max(self.in_flight_count).max(1));
-        let factor = 1.5 - self.estimator.mean.queueing_delay.div_duration_f64(2 * TARGET_DELAY);
+        let mut delay = self.estimator.mean.queueing_delay;
+        if self.state == State::Open {
+            // In a surge, the queue is already much longer than any answer shows.
+            delay += RISE_GAIN * delay.saturating_sub(previous_delay);
+        }
+        let factor = 1.5 / (0.5 + delay.div_duration_f64(TARGET_DELAY));
         if factor >= 1.0 {
             let decayed_size = self.size / (1.0 + round_duration.div_duration_f64(MEMORY_TIME));
             let max_size = decayed_size.max(HEADROOM_FACTOR * peak_count);
@@ -146,7 +178,7 @@ impl Window {
             State::Open => State::Decreased { decreased_at: now, previous_size: self.size },
             _ => State::Congested,
         };
-        let factor = factor.min(TARGET_DELAY.div_duration_f64(self.estimator.min_queueing_delay));
+        let factor = factor.min(TARGET_DELAY.div_duration_f64(self.estimator.shared_delay));
         self.size = self.size.min(peak_count) * factor + ADDITIVE_INCREASE;
     }
 }

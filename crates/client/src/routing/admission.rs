@@ -2,38 +2,50 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
+
 use super::call::{Failure, Phase, build_retry_later};
 use super::router::Router;
 use crate::effects::Timer;
-use crate::keys::CallKey;
+use crate::flow::delay::TARGET_DELAY;
+use crate::keys::{CallKey, PeerIndex};
 
 /// Under congestion, a call waits for the window for at most its timeout divided by this.
 const TIMEOUT_PER_WAIT: u32 = 4;
-const MAX_RETRY_AFTER: Duration = Duration::from_secs(1);
+/// The delays say nothing about a later time, so a call that can wait longer waits for its whole timeout.
+const MAX_PREDICTED_WAIT: Duration = Duration::from_secs(2);
 
 impl Router {
     /// Returns whether the call was queued or rejected.
-    pub(super) fn wait_for_window(&mut self, key: CallKey) -> bool {
+    pub(super) fn wait_for_admission(&mut self, key: CallKey, peer: PeerIndex) -> bool {
         let (now, window) = (self.environment.now.monotonic, &mut self.environment.window);
         let call = &self.calls[key];
-        if !call.needs_admission
-            || (self.window_waiters.is_empty()
-                && (call.is_continuation() || window.find_send_time(now) == Some(now)))
-        {
+        if !call.needs_admission {
+            return false;
+        }
+        let rejected_share = self.peers[peer].queue.find_rejected_share(now);
+        let fits = self.window_waiters.is_empty()
+            && (call.is_continuation() || window.find_send_time(now) == Some(now));
+        if fits && rejected_share.is_none() {
             return false;
         }
         let timeout = call.options.get_request_timeout().min(call.deadline - now);
-        let max_wait = timeout / TIMEOUT_PER_WAIT;
-        if window.is_congested()
-            && !call.is_continuation()
-            && window.estimate_wait(self.window_waiters.len()) > max_wait
-        {
-            self.reject_call(key);
-        } else {
+        let max_wait =
+            Some(timeout / TIMEOUT_PER_WAIT).filter(|&wait| wait < MAX_PREDICTED_WAIT).unwrap_or(timeout);
+        if max_wait < MAX_PREDICTED_WAIT && !call.is_continuation() {
+            if rejected_share.is_some_and(|share| self.environment.random.random_bool(share)) {
+                self.shed_call(key, format!("the path to {} is congested", self.peers[peer].address));
+                return true;
+            } else if window.is_congested() && window.estimate_wait(self.window_waiters.len()) > max_wait {
+                self.reject_call(key);
+                return true;
+            }
+        }
+        if !fits {
             self.window_waiters.push_back((key, now + max_wait));
             self.set_timer(key, Phase::Queued, now + timeout);
         }
-        true
+        !fits
     }
 
     /// Call after every input, and after every finished call.
@@ -68,12 +80,17 @@ impl Router {
     }
 
     pub(super) fn reject_call(&mut self, key: CallKey) {
-        let window = &self.environment.window;
-        let round_trip_ms = window.estimator.mean.round_trip.as_millis();
-        let message = format!("the client's congestion window is full; the round trip is {round_trip_ms} ms");
-        let retry_after = window.estimate_wait(self.window_waiters.len() + 1).min(MAX_RETRY_AFTER);
-        let error = build_retry_later(message, Some(retry_after.as_millis() as u32 + 1));
+        let round_trip_ms = self.environment.window.estimator.mean.round_trip.as_millis();
+        self.shed_call(
+            key,
+            format!("the client's congestion window is full; the round trip is {round_trip_ms} ms"),
+        );
+    }
+
+    fn shed_call(&mut self, key: CallKey, message: String) {
+        let retry_after = self.environment.window.estimate_wait(self.window_waiters.len() + 1);
+        let retry_after_ms = retry_after.clamp(TARGET_DELAY, MAX_PREDICTED_WAIT).as_millis() as u32;
         self.calls[key].attempts.record_failure(false);
-        self.finish_call(key, Err(Failure::WindowFull(error)));
+        self.finish_call(key, Err(Failure::Error(build_retry_later(message, Some(retry_after_ms)))));
     }
 }

@@ -59,13 +59,16 @@ impl CallRequest {
         }
     }
 
-    pub(super) fn build_body(&self, route_key: RouteKey) -> RequestBody {
+    pub(super) fn build_body(&self, route_key: RouteKey, is_relayed: bool) -> RequestBody {
         match (self, route_key) {
             (CallRequest::AnyNode(body) | CallRequest::Node(_, body), _) => body.clone(),
             (
                 CallRequest::Shard(_, request) | CallRequest::Positioned(request),
                 RouteKey::Shard(shard_id),
-            ) => RequestBody::Shard(shard_id, request.clone()),
+            ) => match is_relayed {
+                true => RequestBody::Relay(shard_id, Box::new(request.clone())),
+                false => RequestBody::Shard(shard_id, request.clone()),
+            },
             _ => unreachable!("a shard request has route_key={route_key:?}"),
         }
     }
@@ -172,7 +175,7 @@ impl Call {
 
     pub fn prepay_copy(&mut self, budget: &mut Budget) {
         if !std::mem::replace(&mut self.is_prepaid, true) {
-            budget.charge_token();
+            budget.charge_tokens(1);
         }
     }
 }
@@ -180,8 +183,6 @@ impl Call {
 #[derive(Debug)]
 pub(crate) enum Failure {
     BucketDeleted,
-    /// The window rejected the call, so nothing was sent.
-    WindowFull(Error),
     /// The error to report if no copy was executed.
     Error(Error),
 }
@@ -190,7 +191,7 @@ impl Failure {
     pub fn into_error(self) -> Error {
         match self {
             Failure::BucketDeleted => build_retry_later("the bucket was deleted".to_owned(), None),
-            Failure::WindowFull(error) | Failure::Error(error) => error,
+            Failure::Error(error) => error,
         }
     }
 }

@@ -14,6 +14,7 @@ pub(super) struct RequestCopy {
     pub peer: PeerIndex,
     pub sent_at: MonotonicTime,
     pub attempt_index: u32,
+    pub is_relayed: bool,
 }
 
 /// An event of one peer costs time in proportion to that peer's copies only. A scan of all copies for each of
@@ -56,6 +57,10 @@ impl Copies {
     }
 
     pub fn list_peer_copies(&self, peer: PeerIndex) -> Vec<(CopyKey, RequestCopy)> {
-        self.keys_by_peer.get(&peer).into_iter().flatten().map(|&key| (key, self[key])).collect()
+        self.iter_peer_copies(peer).collect()
+    }
+
+    pub fn iter_peer_copies(&self, peer: PeerIndex) -> impl Iterator<Item = (CopyKey, RequestCopy)> {
+        self.keys_by_peer.get(&peer).into_iter().flatten().map(|&key| (key, self[key]))
     }
 }

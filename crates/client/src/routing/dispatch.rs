@@ -10,6 +10,7 @@ use zonemeta_protocol::{Error, Reply, Request};
 use super::call::{Call, CallRequest, CallResult, Failure, Owner, Phase};
 use super::copies::RequestCopy;
 use super::router::Router;
+use super::routes::Route;
 use crate::keys::{CallKey, PeerIndex, RouteKey};
 use crate::options::{Options, RetryPolicy};
 
@@ -17,10 +18,12 @@ use crate::options::{Options, RetryPolicy};
 const MAX_PROBED_MEMBER_COUNT: usize = 3;
 /// The hops of a call that an empty budget does not delay: to the successor, then to the winner of the election.
 const PREPAID_HOP_COUNT: u32 = 2;
+/// A copy that a suspect leader has not answered for this long is presumed lost.
+const RELAY_DELAY: Duration = Duration::from_millis(750);
 /// Beyond this, a call abandons its oldest unanswered copy.
 const MAX_COPY_COUNT: usize = 4;
 /// Long enough for a late reply on a congested path. The call is restarted while operations wait for it.
-const SHARED_CALL_OPTIONS: Options = Options::with_timeout(Duration::from_secs(8));
+const SHARED_CALL_OPTIONS: Options = Options::with_timeout(Duration::from_secs(10));
 
 impl Router {
     /// The result appears in `finished_calls` within `options.timeout`.
@@ -34,12 +37,15 @@ impl Router {
 
     /// Starts a call of the client's own, which serves any number of operations.
     pub fn start_shared_call(&mut self, request: CallRequest, owner: Owner) -> CallKey {
-        self.environment.budget.charge_token();
+        self.environment.budget.charge_tokens(1);
         self.start_call(request, SHARED_CALL_OPTIONS, owner)
     }
 
     /// Ends every call with its current attempt.
     pub fn stop_retries(&mut self) {
+        if self.calls.is_empty() {
+            return;
+        }
         for call in self.calls.values_mut() {
             call.deadline = call.attempt_deadline;
         }
@@ -123,7 +129,7 @@ impl Router {
             return self.finish_call(key, Err(Failure::Error(Error::invalid_argument(message))));
         };
         self.calls[key].last_peer = Some(peer);
-        if self.wait_for_connection(key, peer) || self.wait_for_window(key) {
+        if self.wait_for_connection(key, peer) || self.wait_for_admission(key, peer) {
             return;
         }
         self.calls[key].needs_admission = false;
@@ -166,6 +172,7 @@ impl Router {
             return false;
         }
         if !matches!(route_key, RouteKey::Shard(_)) {
+            self.peers.allow_reconnect(&mut self.environment, peer);
             if now < self.peers[peer].next_dial_at {
                 self.start_search(key, self.peers[peer].next_dial_at);
             }
@@ -174,7 +181,9 @@ impl Router {
             let members: SmallVec<[_; MAX_PROBED_MEMBER_COUNT]> =
                 route.members.iter().copied().take(MAX_PROBED_MEMBER_COUNT).collect();
             // The shard may have moved to other nodes.
-            self.routes.request_refresh(route.start.clone());
+            if members.iter().any(|&member| self.peers[member].disconnect.is_some()) {
+                self.routes.request_refresh(route.start.clone());
+            }
             self.wait_for_answer(key, &members);
         } else if self.calls[key].request.is_mutation() || self.peers.needs_dial_capacity(now, peer) {
             self.wait_for_answer(key, &[peer]);
@@ -186,7 +195,12 @@ impl Router {
     pub(super) fn wait_for_answer(&mut self, key: CallKey, peers: &[PeerIndex]) {
         let (now, route_key) = (self.get_time(), self.calls[key].route_key);
         let resume_times = peers.iter().map(|&peer| {
-            self.peers.request_answer(&mut self.environment, peer, route_key);
+            // Another call's write may wait for a disk, which need not delay this call.
+            let is_answer_due = self
+                .copies
+                .iter_peer_copies(peer)
+                .any(|(_, copy)| copy.call == key || !self.calls[copy.call].request.is_mutation());
+            self.peers.request_answer(&mut self.environment, peer, route_key, is_answer_due);
             let late_at = now + self.peers.get_answer_timeout(&self.environment, peer);
             Some(self.peers[peer].next_dial_at)
                 .filter(|&time| now < time)
@@ -210,16 +224,32 @@ impl Router {
         })
     }
 
+    /// Returns whether `peer` should pass the request on to a leader that only this client cannot reach. A leader
+    /// that may only be slow gets no second copy that way.
+    fn needs_relay(&self, key: CallKey, peer: PeerIndex) -> bool {
+        let route_key = self.calls[key].route_key;
+        self.peers.has_suspects()
+            && matches!(route_key, RouteKey::Shard(_))
+            && self.routes.find_effective_route(route_key).is_some_and(|&Route { leader, .. }| {
+                peer != leader
+                    && self.peers.is_suspect(leader)
+                    && self
+                        .find_latest_copy(key, leader)
+                        .is_none_or(|copy| self.get_time() - copy.sent_at >= RELAY_DELAY)
+            })
+    }
+
     fn send_copy(&mut self, key: CallKey, peer: PeerIndex) {
+        let is_relayed = self.needs_relay(key, peer);
         let (now, call) = (self.environment.now.monotonic, &mut self.calls[key]);
         let attempt_index = call.attempts.get_total();
-        let copy = RequestCopy { call: key, peer, sent_at: now, attempt_index };
+        let copy = RequestCopy { call: key, peer, sent_at: now, attempt_index, is_relayed };
         let copy_key = self.copies.insert_copy(copy);
         call.copies.push(copy_key);
         let request = Request {
             id: copy_key.data().as_ffi(),
             timeout_ms: u32::try_from((call.attempt_deadline - now).as_millis()).unwrap_or(u32::MAX).max(1),
-            body: call.request.build_body(call.route_key),
+            body: call.request.build_body(call.route_key, is_relayed),
         };
         self.environment.window.add_request(now);
         self.peers.send_request(&mut self.environment, peer, request);

@@ -7,7 +7,7 @@ use zonemeta_protocol::{Error, ErrorCode, Rejection, Reply, Response};
 
 use super::call::{Failure, Owner, Phase, build_retry_later};
 use super::copies::RequestCopy;
-use super::peers::HealthChange;
+use super::peers::Escalation;
 use super::router::Router;
 use crate::effects::{ConnectionId, Disconnect, Effect};
 use crate::keys::{CallKey, CopyKey, PeerIndex, RouteKey};
@@ -68,13 +68,13 @@ impl Router {
 
     pub fn handle_peer_timer(&mut self, peer: PeerIndex) {
         match self.peers.check_health(&mut self.environment, peer) {
-            None => {}
-            Some(HealthChange::Suspect) => {
+            None | Some(Escalation::Ping) => {}
+            Some(Escalation::Suspect) => {
                 // The copies stay outstanding, because the node may only be paused.
                 self.copies.list_peer_copies(peer).into_iter().for_each(|(_, copy)| self.fail_over(copy));
                 self.resume_peer_waiters(peer);
             }
-            Some(HealthChange::Dead) => self.close_peer(peer),
+            Some(Escalation::Close) => self.close_peer(peer),
         }
     }
 
@@ -86,8 +86,8 @@ impl Router {
     }
 
     fn disconnect_peer(&mut self, peer: PeerIndex, disconnect: Disconnect) {
-        let (is_lost, was_suspect) =
-            (disconnect == Disconnect::Lost, self.peers[peer].suspect_since.is_some());
+        let is_lost = disconnect == Disconnect::Lost;
+        let is_redial = self.peers[peer].suspect_since.is_some() && self.peers[peer].established_at.is_none();
         self.peers.record_disconnect(&mut self.environment, peer, disconnect);
         let copies = self.copies.list_peer_copies(peer);
         copies.iter().for_each(|&(copy_key, _)| self.remove_copy(copy_key, is_lost));
@@ -101,7 +101,7 @@ impl Router {
             self.fail_over(copy);
         }
         // A failed redial changes nothing for the routes that wait.
-        if !was_suspect {
+        if !is_redial {
             self.resume_peer_waiters(peer);
         }
     }
@@ -135,7 +135,7 @@ impl Router {
 
     fn handle_reply(&mut self, copy: RequestCopy, reply: Reply) {
         let route_key = self.calls[copy.call].route_key;
-        if let Some(route) = self.routes.find_route(route_key) {
+        if let Some(route) = self.routes.find_route(route_key).filter(|_| !copy.is_relayed) {
             route.leader = copy.peer;
             route.last_success = Some((self.environment.now.monotonic, copy.peer));
         }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use zonemeta_protocol::{Error, MonotonicTime, NodeInfo};
 
 use crate::effects::{ConnectionId, Disconnect};
-use crate::flow::delay::RecentRoundTrip;
+use crate::flow::delay::RecentDelay;
+use crate::flow::node_queue::NodeQueue;
 use crate::keys::RouteKey;
 use crate::timer_wheel::TimerKey;
 
@@ -25,6 +26,8 @@ pub(super) struct Peer {
     pub suspect_since: Option<MonotonicTime>,
     /// How the latest connection ended, until the peer answers again.
     pub disconnect: Option<Box<Disconnect>>,
+    /// Whether a call or a background probe has asked for the peer since its latest answer.
+    pub is_needed: bool,
     pub next_dial_at: MonotonicTime,
     pub next_background_dial_at: MonotonicTime,
     pub outstanding_count: u32,
@@ -37,7 +40,8 @@ pub(super) struct Peer {
     pub last_sent_at: MonotonicTime,
     /// The latest send time among the answered requests.
     pub answered_sent_at: MonotonicTime,
-    pub round_trip: RecentRoundTrip,
+    pub round_trip: RecentDelay,
+    pub queue: NodeQueue,
     pub timer: Option<(TimerKey, MonotonicTime)>,
     /// The routes that wait for the next answer or failure.
     pub waiters: Vec<RouteKey>,

@@ -12,22 +12,25 @@ use zonemeta_protocol::{MonotonicTime, NodeInfo, Request, RequestBody, Response}
 use super::peer::Peer;
 use super::zone::Zone;
 use crate::effects::{ConnectionId, Disconnect, Effect, Environment, Timer};
-use crate::flow::delay::{Delays, MAX_ROUND_TRIP, RecentRoundTrip};
+use crate::flow::budget::TOKENS_PER_DIAL;
+use crate::flow::delay::{Delays, MAX_ROUND_TRIP, RecentDelay};
 use crate::keys::{PING_REQUEST_ID, PeerIndex, RouteKey};
 use crate::options::CoreSettings;
 
 /// Dials that a call waits for are spaced by 1/16 of the outage so far, within these limits.
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_REDIAL_INTERVAL: Duration = Duration::from_secs(1);
-/// TCP, TLS, the `Hello` exchange and the request itself.
-const FIRST_ANSWER_ROUND_TRIP_COUNT: u32 = 4;
 /// A caller chooses an attempt timeout of at least this many round trips of a quiet network.
 const TIMEOUT_PER_DISTANCE: u32 = 6;
 
-pub(super) enum HealthChange {
+/// With fewer unanswered requests, asking their successors costs as little, and spares a node that is only slow.
+const MIN_REQUESTS_PER_PING: u32 = 3;
+
+#[derive(Clone, Copy)]
+pub(super) enum Escalation {
+    Ping,
     Suspect,
-    /// The caller must close the connection.
-    Dead,
+    Close,
 }
 
 pub(super) struct Peers {
@@ -91,8 +94,12 @@ impl Peers {
         &mut self.zones[self.peers[index.0 as usize].zone_index]
     }
 
-    pub fn is_suspect(&self, index: PeerIndex) -> bool {
+    pub fn has_suspects(&self) -> bool {
         self.suspect_count > 0
+    }
+
+    pub fn is_suspect(&self, index: PeerIndex) -> bool {
+        self.has_suspects()
             && (self[index].suspect_since.is_some() || self.zones[self[index].zone_index].is_suspect())
     }
 
@@ -118,20 +125,31 @@ impl Peers {
         self[index].outstanding_count -= 1;
     }
 
-    /// Pings the peer, unless an answer is already due or a dial would be too early.
+    /// Pings the peer, unless a ping is unanswered or it is too early.
     pub fn probe_peer(&mut self, environment: &mut Environment, index: PeerIndex) {
+        self.allow_reconnect(environment, index);
         let earliest_time = self[index].next_dial_at.max(environment.window.silence.get_send_time());
-        if self[index].silent_since.is_none() && environment.now.monotonic >= earliest_time {
+        if self[index].ping_sent_at.is_none() && environment.now.monotonic >= earliest_time {
             self.send_ping(environment, index);
         }
     }
 
     /// Probes the peer when its zone has the capacity. `route_key` is resumed then, or when the probe ends.
-    pub fn request_answer(&mut self, environment: &mut Environment, index: PeerIndex, route_key: RouteKey) {
+    /// With `is_answer_due`, an unanswered copy is the probe.
+    pub fn request_answer(
+        &mut self,
+        environment: &mut Environment,
+        index: PeerIndex,
+        route_key: RouteKey,
+        is_answer_due: bool,
+    ) {
         if self.needs_dial_capacity(environment.now.monotonic, index) {
             return self.get_zone(index).dial_waiters.push_back(route_key);
         }
-        self.probe_peer(environment, index);
+        self.allow_reconnect(environment, index);
+        if !is_answer_due {
+            self.probe_peer(environment, index);
+        }
         if !self[index].waiters.contains(&route_key) {
             self[index].waiters.push(route_key);
         }
@@ -141,17 +159,39 @@ impl Peers {
         self[index].connection.is_none() && !self.get_zone(index).has_dial_capacity(now)
     }
 
-    /// Reconnects to a suspect replica before it leads again. Otherwise the leaders of a returning zone would each
-    /// make calls wait for a handshake, all at once.
+    /// Lets the peer's connection be replaced once it has been silent for long enough.
+    pub fn allow_reconnect(&mut self, environment: &mut Environment, index: PeerIndex) {
+        if !std::mem::replace(&mut self[index].is_needed, true) && self[index].silent_since.is_some() {
+            self.set_timer(environment, index, environment.now.monotonic);
+        }
+    }
+
+    /// Reconnects to a replica that may have failed, before it leads again. Otherwise the leaders of a returning
+    /// zone would each make calls wait for a handshake, all at once.
     pub fn probe_in_background(&mut self, environment: &mut Environment, index: PeerIndex) {
-        let now = environment.now.monotonic;
-        if self.is_suspect(index)
-            && self[index].silent_since.is_none()
-            && now >= self[index].next_background_dial_at
+        let (now, peer) = (environment.now.monotonic, &self[index]);
+        let zone = &self.zones[peer.zone_index];
+        let is_due = match peer.suspect_since {
+            Some(since) => {
+                now >= peer.next_background_dial_at
+                    && (peer.connection.is_none() || (!peer.is_needed && now - since >= self.reconnect_after))
+            }
+            // A ping during the zone's outage would put an intact connection into TCP's backoff.
+            None => {
+                peer.last_sent_at < zone.suspected_at
+                    && peer.established_at.is_some()
+                    && peer.silent_since.is_none()
+                    && !zone.is_suspect()
+            }
+        };
+        if is_due
+            && environment.budget.has_surplus(now, &environment.window)
             && self.get_zone(index).take_background_dial(now)
-            && environment.withdraw_token()
         {
-            self.send_ping(environment, index);
+            // The silence of this peer says nothing about the network.
+            let silence = environment.window.silence;
+            self.probe_peer(environment, index);
+            environment.window.silence = silence;
         }
     }
 
@@ -168,15 +208,19 @@ impl Peers {
         let round_trip = latency.saturating_sub(Duration::from_millis(response.service_time_ms.into()));
         let peer = &mut self[index];
         peer.answered_sent_at = peer.answered_sent_at.max(sent_at);
-        peer.round_trip = RecentRoundTrip { duration: round_trip, measured_at: now };
-        let has_handshake = peer.established_at.is_none_or(|established_at| sent_at < established_at);
+        peer.round_trip = RecentDelay { duration: round_trip, measured_at: now };
+        if peer.established_at.is_none_or(|established_at| sent_at < established_at) {
+            // A handshake mostly waits for processors, and has its own limit.
+            environment.window.silence.record_answer(sent_at, latency);
+            return environment.window.record_handshake();
+        }
         self.get_zone(index).distance.add_sample(now, round_trip);
         let max_distance = self.attempt_timeout / TIMEOUT_PER_DISTANCE;
         let distance = self.get_zone(index).distance.get_distance(max_distance);
         // The request and the response each wait half of the node's interval, on average.
-        let expected_delay = distance * if has_handshake { FIRST_ANSWER_ROUND_TRIP_COUNT } else { 1 }
-            + Duration::from_millis(response.request_interval_ms.into());
-        let queueing_delay = round_trip.saturating_sub(expected_delay);
+        let expected_delay = distance + Duration::from_millis(response.request_interval_ms.into());
+        let queueing_delay = round_trip.saturating_sub(expected_delay + environment.get_local_delay());
+        self[index].queue.record_answer(now, sent_at, queueing_delay);
         environment.window.silence.record_answer(sent_at, latency - queueing_delay);
         environment.window.record_answer(now, Delays { latency, round_trip, queueing_delay });
     }
@@ -191,7 +235,7 @@ impl Peers {
             zone.finish_dial(index);
         }
         self.suspect_count -= usize::from(peer.suspect_since.take().is_some());
-        (peer.disconnect, peer.ping_sent_at) = (None, None);
+        (peer.disconnect, peer.ping_sent_at, peer.is_needed) = (None, None, false);
         if peer.outstanding_count == 0 {
             return self.end_silence(environment, index);
         }
@@ -218,7 +262,7 @@ impl Peers {
     fn suspect_peer(&mut self, now: MonotonicTime, index: PeerIndex) -> MonotonicTime {
         if self[index].suspect_since.is_none() {
             self.suspect_count += 1;
-            self.get_zone(index).failure_count += 1;
+            self.get_zone(index).record_failure(now);
         }
         *self[index].suspect_since.get_or_insert(now)
     }
@@ -231,56 +275,60 @@ impl Peers {
         }
     }
 
-    /// Handles the peer's timer.
-    pub fn check_health(&mut self, environment: &mut Environment, index: PeerIndex) -> Option<HealthChange> {
+    /// Handles the peer's timer. Returns what the caller must do about its silence, except for a ping.
+    pub fn check_health(&mut self, environment: &mut Environment, index: PeerIndex) -> Option<Escalation> {
         let now = environment.now.monotonic;
         self[index].expire_timer(now);
-        let mut change = None;
-        if now >= self.find_escalation_time(environment, index)? {
-            let peer = &self[index];
-            if peer.suspect_since.is_none() && peer.ping_sent_at.is_some() {
-                self.suspect_peer(now, index);
-                change = Some(HealthChange::Suspect);
-            } else if peer.suspect_since.is_some() {
-                return Some(HealthChange::Dead);
-            } else {
-                self.send_ping(environment, index);
-            }
+        let (time, escalation) = self.find_escalation(environment, index)?;
+        let due_escalation = (time <= now).then_some(escalation);
+        match due_escalation {
+            Some(Escalation::Ping) => self.send_ping(environment, index),
+            Some(Escalation::Suspect) => drop(self.suspect_peer(now, index)),
+            Some(Escalation::Close) => return due_escalation,
+            None => {}
         }
-        self.set_timer(environment, index, self.find_escalation_time(environment, index)?);
-        change
+        // An answer from another peer may shorten the timeouts at any time.
+        if let Some((time, _)) = self.find_escalation(environment, index) {
+            self.set_timer(environment, index, time.min(now + self.ping_after));
+        }
+        due_escalation
     }
 
-    /// Returns when the peer's silence causes its next step, or when to ask again.
-    fn find_escalation_time(&self, environment: &Environment, index: PeerIndex) -> Option<MonotonicTime> {
+    /// Returns the next step that the peer's silence causes, and its time.
+    fn find_escalation(
+        &self,
+        environment: &Environment,
+        index: PeerIndex,
+    ) -> Option<(MonotonicTime, Escalation)> {
         let (peer, round_trip) = (&self[index], self.get_round_trip(environment, index));
         let silent_since = peer.silent_since?;
-        let time = match peer.ping_sent_at {
-            // The kernel repeats a SYN after a second, which is cheaper than another dial.
-            _ if peer.suspect_since.is_some() => {
-                let factor = if peer.established_at.is_some() { 1 } else { 3 };
-                silent_since + self.reconnect_after.saturating_mul(factor) + 8 * round_trip
+        let (timeout, escalation) = match peer.ping_sent_at {
+            // TCP resumes the connection after a partition, without a handshake.
+            _ if peer.suspect_since.is_some() && peer.established_at.is_some() && !peer.is_needed => {
+                return None;
             }
-            // Suspicion counts from the ping too, so that a pause of the client makes no node suspect.
+            _ if peer.suspect_since.is_some() => {
+                (self.reconnect_after.saturating_add(8 * round_trip), Escalation::Close)
+            }
             Some(sent_at) => {
                 let ping_timeout = self.suspect_after.saturating_sub(self.ping_after);
-                return Some(
-                    (sent_at + ping_timeout).max(silent_since + self.suspect_after) + 2 * round_trip,
-                );
+                let time = (sent_at + ping_timeout).max(silent_since + self.suspect_after) + 2 * round_trip;
+                return Some((time, Escalation::Suspect));
             }
-            None => silent_since + self.ping_after + 2 * round_trip,
+            None if peer.outstanding_count >= MIN_REQUESTS_PER_PING => {
+                (self.ping_after.saturating_add(2 * round_trip), Escalation::Ping)
+            }
+            // A replica that expects an election holds a request for about `suspect_after`.
+            None => {
+                (self.suspect_after.saturating_add(self.ping_after + 4 * round_trip), Escalation::Suspect)
+            }
         };
-        // An answer from another peer may end the backoff at any time.
-        Some(
-            time.max(
-                environment.window.get_escalation_time().min(environment.now.monotonic + self.ping_after),
-            ),
-        )
+        Some(((silent_since + timeout).max(environment.window.get_escalation_time(silent_since)), escalation))
     }
 
     fn send_ping(&mut self, environment: &mut Environment, index: PeerIndex) {
         let now = environment.now.monotonic;
-        environment.budget.charge_token();
+        environment.budget.charge_tokens(1);
         self[index].ping_sent_at = Some(now);
         self[index].timed_request = Some((PING_REQUEST_ID, now));
         let timeout_ms = self.reconnect_after.as_millis() as u32;
@@ -302,7 +350,7 @@ impl Peers {
 
     fn dial_peer(&mut self, environment: &mut Environment, index: PeerIndex) -> ConnectionId {
         self.dial_count += 1;
-        environment.budget.charge_token();
+        environment.budget.charge_tokens(TOKENS_PER_DIAL);
         let timeout = self.suspect_after + 2 * self.get_round_trip(environment, index);
         self.get_zone(index).start_dial(index, environment.now.monotonic + timeout);
         let connection = ConnectionId(self.dial_count << 32 | u64::from(index.0));

@@ -23,7 +23,11 @@ impl Router {
         let leader_peer = leader.and_then(|node_id| self.routes.find_node_peer(node_id));
         match (self.routes.find_route(route_key), leader_peer) {
             _ if !matches!(route_key, RouteKey::Shard(_)) => return None,
-            (Some(route), Some(leader_peer)) => route.leader = leader_peer,
+            (Some(route), Some(leader_peer)) => {
+                route.leader = leader_peer;
+                // The sender hears from that zone.
+                self.peers.get_zone(leader_peer).failure_count = 0;
+            }
             (Some(route), None) if route.leader == sender => {
                 route.leader = route.select_next_peer(&self.peers, sender);
             }

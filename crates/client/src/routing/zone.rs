@@ -12,10 +12,10 @@ use crate::keys::{PeerIndex, RouteKey};
 /// each of 200 silent nodes would cost a delayed request, a ping, a copy and later a handshake.
 const SUSPECT_FAILURE_COUNT: u32 = 3;
 /// The handshakes of a starting fleet then proceed as fast as the nodes finish them, with short queues.
-const MAX_PENDING_DIAL_COUNT: usize = 8;
-/// Spreads the handshakes with a returned zone of 200 nodes over four seconds.
-const BACKGROUND_DIAL_INTERVAL: Duration = Duration::from_millis(20);
-const SUSPECT_BACKGROUND_DIAL_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_PENDING_DIAL_COUNT: usize = 4;
+/// Spreads the handshakes with a returned zone of 200 nodes over eight seconds.
+const BACKGROUND_DIAL_INTERVAL: Duration = Duration::from_millis(40);
+const SUSPECT_BACKGROUND_DIAL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Zone {
@@ -24,6 +24,8 @@ pub(super) struct Zone {
     pub distance: Distance,
     /// The nodes that have become suspect since the zone's latest answer.
     pub failure_count: u32,
+    /// When the zone last became suspect.
+    pub suspected_at: MonotonicTime,
     /// The routes that wait for [`Zone::has_dial_capacity`].
     pub dial_waiters: VecDeque<RouteKey>,
     /// Each with the time from which it counts as silent, and no longer as pending.
@@ -34,6 +36,13 @@ pub(super) struct Zone {
 impl Zone {
     pub fn new(name: Option<String>) -> Zone {
         Zone { name, ..Zone::default() }
+    }
+
+    pub fn record_failure(&mut self, now: MonotonicTime) {
+        self.failure_count += 1;
+        if self.failure_count == SUSPECT_FAILURE_COUNT {
+            self.suspected_at = now;
+        }
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -57,7 +66,9 @@ impl Zone {
     pub fn take_background_dial(&mut self, now: MonotonicTime) -> bool {
         let interval =
             if self.is_suspect() { SUSPECT_BACKGROUND_DIAL_INTERVAL } else { BACKGROUND_DIAL_INTERVAL };
-        let is_due = now - self.background_dialed_at >= interval && self.has_dial_capacity(now);
+        let is_due = now - self.background_dialed_at >= interval
+            && self.has_dial_capacity(now)
+            && self.pending_dials.is_empty();
         if is_due {
             self.background_dialed_at = now;
         }

@@ -2,6 +2,14 @@ use std::sync::Arc;
 
 use crate::harness::*;
 
+/// Three unanswered requests are worth a ping.
+fn send_three_puts(harness: &mut Harness) -> [Sent; 3] {
+    [(); 3].map(|()| {
+        harness.submit(build_put(None));
+        harness.take_request(1)
+    })
+}
+
 #[test]
 fn follow_redirect_within_attempt_and_remember_leader() {
     let mut harness = Harness::new();
@@ -39,15 +47,15 @@ fn ask_every_replica_when_none_knows_leader() {
 }
 
 #[test]
-fn resend_to_successor_after_250_ms_of_silence() {
+fn resend_to_successor_after_350_ms_of_silence() {
     let mut harness = Harness::new();
     harness.silent_nodes.insert(1);
     harness.submit_with_options(build_put(None), build_options(500, 1, RetryPolicy::Backoff));
     let first = harness.take_request(1);
     let second = harness.wait_for_request().unwrap();
-    assert_eq!((second.node, second.sent_at_ms - first.sent_at_ms), (2, 250));
+    assert_eq!((second.node, second.sent_at_ms - first.sent_at_ms), (2, 350));
     assert_eq!(second.request.body, first.request.body);
-    assert_eq!(second.request.timeout_ms, 250);
+    assert_eq!(second.request.timeout_ms, 150);
 
     harness.submit(build_get());
     harness.assert_idle();
@@ -75,8 +83,7 @@ fn accept_first_copy_from_paused_leader() {
 #[test]
 fn keep_waiting_for_slow_node_that_answers_pings() {
     let mut harness = Harness::new();
-    harness.submit(build_put(None));
-    let sent = harness.take_request(1);
+    let [sent, ..] = send_three_puts(&mut harness);
     harness.advance_time(900);
     harness.assert_idle();
     harness.answer(&sent, Ok(COMMITTED));
@@ -86,8 +93,7 @@ fn keep_waiting_for_slow_node_that_answers_pings() {
 #[test]
 fn suspect_no_node_after_pause_of_client() {
     let mut harness = Harness::new();
-    harness.submit(build_put(None));
-    harness.take_request(1);
+    send_three_puts(&mut harness);
     harness.now_ms += 600;
     harness.advance_time(300);
     harness.assert_idle();
@@ -145,11 +151,13 @@ fn replace_silent_connection_and_follow_redirect_to_restarted_node() {
     let first = harness.take_request(1);
     let second = harness.wait_for_request().unwrap();
     harness.answer(&second, Ok(Reply::Record(None)));
-    harness.advance_time(900);
-    assert!(!harness.connections.contains_key(&first.connection));
+    harness.advance_time(20_000);
+    assert!(harness.connections.contains_key(&first.connection));
 
-    harness.silent_nodes.clear();
     harness.submit(build_get());
+    harness.answer_next(2, build_redirect(1));
+    harness.silent_nodes.clear();
+    harness.advance_time(2);
     harness.answer_next(2, build_redirect(1));
     assert_ne!(harness.take_request(1).connection, first.connection);
 }
@@ -280,4 +288,21 @@ fn keep_asking_overloaded_node_that_has_just_served_the_shard() {
     harness.submit_with_options(build_get(), build_options(500, 6, RetryPolicy::Immediate));
     (0..6).for_each(|_| drop(harness.answer_next(1, Err(OVERLOADED))));
     assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+}
+
+#[test]
+fn relay_through_a_follower_until_the_leader_is_reachable() {
+    let mut harness = Harness::new();
+    harness.silent_nodes.insert(1);
+    harness.submit(build_put(None));
+    let first = harness.take_request(1);
+    harness.disconnect(first.connection, Disconnect::Lost);
+    assert!(harness.answer_next(2, Ok(COMMITTED)).is_relayed);
+
+    harness.silent_nodes.clear();
+    harness.advance_time(2000);
+    for (expected_node, is_relayed) in [(2, true), (1, false)] {
+        harness.submit(build_put(None));
+        assert_eq!(harness.answer_next(expected_node, Ok(COMMITTED)).is_relayed, is_relayed);
+    }
 }

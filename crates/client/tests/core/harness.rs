@@ -17,7 +17,9 @@ pub struct Sent {
     /// 0 for a seed endpoint.
     pub node: u16,
     pub connection: ConnectionId,
+    /// A `Relay` appears as the `Shard` request that it carries.
     pub request: Request,
+    pub is_relayed: bool,
     pub sent_at_ms: u64,
 }
 
@@ -185,10 +187,20 @@ impl Harness {
                 }
                 Effect::Close { connection } => drop(self.connections.remove(&connection)),
                 Effect::Finished { result, attempts, .. } => self.results.push_back((result, attempts)),
-                Effect::Send { connection, request } => {
+                Effect::Send { connection, mut request } => {
+                    let is_relayed = matches!(request.body, RequestBody::Relay(..));
+                    if let RequestBody::Relay(shard_id, shard_request) = request.body {
+                        request.body = RequestBody::Shard(shard_id, *shard_request);
+                    }
                     let node = self.connections[&connection];
                     if request.body != RequestBody::Ping {
-                        self.requests.push_back(Sent { node, connection, request, sent_at_ms: self.now_ms });
+                        self.requests.push_back(Sent {
+                            node,
+                            connection,
+                            request,
+                            is_relayed,
+                            sent_at_ms: self.now_ms,
+                        });
                     } else if !self.silent_nodes.contains(&node) {
                         let response = Response::new(request.id, Ok(Reply::Pong));
                         self.core.handle_response(self.get_now(), connection, response);

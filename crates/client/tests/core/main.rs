@@ -10,3 +10,4 @@ mod map;
 mod outcomes;
 mod retries;
 mod status;
+mod traffic;

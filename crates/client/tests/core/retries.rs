@@ -55,12 +55,28 @@ fn retry_immediately_despite_hint() {
 
 #[test]
 fn stop_retrying_when_budget_is_empty() {
-    for (retry, expected_failure_count) in [(RetryPolicy::Backoff, 200), (RetryPolicy::Immediate, 0)] {
-        let mut harness = Harness::new();
-        (0..1200).for_each(|_| harness.submit_with_options(build_get(), build_options(500, 4, retry)));
-        (0..1200).for_each(|_| drop(harness.answer_next(1, Err(OVERLOADED))));
-        assert_eq!(harness.results.len(), expected_failure_count);
+    for retry in [RetryPolicy::Backoff, RetryPolicy::Immediate] {
+        let (mut harness, mut request_count) = (Harness::new(), 0);
+        for _ in 0..10_000 {
+            harness.submit_with_options(build_get(), build_options(500, 3, retry));
+            harness.advance_time(1);
+            while let Some(sent) = harness.requests.pop_front() {
+                request_count += 1;
+                harness.answer(&sent, Err(OVERLOADED));
+            }
+        }
+        let expected_counts = if retry == RetryPolicy::Backoff { 10_001..10_100 } else { 30_000..30_001 };
+        assert!(expected_counts.contains(&request_count), "{retry:?} sent {request_count} requests");
     }
+}
+
+#[test]
+fn retry_a_whole_batch_that_one_stall_rejected() {
+    let mut harness = Harness::new();
+    (0..1000).for_each(|_| harness.submit(build_get()));
+    (0..1000).for_each(|_| drop(harness.answer_next(1, Err(OVERLOADED))));
+    harness.advance_time(50);
+    assert_eq!((harness.results.len(), harness.requests.len()), (0, 1000));
 }
 
 #[test]

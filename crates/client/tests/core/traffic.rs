@@ -1,0 +1,181 @@
+//! Trouble must not multiply what one client sends, nor delay its healthy shards.
+
+use std::sync::Arc;
+
+use crate::harness::*;
+
+const NODE_COUNT: u16 = 600;
+const NOT_FOUND: Result<Reply, Rejection> = Ok(Reply::Record(None));
+
+fn build_shard_read(shard_id: u16) -> Operation {
+    build_slot_read((SLOT_COUNT * u32::from(shard_id - 1) / u32::from(NODE_COUNT)) as u16)
+}
+
+impl Harness {
+    /// The client knows the map of [`build_large_map`].
+    fn new_large() -> Harness {
+        let mut harness = Harness::new_cold(build_settings());
+        harness.submit(build_shard_read(1));
+        harness.answer_next(0, Ok(Reply::Map(Arc::new(build_large_map(NODE_COUNT)))));
+        harness.answer_next(1, NOT_FOUND);
+        harness.take_output();
+        harness
+    }
+
+    /// Answers the requests for nodes that are not silent, and returns the number of the others.
+    fn answer_live_nodes(&mut self) -> usize {
+        let mut dropped_count = 0;
+        while let Some(sent) = self.requests.pop_front() {
+            match self.silent_nodes.contains(&sent.node) {
+                true => dropped_count += 1,
+                false => self.answer(&sent, NOT_FOUND),
+            }
+        }
+        dropped_count
+    }
+
+    /// Reads `shard_ids` in turn, one per millisecond. Returns the number of failures.
+    fn run_reads(
+        &mut self,
+        shard_ids: &[u16],
+        duration_ms: usize,
+        get_delay_ms: impl Fn(&Sent) -> u64,
+    ) -> usize {
+        let mut shard_ids = shard_ids.iter().cycle().take(duration_ms);
+        while self.results.len() < duration_ms {
+            shard_ids.next().into_iter().for_each(|&shard_id| self.submit(build_shard_read(shard_id)));
+            while let Some(index) =
+                self.requests.iter().position(|sent| sent.sent_at_ms + get_delay_ms(sent) <= self.now_ms)
+            {
+                let sent = self.requests.remove(index).unwrap();
+                self.answer(&sent, NOT_FOUND);
+            }
+            self.advance_time(1);
+        }
+        self.results.drain(..).filter(|(result, _)| result.is_err()).count()
+    }
+}
+
+#[test]
+fn keep_calls_of_a_leaderless_shard_behind_one_probe() {
+    let mut harness = Harness::new();
+    let mut request_count = 0;
+    for _ in 0..1000 {
+        harness.submit_with_options(build_put(None), build_options(500, 1, RetryPolicy::Backoff));
+        while let Some(sent) = harness.requests.pop_front() {
+            request_count += 1;
+            harness.answer(&sent, Err(Rejection::NotLeader { leader: None }));
+        }
+        harness.advance_time(1);
+    }
+    assert!(request_count < 25, "{request_count} requests");
+    let failed_count = harness.results.len();
+    for (result, attempts) in harness.results.drain(..) {
+        assert_eq!((result.unwrap_err().code, attempts.is_last_timed_out), (ErrorCode::RetryLater, false));
+    }
+    assert_eq!(failed_count, 501);
+}
+
+#[test]
+fn learn_other_leaders_from_one_redirect() {
+    let mut harness = Harness::new_large();
+    harness.submit(build_shard_read(1));
+    let sent = harness.take_request(1);
+    let leader_hints = [(ShardId(2), Some(NodeId(4))), (ShardId(600), Some(NodeId(2)))].into();
+    let response = Response { leader_hints, ..Response::new(sent.request.id, build_redirect(2)) };
+    harness.core.handle_response(harness.get_now(), sent.connection, response);
+    harness.drain_effects();
+    harness.answer_next(2, NOT_FOUND);
+    for (shard_id, expected_node) in [(2, 4), (600, 2)] {
+        harness.submit(build_shard_read(shard_id));
+        harness.answer_next(expected_node, NOT_FOUND);
+    }
+}
+
+#[test]
+fn avoid_a_silent_zone_after_a_few_of_its_nodes_and_keep_its_connections() {
+    let mut harness = Harness::new_large();
+    let shard_ids = Vec::from_iter(1..=NODE_COUNT);
+    harness.run_reads(&shard_ids, 1200, |_| 0);
+    let initial_connections = harness.connections.clone();
+    harness.silent_nodes.extend((3..=NODE_COUNT).step_by(3));
+    let mut dropped_count = 0;
+    for &shard_id in &shard_ids {
+        harness.submit(build_shard_read(shard_id));
+        harness.advance_time(20);
+        dropped_count += harness.answer_live_nodes();
+    }
+    assert!(dropped_count <= 12, "{dropped_count} requests went to the silent zone");
+    assert_eq!(harness.results.drain(..).filter(|(result, _)| result.is_ok()).count(), shard_ids.len());
+
+    harness.silent_nodes.clear();
+    assert_eq!(harness.run_reads(&shard_ids, 20_000, |_| 0), 0);
+    assert_eq!(harness.connections, initial_connections);
+}
+
+#[test]
+fn limit_concurrent_handshakes_of_a_new_client() {
+    let mut harness = Harness::new_large();
+    for shard_id in 1..=NODE_COUNT {
+        harness
+            .submit_with_options(build_shard_read(shard_id), build_options(1000, 1, RetryPolicy::Immediate));
+    }
+    while let Some(sent) = harness.requests.pop_front() {
+        assert!(harness.requests.len() <= 12, "{} handshakes", harness.requests.len());
+        harness.answer(&sent, NOT_FOUND);
+    }
+    assert_eq!(harness.results.len(), usize::from(NODE_COUNT));
+}
+
+#[test]
+fn shed_only_the_requests_of_a_congested_node() {
+    let mut harness = Harness::new_large();
+    let get_delay_ms = |sent: &Sent| if sent.node == 2 { 280 + sent.sent_at_ms / 300 % 2 * 40 } else { 0 };
+    let failed_count = harness.run_reads(&[1, 2, 3, 4, 5], 10_000, get_delay_ms);
+    assert!((400..900).contains(&failed_count), "{failed_count} of the node's 2000 reads failed");
+    assert_eq!(harness.run_reads(&[1, 3, 4, 5], 1000, get_delay_ms), 0);
+}
+
+#[test]
+fn reject_nothing_for_one_stall() {
+    let mut harness = Harness::new_large();
+    let stall_ms = harness.now_ms + 1000..harness.now_ms + 1600;
+    let get_delay_ms =
+        |sent: &Sent| if stall_ms.contains(&sent.sent_at_ms) { stall_ms.end - sent.sent_at_ms } else { 2 };
+    assert_eq!(harness.run_reads(&[1, 2, 3], 3000, get_delay_ms), 0);
+}
+
+#[test]
+fn accept_a_route_that_has_become_longer() {
+    let mut harness = Harness::new_large();
+    assert_eq!(harness.run_reads(&[1, 2, 3], 1000, |_| 1), 0);
+    harness.run_reads(&[1, 2, 3], 10_000, |_| 600);
+    assert_eq!(harness.run_reads(&[1, 2, 3], 3000, |_| 600), 0);
+}
+
+#[test]
+fn fetch_a_page_of_the_catalog_after_the_second_bucket() {
+    let mut harness = Harness::new();
+    let build_named_entry = |name: &str| CatalogEntry { name: name.into(), ..build_entry(&[], Some(5)) };
+    harness.submit(Operation::GetObject { bucket: "videos".into(), key: KEY.into() });
+    let lookup = harness.take_any_request();
+    harness.answer(&lookup, Ok(Reply::CachedBucket(Some(build_named_entry("videos").into()))));
+    harness.answer_next(1, NOT_FOUND);
+    let prefetch = harness.take_any_request();
+    assert_eq!(prefetch.request.body, RequestBody::ListCachedBuckets { start_after: String::new() });
+    harness.answer(&prefetch, Ok(Reply::CachedBuckets(vec![build_named_entry("music")])));
+    harness.submit(Operation::GetObject { bucket: "music".into(), key: KEY.into() });
+    assert_eq!(harness.take_request(1).get_bucket_id(), 5);
+}
+
+#[test]
+fn report_retry_later_for_a_write_whose_dials_stay_silent() {
+    let mut harness = Harness::new();
+    for connection in harness.connections.clone().into_keys() {
+        harness.disconnect(connection, Disconnect::Lost);
+    }
+    harness.silent_nodes.extend([1, 2, 3]);
+    harness.submit(build_put(None));
+    harness.advance_time(5000);
+    assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+}
