@@ -11,6 +11,8 @@ use crate::{Client, Completion, Options};
 
 /// The size of a record is unknown until it arrives, so few gets run at once.
 const MAX_OUTSTANDING_GET_COUNT: usize = 128;
+/// Applies while records are likely to exceed the limits below, so that few are fetched in vain.
+const MAX_OUTSTANDING_LARGE_GET_COUNT: usize = 2;
 /// Once the records of a batch have this size, its remaining gets fail with `retry_later`.
 const MAX_RECORD_BYTES: usize = 16 << 20;
 /// Smaller records need no share of [`LARGE_RECORD_BYTES`].
@@ -38,9 +40,10 @@ impl Client {
         let start_time = Instant::now();
         for (index, operation) in operations.into_iter().enumerate() {
             let is_get = matches!(operation, Operation::GetObject { .. } | Operation::GetVersion { .. });
-            if is_get && batch.outstanding_count >= MAX_OUTSTANDING_GET_COUNT {
-                batch.receive_result().await;
-            }
+            while is_get
+                && batch.outstanding_count >= batch.compute_get_limit()
+                && batch.receive_result().await
+            {}
             if is_get && batch.record_bytes >= MAX_RECORD_BYTES {
                 batch.results[index] = Some(Err(build_size_error()));
                 continue;
@@ -73,6 +76,15 @@ fn build_size_error() -> Error {
 }
 
 impl Batch {
+    fn compute_get_limit(&self) -> usize {
+        let expects_large_records = self
+            .permits
+            .last()
+            .is_some_and(|permit| permit.num_permits() * MAX_OUTSTANDING_GET_COUNT > MAX_RECORD_BYTES)
+            || (self.record_bytes == 0 && LARGE_RECORD_BYTES.available_permits() < 3 * MAX_RECORD_BYTES);
+        if expects_large_records { MAX_OUTSTANDING_LARGE_GET_COUNT } else { MAX_OUTSTANDING_GET_COUNT }
+    }
+
     fn reserve_bytes(&mut self, size_bytes: usize) -> bool {
         let is_full = self.record_bytes >= MAX_RECORD_BYTES;
         self.record_bytes += size_bytes;

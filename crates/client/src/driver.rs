@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
-use zonemeta_protocol::{Error, Hello, NodeInfo, Now, Operation, Output, Request, WIRE_VERSION};
+use zonemeta_protocol::{Error, Hello, NodeInfo, Now, Operation, Output, Reply, Request, WIRE_VERSION};
 use zonemeta_transport::{PreciseTimer, SendError};
 
 use crate::clock::read_clocks;
@@ -40,6 +40,9 @@ impl Recipient {
         }
     }
 }
+
+/// A record grows up to 80 times when it is decoded, so its recipient runs before the driver decodes more than this.
+const MAX_UNDELIVERED_RECORD_BYTES: usize = 128 << 10;
 
 pub(crate) struct Submission {
     pub operation: Operation,
@@ -91,26 +94,34 @@ pub(crate) async fn run_driver(
         }
         // Responses that have arrived precede the timeouts of their requests.
         event_batch.extend(std::iter::from_fn(|| events.try_recv().ok()).take(EVENT_QUEUE_LENGTH));
-        driver.handle_inputs(event_batch.drain(..), submission_batch.drain(..));
+        driver.handle_inputs(event_batch.drain(..), submission_batch.drain(..)).await;
     }
 }
 
 impl Driver {
-    fn handle_inputs(
+    async fn handle_inputs(
         &mut self,
         events: impl Iterator<Item = (ConnectionId, ConnectionEvent)>,
         submissions: impl Iterator<Item = Submission>,
     ) {
-        let now = read_clocks();
+        let (mut now, mut record_bytes) = (read_clocks(), 0);
         for (connection, event) in events {
             match event {
                 ConnectionEvent::Received(responses) => {
                     if let Some(handle) = self.connections.get_mut(&connection) {
                         responses.iter().for_each(|response| handle.pacer.record_response(response));
                     }
-                    responses
-                        .into_iter()
-                        .for_each(|response| self.core.handle_response(now, connection, response));
+                    for response in responses {
+                        if let Ok(Reply::Record(Some(record))) = &response.result {
+                            record_bytes += record.len();
+                        }
+                        self.core.handle_response(now, connection, response);
+                        if record_bytes >= MAX_UNDELIVERED_RECORD_BYTES {
+                            self.apply_effects(now);
+                            tokio::task::yield_now().await;
+                            (now, record_bytes) = (read_clocks(), 0);
+                        }
+                    }
                 }
                 ConnectionEvent::Ended(disconnect) => {
                     self.connections.remove(&connection);
@@ -122,6 +133,10 @@ impl Driver {
         for Submission { operation, options, recipient } in submissions {
             self.recipients.insert(self.core.submit(now, operation, options), recipient);
         }
+        self.apply_effects(now);
+    }
+
+    fn apply_effects(&mut self, now: Now) {
         while let Some(effect) = self.core.poll_effect() {
             self.traffic.record_effect(&effect);
             self.apply_effect(now, effect);

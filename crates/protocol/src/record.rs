@@ -22,7 +22,12 @@ impl From<&[u8]> for HexBytes {
 
 impl fmt::Display for HexBytes {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(&hex::encode(&self.0))
+        let mut buffer = [0; 2 * limits::MAX_BLOB_ID_BYTES];
+        self.0.chunks(limits::MAX_BLOB_ID_BYTES).try_for_each(|bytes| {
+            let digits = &mut buffer[..2 * bytes.len()];
+            hex::encode_to_slice(bytes, digits).expect("there are two digits per byte");
+            formatter.write_str(str::from_utf8(digits).expect("digits are ASCII"))
+        })
     }
 }
 
