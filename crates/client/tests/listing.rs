@@ -40,7 +40,7 @@ impl Store {
             match find_common_prefix(key, scan.prefix_length.into(), &scan.delimiter) {
                 Some(prefix) => {
                     reached = Position::new(slot, bucket_id, &[encode_key(prefix), vec![0xFF]].concat());
-                    entries.push(ListEntry::CommonPrefix(prefix.to_owned()));
+                    entries.push(ListEntry::CommonPrefix(prefix.into()));
                 }
                 None => entries.push(ListEntry::Object(ObjectSummary {
                     key: key.clone(),

@@ -23,6 +23,10 @@ impl<K: Clone + Eq + Hash, V: Clone> InFlightRows<K, V> {
         self.values.get(key).cloned()
     }
 
+    pub fn iter_keys(&self) -> impl Iterator<Item = &K> {
+        self.keys_in_write_order.iter().map(|(_, key)| key)
+    }
+
     pub fn insert_row(&mut self, key: K, value: V, sequence: Sequence) {
         self.keys_in_write_order.push_back((sequence, key.clone()));
         self.values.insert(key, Sequenced { value, sequence });

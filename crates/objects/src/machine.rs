@@ -14,6 +14,7 @@ use zonemeta_replication::{MachineContext, Proposal, ReadOutput, StateMachine, T
 use zonemeta_storage::{CachedRead, RowReader, StorageResult};
 
 use crate::buckets::{BucketStatus, BucketTable, EmptinessCheck};
+use crate::empty_ranges::{EmptyRanges, WatchId};
 use crate::garbage::GarbageScan;
 use crate::in_flight::InFlightRows;
 use crate::lookup::{KeyAction, KeyRequest, KeyWrite, Lookup};
@@ -44,6 +45,8 @@ pub struct ObjectSettings {
 pub(crate) enum ReadResult {
     Buckets(BucketTable),
     Reply(Ticket, Reserved<Reply>),
+    /// The range of the watch has no record below the position.
+    ObjectScan(Ticket, Reserved<Reply>, WatchId, Position),
     Lookup(Lookup),
     Emptiness(EmptinessCheck),
     Sweep(SweepStep),
@@ -113,6 +116,7 @@ pub struct ObjectMachine {
     pub(crate) blocked_keys: FxHashMap<Position, VecDeque<KeyRequest>>,
     pub(crate) outcome_filter: OutcomeFilter,
     pub(crate) sweep: Sweep,
+    pub(crate) empty_ranges: EmptyRanges,
     pub(crate) memory: RequestMemory,
 }
 
@@ -137,6 +141,7 @@ impl ObjectMachine {
             pipeline: Pipeline::new(state.time),
             in_flight_records: InFlightRows::new(),
             in_flight_outcomes: InFlightRows::new(),
+            empty_ranges: EmptyRanges::default(),
             blocked_keys: FxHashMap::default(),
             outcome_filter: OutcomeFilter::new(state.newest_outcome_ms),
             sweep: Sweep::new(state.oldest_outcome_ms),
@@ -289,6 +294,10 @@ impl StateMachine for ObjectMachine {
             ReadResult::Buckets(buckets) => self.handle_buckets(context, buckets)?,
             ReadResult::Reply(ticket, reply) => {
                 context.effects.responses.push((ticket, reply.map(|(reply, _)| reply)))
+            }
+            ReadResult::ObjectScan(ticket, reply, watch_id, empty_end) => {
+                self.empty_ranges.finish_watch(watch_id, empty_end);
+                context.effects.responses.push((ticket, reply.map(|(reply, _)| reply)));
             }
             ReadResult::Lookup(lookup) => self.handle_lookup(context, lookup)?,
             ReadResult::Emptiness(check) => self.handle_emptiness(context, check),

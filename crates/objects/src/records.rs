@@ -94,6 +94,9 @@ impl ObjectMachine {
             Some(value) => batch.put_row(&key, value),
             None => batch.delete_row(&key),
         }
+        if value.is_some() {
+            self.empty_ranges.record_put(position);
+        }
         self.in_flight_records.insert_row(position.clone(), value, sequence);
     }
 

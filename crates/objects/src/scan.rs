@@ -6,13 +6,14 @@ use std::io;
 use bytes::Bytes;
 use zonemeta_protocol::limits::{MAX_PAGE_ENTRIES, MAX_SCAN_CONTENT_BYTES};
 use zonemeta_protocol::{
-    KeyQuery, ListEntry, ObjectSummary, Position, Reply, ScanKind, ScanRequest, ScanResponse, decode_key,
+    KeyQuery, ListEntry, ObjectSummary, Position, Reply, ScanKind, ScanRequest, ScanResponse,
 };
 use zonemeta_replication::{MachineContext, Ticket};
 use zonemeta_storage::{Engine, RowReader, RowVisitor, ScanEnd, ScanStep, StorageError, StorageResult};
 
+use crate::empty_ranges::find_empty_end;
 use crate::garbage::find_excluded_bytes;
-use crate::machine::{ObjectMachine, start_read, start_snapshot_read};
+use crate::machine::{ObjectMachine, ReadResult, start_read, start_snapshot_read};
 use crate::record_row::RecordRow;
 use crate::rows::{RECORD_FAMILY, encode_position_key};
 use crate::upload_reads::{read_parts, scan_uploads};
@@ -24,8 +25,7 @@ const MAX_SCANNED_BYTES: usize = 1 << 20;
 const MAX_SEEK_COUNT: usize = 256;
 /// The family, slot and bucket ID.
 const ROW_KEY_PREFIX_BYTES: usize = 7;
-/// Bounds the time for which one scan keeps the worker from other requests. A delimiter adds a seek per entry,
-/// so a scan with one never runs on the worker.
+/// Bounds the time for which one scan keeps the worker from other requests.
 const MAX_INLINE_ENTRY_COUNT: u32 = 128;
 
 /// Fails instead of waiting for the disk.
@@ -47,21 +47,7 @@ impl ObjectMachine {
     pub(crate) fn start_scan(&mut self, context: &mut MachineContext<'_>, ticket: Ticket, scan: ScanRequest) {
         let shard_end = self.range.end.clone();
         match scan.kind {
-            ScanKind::Objects => {
-                // An error other than a cache miss recurs on the read pool, which reports it.
-                if scan.max_entries <= MAX_INLINE_ENTRY_COUNT
-                    && scan.delimiter.is_empty()
-                    && let Ok(response) = scan_objects(&CachedReader(&**context.engine), &scan, &shard_end)
-                {
-                    return context.effects.responses.push((ticket, Ok(Reply::Scan(response))));
-                }
-                start_read(
-                    context,
-                    self.memory.build_reply_job(ticket, move |reader| {
-                        scan_objects(reader, &scan, &shard_end).map(Reply::Scan)
-                    }),
-                );
-            }
+            ScanKind::Objects => self.start_object_scan(context, ticket, scan),
             ScanKind::Uploads => {
                 start_read(
                     context,
@@ -79,6 +65,30 @@ impl ObjectMachine {
             ScanKind::Garbage { min_age_ms } => self.start_garbage_scan(context, ticket, scan, min_age_ms),
             ScanKind::RemainingRows => self.start_remaining_row_scan(context, ticket, scan),
         }
+    }
+
+    fn start_object_scan(&mut self, context: &mut MachineContext<'_>, ticket: Ticket, mut scan: ScanRequest) {
+        let (start, shard_end) = (scan.range.start.clone(), self.range.end.clone());
+        self.empty_ranges.skip_empty_start(&mut scan.range);
+        // An error other than a cache miss recurs on the read pool, which reports it.
+        if scan.max_entries <= MAX_INLINE_ENTRY_COUNT
+            && let Ok(response) = scan_objects(&CachedReader(&**context.engine), &scan, &shard_end)
+        {
+            return context.effects.responses.push((ticket, Ok(Reply::Scan(response))));
+        }
+        let watch_id =
+            self.empty_ranges.start_watch(&start, &scan.range.end, self.in_flight_records.iter_keys());
+        let memory = self.memory.clone();
+        start_read(context, move |reader| {
+            let response = scan_objects(reader, &scan, &shard_end)?;
+            let empty_end = find_empty_end(&response).min(shard_end);
+            Ok(ReadResult::ObjectScan(
+                ticket,
+                memory.reserve_reply(Reply::Scan(response)),
+                watch_id,
+                empty_end,
+            ))
+        });
     }
 
     pub(crate) fn start_query(
@@ -149,8 +159,16 @@ pub(crate) fn scan_family(
         reached: Vec::new(),
         size_bytes: 0,
         content: ContentBudget::new(request),
+        key_buffer: Vec::new(),
         seek_count: 0,
     };
+    if start >= end {
+        return Ok(ScanResponse {
+            entries: Vec::new(),
+            reached: request.range.start.clone(),
+            is_size_limited: false,
+        });
+    }
     let mut error = None;
     let scan_end = reader.scan(&start, &end, &mut |key, value| {
         scanner.visit_row(key, value, &mut build_entry).unwrap_or_else(|row_error| {
@@ -209,6 +227,7 @@ struct Scanner<'a> {
     reached: Vec<u8>,
     size_bytes: usize,
     seek_count: usize,
+    key_buffer: Vec<u8>,
     content: ContentBudget,
 }
 
@@ -224,20 +243,24 @@ impl Scanner<'_> {
             self.reached = row_key.to_vec();
             return Ok(ScanStep::Stop);
         }
+        if self.entries.is_empty() {
+            self.entries.reserve_exact(self.request.max_entries.min(MAX_INLINE_ENTRY_COUNT) as usize);
+        }
         self.size_bytes += row_key.len() + value.len();
-        let mut key = decode_object_key(row_key)?;
-        if let Some(prefix_length) = find_common_prefix_length(self.request, &key) {
-            key.truncate(prefix_length);
-            self.entries.push(ListEntry::CommonPrefix(key));
+        let key = decode_object_key(row_key, &mut self.key_buffer)?;
+        if let Some(prefix_length) = find_common_prefix_length(self.request, key) {
+            self.entries.push(ListEntry::CommonPrefix(key[..prefix_length].into()));
             self.seek_count += 1;
-            self.reached = [&row_key[..ROW_KEY_PREFIX_BYTES + prefix_length], &[0xFF]].concat();
+            self.reached.clear();
+            self.reached.extend_from_slice(&row_key[..ROW_KEY_PREFIX_BYTES + prefix_length]);
+            self.reached.push(0xFF);
             return Ok(ScanStep::Seek(self.reached.clone()));
         }
         // The content of an entry is hardly smaller than its row, so a large row is not decoded in vain.
         let has_content =
             !matches!(self.request.kind, ScanKind::Objects | ScanKind::Versions { include_content: false });
         if (!has_content || self.content.check_fit(value.len() / 2))
-            && let Some(entry) = build_entry(key, row_key, value)?
+            && let Some(entry) = build_entry(key.to_owned(), row_key, value)?
             && self.content.add_entry(&entry)
         {
             self.entries.push(entry);
@@ -256,14 +279,15 @@ impl Scanner<'_> {
     }
 }
 
-fn decode_object_key(row_key: &[u8]) -> StorageResult<String> {
-    let mut encoded_key = row_key.get(ROW_KEY_PREFIX_BYTES..);
+fn decode_object_key<'a>(row_key: &[u8], buffer: &'a mut Vec<u8>) -> StorageResult<&'a str> {
+    let mut encoded_key = row_key.get(ROW_KEY_PREFIX_BYTES..).unwrap_or_default();
     if row_key.first() != Some(&RECORD_FAMILY) {
-        encoded_key = encoded_key.and_then(|bytes| bytes.split(|&byte| byte == 0).next());
+        encoded_key = encoded_key.split(|&byte| byte == 0).next().unwrap_or_default();
     }
-    encoded_key
-        .and_then(decode_key)
-        .ok_or_else(|| StorageError::Corruption(format!("row key {row_key:?} does not hold a UTF-8 key")))
+    buffer.clear();
+    buffer.extend(encoded_key.iter().map(|byte| byte.wrapping_sub(1)));
+    str::from_utf8(buffer)
+        .map_err(|_| StorageError::Corruption(format!("row key {row_key:?} does not hold a UTF-8 key")))
 }
 
 pub(crate) fn find_common_prefix_length(request: &ScanRequest, key: &str) -> Option<usize> {
@@ -272,5 +296,11 @@ pub(crate) fn find_common_prefix_length(request: &ScanRequest, key: &str) -> Opt
         return None;
     }
     let prefix_length = usize::from(request.prefix_length);
-    Some(prefix_length + key.get(prefix_length..)?.find(delimiter)? + delimiter.len())
+    let remainder = key.get(prefix_length..)?;
+    let offset = match delimiter.as_bytes() {
+        // Preparing a substring search costs more than this one.
+        &[byte] => remainder.find(char::from(byte)),
+        _ => remainder.find(delimiter),
+    };
+    Some(prefix_length + offset? + delimiter.len())
 }

@@ -80,7 +80,7 @@ fn read_leading_entries(
         record => record,
     };
     let entries = value.map(|value| match find_common_prefix_length(request, &key) {
-        Some(length) => Ok(ListEntry::CommonPrefix(key[..length].to_owned())),
+        Some(length) => Ok(ListEntry::CommonPrefix(key[..length].into())),
         None => build_version_entry(key, &value, include_content),
     });
     entries.into_iter().collect()

@@ -314,3 +314,56 @@ fn fetch_no_more_entries_after_a_scan_that_ends_at_an_empty_shard() {
     }
     assert_eq!(merge.poll_scan().unwrap().1.max_entries, scans[0].1.max_entries);
 }
+
+#[test]
+fn list_every_applied_record_while_puts_race_with_scans_of_empty_ranges() {
+    let (layout, keys) = (BucketLayout { stripe_count: 1, ..LAYOUT }, ["a", "b", "c", "d"]);
+    let (mut shard, mut random) = (Shard::new(), rand::rngs::SmallRng::seed_from_u64(0));
+    let build_scan = |start_key| {
+        let range = PositionRange { start: layout.locate_key(start_key), end: layout.locate_key("z") };
+        ShardRequest::Scan(ScanRequest {
+            range,
+            prefix_length: 0,
+            delimiter: String::new(),
+            max_entries: 1000,
+            max_content_bytes: 0,
+            kind: ScanKind::Objects,
+        })
+    };
+    for _ in 0..20_000 {
+        let key = keys[random.random_range(0..keys.len())];
+        match random.random_range(0..10) {
+            0..2 => {
+                let mutation = if random.random_ratio(1, 3) { build_mutation(&[]) } else { Mutation::Delete };
+                let ShardRequest::Write(write) =
+                    build_write(key, shard.generate_uuid(), Condition::None, mutation)
+                else {
+                    unreachable!()
+                };
+                shard.submit_request(ShardRequest::Write(WriteRequest {
+                    position: layout.locate_key(key),
+                    ..write
+                }));
+                shard.take_proposals();
+            }
+            2..5 if !shard.proposals.is_empty() => {
+                shard.write_proposal();
+                shard.report_applied();
+            }
+            5..8 if !shard.read_outputs.is_empty() => shard.deliver_read_output(0),
+            8 => {
+                shard.submit_request(build_scan(key));
+                shard.run_read_job(0);
+            }
+            _ => {
+                let ticket = shard.submit_request(build_scan(keys[0]));
+                shard.finish_reads();
+                let Ok(Reply::Scan(response)) = shard.take_answer(ticket) else { panic!("the scan failed") };
+                assert_eq!(
+                    response.entries.len(),
+                    shard.list_rows(zonemeta_objects::rows::RECORD_FAMILY).len()
+                );
+            }
+        }
+    }
+}

@@ -25,6 +25,9 @@ pub enum ScanKind {
     RemainingRows,
 }
 
+/// Every stripe may return the same prefixes, so a typical one needs no allocation.
+pub type PrefixText = smallstr::SmallString<[u8; 64]>;
+
 /// One version or delete marker of a key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectVersion {
@@ -49,7 +52,7 @@ pub struct UploadSummary {
 pub enum ListEntry {
     Object(ObjectSummary),
     /// Includes the delimiter.
-    CommonPrefix(String),
+    CommonPrefix(PrefixText),
     Version(Box<ObjectVersion>),
     Upload(UploadSummary),
     Garbage {
@@ -93,9 +96,9 @@ impl ListEntry {
     pub fn get_key(&self) -> &str {
         match self {
             ListEntry::Object(ObjectSummary { key, .. })
-            | ListEntry::CommonPrefix(key)
             | ListEntry::Upload(UploadSummary { key, .. })
             | ListEntry::Garbage { key, .. } => key,
+            ListEntry::CommonPrefix(prefix) => prefix,
             ListEntry::Version(version) => &version.key,
         }
     }

@@ -21,7 +21,7 @@ impl ListingMerge {
                 ListEntry::Object(object) => Vec::push(&mut objects, object),
                 ListEntry::Version(version) => Vec::push(&mut versions, *version),
                 ListEntry::Upload(upload) => Vec::push(&mut uploads, upload),
-                ListEntry::CommonPrefix(prefix) => Vec::push(&mut common_prefixes, prefix),
+                ListEntry::CommonPrefix(prefix) => Vec::push(&mut common_prefixes, prefix.into_string()),
                 ListEntry::Garbage { .. } => {}
             }
         }

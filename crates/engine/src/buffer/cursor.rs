@@ -62,7 +62,12 @@ impl<'a> BufferCursor<'a> {
 
 impl Cursor for BufferCursor<'_> {
     fn seek(&mut self, key: &[u8]) -> StorageResult<bool> {
-        self.load_leaf(key);
+        let is_below_key = |entry: &OrderEntry| self.buffer.arena.get_key(entry.first) < key;
+        if self.entries.first().is_none_or(is_below_key) {
+            self.load_leaf(key);
+        } else {
+            while self.entries.pop_if(|entry| is_below_key(entry)).is_some() {}
+        }
         self.advance()
     }
 

@@ -20,6 +20,9 @@ use crate::shared_slice::SharedSlice;
 /// A scan that advances through more blocks reads ahead instead of using the cache, which it would flood.
 const MAX_CACHED_BLOCK_COUNT: usize = 4;
 
+/// A seek tries this many following rows before it searches. A stripe holds few keys of most common prefixes.
+const MAX_SEEK_STEP_COUNT: usize = 6;
+
 #[derive(Clone, Copy)]
 pub enum Access<'a> {
     /// Unless it `may_block`, a read that needs the disk fails with [`io::ErrorKind::WouldBlock`].
@@ -180,6 +183,15 @@ impl<'a> TableCursor<'a> {
 
 impl Cursor for TableCursor<'_> {
     fn seek(&mut self, key: &[u8]) -> StorageResult<bool> {
+        if self.block.is_some() {
+            for _ in 0..MAX_SEEK_STEP_COUNT {
+                if !self.move_in_block(Entry::decode_next)? {
+                    break;
+                } else if &self.key[..] >= key {
+                    return self.finish_move(true);
+                }
+            }
+        }
         let block_index = self.table.index.find_block(key);
         if block_index != self.block_index {
             self.sequential_count = 0;
