@@ -12,19 +12,22 @@ use zonemeta_node::Input;
 use zonemeta_protocol::{Error, ErrorCode, Now, Operation, Output, Request, Response};
 
 use crate::capacity::HANDSHAKE_MESSAGE_COUNT;
-use crate::network::{Channel, Link};
+use crate::network::{Channel, Link, PacedWriter};
 use crate::scenario::{format_address, parse_address};
 use crate::threads::Message;
-use crate::time::{Clock, MILLISECOND, Nanos, Wakeups};
+use crate::time::{Clock, MILLISECOND, Nanos, SECOND, Wakeups};
 use crate::workload::Submission;
 use crate::world::{Event, World};
 
 const MAX_ENDPOINT_COUNT: usize = 18;
 
+const RETRANSMISSION_DELAYS: std::ops::RangeInclusive<Nanos> = SECOND..=3 * SECOND;
+
 pub enum ClientEvent {
     Wakeup,
-    /// Sends a request that waited for its connection's handshake.
+    /// Sends a request that waited for its connection's handshake, or for its retransmission.
     Send(ConnectionId, Request),
+    RetransmitResponse(ConnectionId, Response),
     Response(ConnectionId, Response),
     Disconnect(ConnectionId, Disconnect),
 }
@@ -61,6 +64,10 @@ struct Connection {
     node: usize,
     process_number: u32,
     established_time: Nanos,
+    requests: PacedWriter,
+    responses: PacedWriter,
+    /// The requests that the node has received and not answered.
+    unanswered_count: u32,
 }
 
 struct Client {
@@ -82,6 +89,8 @@ pub struct Clients {
     /// Of lookups and of writes.
     pub traffic_results: [ResultCounts; 2],
     pub traffic: TrafficCounter,
+    /// Whether a lost request or response is sent again while its connection is open.
+    pub has_retransmissions: bool,
 }
 
 impl Clients {
@@ -156,6 +165,11 @@ impl World {
             }
             ClientEvent::Send(connection, request) => {
                 self.run_client_effect(client, Effect::Send { connection, request })
+            }
+            ClientEvent::RetransmitResponse(id, response) => {
+                if let Some(&index) = state.connections.get(&id) {
+                    self.transmit_response(index, response);
+                }
             }
             ClientEvent::Response(id, response) => state.core.handle_response(now, id, response),
             ClientEvent::Disconnect(id, disconnect) => {
@@ -234,7 +248,17 @@ impl World {
             .inspect(|_| machine.processors[0].add_items(time, HANDSHAKE_MESSAGE_COUNT))
             .unwrap_or(time);
         let process_number = machine.process_number;
-        let connection = Connection { client, client_host, id, node, process_number, established_time };
+        let connection = Connection {
+            client,
+            client_host,
+            id,
+            node,
+            process_number,
+            established_time,
+            requests: PacedWriter::default(),
+            responses: PacedWriter::default(),
+            unanswered_count: 0,
+        };
         self.clients.connections.push(connection);
     }
 
@@ -246,15 +270,32 @@ impl World {
             return self.queue.schedule_at(established_time, Event::Client { client, event });
         }
         let link = Link { channel: Channel::Data, from: client_host, to: node };
-        if let Some(time) = self.network.draw_delivery_time(link, self.get_time(), &mut self.random) {
-            let message = Message::Request { connection_index, request };
-            self.queue.schedule_at(time, Event::Message { node, message });
+        let (time, is_concurrent) = (self.get_time(), self.clients.get_client(client).callers.len() > 1);
+        let Connection { requests, responses, .. } = &mut self.clients.connections[connection_index];
+        (requests.timeout_ms, responses.timeout_ms) = (request.timeout_ms, request.timeout_ms);
+        let send_packet = || self.network.draw_delivery_time(link, time, &mut self.random);
+        match requests.write_message(time, is_concurrent, send_packet) {
+            Some(time) => {
+                let message = Message::Request { connection_index, request };
+                self.queue.schedule_at(time, Event::Message { node, message });
+            }
+            None => self.schedule_retransmission(client, ClientEvent::Send(id, request)),
+        }
+    }
+
+    fn schedule_retransmission(&mut self, client: usize, event: ClientEvent) {
+        if self.clients.has_retransmissions {
+            self.queue.schedule_after(
+                self.random.draw_uniform(RETRANSMISSION_DELAYS),
+                Event::Client { client, event },
+            );
         }
     }
 
     /// Returns whether the connection's process still runs, and resets the connection otherwise.
     pub fn accept_request(&mut self, connection_index: usize) -> bool {
         let Connection { node, process_number, .. } = self.clients.connections[connection_index];
+        self.clients.connections[connection_index].unanswered_count += 1;
         let is_open = self.machines[node].process_number == process_number;
         if !is_open {
             self.reset_connection(connection_index);
@@ -263,10 +304,27 @@ impl World {
     }
 
     pub fn send_response(&mut self, connection_index: usize, response: Response) {
-        let Connection { client_host, id, node, .. } = self.clients.connections[connection_index];
-        self.send_to_client(connection_index, ClientEvent::Response(id, response));
-        let link = Link { channel: Channel::Data, from: client_host, to: node };
-        self.network.send_acknowledgement(link, self.get_time());
+        self.clients.connections[connection_index].unanswered_count -= 1;
+        self.transmit_response(connection_index, response);
+    }
+
+    fn transmit_response(&mut self, connection_index: usize, response: Response) {
+        let (time, connection) = (self.get_time(), &mut self.clients.connections[connection_index]);
+        let Connection { client, client_host, id, node, unanswered_count, .. } = *connection;
+        connection.requests.max_delay_ms = response.request_interval_ms;
+        connection.responses.max_delay_ms = response.request_interval_ms;
+        let send_packet = || {
+            let link = Link { channel: Channel::Data, from: node, to: client_host };
+            let delivery_time = self.network.draw_delivery_time(link, time, &mut self.random)?;
+            self.network.send_acknowledgement(Link { from: client_host, to: node, ..link }, time);
+            Some(delivery_time)
+        };
+        match connection.responses.write_message(time, unanswered_count > 0, send_packet) {
+            Some(time) => self
+                .queue
+                .schedule_at(time, Event::Client { client, event: ClientEvent::Response(id, response) }),
+            None => self.schedule_retransmission(client, ClientEvent::RetransmitResponse(id, response)),
+        }
     }
 
     /// Resets the connections to the current process of `node`.
@@ -279,12 +337,8 @@ impl World {
     }
 
     fn reset_connection(&mut self, connection_index: usize) {
-        let id = self.clients.connections[connection_index].id;
-        self.send_to_client(connection_index, ClientEvent::Disconnect(id, Disconnect::Lost));
-    }
-
-    fn send_to_client(&mut self, connection_index: usize, event: ClientEvent) {
-        let Connection { client, client_host, node, .. } = self.clients.connections[connection_index];
+        let Connection { client, client_host, id, node, .. } = self.clients.connections[connection_index];
+        let event = ClientEvent::Disconnect(id, Disconnect::Lost);
         let link = Link { channel: Channel::Data, from: node, to: client_host };
         if let Some(time) = self.network.draw_delivery_time(link, self.get_time(), &mut self.random) {
             self.queue.schedule_at(time, Event::Client { client, event });

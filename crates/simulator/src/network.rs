@@ -1,5 +1,7 @@
 //! The links between hosts. Hosts are the machines, by index, followed by the application clients.
 
+use zonemeta_protocol::{MonotonicTime, WritePacer};
+
 use crate::capacity::{HANDSHAKE_PACKET_COUNT, HANDSHAKE_ROUND_TRIP_COUNT, MAX_PACKET_DELAY, ServiceQueue};
 use crate::random::Random;
 use crate::time::{MILLISECOND, Nanos, SECOND};
@@ -36,6 +38,39 @@ pub struct TimedProbability {
 impl TimedProbability {
     fn draw_bool(&self, time: Nanos, random: &mut Random) -> bool {
         time < self.end_time && random.draw_bool(self.probability)
+    }
+}
+
+/// One direction of a client's connection, whose messages share packets as the production pacer decides.
+#[derive(Clone, Copy, Default)]
+pub struct PacedWriter {
+    pacer: WritePacer,
+    pub max_delay_ms: u8,
+    pub timeout_ms: u32,
+    /// Of the latest packet.
+    write_time: Nanos,
+    delivery_time: Option<Nanos>,
+}
+
+impl PacedWriter {
+    /// Adds a message to the pending packet, or calls `send_packet` for the delivery time of a new one.
+    pub fn write_message(
+        &mut self,
+        time: Nanos,
+        is_more_expected: bool,
+        send_packet: impl FnOnce() -> Option<Nanos>,
+    ) -> Option<Nanos> {
+        let delay = self.pacer.compute_delay(
+            MonotonicTime(time),
+            self.max_delay_ms,
+            self.timeout_ms,
+            is_more_expected,
+        );
+        if time >= self.write_time {
+            let delay = delay.as_nanos() as Nanos;
+            (self.write_time, self.delivery_time) = (time + delay, send_packet().map(|time| time + delay));
+        }
+        self.delivery_time
     }
 }
 

@@ -1,8 +1,12 @@
-//! Small instances of `examples/large_cluster.rs`.
+//! Small instances of `examples/large_cluster.rs` and `examples/congestion.rs`.
 
 use std::time::Duration;
 
-use zonemeta_simulator::{LargeClusterEvent, LargeClusterOptions, LoadBalance, run_large_cluster};
+use clap::Parser;
+use zonemeta_simulator::{
+    CongestionOptions, CongestionReport, CongestionSecond, LargeClusterEvent, LargeClusterOptions,
+    LoadBalance, run_congestion, run_large_cluster,
+};
 
 /// Loses each zone with and without the controller, and returns the balance at the start.
 fn check_failovers(is_precomputed: bool, balancing_s: u64) -> LoadBalance {
@@ -43,4 +47,37 @@ fn fail_over_evenly_once_the_controller_has_balanced() {
 #[test]
 fn fail_over_evenly_from_a_precomputed_map() {
     assert!(check_failovers(true, 0).leader_ratio <= 1.15);
+}
+
+/// The zone is cut off from second 3 to second 13.
+fn cut_off_zone(flags: &str) -> CongestionReport {
+    let command = format!("congestion --nodes 18 --clients 900 {flags}");
+    run_congestion(&CongestionOptions::parse_from(command.split_whitespace()), &mut |second| {
+        println!("{second:?}")
+    })
+    .unwrap()
+}
+
+/// Returns the lower ratio of writes and lookups.
+fn compute_success_ratio(seconds: &[CongestionSecond]) -> f64 {
+    let compute_ratio = |is_write: bool| {
+        let counts = seconds.iter().map(|second| if is_write { second.writes } else { second.lookups });
+        let succeeded_count: u64 = counts.clone().map(|counts| counts.succeeded).sum();
+        let failed_count: u64 = counts.map(|counts| counts.retry_later + counts.timed_out).sum();
+        succeeded_count as f64 / (succeeded_count + failed_count).max(1) as f64
+    };
+    compute_ratio(true).min(compute_ratio(false))
+}
+
+#[test]
+fn serve_many_clients_through_a_zone_cut_on_machines_of_finite_speed() {
+    let report = cut_off_zone("");
+    assert!(
+        report.writable_after.is_some_and(|delay| delay <= Duration::from_secs(2)),
+        "{:?}",
+        report.writable_after
+    );
+    assert!(report.balance.work_ratio <= 1.15, "{:?}", report.balance);
+    let success_ratio = compute_success_ratio(&report.seconds[8..]);
+    assert!(success_ratio >= 0.999, "success_ratio is {success_ratio}");
 }

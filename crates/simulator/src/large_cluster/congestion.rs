@@ -103,6 +103,7 @@ pub fn run_congestion(
     cluster.start_traffic(TRAFFIC_OPTIONS);
     cluster.run_for(WARM_UP_TIME)?;
     cluster.limit_machines(options);
+    cluster.world.clients.has_retransmissions = true;
 
     let (zone, mut seconds) = (usize::from(options.zone), Vec::new());
     let mut run_seconds = |cluster: &mut LargeCluster, second_count: u16| -> CheckResult {
