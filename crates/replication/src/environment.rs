@@ -88,6 +88,10 @@ pub struct Environment {
     pub election_count: u64,
     /// Leadership transfers that this worker's replicas have started.
     pub transfer_count: u64,
+    /// Tails that this worker's replicas have started.
+    pub tail_count: u64,
+    /// Whether incomplete replicas hold as many entries as memory allows. They refuse more until their rows arrive.
+    pub are_tails_full: bool,
 
     pub(crate) rng: SmallRng,
     pub(crate) transfer_pacer: Pacer,
@@ -129,6 +133,8 @@ impl Environment {
             log_write_number: 1,
             election_count: 0,
             transfer_count: 0,
+            tail_count: 0,
+            are_tails_full: false,
             rng: SmallRng::seed_from_u64(seed),
             transfer_pacer: Pacer::default(),
             congested_until: MonotonicTime::default(),

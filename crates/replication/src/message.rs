@@ -7,6 +7,7 @@ use zonemeta_protocol::ShardId;
 
 use crate::ReplicaId;
 use crate::log_record::{EntryId, StoredEntry};
+use crate::replica::TailMessage;
 use crate::replica::{RowRequest, SpanRows};
 use crate::replica_rows::ReplicaHeader;
 use crate::rollback::RollbackMessage;
@@ -45,6 +46,10 @@ impl ShardMessage {
             Body::SnapshotChunk(chunk) => {
                 chunk.table.blocks.len() + chunk.table.start.len() + chunk.table.end.len()
             }
+            Body::Tail(message) => match &**message {
+                TailMessage::Entries(tail) => tail.entries.iter().map(|entry| entry.data.len() + 16).sum(),
+                _ => 4096,
+            },
             _ => 0,
         }
     }
@@ -105,6 +110,7 @@ pub(crate) enum Body {
     /// Answers `MissingVoter`, with the sender's header.
     CreateVoter(Box<ReplicaHeader>),
     Rollback(Box<RollbackMessage>),
+    Tail(Box<TailMessage>),
 }
 
 /// The raft-rs messages that cross the network. Proposals are not among them: a write is evaluated in one
@@ -153,6 +159,8 @@ pub(crate) struct RaftMessage {
     pub replicated_index: u64,
     /// From a leader: the receiver is catching up, and no commit waits for it.
     pub is_paced: bool,
+    /// From a follower: it lacks rows.
+    pub is_installing: bool,
 }
 
 impl RaftMessage {
@@ -178,6 +186,7 @@ impl RaftMessage {
             bound_epoch: None,
             replicated_index: 0,
             is_paced: false,
+            is_installing: false,
         }
     }
 

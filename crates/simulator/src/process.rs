@@ -178,6 +178,8 @@ impl World {
             }
             let elections = member.workers.iter().map(|thread| thread.worker.get_statistics().election_count);
             self.activity.add_count("elections", elections.sum());
+            let tails = member.workers.iter().map(|thread| thread.worker.get_statistics().tail_count);
+            self.activity.add_count("tails_before_a_stop", tails.sum());
         }
         machine.process_number += 1;
         match kind {

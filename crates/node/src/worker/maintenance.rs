@@ -150,6 +150,8 @@ impl Worker {
     /// Truncates the largest logs first, so that the fewest followers need a snapshot.
     fn limit_retained_log(&mut self) {
         let max_bytes = self.node.settings.retained_log_bytes / self.node.settings.worker_count;
+        let tail_bytes: usize = self.shards.values().map(|shard| shard.replica.get_tail_size_bytes()).sum();
+        self.environment.are_tails_full = tail_bytes > max_bytes.max(16 << 20);
         let mut size_bytes: usize =
             self.shards.values().map(|shard| shard.replica.get_log_size_bytes()).sum();
         if size_bytes <= max_bytes {

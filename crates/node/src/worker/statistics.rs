@@ -18,6 +18,8 @@ pub struct WorkerStatistics {
     pub election_count: u64,
     /// Leadership transfers ordered since the start.
     pub transfer_count: u64,
+    /// Times since the start that a replica began to commit entries before it had its rows.
+    pub tail_count: u64,
     pub leader_count: u64,
     pub replica_count: u64,
     /// Voters that neither hold a lease nor hear from a leader.
@@ -48,6 +50,7 @@ impl Worker {
                 && self.maintenance.has_all_voters,
             is_drained: self.is_drained(),
             election_count: self.environment.election_count,
+            tail_count: self.environment.tail_count,
             transfer_count: self.environment.transfer_count,
             leader_count: count_shards(&|shard| shard.is_serving(&self.environment)),
             replica_count: self.shards.len() as u64,

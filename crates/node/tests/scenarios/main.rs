@@ -27,4 +27,5 @@ mod snapshots;
 mod split_overlaps;
 mod split_races;
 mod splits;
+mod tails;
 mod writes;

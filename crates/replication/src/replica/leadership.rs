@@ -7,6 +7,7 @@ use zonemeta_protocol::MonotonicTime;
 use super::Replica;
 use super::confirmation::Rounds;
 use super::snapshot_sender::SnapshotSender;
+use super::tail::TailGrant;
 use super::transfer::Transfer;
 use crate::membership::Member;
 use crate::message::RaftMessage;
@@ -35,6 +36,7 @@ pub(super) struct Follower {
     /// The snapshots that the follower has received since it was last current.
     pub snapshot_round_count: u32,
     pub needs_snapshot: bool,
+    pub tail_grant: Option<TailGrant>,
     /// Set when the follower refuses a snapshot.
     pub next_offer_at: MonotonicTime,
     pub snapshot_sender: Option<SnapshotSender>,
@@ -124,7 +126,9 @@ impl Replica {
     /// Whether only entries in flight separate the follower from the commit index.
     pub(super) fn is_caught_up(&self, id: ReplicaId) -> bool {
         let matched_index = self.get_matched_index(id);
-        matched_index >= self.node.store().get_base().index
+        let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(id));
+        follower.is_none_or(|follower| follower.tail_grant.is_none())
+            && matched_index >= self.node.store().get_base().index
             && matched_index + MAX_CAUGHT_UP_LAG >= self.node.raft.raft_log.committed
     }
 
@@ -147,6 +151,7 @@ impl Replica {
                     last_missed_index: None,
                     snapshot_round_count: 0,
                     needs_snapshot: false,
+                    tail_grant: None,
                     next_offer_at: MonotonicTime::default(),
                     snapshot_sender: None,
                     catch_up_index: None,

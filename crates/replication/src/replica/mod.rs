@@ -24,6 +24,8 @@ mod snapshot_sender;
 mod snapshot_staging;
 mod split;
 mod status;
+mod tail;
+mod tail_handoff;
 mod transfer;
 mod verification;
 
@@ -47,6 +49,8 @@ use self::snapshot_sender::ChunksRead;
 use self::snapshot_staging::SnapshotReceiver;
 pub use self::split::ChildReplica;
 pub use self::status::LeaderHint;
+use self::tail::Tail;
+pub(crate) use self::tail::TailMessage;
 use crate::change_history::ChangeHistory;
 use crate::command::Command;
 use crate::log_store::LogStore;
@@ -68,6 +72,7 @@ enum JobResult {
     Installed,
     Verified(ReplicaDigest),
     HeaderFlushed,
+    TailStartFlushed { leader: ReplicaId, term: u64 },
     RowsRead { peer: ReplicaId, rows: SpanRows },
 }
 
@@ -88,6 +93,7 @@ pub struct Replica {
     replicated_index: u64,
     verification: Option<ReplicaDigest>,
     row_repair: RowRepair,
+    tail: Tail,
     /// The sender of a removal that had to wait for a split. The next tick asks it again.
     removal_sender: Option<ReplicaId>,
 }
@@ -131,6 +137,7 @@ impl Replica {
             replicated_index: 0,
             verification: None,
             row_repair: RowRepair::default(),
+            tail: Tail::default(),
             removal_sender: None,
         };
         // After a snapshot, `vote_state` may hold a vote that is not durable yet.
@@ -228,6 +235,7 @@ impl Replica {
             }
             Body::RowRequest(request) => self.handle_row_request(from, request),
             Body::RowResponse(response) => self.handle_row_response(response),
+            Body::Tail(message) => self.handle_tail_message(environment, from, *message)?,
             Body::MissingVoter => self.handle_missing_voter(environment, from),
             Body::Rollback(_) => unreachable!("Environment::handle_survey_message takes these"),
             // The worker handles these, because they concern the replica's existence.
@@ -237,8 +245,12 @@ impl Replica {
     }
 
     fn handle_raft_message(&mut self, environment: &mut Environment, from: ReplicaId, message: RaftMessage) {
+        self.record_completeness(from, &message);
         match message.kind {
-            Kind::PreVote | Kind::Vote => self.handle_vote_request(environment, from, message),
+            Kind::PreVote | Kind::Vote => {
+                self.announce_tail(environment, from);
+                self.handle_vote_request(environment, from, message)
+            }
             Kind::Append | Kind::Heartbeat if self.is_replacing_leader(environment, from, message.term) => {}
             Kind::Append | Kind::Heartbeat => self.handle_leader_message(environment, from, message),
             Kind::TimeoutNow => self.handle_transfer_order(environment, from, message),
@@ -265,6 +277,8 @@ impl Replica {
         }
         if self.header.is_installing {
             self.send_body(environment, from, Body::RequestSnapshot);
+        }
+        if !self.accepts_entries(environment, &message) {
             // A heartbeat response makes the leader send an append, so answering that with another would never end.
             if message.kind == Kind::Append {
                 return;
@@ -326,11 +340,12 @@ impl Replica {
     pub fn handle_tick(&mut self, environment: &mut Environment) -> bool {
         self.request_postponed_removal(environment);
         if self.leadership.is_none() {
-            return self.tick_campaign(environment);
+            return self.tick_campaign(environment) | self.tick_tail_handoff(environment);
         }
         self.retransmit_entries(environment)
             | self.retransmit_round(environment)
             | self.tick_snapshots(environment)
+            | self.tick_tail_grant(environment)
             | self.tick_membership(environment)
             | self.tick_transfer(environment)
     }
@@ -346,6 +361,7 @@ impl Replica {
             JobResult::RowsRead { peer, rows } => {
                 self.send_body(environment, peer, Body::RowResponse(Some(rows)))
             }
+            JobResult::TailStartFlushed { leader, term } => self.start_tail(environment, leader, term),
             JobResult::HeaderFlushed => self.handle_header_flushed(environment),
         }
     }

@@ -120,6 +120,7 @@ impl Replica {
             let mut message = RaftMessage::from_raft(message);
             message.bound_epoch = self.election.find_bound_epoch(to, message.term);
             message.replicated_index = self.replicated_index;
+            message.is_installing = self.header.is_installing;
             self.send_raft_message(environment, to, message);
         }
     }
@@ -146,7 +147,8 @@ impl Replica {
     }
 
     fn truncate_replicated_entries(&mut self) {
-        if self.leadership.is_some() {
+        // A follower with a tail still needs the changes before it.
+        if self.leadership.is_some() && !self.has_granted_tail() {
             let matched_index = self.node.raft.prs().iter().map(|(_, progress)| progress.matched).min();
             let replicated_index = matched_index.unwrap_or(0).min(self.node.raft.raft_log.committed);
             self.replicated_index = self.replicated_index.max(replicated_index);

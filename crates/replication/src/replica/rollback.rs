@@ -86,11 +86,10 @@ impl Replica {
     }
 
     pub(crate) fn build_voter_state(&self, environment: &Environment) -> VoterState {
-        let log = &self.node.raft.raft_log;
         VoterState {
             nonce: environment.rollback.nonce,
             term: self.node.raft.term,
-            log_end: (log.last_term(), log.last_index()),
+            log_end: self.get_log_end(),
             configuration: Some(self.build_configuration()),
         }
     }
@@ -105,7 +104,7 @@ impl Replica {
             match codec::decode(&entry.data) {
                 Ok(Command::Split { start, .. }) => unsplit_range.end = unsplit_range.end.min(start),
                 Ok(Command::ChangeMembership(change))
-                    if entry.index <= log.committed && !self.header.is_installing =>
+                    if entry.index <= log.committed && self.is_header_applied() =>
                 {
                     membership.apply_change(change);
                 }
@@ -113,7 +112,7 @@ impl Replica {
             }
         }
         let generation = self.header.descriptor.generation;
-        let commit_index = if self.header.is_installing { self.applied.entry.index } else { log.committed };
+        let commit_index = if self.is_header_applied() { log.committed } else { self.applied.entry.index };
         Configuration { commit_index, generation, membership, unsplit_range }
     }
 

@@ -61,13 +61,13 @@ impl Replica {
             |entry: EntryId| log.committed >= entry.index || log.match_term(entry.index, entry.term);
         if self.header.is_installing {
             // The log no longer has the entries that would follow an older snapshot.
-            return offer.applied.entry.index >= self.node.store().get_base().index;
+            return offer.applied.entry.index >= self.get_min_snapshot_index();
         }
         !has_entry(offer.log_base) && !has_entry(offer.applied.entry)
     }
 
     /// Returns whether this replica must first apply a split, or the entry that spares it a full copy.
-    fn commit_offered_entries(&mut self, offer: &SnapshotOffer) -> bool {
+    pub(super) fn commit_offered_entries(&mut self, offer: &SnapshotOffer) -> bool {
         self.commit_known_splits(&offer.header.split_entries)
             | self.commit_known_splits(offer.history_base.as_slice())
     }
@@ -189,7 +189,7 @@ impl Replica {
         let (vote_state, log) = (self.node.raft.hard_state().into(), std::mem::take(self.node.mut_store()));
         let recovered = RecoveredReplica::new(header, offer.applied, vote_state, log);
         let election = std::mem::take(&mut self.election);
-        *self = Replica { election, ..Replica::new(environment, recovered) };
+        *self = Replica { tail: self.end_tail(), election, ..Replica::new(environment, recovered) };
         environment.send_message(end_message);
     }
 }

@@ -106,6 +106,10 @@ impl Replica {
 
     pub(super) fn collect_snapshot_requests(&mut self, environment: &mut Environment) {
         for id in self.node.store().snapshot_requests.take() {
+            let follower = self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(id));
+            if let Some(grant) = follower.and_then(|follower| follower.tail_grant.as_mut()) {
+                grant.is_accepted = false;
+            }
             self.handle_snapshot_request(environment, id);
         }
     }
@@ -125,17 +129,9 @@ impl Replica {
         }
         let (shard_id, log_index) = (self.header.descriptor.id, self.applied.entry.index);
         tracing::debug!(shard_id = shard_id.0, to = id.get_node_id().0, log_index, "sending a snapshot");
-        let offer = SnapshotOffer {
-            snapshot_id: environment.rng.random(),
-            term: self.node.raft.term,
-            log_base: self.node.store().get_base(),
-            header: self.header.clone(),
-            applied: self.applied.clone(),
-            history_base: self.history.find_first_entry(shard_id),
-            children: self.history.splits.iter().map(|(_, child)| child.clone()).collect(),
-            round_count: follower.snapshot_round_count,
-            sent_count: 0,
-        };
+        let (round_count, has_tail) =
+            (follower.snapshot_round_count, follower.tail_grant.is_some_and(|grant| grant.is_accepted));
+        let offer = self.build_snapshot_offer(environment.rng.random(), round_count);
         let sender = SnapshotSender {
             to: id,
             offer,
@@ -145,11 +141,30 @@ impl Replica {
             offer_at: environment.now.monotonic,
             permit: Some(environment.snapshot_permit.clone()),
         };
+        let follower = self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(id));
+        let follower = follower.expect("the follower was just found");
         follower.needs_snapshot = false;
         follower.snapshot_sender.insert(sender).send_offer_if_due(environment);
         self.mark_applied_entry(environment);
-        let progress = self.node.raft.mut_prs().get_mut(id.0).expect("every member has a progress");
-        progress.become_snapshot(log_index);
+        if !has_tail {
+            let progress = self.node.raft.mut_prs().get_mut(id.0).expect("every member has a progress");
+            progress.become_snapshot(log_index);
+        }
+    }
+
+    pub(super) fn build_snapshot_offer(&self, snapshot_id: u64, round_count: u32) -> SnapshotOffer {
+        let shard_id = self.get_shard_id();
+        SnapshotOffer {
+            snapshot_id,
+            term: self.node.raft.term,
+            log_base: self.node.store().get_base(),
+            header: self.header.clone(),
+            applied: self.applied.clone(),
+            history_base: self.history.find_first_entry(shard_id),
+            children: self.history.splits.iter().map(|(_, child)| child.clone()).collect(),
+            round_count,
+            sent_count: 0,
+        }
     }
 
     /// Divides the shard's rows at the ends of `bases`.

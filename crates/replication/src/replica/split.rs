@@ -98,7 +98,7 @@ impl Replica {
         }
         let is_inside =
             start.is_none_or(|start| descriptor.range.start < *start && *start < descriptor.range.end);
-        Ok(is_inside && self.is_membership_settled())
+        Ok(is_inside && !self.has_granted_tail() && self.is_membership_settled())
     }
 
     /// Requires [`Replica::check_split`] to allow it. From now on, the caller serves nothing at or above `start`

@@ -112,7 +112,7 @@ impl Replica {
 
     fn is_follower_current(&self, member: &Member) -> bool {
         let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(member.id));
-        follower.is_some_and(|follower| !follower.is_lagging)
+        follower.is_some_and(|follower| !follower.is_lagging && follower.tail_grant.is_none())
             && self.get_matched_index(member.id) >= self.node.store().get_base().index
     }
 

@@ -26,7 +26,7 @@ define_kinds! {
     Fence, Append, AppendResponse, Heartbeat, HeartbeatResponse, PreVote, PreVoteResponse, Vote, VoteResponse,
     ConfirmLeader, LeaderConfirmed, Relay,
     TimeoutNow, CheckLeader, Release, RequestSnapshot, SnapshotOffer, SnapshotChunk, SnapshotAcknowledgement,
-    SnapshotAcceptance, SnapshotEnd, SnapshotRefusal, MissingVoter, CreateVoter, CheckMembership, Removed, Rollback, Arbitration, Proposal, Request,
+    SnapshotAcceptance, SnapshotEnd, SnapshotRefusal, MissingVoter, CreateVoter, CheckMembership, Removed, Rollback, Tail, Arbitration, Proposal, Request,
     Response
 }
 

@@ -1,0 +1,298 @@
+//! Lets a voter whose rows are far behind count toward commits, once the shard has no other quorum.
+//!
+//! The leader *grants* it the tail of the log: the entries after the leader's applied one. The voter keeps its rows,
+//! replaces its log by an empty one that starts there, and acknowledges later entries without applying them. It
+//! neither leads nor answers until a snapshot has brought its rows to the tail.
+//!
+//! The voter lacks the entry before its tail, which is committed, so the third voter has it. That voter's rows and
+//! the tail then [reconstruct](super::tail_handoff) every committed entry without the leader. This needs the third
+//! voter to have no tail of its own, so the leader must know it as complete in the term of that entry or a later one.
+//! Only two replicas could have granted it one since: the leader, and a voter that lacked a committed entry.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::MonotonicTime;
+use zonemeta_storage::{StorageResult, WriteBatchBuilder};
+
+use super::leadership::Follower;
+use super::tail_handoff::TailEntries;
+use super::{JobOutput, JobResult, Replica};
+use crate::log_record::EntryId;
+use crate::log_store::LogStore;
+use crate::membership::Role;
+use crate::message::{Body, Kind, RaftMessage};
+use crate::replica_rows::{AppliedState, ReplicaHeader};
+use crate::snapshot::SnapshotOffer;
+use crate::{Environment, RecoveredReplica, ReplicaId, ReplicaJob};
+
+pub(super) const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(200);
+/// A follower that lacks fewer retained bytes receives them sooner than it could start a tail.
+const MIN_SKIPPED_LOG_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum TailMessage {
+    /// No rows follow this offer.
+    Grant(Box<SnapshotOffer>),
+    /// The sender accepts the entries of `term`'s leader after `index`.
+    Acceptance {
+        term: u64,
+        index: u64,
+    },
+    Entries(TailEntries),
+    /// Asks for the entries after `last_entry`, or after `matched_index` if the logs differ there.
+    Request {
+        last_entry: EntryId,
+        matched_index: u64,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Tail {
+    /// The latest term in which each other voter was seen with all its rows.
+    complete_terms: BTreeMap<ReplicaId, u64>,
+    /// The term whose leader may append to this replica although it is installing.
+    accepted_term: Option<u64>,
+    /// The state at which the log starts, once the engine has flushed it.
+    unflushed_start: Option<AppliedState>,
+    pub send_at: MonotonicTime,
+}
+
+/// A leader's record of a follower's tail, until that follower is complete.
+#[derive(Clone, Copy)]
+pub(super) struct TailGrant {
+    /// Of the latest grant.
+    index: u64,
+    /// Whether the follower receives appends beside its snapshot.
+    pub is_accepted: bool,
+    /// At the previous tick on which a grant was due.
+    matched_index: u64,
+}
+
+impl Replica {
+    pub(super) fn send_tail_message(
+        &self,
+        environment: &mut Environment,
+        to: ReplicaId,
+        message: TailMessage,
+    ) {
+        self.send_body(environment, to, Body::Tail(Box::new(message)));
+    }
+
+    pub(super) fn handle_tail_message(
+        &mut self,
+        environment: &mut Environment,
+        from: ReplicaId,
+        message: TailMessage,
+    ) -> StorageResult<()> {
+        match message {
+            TailMessage::Grant(offer) => self.handle_tail_grant(environment, from, *offer)?,
+            TailMessage::Acceptance { term, index } => {
+                self.handle_tail_acceptance(environment, from, term, index)
+            }
+            TailMessage::Entries(entries) => self.handle_tail_entries(environment, from, entries),
+            TailMessage::Request { last_entry, matched_index } => {
+                self.handle_tail_request(environment, from, last_entry, matched_index)
+            }
+        }
+        Ok(())
+    }
+
+    /// Call with each Raft message.
+    pub(super) fn record_completeness(&mut self, from: ReplicaId, message: &RaftMessage) {
+        let is_acknowledgement = message.kind == Kind::AppendResponse && message.reject_hint.is_none();
+        match self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(from)) {
+            Some(follower) if is_acknowledgement && message.term == self.node.raft.term => {
+                if message.is_installing
+                    || follower.tail_grant.is_some_and(|grant| message.index < grant.index)
+                {
+                    return;
+                }
+                follower.tail_grant = None;
+            }
+            None if matches!(message.kind, Kind::Append | Kind::Heartbeat)
+                && message.term >= self.node.raft.term => {}
+            _ => return,
+        }
+        if self.tail.complete_terms.insert(from, message.term).is_none() {
+            self.tail.complete_terms.retain(|&id, _| !self.header.membership.is_removed(id));
+        }
+    }
+
+    pub(super) fn has_granted_tail(&self) -> bool {
+        self.leadership.iter().flat_map(|leadership| &leadership.followers).any(|f| f.tail_grant.is_some())
+    }
+
+    /// Returns the live voter that commits wait for, if it is far behind and the third voter allows a tail.
+    fn find_tail_follower(&self, environment: &Environment) -> Option<&Follower> {
+        let leadership = self.leadership.as_ref()?;
+        let is_live = |follower: &&Follower| Self::find_live_member(environment, &follower.member).is_some();
+        let mut voters = leadership.followers.iter().filter(|follower| follower.member.role != Role::Learner);
+        let (follower, third) = (voters.clone().find(is_live)?, voters.find(|voter| !is_live(voter))?);
+        let (log, id) = (&self.node.raft.raft_log, follower.member.id);
+        let is_far_behind = || {
+            follower.needs_snapshot
+                || follower.snapshot_sender.is_some()
+                || follower.is_lagging && {
+                    let next_index = self.node.raft.prs().get(id.0).map_or(0, |progress| progress.next_idx);
+                    self.node.store().exceeds_size(next_index..log.committed + 1, MIN_SKIPPED_LOG_BYTES)
+                }
+        };
+        // Its child would have one complete replica.
+        let has_pending_split = || self.build_configuration().unsplit_range != self.header.descriptor.range;
+        let is_third_complete =
+            self.tail.complete_terms.get(&third.member.id) >= Some(&self.applied.entry.term);
+        (self.header.membership.find_role(Role::Outgoing).is_none()
+            && self.get_matched_index(id) < log.last_index()
+            && (follower.tail_grant.is_some()
+                || is_third_complete && is_far_behind() && !has_pending_split()))
+        .then_some(follower)
+    }
+
+    /// Grants the tail, and again whenever the follower stops acknowledging it. Returns whether a timer is needed.
+    pub(super) fn tick_tail_grant(&mut self, environment: &mut Environment) -> bool {
+        let Some(follower) = self.find_tail_follower(environment) else { return false };
+        let (id, now) = (follower.member.id, environment.now.monotonic);
+        if now < self.tail.send_at {
+            return true;
+        }
+        let (index, matched_index) = (self.applied.entry.index, self.get_matched_index(id));
+        let mut grant = follower.tail_grant.unwrap_or(TailGrant { index, is_accepted: false, matched_index });
+        if std::mem::replace(&mut grant.matched_index, matched_index) == matched_index {
+            grant.index = index;
+            self.send_tail_message(
+                environment,
+                id,
+                TailMessage::Grant(Box::new(self.build_snapshot_offer(0, 0))),
+            );
+        }
+        self.tail.send_at = now + RETRANSMISSION_INTERVAL;
+        self.tail.complete_terms.remove(&id);
+        let follower = self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(id));
+        follower.expect("the follower was just found").tail_grant = Some(grant);
+        true
+    }
+
+    fn handle_tail_acceptance(
+        &mut self,
+        environment: &mut Environment,
+        from: ReplicaId,
+        term: u64,
+        index: u64,
+    ) {
+        let leadership = self.leadership.as_mut().filter(|_| term == self.node.raft.term);
+        let Some(follower) = leadership.and_then(|leadership| leadership.find_follower_mut(from)) else {
+            return;
+        };
+        let Some(grant) = &mut follower.tail_grant else { return };
+        grant.is_accepted = true;
+        let progress = self.node.raft.mut_prs().get_mut(from.0).expect("every member has a progress");
+        progress.become_probe();
+        progress.next_idx = progress.matched.max(index) + 1;
+        self.node.raft.send_append(from.0);
+        self.handle_snapshot_request(environment, from);
+    }
+
+    fn handle_tail_grant(
+        &mut self,
+        environment: &mut Environment,
+        leader: ReplicaId,
+        offer: SnapshotOffer,
+    ) -> StorageResult<()> {
+        let (term, entry) = (offer.term, offer.applied.entry);
+        self.handle_leader_message(environment, leader, RaftMessage { term, ..RaftMessage::default() });
+        let log = &self.node.raft.raft_log;
+        if term != self.node.raft.term || self.tail.unflushed_start.is_some() {
+            return Ok(());
+        }
+        if log.committed >= entry.index || log.match_term(entry.index, entry.term) {
+            self.tail.accepted_term = self.header.is_installing.then_some(term);
+            self.send_tail_message(environment, leader, TailMessage::Acceptance { term, index: entry.index });
+            return Ok(());
+        }
+        if self.is_installation_running()
+            || self.commit_offered_entries(&offer)
+            || offer.header.descriptor.range.end > self.header.descriptor.range.end
+        {
+            return Ok(());
+        }
+        self.write_tail_start(environment, offer)
+    }
+
+    /// Recovery takes a log that starts after the engine's applied entry for damage, so the engine comes first.
+    fn write_tail_start(&mut self, environment: &mut Environment, offer: SnapshotOffer) -> StorageResult<()> {
+        let (shard_id, replica_id) = self.get_key();
+        if offer.header.descriptor.range.end < self.header.descriptor.range.end {
+            self.skip_splits(environment, &offer)?;
+        }
+        self.suspend_rows();
+        self.header = ReplicaHeader { replica_id, is_installing: true, ..offer.header };
+        // The next snapshot continues from the chunks that this one has staged.
+        self.snapshot_receiver
+            .take_if(|receiver| receiver.offer.applied.entry.index < offer.applied.entry.index);
+        let mut builder = WriteBatchBuilder::default();
+        offer.applied.put_row(shard_id, &mut builder);
+        self.history.put_row(shard_id, &mut builder);
+        let header_batch = self.publish_header(environment);
+        environment.engine.write(&[header_batch, builder.take_batch()])?;
+        (self.tail.accepted_term, self.tail.unflushed_start) = (None, Some(offer.applied));
+        let output =
+            JobOutput(JobResult::TailStartFlushed { leader: offer.header.replica_id, term: offer.term });
+        let job: ReplicaJob = Box::new(move |engine| engine.flush().map(|()| output));
+        environment.jobs.push((shard_id, replica_id, job));
+        Ok(())
+    }
+
+    pub(super) fn start_tail(&mut self, environment: &mut Environment, leader: ReplicaId, term: u64) {
+        let applied = self.tail.unflushed_start.take().expect("one flush runs at a time");
+        if !self.header.is_installing
+            || self.is_installation_running()
+            || self.applied.entry.index >= applied.entry.index
+        {
+            return;
+        }
+        let index = applied.entry.index;
+        tracing::debug!(shard_id = self.get_shard_id().0, log_index = index, "started a tail");
+        environment.tail_count += 1;
+        let vote_state = self.node.raft.hard_state().into();
+        let recovered = RecoveredReplica::new(self.header.clone(), applied, vote_state, LogStore::default());
+        *self = Replica {
+            history: self.history.clone(),
+            election: std::mem::take(&mut self.election),
+            snapshot_receiver: self.snapshot_receiver.take(),
+            tail: Tail { accepted_term: Some(term), ..Tail::default() },
+            ..Replica::new(environment, recovered)
+        };
+        self.send_tail_message(environment, leader, TailMessage::Acceptance { term, index });
+    }
+
+    /// Returns the state for the replica that an installed snapshot makes of this one.
+    pub(super) fn end_tail(&mut self) -> Tail {
+        Tail { unflushed_start: self.tail.unflushed_start.take(), ..Tail::default() }
+    }
+
+    /// Whether the header's membership is the one as of the applied entry.
+    pub(super) fn is_header_applied(&self) -> bool {
+        self.tail.unflushed_start.is_none() || !self.header.is_installing
+    }
+
+    /// Returns the lowest index at which a snapshot meets the log.
+    pub(super) fn get_min_snapshot_index(&self) -> u64 {
+        self.tail
+            .unflushed_start
+            .as_ref()
+            .map_or(self.node.store().get_base().index, |start| start.entry.index)
+    }
+
+    /// Whether this replica takes `message` from a leader as any follower does.
+    pub(super) fn accepts_entries(&self, environment: &Environment, message: &RaftMessage) -> bool {
+        !self.header.is_installing
+            || self.tail.accepted_term == Some(message.term) && !environment.are_tails_full
+    }
+
+    /// Returns the memory of the entries that wait for the replica's rows.
+    pub fn get_tail_size_bytes(&self) -> usize {
+        if self.header.is_installing { self.get_log_size_bytes() } else { 0 }
+    }
+}
