@@ -31,6 +31,11 @@ pub struct ReplicaInspection {
     pub is_serving: bool,
     /// The term and the index of the last log entry.
     pub last_entry: (u64, u64),
+    /// The entry before the first retained one.
+    pub log_base_index: u64,
+    pub commit_index: u64,
+    /// Whether an atomic installation is about to make the replica complete.
+    pub is_replacing_rows: bool,
     /// The old and the new half of the configuration. They are equal unless it is joint.
     pub voter_halves: [Vec<VoterIdentity>; 2],
 }

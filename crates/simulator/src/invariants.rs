@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use zonemeta_protocol::{ClusterMap, NodeId, ReplicaInspection, ReplicaStatus, ShardDescriptor, ShardId};
 
+use crate::durability::check_reconstruction;
 use crate::ranges::{check_bounds, check_disjoint_ranges};
 use crate::scenario::{ZONE_COUNT, get_zone};
 use crate::time::{MILLISECOND, Nanos};
@@ -75,6 +76,9 @@ impl World {
         for replica in &inspections {
             check_zones(replica)?;
             self.record_descriptor(&replica.descriptor)?;
+        }
+        if self.damage.is_repaired() {
+            check_reconstruction(&inspections)?;
         }
         let replicas = self.list_replicas();
         check_disjoint_ranges(&replicas)?;

@@ -6,6 +6,7 @@ mod capacity;
 mod clients;
 mod damage;
 mod disk;
+mod durability;
 mod engine;
 mod faults;
 mod full_disks;

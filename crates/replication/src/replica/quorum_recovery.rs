@@ -55,6 +55,9 @@ impl Replica {
             is_complete: !self.header.is_installing,
             is_serving: self.is_serving(environment, environment.now.monotonic),
             last_entry: (log.last_term(), log.last_index()),
+            log_base_index: log.first_index() - 1,
+            commit_index: log.committed,
+            is_replacing_rows: self.is_installation_running(),
             voter_halves: [Role::Incoming, Role::Outgoing].map(list_voters),
         }
     }
