@@ -16,6 +16,7 @@ mod placement;
 mod recover;
 mod session;
 mod status;
+mod upgrade;
 mod uploads;
 mod verify;
 mod waive;
@@ -96,6 +97,8 @@ enum AdminCommand {
     Plan(placement::PlanArguments),
     /// Print or change the settings of repair and balancing
     Configure(configure::ConfigureArguments),
+    /// Turn on the behavior of a new release, once every node runs it. This cannot be undone
+    Upgrade(upgrade::UpgradeArguments),
     /// Split a shard at a key
     Split(objects::ObjectName),
     /// Compare the replicas of each shard at one log index
@@ -167,6 +170,9 @@ async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
         }
         Command::Admin(AdminCommand::Configure(arguments)) => {
             configure::configure_cluster(&session.await?, &arguments).await
+        }
+        Command::Admin(AdminCommand::Upgrade(arguments)) => {
+            upgrade::upgrade_cluster(&session.await?, &arguments).await
         }
         Command::Admin(AdminCommand::Split(name)) => placement::split_shard(&session.await?, name).await,
         Command::Admin(AdminCommand::Recover(arguments)) => {

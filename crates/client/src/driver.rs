@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
-use zonemeta_protocol::{Error, Hello, NodeInfo, Now, Operation, Output, Reply, Request, WIRE_VERSION};
+use zonemeta_protocol::{Error, Hello, NodeInfo, Now, Operation, Output, Reply, Request};
 use zonemeta_transport::{PreciseTimer, SendError};
 
 use crate::clock::read_clocks;
@@ -160,7 +160,7 @@ impl Driver {
         let cluster_id = self.core.get_map().map(|map| map.cluster_id);
         let settings = ConnectionSettings {
             address,
-            hello: Hello { wire_version: WIRE_VERSION, cluster_id, node_id: None },
+            hello: Hello::new(cluster_id, None),
             tls: self.config.tls.clone(),
             delay: if is_remote { self.config.zone_round_trip } else { Default::default() },
             queue_capacity_bytes: self.config.core.max_outstanding_bytes,

@@ -56,7 +56,7 @@ async fn serve_connection(
     map: Arc<ClusterMap>,
     behavior: Behavior,
 ) -> Result<(), TransportError> {
-    let hello = Hello { wire_version: WIRE_VERSION, cluster_id: Some(map.cluster_id), node_id: None };
+    let hello = Hello::new(Some(map.cluster_id), None);
     let mut connection = accept(socket, &hello, None).await?;
     let (sender, writer) = create_frame_queue(usize::MAX);
     let answer_requests = async {

@@ -7,8 +7,8 @@ use rustc_hash::FxHashMap;
 use zonemeta_placement::{NodeHealth, NodeState, PlannerInput, find_blockers, plan_changes};
 use zonemeta_protocol::limits::validate_range;
 use zonemeta_protocol::{
-    ClusterChange, ClusterSettings, Error, MAX_NODE_COUNT, MapDelta, NodeId, NodeInfo, NodeMode,
-    NodePlacement, PlacementStatus, ShardId, Traffic,
+    ClusterChange, ClusterSettings, Error, MAX_NODE_COUNT, MapDelta, MonotonicTime, NodeId, NodeInfo,
+    NodeMode, NodePlacement, PlacementStatus, ShardId, Traffic,
 };
 use zonemeta_replication::{MachineContext, Ticket};
 
@@ -29,6 +29,15 @@ impl ControlMachine {
         is_dry_run: bool,
     ) -> Result<(), Error> {
         let is_preview = is_dry_run && change.is_some();
+        if let Some(ClusterChange::SetVersion(version)) = change
+            && version != self.cluster_version
+        {
+            self.validate_upgrade(context.now.monotonic, version)?;
+            if !is_dry_run {
+                self.cluster_version = version;
+                self.write_row(rows::encode_cluster_version(version));
+            }
+        }
         let (node_changes, settings) = self.evaluate_change(change)?;
         if !is_dry_run && (!node_changes.is_empty() || settings != self.settings) {
             self.settings = settings;
@@ -39,7 +48,11 @@ impl ControlMachine {
         let now = context.now.monotonic;
         let snapshot = self.capture_snapshot(now);
         let traffic = self.measurements.iter_traffic(now).collect();
+        let node_ids = self.topology.get_map().nodes.iter().map(|node| node.id);
+        let max_versions: FxHashMap<_, _> =
+            node_ids.filter_map(|id| Some((id, self.measurements.find_max_version(now, id)?))).collect();
         let mut status = PlacementStatus {
+            cluster_version: self.cluster_version,
             last_node_id: self.topology.get_last_node_id(),
             settings: settings.fill_from(get_default_settings()),
             is_awaiting_reports: self.measurements.is_awaiting_first_reports(now),
@@ -54,6 +67,7 @@ impl ControlMachine {
                 status.planned_changes = plan_changes(&input);
             }
             summarize_placement(&input, &leaders, &mut status);
+            status.nodes.iter_mut().for_each(|node| node.max_version = max_versions.get(&node.id).copied());
             summarize_traffic(&traffic, &mut status);
             Ok(ReadResult::Status(ticket, status))
         });
@@ -65,7 +79,7 @@ impl ControlMachine {
         change: Option<ClusterChange>,
     ) -> Result<(Vec<MapChange>, ClusterSettings), Error> {
         Ok(match change {
-            None => (Vec::new(), self.settings),
+            None | Some(ClusterChange::SetVersion(_)) => (Vec::new(), self.settings),
             Some(ClusterChange::AddNodes(nodes)) => (self.evaluate_additions(nodes)?, self.settings),
             Some(ClusterChange::SetNodeMode { node_ids, mode }) => {
                 (self.evaluate_modes(node_ids, mode)?, self.settings)
@@ -75,6 +89,21 @@ impl ControlMachine {
                 (Vec::new(), settings.fill_from(self.settings))
             }
         })
+    }
+
+    fn validate_upgrade(&self, now: MonotonicTime, version: u32) -> Result<(), Error> {
+        validate_range("version", version, self.cluster_version, u32::MAX)?;
+        for NodeInfo { id, .. } in &self.topology.get_map().nodes {
+            let problem = match self.measurements.find_max_version(now, *id) {
+                Some(max_version) if max_version >= version => continue,
+                Some(max_version) => format!("supports only version {max_version}"),
+                None => "is down".to_owned(),
+            };
+            return Err(Error::invalid_argument(format!(
+                "node {id} {problem}; expected every node to run with version {version}"
+            )));
+        }
+        Ok(())
     }
 
     fn evaluate_additions(&self, added: Vec<NodeInfo>) -> Result<Vec<MapChange>, Error> {

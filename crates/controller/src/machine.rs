@@ -9,8 +9,8 @@ use std::sync::Arc;
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_range};
 use zonemeta_protocol::{
     BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, Error,
-    MonotonicTime, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange, Rejection, Reply,
-    ShardId, ShardRequest, SigningKey, codec,
+    MIN_WIRE_VERSION, MonotonicTime, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange,
+    Rejection, Reply, ShardId, ShardRequest, SigningKey, codec,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, StateMachine, Ticket};
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
@@ -54,6 +54,7 @@ pub struct ControlMachine {
     signing_key: SigningKey,
     pub(crate) topology: Topology,
     pub(crate) settings: ClusterSettings,
+    pub(crate) cluster_version: u32,
     pub(crate) measurements: Measurements,
     pub(crate) planning: Planning,
     resumptions: ResumptionSchedule,
@@ -84,6 +85,7 @@ impl ControlMachine {
             signing_key,
             topology: Topology::new(bootstrap_map),
             settings: ClusterSettings::default(),
+            cluster_version: MIN_WIRE_VERSION,
             measurements: Measurements::default(),
             planning: Planning::default(),
             resumptions: ResumptionSchedule::default(),
@@ -245,6 +247,7 @@ impl ControlMachine {
 
     fn finish_loading(&mut self, context: &mut MachineContext<'_>, stored: StoredState) {
         self.settings = stored.settings;
+        self.cluster_version = stored.cluster_version.unwrap_or(MIN_WIRE_VERSION);
         self.pending_fences.extend(stored.pending_fences);
         self.topology.insert_changes(stored.map_changes);
         for entry in stored.entries {

@@ -133,6 +133,12 @@ impl Measurements {
         self.shards.insert(descriptor.id, ShardMeasurement { leader, reported_at: now + delay, end, load });
     }
 
+    /// Returns `None` for a node without a recent report, which may restart with any build.
+    pub fn find_max_version(&self, now: MonotonicTime, node_id: NodeId) -> Option<u32> {
+        let node = self.nodes.get(&node_id).filter(|node| now - node.reported_at < REPORT_TIMEOUT)?;
+        Some(node.report.max_version).filter(|&version| version > 0)
+    }
+
     pub fn is_warming_up(&self, now: MonotonicTime) -> bool {
         self.first_report_at.is_none_or(|time| now - time < WARM_UP_TIME)
     }

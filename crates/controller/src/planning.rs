@@ -93,6 +93,7 @@ impl ControlMachine {
             map_delta: report.node.and_then(|node| self.topology.find_delta(node.map_version)),
             map_version: self.topology.get_map().version,
             catalog_version: self.catalog.counters.catalog_version,
+            cluster_version: self.cluster_version,
             reconfigurations,
             report_delay_ms: report_delay.as_millis() as u32,
             max_repair_bytes_per_second: self.settings.max_repair_mib_s.map(|rate| u64::from(rate) << 20),

@@ -11,12 +11,14 @@ const SETTINGS_KIND: u8 = 1;
 const MAP_CHANGE_KIND: u8 = 2;
 const CATALOG_KIND: u8 = 3;
 const PENDING_FENCES_KIND: u8 = 8;
+const CLUSTER_VERSION_KIND: u8 = 12;
 
 /// A key and a value.
 pub(crate) type Row = (Vec<u8>, Vec<u8>);
 
 pub(crate) struct StoredState {
     pub settings: ClusterSettings,
+    pub cluster_version: Option<u32>,
     pub map_changes: Vec<(u64, MapChange)>,
     /// Without their signatures.
     pub entries: Vec<CatalogEntry>,
@@ -52,6 +54,10 @@ pub(crate) fn encode_settings(settings: &ClusterSettings) -> Row {
     (encode_row_key(SETTINGS_KIND, &[]), codec::encode(settings))
 }
 
+pub(crate) fn encode_cluster_version(version: u32) -> Row {
+    (encode_row_key(CLUSTER_VERSION_KIND, &[]), codec::encode(&version))
+}
+
 pub(crate) fn encode_map_change(change: &(u64, MapChange)) -> Row {
     (encode_row_key(MAP_CHANGE_KIND, &codec::encode(&change.1.get_subject())), codec::encode(change))
 }
@@ -59,6 +65,7 @@ pub(crate) fn encode_map_change(change: &(u64, MapChange)) -> Row {
 pub(crate) fn load_state(reader: &dyn RowReader) -> StorageResult<StoredState> {
     Ok(StoredState {
         settings: load_rows(reader, SETTINGS_KIND)?.pop().unwrap_or_default(),
+        cluster_version: load_rows(reader, CLUSTER_VERSION_KIND)?.pop(),
         map_changes: load_rows(reader, MAP_CHANGE_KIND)?,
         entries: decode_rows(reader, CATALOG_KIND, decode_entry)?,
         pending_fences: load_rows(reader, PENDING_FENCES_KIND)?,

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zonemeta_liveness::{DiskHistory, Incarnation};
-use zonemeta_protocol::{ClusterMap, DiskId, NodeId, codec};
+use zonemeta_protocol::{ClusterMap, DiskId, MIN_WIRE_VERSION, NodeId, SUPPORTED_VERSIONS, codec};
 use zonemeta_storage::{DiskSpace, FileSystem, StorageError, StorageResult};
 
 /// Covers the identity and map files, the log records and the rows.
@@ -21,6 +21,7 @@ const FORMAT_VERSION: u32 = 5;
 const MIN_FORMAT_VERSION: u32 = 4;
 const IDENTITY_FILE_NAME: &str = "identity";
 const MAP_FILE_NAME: &str = "map";
+const VERSION_FILE_NAME: &str = "cluster-version";
 const DISK_DIRECTORY_PREFIX: &str = "disk-";
 
 /// The outcome of the cluster's one bootstrap.
@@ -58,6 +59,14 @@ fn is_disk_directory_name(name: &str) -> bool {
     disk_id.is_some_and(|id| name == format_directory_name(DiskId(id)))
 }
 
+fn check_cluster_version(version: u32) -> StorageResult<u32> {
+    SUPPORTED_VERSIONS.contains(&version).then_some(version).ok_or_else(|| {
+        StorageError::UnsupportedFormat(format!(
+            "the cluster version is {version}; this build supports {SUPPORTED_VERSIONS:?}"
+        ))
+    })
+}
+
 impl Disk {
     /// A missing or corrupt identity file is replaced by one with the first of `random_ids`.
     pub(crate) fn open(
@@ -70,6 +79,7 @@ impl Disk {
         let [disk_id, spare_disk_id] = random_ids.map(DiskId);
         let identity = Identity { node_id, disk_id, genesis: None, history: DiskHistory::default() };
         let mut disk = Disk { fs, directory, identity, spare_disk_id };
+        disk.read_cluster_version()?;
         match disk.read_file::<Identity>(IDENTITY_FILE_NAME) {
             Ok(identity) if identity.node_id != node_id => {
                 let message = format!(
@@ -132,6 +142,26 @@ impl Disk {
 
     pub(crate) fn write_map(&self, map: &ClusterMap) -> StorageResult<()> {
         self.write_file(MAP_FILE_NAME, map)
+    }
+
+    /// Returns `None` if the file is missing or corrupt. The controller then supplies the version.
+    fn read_cluster_version(&self) -> StorageResult<Option<u32>> {
+        match self.read_file(VERSION_FILE_NAME) {
+            Ok(version) => check_cluster_version(version).map(Some),
+            Err(StorageError::Corruption(_)) => Ok(None),
+            Err(StorageError::Io(error)) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    pub(crate) fn load_cluster_version(&self) -> StorageResult<u32> {
+        self.read_cluster_version()?.map_or_else(|| self.write_cluster_version(MIN_WIRE_VERSION), Ok)
+    }
+
+    /// Fails afterwards if this build does not support `version`, which stops the node.
+    pub(crate) fn write_cluster_version(&self, version: u32) -> StorageResult<u32> {
+        self.write_file(VERSION_FILE_NAME, &version)?;
+        check_cluster_version(version)
     }
 
     /// Makes the next [`crate::open_node`] start with an empty log and engine under a new disk ID.

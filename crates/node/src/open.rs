@@ -100,6 +100,7 @@ fn recover_node(
     }
 
     let map = Arc::new(SharedMap::new(disk.read_map(&genesis)?, settings.initial_nodes.clone()));
+    map.raise_cluster_version(disk.load_cluster_version()?);
     let create_environment = |view, seed| {
         let settings = settings.replication.clone();
         Environment::new(node_id, disk_id, settings, engine.clone(), view, map.get_map(), seed)

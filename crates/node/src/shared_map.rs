@@ -1,5 +1,6 @@
 //! The node's copy of the map. It is a cache: it may be stale, and never creates a voter.
 
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
 use zonemeta_protocol::{ClusterMap, NodeInfo};
@@ -7,6 +8,7 @@ use zonemeta_protocol::{ClusterMap, NodeInfo};
 /// The lock is held only to copy or replace the pointer.
 pub struct SharedMap {
     map: Mutex<Arc<ClusterMap>>,
+    cluster_version: AtomicU32,
     /// Their addresses override those of the registry.
     configured_nodes: Vec<NodeInfo>,
 }
@@ -14,7 +16,17 @@ pub struct SharedMap {
 impl SharedMap {
     pub(crate) fn new(mut map: ClusterMap, configured_nodes: Vec<NodeInfo>) -> SharedMap {
         override_addresses(&mut map, &configured_nodes);
-        SharedMap { map: Mutex::new(Arc::new(map)), configured_nodes }
+        SharedMap { map: Mutex::new(Arc::new(map)), cluster_version: AtomicU32::default(), configured_nodes }
+    }
+
+    /// The node may send and store what this version has added.
+    pub fn get_cluster_version(&self) -> u32 {
+        self.cluster_version.load(Ordering::Relaxed)
+    }
+
+    /// `version` must be on the disk, so that no older build opens what the node stores afterwards.
+    pub(crate) fn raise_cluster_version(&self, version: u32) {
+        self.cluster_version.fetch_max(version, Ordering::Relaxed);
     }
 
     pub fn get_map(&self) -> Arc<ClusterMap> {

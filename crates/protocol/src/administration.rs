@@ -104,8 +104,13 @@ impl ClusterSettings {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ClusterChange {
     AddNodes(Vec<NodeInfo>),
-    SetNodeMode { node_ids: Vec<NodeId>, mode: NodeMode },
+    SetNodeMode {
+        node_ids: Vec<NodeId>,
+        mode: NodeMode,
+    },
     Configure(ClusterSettings),
+    /// Raises the cluster version for good. Every node must be live and support it.
+    SetVersion(u32),
 }
 
 /// One node, as the controller sees it.
@@ -119,6 +124,8 @@ pub struct NodePlacement {
     pub is_live: bool,
     /// How long the controller's current leader has had no report. 0 for a live node.
     pub down_for_s: u64,
+    /// The newest cluster version that the node supports, or `None` if it is not live.
+    pub max_version: Option<u32>,
     /// Includes the controller, as does `replica_count`.
     pub leader_count: usize,
     /// Voters and learners.
@@ -142,6 +149,7 @@ pub struct PlacementStatus {
     pub nodes: Vec<NodePlacement>,
     /// The highest ID that was ever registered.
     pub last_node_id: NodeId,
+    pub cluster_version: u32,
     pub settings: ClusterSettings,
     pub traffic: TrafficSummary,
     pub shard_count: usize,

@@ -30,6 +30,7 @@ mod status;
 mod time;
 mod topology;
 mod traffic;
+mod version;
 mod wire;
 mod write_pacer;
 
@@ -58,5 +59,6 @@ pub use status::*;
 pub use time::*;
 pub use topology::*;
 pub use traffic::*;
+pub use version::*;
 pub use wire::*;
 pub use write_pacer::*;

@@ -51,6 +51,8 @@ pub struct LoadReport {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeReport {
     pub map_version: u64,
+    /// The node's [`crate::WIRE_VERSION`].
+    pub max_version: u32,
     pub worker_count: u16,
     /// 0 until it is measured.
     pub disk_total_bytes: u64,
@@ -67,6 +69,7 @@ pub struct Directives {
     pub map_delta: Option<MapDelta>,
     pub map_version: u64,
     pub catalog_version: u64,
+    pub cluster_version: u32,
     /// For shards in the report.
     pub reconfigurations: Vec<(ShardId, Reconfiguration)>,
     /// How much later than usual the next measurement is due, because the cluster is large and idle.

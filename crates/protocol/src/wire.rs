@@ -1,30 +1,17 @@
 //! The native protocol between a client and a node.
 //!
 //! A connection carries frames: a 4-byte little-endian length, then one encoded message. Both sides first
-//! send a [`Hello`]. A client then sends [`Request`]s, and the node answers each once, in any order.
+//! send a [`crate::Hello`]. A client then sends [`Request`]s, and the node answers each once, in any order.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BucketState, CatalogEntry, ClusterId, ClusterMap, ControlResponse, EncodedRecord, Location, NodeId,
-    NodeInspection, PartPage, Position, RecoveryOrder, ReplicaStatus, ScanResponse, ShardDescriptor, ShardId,
-    ShardRequest, WriteOutcome,
+    BucketState, CatalogEntry, ClusterMap, ControlResponse, EncodedRecord, Location, NodeId, NodeInspection,
+    PartPage, Position, RecoveryOrder, ReplicaStatus, ScanResponse, ShardDescriptor, ShardId, ShardRequest,
+    WriteOutcome,
 };
-
-/// Covers client messages, peer messages and heartbeats.
-pub const WIRE_VERSION: u32 = 5;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hello {
-    /// The first field in every version.
-    pub wire_version: u32,
-    /// `None` until the sender knows its cluster. Two different IDs end the connection.
-    pub cluster_id: Option<ClusterId>,
-    /// `None` for a client. A node that opens a connection with its ID sends peer messages on it.
-    pub node_id: Option<NodeId>,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
-use zonemeta_protocol::{Hello, MonotonicTime, WIRE_VERSION, codec};
+use zonemeta_protocol::{Hello, MonotonicTime, codec};
 use zonemeta_server::{HostSpec, generate_cluster};
 use zonemeta_transport::{
     DialOptions, FrameSocket, Poller, Received, SocketBuffers, TlsContext, TlsFiles, Waker,
@@ -102,7 +102,7 @@ async fn connect_sockets(
     listener.set_nonblocking(true)?;
     let (address, listener) =
         (listener.local_addr()?.to_string(), tokio::net::TcpListener::from_std(listener)?);
-    let hello = Hello { wire_version: WIRE_VERSION, cluster_id: None, node_id: None };
+    let hello = Hello::new(None, None);
     let options = DialOptions { tls: Some(tls.clone()), ..DialOptions::default() };
     let mut pairs = Vec::new();
     for _ in 0..connection_count {

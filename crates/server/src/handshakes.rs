@@ -74,7 +74,9 @@ impl Acceptor {
     async fn accept_connection(&self, socket: AcceptedSocket) -> Result<(), TransportError> {
         let host = &self.host;
         let socket = socket
-            .run_handshake(|socket| accept_frame_socket(socket, &host.hello, host.environment.tls.as_ref()))
+            .run_handshake(|socket| async {
+                accept_frame_socket(socket, &host.build_hello(), host.environment.tls.as_ref()).await
+            })
             .await
             .inspect_err(|_| _ = host.get_metrics().failed_handshakes.inc())?;
         let origin = socket.remote_hello.node_id;
@@ -119,14 +121,15 @@ impl Acceptor {
 /// Delivers the result to the inbox of `worker_index`.
 pub(crate) async fn dial_peer(host: Arc<Host>, worker_index: usize, peer: NodeInfo, options: DialOptions) {
     let result =
-        dial_frame_socket(&peer.address, &host.hello, &options).await.and_then(|socket| {
-            match socket.remote_hello.node_id {
-                Some(node_id) if node_id == peer.id => Ok(NewConnection::DialedPeer(peer.id, socket)),
-                node_id => Err(TransportError::Unauthenticated(format!(
-                    "the remote node_id is {node_id:?}; expected {}",
-                    peer.id
-                ))),
-            }
+        dial_frame_socket(&peer.address, &host.build_hello(), &options).await.and_then(|socket| match socket
+            .remote_hello
+            .node_id
+        {
+            Some(node_id) if node_id == peer.id => Ok(NewConnection::DialedPeer(peer.id, socket)),
+            node_id => Err(TransportError::Unauthenticated(format!(
+                "the remote node_id is {node_id:?}; expected {}",
+                peer.id
+            ))),
         });
     host.inboxes[worker_index].push_connection(result.unwrap_or_else(|error| {
         let remote = format_args!("node {} at {}", peer.id, peer.address);

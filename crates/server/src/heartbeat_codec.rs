@@ -8,7 +8,10 @@ use anyhow::{Context, ensure};
 use ring::hmac;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zonemeta_protocol::{WIRE_VERSION, codec};
+use zonemeta_protocol::codec;
+
+/// Changes only with the encoding of a heartbeat, so that two releases can exchange them.
+const HEARTBEAT_VERSION: u32 = 5;
 
 const KEY_BYTES: usize = 32;
 const TAG_BYTES: usize = 32;
@@ -39,7 +42,7 @@ impl HeartbeatCodec {
     }
 
     pub fn encode_datagram<T: Serialize>(&self, heartbeat: &T) -> Vec<u8> {
-        let mut datagram = codec::encode(&(WIRE_VERSION, heartbeat));
+        let mut datagram = codec::encode(&(HEARTBEAT_VERSION, heartbeat));
         if let Some(key) = self.keys.first() {
             datagram.extend_from_slice(hmac::sign(key, &datagram).as_ref());
         }
@@ -48,8 +51,8 @@ impl HeartbeatCodec {
 
     /// Returns `None` for a forged or malformed datagram. Nothing is parsed before the tag is verified.
     pub fn decode_datagram<T: DeserializeOwned>(&self, datagram: &[u8]) -> Option<T> {
-        let (wire_version, heartbeat) = codec::decode_prefix::<u32>(self.verify_tag(datagram)?).ok()?;
-        (wire_version == WIRE_VERSION).then(|| codec::decode(heartbeat).ok())?
+        let (version, heartbeat) = codec::decode_prefix::<u32>(self.verify_tag(datagram)?).ok()?;
+        (version == HEARTBEAT_VERSION).then(|| codec::decode(heartbeat).ok())?
     }
 
     fn verify_tag<'a>(&self, datagram: &'a [u8]) -> Option<&'a [u8]> {

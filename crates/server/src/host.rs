@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use zonemeta_engine::SharedScheduler;
 use zonemeta_node::{SharedMap, WorkerAssignment};
-use zonemeta_protocol::{ClusterId, Hello, NodeId, NodeInfo, WIRE_VERSION};
+use zonemeta_protocol::{ClusterId, Hello, NodeId, NodeInfo};
 use zonemeta_transport::TlsContext;
 
 use crate::NodeConfig;
@@ -41,7 +41,7 @@ impl Environment {
 /// always travel on a connection whose `Hello` named its cluster.
 pub(crate) struct Host {
     pub environment: Arc<Environment>,
-    pub hello: Hello,
+    cluster_id: Option<ClusterId>,
     pub assignment: Arc<WorkerAssignment>,
     /// By worker index.
     pub inboxes: Vec<Inbox>,
@@ -55,11 +55,18 @@ impl Host {
     ) -> std::io::Result<Host> {
         let worker_count = assignment.get_worker_count();
         Ok(Host {
-            hello: Hello { wire_version: WIRE_VERSION, cluster_id, node_id: Some(environment.config.id) },
+            cluster_id,
             assignment,
             inboxes: (0..worker_count).map(|_| Inbox::new()).collect::<Result<_, _>>()?,
             environment,
         })
+    }
+
+    pub fn build_hello(&self) -> Hello {
+        let hello = Hello::new(self.cluster_id, Some(self.environment.config.id));
+        let cluster_version =
+            self.environment.map.get().map_or(hello.cluster_version, |map| map.get_cluster_version());
+        Hello { cluster_version, ..hello }
     }
 
     pub fn get_metrics(&self) -> &Metrics {

@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use tokio::net::TcpListener;
-use zonemeta_protocol::{Hello, WIRE_VERSION};
+use zonemeta_protocol::Hello;
 use zonemeta_transport::{
     DialOptions, PreciseTimer, TransportError, accept, create_frame_queue, dial, read_monotonic_clock,
 };
@@ -43,7 +43,7 @@ async fn measure_sleeps(name: &str, mut sleep: impl AsyncFnMut()) {
 async fn measure_frames(batch_frame_count: u32) -> Result<(), TransportError> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let (address, options) = (listener.local_addr()?.to_string(), DialOptions::default());
-    let hello = Hello { wire_version: WIRE_VERSION, cluster_id: None, node_id: None };
+    let hello = Hello::new(None, None);
     let accepted = async { accept(listener.accept().await?.0, &hello, None).await };
     let (dialed, mut accepted) = tokio::try_join!(dial(&address, &hello, &options), accepted)?;
     let (sender, writer) = create_frame_queue(1 << 20);

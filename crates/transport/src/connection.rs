@@ -11,7 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
-use zonemeta_protocol::{Hello, WIRE_VERSION, codec};
+use zonemeta_protocol::{Hello, SUPPORTED_VERSIONS, codec};
 
 use crate::frame_buffer::FrameBuffer;
 use crate::frame_writer::encode_frame;
@@ -328,13 +328,20 @@ async fn read_hello(reader: &mut FrameReader<impl AsyncRead + Unpin>) -> Result<
         }
         error => error,
     })?;
-    match codec::decode_prefix::<u32>(payload)?.0 {
-        WIRE_VERSION => Ok(codec::decode(payload)?),
-        wire_version => Err(TransportError::WireVersion(wire_version)),
+    let version = codec::decode_prefix::<u32>(payload)?.0;
+    match codec::decode_prefix(payload) {
+        Ok((hello, _)) if version >= *SUPPORTED_VERSIONS.start() => Ok(hello),
+        Err(error) if SUPPORTED_VERSIONS.contains(&version) => Err(error.into()),
+        _ => Err(TransportError::WireVersion(format!("{version}; expected {SUPPORTED_VERSIONS:?}"))),
     }
 }
 
 fn validate_hello(local: &Hello, remote: &Hello, identity: Option<Identity>) -> Result<(), TransportError> {
+    let (local_versions, remote_versions) =
+        (local.get_usable_versions(remote), remote.get_usable_versions(local));
+    if local_versions.start().max(remote_versions.start()) > local_versions.end().min(remote_versions.end()) {
+        return Err(TransportError::WireVersion(format!("{remote_versions:?}; expected {local_versions:?}")));
+    }
     if let (Some(local), Some(remote)) = (local.cluster_id, remote.cluster_id)
         && local != remote
     {

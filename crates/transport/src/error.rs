@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
+use zonemeta_protocol::ClusterId;
 use zonemeta_protocol::codec::DecodeError;
-use zonemeta_protocol::{ClusterId, WIRE_VERSION};
 
 /// After any of these errors the connection is unusable.
 #[derive(Debug, thiserror::Error)]
@@ -18,8 +18,8 @@ pub enum TransportError {
     FrameTooLarge { size_bytes: usize, max_frame_bytes: usize },
     #[error(transparent)]
     Malformed(#[from] DecodeError),
-    #[error("the remote wire_version is {0}; expected {WIRE_VERSION}")]
-    WireVersion(u32),
+    #[error("the remote wire_version is {0}")]
+    WireVersion(String),
     #[error("the remote cluster_id is {remote}; expected {local}")]
     ForeignCluster { local: ClusterId, remote: ClusterId },
     /// One side refused the other's certificate, or only one side uses TLS.

@@ -4,10 +4,10 @@ use std::io::Write;
 use std::time::Duration;
 
 use tokio::net::TcpListener;
-use zonemeta_protocol::{Hello, MonotonicTime, WIRE_VERSION, codec};
+use zonemeta_protocol::{Hello, MonotonicTime, codec};
 use zonemeta_transport::*;
 
-const HELLO: Hello = Hello { wire_version: WIRE_VERSION, cluster_id: None, node_id: None };
+const HELLO: Hello = Hello::new(None, None);
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns both ends of a connection whose dialer sent `bytes` in one write with its `Hello`.

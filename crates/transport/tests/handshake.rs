@@ -8,7 +8,7 @@ use zonemeta_transport::{Connection, DialOptions, Role, TransportError, accept, 
 type ConnectionResult = Result<Connection, TransportError>;
 
 fn build_hello(cluster_id: Option<u64>) -> Hello {
-    Hello { wire_version: WIRE_VERSION, cluster_id: cluster_id.map(ClusterId), node_id: Some(NodeId(1)) }
+    Hello::new(cluster_id.map(ClusterId), Some(NodeId(1)))
 }
 
 /// Returns the dialing side, then the accepting side.
@@ -53,7 +53,26 @@ async fn refuse_another_cluster_on_both_sides() {
 
 #[tokio::test]
 async fn report_another_wire_version_whatever_fields_follow() {
-    assert!(matches!(send_greeting(&[3, 0, 0, 0, 99, 0xFF, 0xFF]).await, TransportError::WireVersion(99)));
+    for version in [4, 99] {
+        let error = send_greeting(&[3, 0, 0, 0, version, 0xFF, 0xFF]).await;
+        assert!(error.to_string().starts_with(&format!("the remote wire_version is {version};")), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn connect_to_newer_build_while_version_ranges_overlap() {
+    let (node, client, next) = (build_hello(None), Hello::new(None, None), WIRE_VERSION + 1);
+    for (local, min_wire_version, cluster_version, is_compatible) in [
+        (&node, WIRE_VERSION, WIRE_VERSION, true),
+        (&node, WIRE_VERSION, next, false),
+        (&client, WIRE_VERSION, next, true),
+        (&client, next, next, false),
+    ] {
+        let remote = Hello { wire_version: next, min_wire_version, cluster_version, ..node.clone() };
+        let (first, second) = open_socket_pair().await;
+        let results = tokio::join!(accept(first, local, None), accept(second, &remote, None));
+        assert_eq!([results.0.is_ok(), results.1.is_ok()], [is_compatible; 2], "{local:?} and {remote:?}");
+    }
 }
 
 #[tokio::test]

@@ -77,6 +77,26 @@ fn build_split_history(split_count: u64) -> (Vec<ShardDescriptor>, Vec<ShardDesc
 }
 
 #[test]
+fn raise_cluster_version_for_good_once_every_node_supports_it() {
+    let (mut controller, next_version) = (Controller::new(3), MIN_WIRE_VERSION + 1);
+    let build_request = |version| PlacementRequest::ChangeCluster(ClusterChange::SetVersion(version));
+    for (node_id, max_version) in
+        [(1, next_version), (2, next_version), (3, MIN_WIRE_VERSION), (3, next_version)]
+    {
+        assert!(controller.execute_placement(build_request(next_version)).is_err(), "before node {node_id}");
+        let node = Some(NodeReport { max_version, ..NodeReport::default() });
+        let report = LoadReport { node_id: NodeId(node_id), node, ..LoadReport::default() };
+        controller.execute_placement(PlacementRequest::Report(report)).unwrap();
+    }
+    let dry_run = PlacementRequest::GetStatus { change: Some(ClusterChange::SetVersion(next_version)) };
+    assert_eq!(controller.fetch_status(dry_run).cluster_version, MIN_WIRE_VERSION);
+    assert_eq!(controller.fetch_status(build_request(next_version)).cluster_version, next_version);
+    controller.change_leader(3);
+    assert_eq!(controller.send_report(1, 1, &[]).cluster_version, next_version);
+    assert!(controller.execute_placement(build_request(MIN_WIRE_VERSION)).is_err());
+}
+
+#[test]
 fn merge_descriptors_in_any_order() {
     let (expected, history) = build_split_history(50);
     for stride in [1, 3, 7, 49, 99] {

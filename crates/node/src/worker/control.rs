@@ -8,6 +8,7 @@ use std::time::Duration;
 use zonemeta_protocol::{
     ClusterMap, ControlRequest, ControlResponse, Directives, Error, LoadReport, MonotonicTime, NodeReport,
     Output, PlacementRequest, PlacementResponse, Reply, Request, RequestBody, ShardRequest, Traffic,
+    WIRE_VERSION,
 };
 use zonemeta_storage::StorageResult;
 
@@ -36,6 +37,8 @@ pub(super) struct ControlLink {
     is_overloaded: bool,
     catalog_request_at: MonotonicTime,
     map_write_at: MonotonicTime,
+    /// The highest that a job has been started to store.
+    cluster_version: u32,
     is_updating_map: Arc<AtomicBool>,
 }
 
@@ -83,6 +86,7 @@ impl Worker {
         });
         let node = NodeReport {
             map_version: self.environment.map.version,
+            max_version: WIRE_VERSION,
             worker_count: self.node.settings.worker_count as u16,
             disk_total_bytes: self.space.measured.map_or(0, |space| space.total_bytes),
             disk_available_bytes: self.space.usable_bytes,
@@ -133,6 +137,7 @@ impl Worker {
         let report_delay = Duration::from_millis(directives.report_delay_ms.into());
         self.control.report_delay = report_delay;
         self.discovery.controller_silent_since = now + report_delay;
+        self.adopt_cluster_version(directives.cluster_version);
         self.environment.is_drained = directives.is_drained;
         self.limit_repair_rate(directives.max_repair_bytes_per_second);
         if self.index == 0
@@ -154,6 +159,20 @@ impl Worker {
             self.handle_request(ConnectionId::LOCAL, request, 0, now)?;
         }
         Ok(())
+    }
+
+    fn adopt_cluster_version(&mut self, version: u32) {
+        if self.index != 0 || version <= self.node.map.get_cluster_version().max(self.control.cluster_version)
+        {
+            return;
+        }
+        self.control.cluster_version = version;
+        let node = self.node.clone();
+        self.outbox.effects.push(Effect::Run(Job::new(false, move |_| {
+            node.map.raise_cluster_version(node.disk.write_cluster_version(version)?);
+            tracing::info!(version, "the cluster version has been raised");
+            Ok(JobResult::Done)
+        })));
     }
 
     fn request_catalog_changes(&mut self) {

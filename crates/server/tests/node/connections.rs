@@ -2,14 +2,12 @@
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use zonemeta_protocol::{
-    ClusterMap, Hello, Rejection, Reply, Request, RequestBody, Response, WIRE_VERSION, codec,
-};
+use zonemeta_protocol::{ClusterMap, Hello, Rejection, Reply, Request, RequestBody, Response, codec};
 use zonemeta_transport::{Connection, DialOptions, TlsContext, TransportError, dial};
 
 use crate::cluster::TEST_TIMEOUT;
 
-pub const CLIENT_HELLO: Hello = Hello { wire_version: WIRE_VERSION, cluster_id: None, node_id: None };
+pub const CLIENT_HELLO: Hello = Hello::new(None, None);
 
 pub fn build_frame(payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_le_bytes(), payload].concat()
