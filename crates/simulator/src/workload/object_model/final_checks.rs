@@ -193,7 +193,13 @@ impl World {
             return Err(format!("deleting the emptied bucket {bucket} returned {deletion:?}"));
         }
         self.run_until(self.get_time() + 20 * SECOND, |_| false)?;
-        if !garbage.is_empty() && self.fetch_garbage(bucket)? != garbage {
+        // A node may still be acknowledging a row that it found empty, whose locations a later row holds too.
+        let collect_locations = |entries: Vec<GarbageEntry>| -> std::collections::BTreeSet<_> {
+            entries.into_iter().flat_map(|entry| std::iter::repeat(entry.key).zip(entry.locations)).collect()
+        };
+        if !garbage.is_empty()
+            && collect_locations(self.fetch_garbage(bucket)?) != collect_locations(garbage.clone())
+        {
             return Err(format!("the garbage of bucket {bucket} changed after its deletion"));
         }
         // Without garbage the bucket may be purged already.
