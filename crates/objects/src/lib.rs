@@ -16,11 +16,12 @@
 //! | `shard_time`, `used_times`, `sweep` | Request ID expiry, and the purge of expired outcomes |
 //! | `rows`, `record_row`, `digest`, `machine_state` | Stored formats |
 //! | `memory` | The budgets for large results and large replaced rows |
-//! | `outcome_filter`, `empty_ranges` | Avoidable lookups and scans |
+//! | `outcome_filter`, `empty_ranges`, `directory_cache` | Avoidable lookups and scans |
 
 mod buckets;
 mod collected;
 mod digest;
+mod directory_cache;
 mod empty_ranges;
 mod extents;
 mod garbage;

@@ -14,6 +14,7 @@ use zonemeta_replication::{MachineContext, Proposal, ReadOutput, StateMachine, T
 use zonemeta_storage::{CachedRead, RowReader, StorageResult};
 
 use crate::buckets::{BucketStatus, BucketTable, EmptinessCheck};
+use crate::directory_cache::DirectoryCache;
 use crate::empty_ranges::{EmptyRanges, WatchId};
 use crate::garbage::GarbageScan;
 use crate::in_flight::InFlightRows;
@@ -116,6 +117,7 @@ pub struct ObjectMachine {
     pub(crate) blocked_keys: FxHashMap<Position, VecDeque<KeyRequest>>,
     pub(crate) outcome_filter: OutcomeFilter,
     pub(crate) sweep: Sweep,
+    pub(crate) directories: DirectoryCache,
     pub(crate) empty_ranges: EmptyRanges,
     pub(crate) memory: RequestMemory,
 }
@@ -142,6 +144,7 @@ impl ObjectMachine {
             in_flight_records: InFlightRows::new(),
             in_flight_outcomes: InFlightRows::new(),
             empty_ranges: EmptyRanges::default(),
+            directories: DirectoryCache::default(),
             blocked_keys: FxHashMap::default(),
             outcome_filter: OutcomeFilter::new(state.newest_outcome_ms),
             sweep: Sweep::new(state.oldest_outcome_ms),
@@ -344,6 +347,7 @@ impl StateMachine for ObjectMachine {
         let is_idle = self.pipeline.get_last_sequence() == self.pipeline.get_applied_sequence();
         let unreplicated_ms = self.clock.time.now_ms - self.pipeline.get_applied_time().now_ms;
         self.advance_sweep(context);
+        self.directories.handle_tick();
         if is_idle && unreplicated_ms >= IDLE_PROPOSAL_INTERVAL_MS {
             self.pipeline.open_proposal();
         }

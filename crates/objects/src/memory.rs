@@ -21,6 +21,8 @@ pub struct RequestMemory {
     pub(crate) read_results: MemoryBudget<{ 16 << 20 }>,
     /// The stored rows that unapplied writes replace. A write proposes up to their size again, as garbage or history.
     pub(crate) replaced_rows: MemoryBudget<{ 8 << 20 }>,
+    /// The directory caches of all shards, which may take twice this.
+    pub(crate) directories: MemoryBudget<{ 8 << 20 }>,
 }
 
 #[derive(Clone, Debug, Default)]

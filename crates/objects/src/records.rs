@@ -97,6 +97,7 @@ impl ObjectMachine {
         if value.is_some() {
             self.empty_ranges.record_put(position);
         }
+        self.directories.record_write(position, value.is_some());
         self.in_flight_records.insert_row(position.clone(), value, sequence);
     }
 

@@ -69,11 +69,15 @@ impl ObjectMachine {
 
     fn start_object_scan(&mut self, context: &mut MachineContext<'_>, ticket: Ticket, mut scan: ScanRequest) {
         let (start, shard_end) = (scan.range.start.clone(), self.range.end.clone());
+        let is_short = scan.max_entries <= MAX_INLINE_ENTRY_COUNT;
+        if is_short && let Some(response) = self.directories.answer_scan(&scan, &shard_end) {
+            return context.effects.responses.push((ticket, Ok(Reply::Scan(response))));
+        }
         self.empty_ranges.skip_empty_start(&mut scan.range);
         // An error other than a cache miss recurs on the read pool, which reports it.
-        if scan.max_entries <= MAX_INLINE_ENTRY_COUNT
-            && let Ok(response) = scan_objects(&CachedReader(&**context.engine), &scan, &shard_end)
-        {
+        if is_short && let Ok(response) = scan_objects(&CachedReader(&**context.engine), &scan, &shard_end) {
+            scan.range.start = start;
+            self.directories.store_scan(&self.memory, &scan, &response, self.in_flight_records.iter_keys());
             return context.effects.responses.push((ticket, Ok(Reply::Scan(response))));
         }
         let watch_id =
@@ -238,17 +242,20 @@ impl Scanner<'_> {
         value: &[u8],
         build_entry: impl FnOnce(String, &[u8], &[u8]) -> StorageResult<Option<ListEntry>>,
     ) -> StorageResult<ScanStep> {
+        let is_full = self.is_full();
+        let key = decode_object_key(row_key, &mut self.key_buffer)?;
+        let prefix_length = find_common_prefix_length(self.request, key);
         // Stopping at the first excess row reports the highest bound, and finds the end without another scan.
-        if self.is_full() {
-            self.reached = row_key.to_vec();
+        if is_full {
+            self.reached =
+                prefix_length.map_or(row_key, |length| &row_key[..ROW_KEY_PREFIX_BYTES + length]).to_vec();
             return Ok(ScanStep::Stop);
         }
         if self.entries.is_empty() {
             self.entries.reserve_exact(self.request.max_entries.min(MAX_INLINE_ENTRY_COUNT) as usize);
         }
         self.size_bytes += row_key.len() + value.len();
-        let key = decode_object_key(row_key, &mut self.key_buffer)?;
-        if let Some(prefix_length) = find_common_prefix_length(self.request, key) {
+        if let Some(prefix_length) = prefix_length {
             self.entries.push(ListEntry::CommonPrefix(key[..prefix_length].into()));
             self.seek_count += 1;
             self.reached.clear();

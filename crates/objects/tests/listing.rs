@@ -316,25 +316,17 @@ fn fetch_no_more_entries_after_a_scan_that_ends_at_an_empty_shard() {
 }
 
 #[test]
-fn list_every_applied_record_while_puts_race_with_scans_of_empty_ranges() {
-    let (layout, keys) = (BucketLayout { stripe_count: 1, ..LAYOUT }, ["a", "b", "c", "d"]);
+fn list_exactly_the_applied_records_while_writes_race_with_cached_scans() {
+    let layout = BucketLayout { stripe_count: 1, ..LAYOUT };
+    let keys = ["d/", "d/a/1", "d/a/2", "d/b/1", "d/c", "d/d/1", "d/e/f/1", "e/1"];
     let (mut shard, mut random) = (Shard::new(), rand::rngs::SmallRng::seed_from_u64(0));
-    let build_scan = |start_key| {
-        let range = PositionRange { start: layout.locate_key(start_key), end: layout.locate_key("z") };
-        ShardRequest::Scan(ScanRequest {
-            range,
-            prefix_length: 0,
-            delimiter: String::new(),
-            max_entries: 1000,
-            max_content_bytes: 0,
-            kind: ScanKind::Objects,
-        })
-    };
-    for _ in 0..20_000 {
+    let (mut unapplied, mut applied) = (std::collections::VecDeque::new(), std::collections::BTreeSet::new());
+    for _ in 0..100_000 {
         let key = keys[random.random_range(0..keys.len())];
         match random.random_range(0..10) {
-            0..2 => {
-                let mutation = if random.random_ratio(1, 3) { build_mutation(&[]) } else { Mutation::Delete };
+            0 => {
+                let is_put = random.random_ratio(1, 3);
+                let mutation = if is_put { build_mutation(&[]) } else { Mutation::Delete };
                 let ShardRequest::Write(write) =
                     build_write(key, shard.generate_uuid(), Condition::None, mutation)
                 else {
@@ -345,24 +337,45 @@ fn list_every_applied_record_while_puts_race_with_scans_of_empty_ranges() {
                     ..write
                 }));
                 shard.take_proposals();
+                unapplied.push_back((key, is_put));
             }
-            2..5 if !shard.proposals.is_empty() => {
+            1..3 => {
+                let Some((key, is_put)) = unapplied.pop_front() else { continue };
+                _ = if is_put { applied.insert(key) } else { applied.remove(key) };
                 shard.write_proposal();
                 shard.report_applied();
             }
-            5..8 if !shard.read_outputs.is_empty() => shard.deliver_read_output(0),
-            8 => {
-                shard.submit_request(build_scan(key));
-                shard.run_read_job(0);
-            }
             _ => {
-                let ticket = shard.submit_request(build_scan(keys[0]));
+                let (prefix, delimiter) =
+                    (["", "d/"][random.random_range(0..2)], ["", "/"][random.random_range(0..2)]);
+                let start = [prefix, prefix, "d/a/2", "d/b/"][random.random_range(0..4)];
+                let end = Position([&layout.locate_key(prefix).0[..], &[0xFF]].concat().into());
+                let max_entries = [1, 2, 100, 1000][random.random_range(0..4)];
+                let ticket = shard.submit_request(ShardRequest::Scan(ScanRequest {
+                    range: PositionRange { start: layout.locate_key(start), end },
+                    prefix_length: prefix.len() as u16,
+                    delimiter: delimiter.into(),
+                    max_entries,
+                    max_content_bytes: 0,
+                    kind: ScanKind::Objects,
+                }));
+                if !shard.read_jobs.is_empty() && random.random() {
+                    // Its result arrives after later writes.
+                    shard.run_read_job(0);
+                    continue;
+                }
                 shard.finish_reads();
+                let listed_keys = applied.iter().filter(|key| key.starts_with(prefix) && **key >= start);
+                let mut expected: Vec<_> = listed_keys
+                    .map(|key| match key[prefix.len()..].find('/') {
+                        Some(offset) if !delimiter.is_empty() => &key[..=prefix.len() + offset],
+                        _ => key,
+                    })
+                    .collect();
+                expected.dedup();
+                expected.truncate(max_entries as usize);
                 let Ok(Reply::Scan(response)) = shard.take_answer(ticket) else { panic!("the scan failed") };
-                assert_eq!(
-                    response.entries.len(),
-                    shard.list_rows(zonemeta_objects::rows::RECORD_FAMILY).len()
-                );
+                assert_eq!(response.entries.iter().map(ListEntry::get_key).collect::<Vec<_>>(), expected);
             }
         }
     }
