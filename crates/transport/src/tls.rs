@@ -155,7 +155,10 @@ fn build_credentials(
     server.send_tls13_tickets = 0;
     // gRPC clients require this. Native clients offer no protocol.
     server.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-    let client = ClientConfig::builder_with_provider(provider)
+    // A node would select P-384 if it were offered, which costs more than the rest of the handshake.
+    let mut provider = Arc::unwrap_or_clone(provider);
+    provider.kx_groups.retain(|group| group.name() == rustls::NamedGroup::X25519);
+    let client = ClientConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_root_certificates(roots)
         .with_client_auth_cert(chain, key)?;
