@@ -15,7 +15,7 @@ use zonemeta_storage::{
     subtract_spans,
 };
 
-use super::{JobOutput, JobResult, Replica};
+use super::{JobOutput, JobResult, Replica, TailMessage};
 use crate::command::Command;
 use crate::log_record::EntryId;
 use crate::message::Body;
@@ -253,7 +253,11 @@ impl Replica {
 
     /// Call when a job has read a damaged block. Snapshots keep reading the blocks that a repair replaces, so they
     /// start again.
-    pub fn abort_snapshots(&mut self, environment: &Environment) {
+    pub fn abort_snapshots(&mut self, environment: &mut Environment) {
+        let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
+        for follower in followers.filter(|follower| follower.snapshot_sender.is_some()) {
+            self.send_tail_message(environment, follower.member.id, TailMessage::Share);
+        }
         for follower in self.leadership.iter_mut().flat_map(|leadership| &mut leadership.followers) {
             if follower.snapshot_sender.take().is_some() {
                 follower.next_offer_at = environment.now.monotonic + MIN_FETCH_TIMEOUT;

@@ -40,6 +40,8 @@ pub(crate) enum TailMessage {
         term: u64,
         index: u64,
     },
+    /// From a leader that cannot send snapshots: pass the tail to the other voters.
+    Share,
     Entries(TailEntries),
     /// Asks for the entries after `last_entry`, or after `matched_index` if the logs differ there.
     Request {
@@ -91,6 +93,7 @@ impl Replica {
             TailMessage::Acceptance { term, index } => {
                 self.handle_tail_acceptance(environment, from, term, index)
             }
+            TailMessage::Share => self.share_tail(environment),
             TailMessage::Entries(entries) => self.handle_tail_entries(environment, from, entries),
             TailMessage::Request { last_entry, matched_index } => {
                 self.handle_tail_request(environment, from, last_entry, matched_index)

@@ -1,7 +1,10 @@
-//! Passes a [tail](super::tail) to a complete voter when there is no leader.
+//! Passes a [tail](super::tail) to a complete voter.
 //!
 //! The voter with the tail cannot lead, and votes for no shorter log. The complete voter therefore copies its log, as
 //! if a delayed append of that log's last leader had arrived. It acknowledges nothing, so nothing commits by it.
+//!
+//! A leader with a damaged block can send neither of them a snapshot, and needs one of them complete for its repair.
+//! It has the tail's committed entries passed on in the same way.
 
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +21,16 @@ pub(crate) struct TailEntries {
     term: u64,
     /// Of the sender's whole log.
     log_end: LogEnd,
+    commit_index: u64,
     previous: EntryId,
     pub entries: Vec<StoredEntry>,
+}
+
+impl TailEntries {
+    fn build_entries(&self, max_index: u64) -> Vec<raft::prelude::Entry> {
+        let entries = self.entries.iter().zip(self.previous.index + 1..=max_index);
+        entries.map(|(entry, index)| entry.build_entry(index)).collect()
+    }
 }
 
 impl Replica {
@@ -33,14 +44,17 @@ impl Replica {
         if !self.header.is_installing || self.election.get_bound_leader().is_some() {
             return false;
         }
-        let voters = self.header.membership.iter_voters().map(|voter| voter.id);
-        let live_ids: Vec<_> =
-            voters.filter(|id| environment.view.find_live_peer(id.get_node_id()).is_some()).collect();
         if self.tail.send_at <= environment.now.monotonic {
             self.tail.send_at = environment.now.monotonic + RETRANSMISSION_INTERVAL;
-            live_ids.iter().for_each(|&id| self.announce_tail(environment, id));
+            self.share_tail(environment);
         }
-        !live_ids.is_empty()
+        self.has_live_quorum(environment)
+    }
+
+    pub(super) fn share_tail(&self, environment: &mut Environment) {
+        for voter in self.header.membership.iter_voters().filter(|voter| voter.id != self.header.replica_id) {
+            self.announce_tail(environment, voter.id);
+        }
     }
 
     pub(super) fn announce_tail(&self, environment: &mut Environment, to: ReplicaId) {
@@ -71,6 +85,7 @@ impl Replica {
         let message = TailEntries {
             term: self.node.raft.term,
             log_end: self.get_log_end(),
+            commit_index: log.committed,
             previous: EntryId {
                 index: previous_index,
                 term: log.term(previous_index).expect("it is retained"),
@@ -86,9 +101,11 @@ impl Replica {
         from: ReplicaId,
         tail: TailEntries,
     ) {
-        let has_leader = self.leadership.is_some() || self.election.get_bound_leader().is_some();
-        if has_leader || self.header.is_installing || tail.log_end <= self.get_log_end() {
+        if self.leadership.is_some() || self.header.is_installing || tail.log_end <= self.get_log_end() {
             return;
+        }
+        if self.election.get_bound_leader().is_some() {
+            return self.copy_committed_entries(environment, from, tail);
         }
         let (log_end, mut matched_index) = (tail.log_end, self.node.raft.raft_log.committed);
         if !tail.entries.is_empty() {
@@ -97,13 +114,35 @@ impl Replica {
                 return;
             }
         }
-        let (term, index) = self.get_log_end();
-        if (term, index) < log_end {
-            let request = TailMessage::Request { last_entry: EntryId { index, term }, matched_index };
-            self.send_tail_message(environment, from, request);
+        if self.get_log_end() < log_end {
+            self.request_tail(environment, from, matched_index);
         } else {
             self.election = Default::default();
             self.check_binding(environment);
+        }
+    }
+
+    fn request_tail(&self, environment: &mut Environment, to: ReplicaId, matched_index: u64) {
+        let (term, index) = self.get_log_end();
+        self.send_tail_message(
+            environment,
+            to,
+            TailMessage::Request { last_entry: EntryId { index, term }, matched_index },
+        );
+    }
+
+    /// What is known as committed in the current term is in its leader's log.
+    fn copy_committed_entries(&mut self, environment: &mut Environment, from: ReplicaId, tail: TailEntries) {
+        let (raft, previous) = (&mut self.node.raft, tail.previous);
+        if tail.term != raft.term {
+            return;
+        }
+        let entries = tail.build_entries(tail.commit_index);
+        let is_appended =
+            raft.raft_log.maybe_append(previous.index, previous.term, tail.commit_index, &entries).is_some();
+        let commit_index = raft.raft_log.committed;
+        if commit_index < tail.commit_index && (is_appended || tail.entries.is_empty()) {
+            self.request_tail(environment, from, commit_index);
         }
     }
 
@@ -113,12 +152,7 @@ impl Replica {
         if !raft.raft_log.match_term(previous.index, previous.term) {
             return false;
         }
-        let entries: Vec<_> = tail
-            .entries
-            .into_iter()
-            .zip(previous.index + 1..)
-            .map(|(entry, index)| entry.into_entry(index))
-            .collect();
+        let entries = tail.build_entries(u64::MAX);
         // No leader of the new term has an acknowledgement of the entries that these replace.
         raft.become_follower(raft.term.max(tail.term) + 1, raft::INVALID_ID);
         raft.raft_log.maybe_append(previous.index, previous.term, 0, &entries).is_some()

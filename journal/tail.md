@@ -1,0 +1,29 @@
+# Committing on an incomplete replica
+
+## Problem
+
+In 0.1.0, when a second zone failed 5 s after the first had returned from 200 s away, 58% of operations failed, and one
+shard for 102 s, with two zones up. The returning voter acknowledged nothing until its snapshot was installed.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Every returning voter takes the tail at once | Not built. Its entries cannot be applied, so they stay in memory and each checkpoint restates them: 2.5 MB/s per node for the whole repair, in every return, to serve a rare second failure. Dropping the prefix that both others have leaves a gap between the snapshot and the tail |
+| Only make snapshots fast | A delta of 15 minutes is 2.3 GB per node, or 12 s at 200 MiB/s. The target is 2 s |
+| Grant the tail when commits need it | Chosen. It costs one round trip and one engine flush after the failure is detected, and the ordinary return is unchanged |
+
+## What was subtle
+
+- **The third voter must be complete, and it is down.** A new leader has never heard from it as a follower. It does know
+  that the voter led the last term, and that suffices: no tail is granted to a leader, and the only other possible
+  grantor lacked a committed entry.
+- **Handing over the tail can replace entries that a live leader believes matched.** The receiver therefore raises its term
+  before it copies.
+- **The tail's acknowledgements raised the index that all replicas have**, which releases the history from which the delta
+  is computed. That index now stands still during a tail.
+- **Seed 732** had a leader with a damaged block, one follower with a tail and one behind the retained log. The leader
+  could send no snapshot, and neither follower could repair it. The two followers together had everything, so the leader
+  now has the tail's committed entries passed to the other.
+
+In 1,000 seeds, 489 tails started in processes that a fault later stopped.
