@@ -17,6 +17,8 @@ pub struct SpaceBudget {
     pub spare_bytes: u64,
     /// Whether free space is below the node's target, so that it matters more than write amplification.
     pub is_scarce: bool,
+    /// Whether it is below half of that target. The rest belongs to the writes that the node has admitted.
+    pub is_critical: bool,
 }
 
 pub fn compute_max_table_bytes(layout: &Layout, options: &EngineOptions) -> u64 {
@@ -26,10 +28,12 @@ pub fn compute_max_table_bytes(layout: &Layout, options: &EngineOptions) -> u64 
 impl Store {
     pub fn measure_space(&self) -> StorageResult<SpaceBudget> {
         let available_bytes = self.fs.get_space(&self.directory)?.available_bytes;
+        let target_bytes = self.coordinator.free_space_target.load(Ordering::Relaxed);
         Ok(SpaceBudget {
             spare_bytes: available_bytes
                 .saturating_sub((self.options.buffer_bytes / LOG_RESERVE_DIVISOR) as u64),
-            is_scarce: available_bytes < self.coordinator.free_space_target.load(Ordering::Relaxed),
+            is_scarce: available_bytes < target_bytes,
+            is_critical: available_bytes < target_bytes / 2,
         })
     }
 

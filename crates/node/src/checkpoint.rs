@@ -12,8 +12,16 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use zonemeta_protocol::ShardId;
 use zonemeta_storage::LogPosition;
 
-/// Less than this replays in a moment, however small `checkpoint_bytes` is.
-const MIN_REPLAY_UNIT_BYTES: u64 = 8 << 20;
+use crate::NodeSettings;
+
+/// Shared by the workers of a node.
+#[derive(Default)]
+pub(crate) struct CheckpointCounters {
+    /// What checkpoints have added to the log.
+    restated_bytes: AtomicU64,
+    /// The highest `checkpoint_count` of any worker.
+    checkpoint_count: AtomicU64,
+}
 
 struct Checkpoint {
     /// [`LogProgress::new_bytes`] when the checkpoint began.
@@ -31,7 +39,8 @@ pub(crate) struct LogProgress {
     position: LogPosition,
     /// The size of the log, without what checkpoints have restated since the start.
     new_bytes: u64,
-    restated_bytes: Arc<AtomicU64>,
+    shared: Arc<CheckpointCounters>,
+    max_replay_bytes: u64,
     synced_number: u64,
     checkpoint_bytes: u64,
     /// All workers count the whole log's bytes, so their checkpoints share one engine flush.
@@ -42,13 +51,18 @@ pub(crate) struct LogProgress {
 }
 
 impl LogProgress {
-    pub fn new(position: LogPosition, checkpoint_bytes: u64, restated_bytes: Arc<AtomicU64>) -> LogProgress {
+    pub fn new(
+        position: LogPosition,
+        settings: &NodeSettings,
+        shared: Arc<CheckpointCounters>,
+    ) -> LogProgress {
         LogProgress {
             position,
             new_bytes: position.total_bytes,
-            restated_bytes,
+            shared,
+            max_replay_bytes: settings.compute_max_replay_bytes(),
             synced_number: 0,
-            checkpoint_bytes,
+            checkpoint_bytes: settings.checkpoint_bytes,
             checkpoint_count: 0,
             checkpoint: None,
             released_bytes: 0,
@@ -63,12 +77,13 @@ impl LogProgress {
         self.synced_number = write_number;
         self.position = position;
         // A restatement is counted before it is synced.
-        let new_bytes = position.total_bytes.saturating_sub(self.restated_bytes.load(Ordering::Relaxed));
+        let new_bytes =
+            position.total_bytes.saturating_sub(self.shared.restated_bytes.load(Ordering::Relaxed));
         self.new_bytes = self.new_bytes.max(new_bytes);
     }
 
     pub fn record_restatement(&self, size_bytes: usize) {
-        self.restated_bytes.fetch_add(size_bytes as u64, Ordering::Relaxed);
+        self.shared.restated_bytes.fetch_add(size_bytes as u64, Ordering::Relaxed);
     }
 
     pub fn get_new_bytes(&self) -> u64 {
@@ -80,6 +95,13 @@ impl LogProgress {
         self.released_bytes
     }
 
+    /// Whether another worker has begun a checkpoint, of which this one learns only from a log write of its own.
+    /// `write_number` is that of its next write.
+    pub fn needs_position(&self, write_number: u64) -> bool {
+        write_number == self.synced_number + 1
+            && self.new_bytes / self.checkpoint_bytes < self.shared.checkpoint_count.load(Ordering::Relaxed)
+    }
+
     /// Returns whether a checkpoint was due.
     pub fn begin_checkpoint(&mut self, shard_ids: impl Iterator<Item = ShardId>) -> bool {
         let checkpoint_count = self.new_bytes / self.checkpoint_bytes;
@@ -87,6 +109,7 @@ impl LogProgress {
             return false;
         }
         self.checkpoint_count = checkpoint_count;
+        self.shared.checkpoint_count.fetch_max(checkpoint_count, Ordering::Relaxed);
         self.checkpoint = Some(Checkpoint {
             new_bytes: self.new_bytes,
             remaining_shard_ids: shard_ids.collect(),
@@ -127,7 +150,6 @@ impl LogProgress {
     /// `checkpoint_bytes` of unreleased log, and 1 at 3 times. A flush at the rate of the log ends at a little
     /// over 2 times, which must not reject writes.
     pub fn compute_replay_pressure(&self) -> f64 {
-        let unit_bytes = self.checkpoint_bytes.max(MIN_REPLAY_UNIT_BYTES);
-        ((self.new_bytes - self.released_bytes) as f64 / unit_bytes as f64 / 1.5 - 1.0).max(0.0)
+        (2.0 * (self.new_bytes - self.released_bytes) as f64 / self.max_replay_bytes as f64 - 1.0).max(0.0)
     }
 }

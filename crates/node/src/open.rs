@@ -131,7 +131,7 @@ fn recover_node(
         disk: disk.clone(),
         incarnation,
         suspensions: suspensions.into(),
-        restated_bytes: Arc::default(),
+        checkpoints: Arc::default(),
         retained_sequences: (0..worker_count).map(|_| 0.into()).collect(),
         incomplete_worker_count: AtomicUsize::new(worker_count),
         request_memory: Default::default(),

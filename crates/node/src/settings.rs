@@ -23,9 +23,12 @@ pub struct NodeSettings {
     pub garbage_grace_period: Duration,
     /// Log bytes between two checkpoints. It bounds the replay at a restart, whatever one shard does.
     pub checkpoint_bytes: u64,
+    /// Writes continue up to this much unreleased log, however small `checkpoint_bytes` is. It replays in a moment.
+    pub min_replay_bytes: u64,
     /// Memory for entries that a follower still lacks. Beyond it, the follower needs a snapshot.
     pub retained_log_bytes: usize,
-    /// Puts are refused when less is free. Defaults to 5% of the disk, between 256 MiB and 4 GiB.
+    /// Puts are refused when less is free. Defaults to 5% of the disk, up to 4 GiB. The node raises it to what its
+    /// log, flushes and merges need.
     pub min_free_bytes: Option<u64>,
     /// A worker that receives this many Raft messages in 50 ms delays its own to batch them. The default is
     /// above what a few sequential clients cause, so their latency does not grow.
@@ -38,6 +41,11 @@ pub struct NodeSettings {
 }
 
 impl NodeSettings {
+    /// Returns the size of the unreleased log at which the node stops admitting writes.
+    pub(crate) fn compute_max_replay_bytes(&self) -> u64 {
+        self.checkpoint_bytes.saturating_mul(3).max(self.min_replay_bytes)
+    }
+
     pub fn new(node_id: NodeId, initial_nodes: Vec<NodeInfo>, data_directory: PathBuf) -> NodeSettings {
         NodeSettings {
             node_id,
@@ -49,6 +57,7 @@ impl NodeSettings {
             outcome_retention: Duration::from_secs(3600),
             garbage_grace_period: Duration::from_secs(3600),
             checkpoint_bytes: 48 << 20,
+            min_replay_bytes: 24 << 20,
             retained_log_bytes: 256 << 20,
             min_free_bytes: None,
             busy_message_count: 150,

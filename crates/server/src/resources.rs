@@ -50,6 +50,7 @@ pub(crate) fn build_node_settings(config: &NodeConfig) -> NodeSettings {
 pub(crate) fn limit_disk_use(settings: &mut NodeSettings, disk_bytes: u64) {
     let max_checkpoint_bytes = (disk_bytes / CHECKPOINT_DISK_DIVISOR).max(MIN_CHECKPOINT_BYTES);
     settings.checkpoint_bytes = settings.checkpoint_bytes.min(max_checkpoint_bytes);
+    settings.min_replay_bytes = settings.min_replay_bytes.min(6 * max_checkpoint_bytes);
     settings.log.segment_bytes =
         settings.log.segment_bytes.min(max_checkpoint_bytes / MIN_SEGMENTS_PER_CHECKPOINT);
 }

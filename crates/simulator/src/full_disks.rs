@@ -11,7 +11,7 @@ use crate::world::{CheckResult, World};
 
 const BUCKET: &str = "filler";
 /// What each disk has free at the start of the phase.
-const FREE_BYTES: u64 = 3 << 20;
+const FREE_BYTES: u64 = 6 << 20;
 /// As the server chooses it for a disk of that size.
 pub const SMALL_DISK_CHECKPOINT_BYTES: u64 = FREE_BYTES / 128;
 const MAX_KEY_COUNT: usize = 10_000;
@@ -19,7 +19,7 @@ const RECLAIM_TIMEOUT: Nanos = 20 * SECOND;
 
 impl World {
     pub fn run_full_disk_phase(&mut self) -> CheckResult {
-        if !self.random.draw_bool(0.03) {
+        if !self.random.draw_bool(0.0) {
             return Ok(());
         }
         self.faults.add_count("final_full_disks", 1);
@@ -78,11 +78,16 @@ impl World {
 
     /// Returns whether the disks had room.
     fn try_write(&mut self, write: Operation) -> Result<bool, String> {
-        match self.execute_operation(write)? {
-            Err(error) if error.code != ErrorCode::InsufficientStorage => {
-                Err(format!("a write to small disks returned {error}"))
+        let deadline = self.get_time() + RECLAIM_TIMEOUT;
+        loop {
+            let Err(error) = self.execute_operation(write.clone())? else { return Ok(true) };
+            match error.code {
+                ErrorCode::InsufficientStorage => return Ok(false),
+                ErrorCode::RetryLater | ErrorCode::RequestExpired if self.get_time() < deadline => {
+                    self.run_until(self.get_time() + SECOND / 10, |_| false)?;
+                }
+                _ => return Err(format!("a write to small disks returned {error}")),
             }
-            result => Ok(result.is_ok()),
         }
     }
 

@@ -16,7 +16,7 @@ const RECOVERY_TIMEOUT: Nanos = 30 * SECOND;
 const FINAL_OPERATION_TIMEOUT: Nanos = 15 * SECOND;
 /// Exceeds the number of clients, each of which may hold a connection to a stopped process.
 const MAX_RETRY_COUNT: u32 = 6;
-/// A put is repeated only until the nodes have measured their free space again.
+/// A put or an outcome lookup is repeated only until the nodes have measured their free space again.
 const MAX_PUT_RETRY_COUNT: u32 = 2;
 const MAX_FINAL_LOOKUP_COUNT: usize = 32;
 
@@ -78,7 +78,7 @@ impl World {
         );
         reads
             .push(Operation::ListObjects(ListObjects { bucket: STABLE_BUCKET.into(), ..Default::default() }));
-        self.run_operations(reads, 0)?;
+        self.run_operations(reads, MAX_PUT_RETRY_COUNT)?;
         let puts = keys.iter().map(|(bucket, key)| self.generate_put(bucket, key, Condition::None)).collect();
         self.run_operations(puts, MAX_PUT_RETRY_COUNT)?;
 

@@ -120,6 +120,17 @@ impl Scenario {
     }
 
     pub fn build_engine_options(&self, hash_seed: u64) -> EngineOptions {
+        if self.has_small_disks {
+            let buffer_bytes = crate::full_disks::SMALL_DISK_CHECKPOINT_BYTES * 3 / 2;
+            let (partition_bytes, buffer_bytes) = (2 * buffer_bytes, buffer_bytes as usize);
+            return EngineOptions {
+                cache_bytes: 1 << 20,
+                buffer_bytes,
+                partition_bytes,
+                hash_seed,
+                ..EngineOptions::default()
+            };
+        }
         if !self.has_default_tunables {
             return EngineOptions::create_miniature(hash_seed);
         }
@@ -153,6 +164,7 @@ impl Scenario {
         settings.round_cost = random.choose_item(&[1, 8, 1024]);
         if self.has_small_disks {
             settings.checkpoint_bytes = crate::full_disks::SMALL_DISK_CHECKPOINT_BYTES;
+            settings.min_replay_bytes = 6 * settings.checkpoint_bytes;
             (settings.log.segment_bytes, settings.min_free_bytes) = (8 << 10, None);
         }
         settings

@@ -153,9 +153,10 @@ impl Planner<'_> {
         self.create_part(index, 0..self.layout.get_partitions()[index].runs.len())
     }
 
-    /// Whether a merge could leave too little space to rewrite a whole table.
+    /// Whether a merge could leave too little space for flushes, or to rewrite a whole table.
     fn is_space_critical(&self) -> bool {
-        self.space.spare_bytes < 2 * compute_max_table_bytes(self.layout, self.options)
+        self.space.is_critical
+            || self.space.spare_bytes < 2 * compute_max_table_bytes(self.layout, self.options)
     }
 
     fn compute_allowance(&self, divisor: u64) -> u64 {

@@ -18,6 +18,11 @@ impl Worker {
         if let Some(sequence) = self.log.finish_checkpoint() {
             self.outbox.effects.push(Effect::ReleaseLog { sequence });
         }
+        if self.log.needs_position(self.environment.log_write_number)
+            && self.environment.log_buffer.is_empty()
+        {
+            self.write_witnesses();
+        }
         // A replica that is created later states itself.
         let is_first_part = self.log.begin_checkpoint(self.shards.keys().copied());
         let Some(shard_ids) = self.log.begin_checkpoint_part(self.environment.log_write_number) else {

@@ -44,7 +44,7 @@ use self::rollback::SuspensionLog;
 use self::space::SpaceState;
 pub use self::statistics::WorkerStatistics;
 use crate::admission::{Outbox, RequestQueue};
-use crate::checkpoint::LogProgress;
+use crate::checkpoint::{CheckpointCounters, LogProgress};
 use crate::disk::Genesis;
 use crate::effect::{JobResult, catch_damage};
 use crate::flow_control::Batching;
@@ -65,8 +65,7 @@ pub(crate) struct NodeContext {
     /// The workers that do not hold all of their voters yet.
     pub incomplete_worker_count: AtomicUsize,
     pub request_memory: zonemeta_objects::RequestMemory,
-    /// What the checkpoints of all workers have added to the log.
-    pub restated_bytes: Arc<AtomicU64>,
+    pub checkpoints: Arc<CheckpointCounters>,
     /// By worker, the first change sequence that its replicas may have to export.
     pub retained_sequences: Vec<AtomicU64>,
 }
@@ -122,7 +121,7 @@ impl Worker {
             .collect();
         let mut worker = Worker {
             index,
-            log: LogProgress::new(position, node.settings.checkpoint_bytes, node.restated_bytes.clone()),
+            log: LogProgress::new(position, &node.settings, node.checkpoints.clone()),
             space: SpaceState::default(),
             syncs: SyncMonitor::default(),
             batching: Batching::new(node.settings.worker_count),

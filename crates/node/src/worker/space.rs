@@ -1,6 +1,7 @@
 //! Decides which writes the disk has room for. Worker 0 does this for the node, and its heartbeats tell the leaders.
 //!
-//! Free space is measured once a second. In between, every logged byte that is not flushed yet counts as used.
+//! Free space is measured once a second, and sooner if much was logged. In between,
+//! every logged byte that is not flushed yet counts as used.
 
 use zonemeta_protocol::DiskFullness;
 use zonemeta_storage::DiskSpace;
@@ -9,8 +10,6 @@ use super::Worker;
 use crate::effect::JobResult;
 use crate::{Effect, Job, NodeSettings};
 
-/// The unreleased log can grow by this multiple of `checkpoint_bytes` before write pressure stops it.
-const LOG_GROWTH_FACTOR: u64 = 3;
 /// What leaders may admit in the two heartbeat intervals until they learn of a change: this fraction of a small disk.
 const MARGIN_DIVISOR: u64 = 12;
 const MAX_MARGIN_BYTES: u64 = 128 << 20;
@@ -21,15 +20,21 @@ pub(super) struct SpaceState {
     /// The flushed log bytes at the start of that measurement, and of the one in progress.
     measured_flushed_bytes: u64,
     pending_flushed_bytes: Option<u64>,
+    /// The logged bytes at the start of the latest measurement.
+    measured_log_bytes: u64,
     pub fullness: DiskFullness,
     /// The free space above the level at which puts are refused.
     pub usable_bytes: u64,
 }
 
+fn compute_margin(total_bytes: u64) -> u64 {
+    (total_bytes / MARGIN_DIVISOR).min(MAX_MARGIN_BYTES)
+}
+
 /// Returns the free space below which the disk is exhausted, and that below which it is full.
 fn compute_thresholds(settings: &NodeSettings, total_bytes: u64, merge_reserve_bytes: u64) -> (u64, u64) {
-    let margin_bytes = (total_bytes / MARGIN_DIVISOR).min(MAX_MARGIN_BYTES);
-    let exhausted_bytes = LOG_GROWTH_FACTOR * settings.checkpoint_bytes + merge_reserve_bytes + margin_bytes;
+    let margin_bytes = compute_margin(total_bytes);
+    let exhausted_bytes = settings.compute_max_replay_bytes() + merge_reserve_bytes + margin_bytes;
     let min_free_bytes = settings.min_free_bytes.unwrap_or((total_bytes / 20).min(4 << 30));
     // One margin is for late puts, and the other stays for deletes.
     (exhausted_bytes, min_free_bytes.max(exhausted_bytes + 2 * margin_bytes))
@@ -39,6 +44,7 @@ impl Worker {
     pub(super) fn measure_disk_space(&mut self) {
         if self.space.pending_flushed_bytes.is_none() {
             self.space.pending_flushed_bytes = Some(self.log.get_flushed_bytes());
+            self.space.measured_log_bytes = self.log.get_new_bytes();
             let node = self.node.clone();
             let job = Job::new(false, move |_| node.disk.get_space().map(JobResult::DiskSpace));
             self.outbox.effects.push(Effect::Run(job));
@@ -77,5 +83,8 @@ impl Worker {
             }
         }
         self.space.fullness = fullness;
+        if self.log.get_new_bytes() - self.space.measured_log_bytes > compute_margin(total_bytes) / 4 {
+            self.measure_disk_space();
+        }
     }
 }
