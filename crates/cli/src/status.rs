@@ -25,6 +25,7 @@ pub async fn print_status(session: &Session, arguments: &StatusArguments) -> Res
     if !shards.is_empty() {
         sections.push(format_shards(&shards));
     }
+    sections.extend(format_repair(iter_groups(&status)));
     sections.push(format_summary(&status));
     session.print_result(Output::Status(status), &sections.join("\n\n"))
 }
@@ -66,6 +67,14 @@ fn format_shards(shards: &[&ShardStatus]) -> String {
         ]
     });
     format_table_with_header(["SHARD", "LEADER", "SUCCESSOR", "VOTERS", "LEARNERS", "WAITS FOR"], rows)
+}
+
+fn format_repair<'a>(shards: impl Iterator<Item = &'a ShardStatus>) -> Option<String> {
+    let shards: Vec<_> = shards.filter(|shard| shard.repair_bytes > 0).collect();
+    let size_mib = shards.iter().map(|shard| shard.repair_bytes).sum::<u64>().div_ceil(1 << 20);
+    let time_s = shards.iter().map(|shard| shard.repair_time_s).max()?;
+    let time = time_s.map_or(String::new(), |time_s| format!(", about {time_s} s"));
+    Some(format!("{} shards are being repaired: up to {size_mib} MiB left{time}", shards.len()))
 }
 
 fn format_summary(status: &ClusterStatus) -> String {

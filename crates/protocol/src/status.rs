@@ -20,6 +20,10 @@ pub struct ReplicaStatus {
     pub learners: Vec<NodeId>,
     /// Nodes that are down, and without which the replica cannot rule out a lost write.
     pub awaited_nodes: Vec<NodeId>,
+    /// From a leader: an upper estimate of what its live followers lack.
+    pub repair_bytes: u64,
+    /// The time in which the replica's worker would send all its repair at the recent rate, if it is sending any.
+    pub repair_time_s: Option<u64>,
     /// The result of the replica's latest completed verification.
     pub verification: Option<ReplicaDigest>,
 }
@@ -50,6 +54,10 @@ pub struct ShardStatus {
     pub learners: Vec<NodeId>,
     /// Without a leader: the down nodes that the shard waits for, to rule out a lost write.
     pub awaited_nodes: Vec<NodeId>,
+    /// An upper estimate of what the leader has yet to copy to live replicas.
+    pub repair_bytes: u64,
+    /// The estimated time until it has, together with the shards that share its rate.
+    pub repair_time_s: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -20,6 +20,8 @@ const MAX_WRITE_PRESSURE: f64 = 0.3;
 const MIN_RECEIVE_SHARE: f64 = 1.0 / 8.0;
 /// Covers the gaps in a repair, such as the flush between two rounds of snapshots.
 const RECEIVE_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The estimate of the remaining time follows the rate of about this period.
+const RATE_WINDOW: Duration = Duration::from_secs(5);
 
 pub(crate) struct RepairMessage {
     pub message: ShardMessage,
@@ -81,6 +83,12 @@ pub struct RepairPacer {
     pub usage: RepairUsage,
     /// The size of the snapshot chunks and missed entries received, for the host's metrics.
     pub received_bytes: u64,
+    /// The time that the data to send takes at the recent rate, unless either is 0.
+    pub(crate) remaining_time_s: Option<u64>,
+    /// When the repair being sent started, and the size sent since.
+    sent: (MonotonicTime, u64),
+    /// When the repair being received started, and the size acknowledged since.
+    acknowledged: (MonotonicTime, u64),
 }
 
 impl RepairPacer {
@@ -96,6 +104,9 @@ impl RepairPacer {
             },
             usage: RepairUsage::default(),
             received_bytes: 0,
+            remaining_time_s: None,
+            sent: Default::default(),
+            acknowledged: Default::default(),
         }
     }
 
@@ -106,10 +117,30 @@ impl RepairPacer {
     fn update_receiving_state(&mut self, now: MonotonicTime) {
         if self.acknowledgements.messages.iter().any(|queued| queued.size_bytes > 0) {
             if self.receiving_until.replace(now + RECEIVE_IDLE_TIMEOUT).is_none() {
+                self.acknowledged = (now, 0);
                 tracing::info!("repair started: receiving snapshots or missed entries");
             }
         } else if self.receiving_until.take_if(|until| *until <= now).is_some() {
-            tracing::info!("repair ended: received none for {RECEIVE_IDLE_TIMEOUT:?}");
+            let (started_at, size_bytes) = self.acknowledged;
+            let duration_ms = (now - started_at).saturating_sub(RECEIVE_IDLE_TIMEOUT).as_millis() as u64;
+            tracing::info!(
+                size_bytes,
+                duration_ms,
+                "repair ended: received none for {RECEIVE_IDLE_TIMEOUT:?}"
+            );
+        }
+    }
+
+    /// Call periodically with the size that the worker's leaders have yet to send.
+    pub fn estimate_remaining_time(&mut self, now: MonotonicTime, remaining_bytes: u64) {
+        if remaining_bytes == 0 {
+            self.sent = (now, 0);
+        }
+        let (duration, sent_bytes) = (now - self.sent.0, self.sent.1);
+        self.remaining_time_s = (sent_bytes > 0)
+            .then(|| (duration.as_secs_f64() * remaining_bytes as f64 / sent_bytes as f64).ceil() as u64);
+        if duration > RATE_WINDOW {
+            self.sent = (self.sent.0 + duration / 2, sent_bytes / 2);
         }
     }
 
@@ -132,11 +163,15 @@ impl RepairPacer {
         let [receive_rate, send_rate] = [write_bytes_per_second, read_bytes_per_second]
             .map(|rate| rate.min(self.max_bytes_per_second) as f64);
         let receive_share = (1.0 - write_pressure / MAX_WRITE_PRESSURE).max(MIN_RECEIVE_SHARE);
-        usage.read_bytes += data.release_messages(now, send_rate, &mut send_message);
+        let sent_bytes = data.release_messages(now, send_rate, &mut send_message);
+        usage.read_bytes += sent_bytes;
+        self.sent.1 += sent_bytes;
         usage.is_read_limited |=
             !data.messages.is_empty() && read_bytes_per_second < self.max_bytes_per_second;
-        usage.size_bytes +=
+        let acknowledged_bytes =
             acknowledgements.release_messages(now, receive_rate * receive_share, &mut send_message);
+        usage.size_bytes += acknowledged_bytes;
+        self.acknowledged.1 += acknowledged_bytes;
         usage.is_limited |=
             !acknowledgements.messages.is_empty() && write_bytes_per_second < self.max_bytes_per_second;
     }

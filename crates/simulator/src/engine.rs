@@ -7,8 +7,8 @@ use bytes::Bytes;
 use zonemeta_engine::{EngineOptions, TieredEngine};
 use zonemeta_storage::memory::{EngineFailure, EngineFaults, MemoryFileSystem};
 use zonemeta_storage::{
-    CachedRead, Engine, KeySpan, RowExport, RowReader, RowStaging, RowTransfer, RowVisitor, ScanEnd,
-    ScanStep, StorageError, StorageResult, WriteBatch,
+    CachedRead, Engine, ExportSpan, KeySpan, RowExport, RowReader, RowStaging, RowTransfer, RowVisitor,
+    ScanEnd, ScanStep, StorageError, StorageResult, WriteBatch,
 };
 
 use crate::random::Random;
@@ -101,6 +101,10 @@ impl RowTransfer for FaultyReader<TieredEngine> {
 
     fn create_export(&self) -> Box<dyn RowExport> {
         self.reader.create_export()
+    }
+
+    fn estimate_export_bytes(&self, span: &ExportSpan) -> u64 {
+        self.reader.estimate_export_bytes(span)
     }
 
     fn open_staging(&self, id: u64, spans: Vec<KeySpan>) -> Box<dyn RowStaging> {

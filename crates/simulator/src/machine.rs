@@ -59,6 +59,7 @@ pub struct Member {
     pub workers: Vec<WorkerThread>,
     pub liveness: LivenessThread,
     pub log: LogThread,
+    pub scheduler: zonemeta_storage::IoScheduler,
     /// The index of the process's own client.
     pub client: usize,
 }

@@ -92,6 +92,7 @@ impl World {
         let build_thread =
             |worker| WorkerThread { worker, inputs: Vec::new(), view: None, wakeups: Wakeups::default() };
         let member = Member {
+            scheduler: Default::default(),
             map,
             assignment,
             engine,

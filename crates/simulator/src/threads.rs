@@ -293,6 +293,7 @@ impl World {
                 let busy_time = Duration::from_nanos(self.machines[node].processors[worker].total_busy_time);
                 let member = self.get_member(node);
                 member.workers[worker].worker.record_runnable_time(now, busy_time);
+                member.workers[worker].worker.update_scheduler(&mut member.scheduler, now);
                 member.liveness.reports.push(report);
             }
         }
@@ -318,7 +319,11 @@ impl World {
         let log = &mut self.get_member(node).log;
         let (records, commands) = (log.list_records_in_progress(), take(&mut log.in_progress));
         let position = if records.is_empty() { Default::default() } else { log.writer.append(&records)? };
-        let latency = log.latency;
+        let (latency, now) = (log.latency, self.read_node_time(node).monotonic);
+        if !records.is_empty() {
+            let size_bytes = records.iter().map(|record| record.len() as u64).sum();
+            self.get_member(node).scheduler.record_log_sync(now, latency, size_bytes);
+        }
         for command in commands {
             match command {
                 LogCommand::Append(worker, number, _) => {

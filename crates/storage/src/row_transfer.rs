@@ -42,8 +42,8 @@ pub trait RowExport: Send {
 /// Collects chunks beside the rows that they will replace. All methods block, and `engine` is the one that opened
 /// the staging.
 pub trait RowStaging: Send {
-    /// Returns false if `chunk` is malformed, or starts below the end of the previous one. The staging must then be
-    /// dropped.
+    /// Returns false if `chunk` is malformed, starts below the end of the previous one, or would fill the disk. The
+    /// staging must then be dropped.
     fn add_chunk(&mut self, chunk: &TableChunk) -> StorageResult<bool>;
     /// Makes the chunks so far durable, atomically with `progress` and after all earlier writes to the spans.
     fn commit_chunks(&mut self, engine: &dyn Engine, progress: Bytes) -> StorageResult<()>;
@@ -60,6 +60,8 @@ pub trait RowTransfer {
     /// keeps none beyond a flush.
     fn retain_changes(&self, first_sequence: u64);
     fn create_export(&self) -> Box<dyn RowExport>;
+    /// Returns an upper estimate of an export of `span`.
+    fn estimate_export_bytes(&self, span: &ExportSpan) -> u64;
 
     /// Continues staging `id` after its committed chunks. Earlier handles of `id` no longer have any effect. All
     /// chunks and installed rows must be inside `spans`.

@@ -157,6 +157,8 @@ class ShardStatus(Struct):
     voters: list[int]
     learners: list[int]
     awaited_nodes: list[int]
+    repair_bytes: int
+    repair_time_s: int | None
 
 
 class ClusterStatus(Struct):

@@ -131,6 +131,9 @@ impl StatusTask {
             Some((_, replica)) => (replica.voters.clone(), replica.learners.clone()),
             None => (shard.nodes.clone(), Vec::new()),
         };
+        let (repair_bytes, repair_time_s) = leader
+            .filter(|(_, replica)| replica.repair_bytes > 0)
+            .map_or((0, None), |(_, replica)| (replica.repair_bytes, replica.repair_time_s));
         let leader = leader.map(|(node_id, _)| *node_id).or_else(|| {
             shard.nodes.iter().copied().find(|&id| {
                 !self.survey.has_all_answers(id) && self.survey.followed_leaders.contains(&(shard.id, id))
@@ -140,6 +143,15 @@ impl StatusTask {
         let awaited: BTreeSet<NodeId> =
             waiting.flat_map(|(_, replica)| replica.awaited_nodes.clone()).collect();
         let (successor, awaited_nodes) = (shard.get_successor(leader), Vec::from_iter(awaited));
-        ShardStatus { id: shard.id, leader, successor, voters, learners, awaited_nodes }
+        ShardStatus {
+            id: shard.id,
+            leader,
+            successor,
+            voters,
+            learners,
+            awaited_nodes,
+            repair_bytes,
+            repair_time_s,
+        }
     }
 }

@@ -179,16 +179,18 @@ impl RowExport for Export {
     }
 
     fn estimate_remaining_bytes(&self) -> Option<u64> {
-        let Version { buffers, layout } = &*self.version;
-        let mut size_bytes = 0;
-        for span in &self.spans {
-            size_bytes += buffers[0].estimate_size_bytes(get_bounds(span));
-            for index in layout.find_partitions(get_bounds(span)) {
-                let bounds = layout.get_bounds(index).intersect(get_bounds(span));
-                let runs = iter_changed_runs(layout, index, span.first_sequence);
-                size_bytes += runs.map(|run| run.table.estimate_size_bytes(bounds)).sum::<u64>();
-            }
-        }
-        (!self.spans.is_empty()).then_some(size_bytes)
+        let sizes = self.spans.iter().map(|span| estimate_span_bytes(&self.version, span));
+        (!self.spans.is_empty()).then(|| sizes.sum())
     }
+}
+
+pub fn estimate_span_bytes(version: &Version, span: &ExportSpan) -> u64 {
+    let Version { buffers, layout } = version;
+    let mut size_bytes = buffers.iter().map(|buffer| buffer.estimate_size_bytes(get_bounds(span))).sum();
+    for index in layout.find_partitions(get_bounds(span)) {
+        let bounds = layout.get_bounds(index).intersect(get_bounds(span));
+        let runs = iter_changed_runs(layout, index, span.first_sequence);
+        size_bytes += runs.map(|run| run.table.estimate_size_bytes(bounds)).sum::<u64>();
+    }
+    size_bytes
 }

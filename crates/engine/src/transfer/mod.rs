@@ -7,7 +7,7 @@ mod staging;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use zonemeta_storage::{KeySpan, RowExport, RowStaging, RowTransfer};
+use zonemeta_storage::{ExportSpan, KeySpan, RowExport, RowStaging, RowTransfer};
 
 use self::export::Export;
 pub use self::history::ChangeHistory;
@@ -27,6 +27,10 @@ impl RowTransfer for TieredEngine {
 
     fn create_export(&self) -> Box<dyn RowExport> {
         Box::new(Export::new(self.store.clone()))
+    }
+
+    fn estimate_export_bytes(&self, span: &ExportSpan) -> u64 {
+        export::estimate_span_bytes(&self.store.version.load(), span)
     }
 
     fn open_staging(&self, id: u64, spans: Vec<KeySpan>) -> Box<dyn RowStaging> {

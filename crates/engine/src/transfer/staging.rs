@@ -161,6 +161,12 @@ impl RowStaging for StagingHandle {
         if chunk.start < self.end_key || chunk.end <= chunk.start || !self.spans.iter().any(is_inside) {
             return Ok(false);
         }
+        // The next flush must still fit.
+        if self.store.measure_space()?.spare_bytes
+            < (self.store.options.buffer_bytes + chunk.blocks.len()) as u64
+        {
+            return Ok(false);
+        }
         self.end_key.clone_from(&chunk.end);
         match self.pass.replaced_spans.last_mut() {
             _ if !chunk.is_replacement => {}

@@ -114,7 +114,9 @@ convert_fields! {
     GarbageEntry => proto::GarbageEntry { garbage_id, key, locations }
     GarbagePage => proto::GarbagePage { entries, next_continuation_token }
     NodeStatus => proto::NodeStatus { id, zone, address, is_live }
-    ShardStatus => proto::ShardStatus { id, leader, successor, voters, learners, awaited_nodes }
+    ShardStatus => proto::ShardStatus {
+        id, leader, successor, voters, learners, awaited_nodes, repair_bytes, repair_time_s
+    }
     ClusterStatus => proto::ClusterStatus { nodes, controller, shards }
     ErrorDetail => proto::Error { code, message, retry_after_ms, request_id }
 }

@@ -94,7 +94,7 @@ impl Worker {
                 .transpose()?;
         }
         self.check_memberships();
-        self.update_histories()?;
+        self.tick_repair()?;
         self.refresh_rollback_checks();
         self.write_witnesses();
         if self.index != 0 {

@@ -26,6 +26,9 @@ impl Worker {
             .assignment
             .loads
             .publish_load(self.index, self.pacing.load.record_sample(now, runnable_time));
+        // Longer cycles can no longer make room for repair.
+        self.environment.repair.usage.is_processor_busy =
+            compute_cycle_interval(load) == compute_cycle_interval(1.0);
         self.batching.requested_interval = compute_cycle_interval(load);
         self.outbox.request_interval_ms = compute_request_interval_ms(load, &self.environment.view);
     }

@@ -41,8 +41,16 @@ impl Worker {
             share.min(self.environment.settings.repair_bytes_per_second);
     }
 
-    /// Lets the engine drop the changes that no replica of the node needs to export. Leaders must advance afterwards.
-    pub(super) fn update_histories(&mut self) -> StorageResult<()> {
+    /// Call once per second. Leaders must advance afterwards.
+    pub(super) fn tick_repair(&mut self) -> StorageResult<()> {
+        let sizes = self.shards.values().map(|shard| shard.replica.estimate_repair_bytes(&self.environment));
+        let remaining_bytes = sizes.sum();
+        self.environment.repair.estimate_remaining_time(self.environment.now.monotonic, remaining_bytes);
+        self.update_histories()
+    }
+
+    /// Lets the engine drop the changes that no replica of the node needs to export.
+    fn update_histories(&mut self) -> StorageResult<()> {
         let mut first_sequence = self.environment.engine.get_change_sequence();
         for shard in self.shards.values_mut() {
             first_sequence =

@@ -15,6 +15,7 @@ mod preference;
 mod quorum_recovery;
 mod reconfiguration;
 mod removal;
+mod repair_progress;
 mod replacement;
 mod rollback;
 mod row_repair;

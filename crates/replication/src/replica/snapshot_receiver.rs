@@ -129,7 +129,7 @@ impl Replica {
         }
     }
 
-    /// `staging` is `None` after a malformed chunk.
+    /// `staging` is `None` if the engine has rejected a chunk.
     pub(super) fn handle_chunks_staged(
         &mut self,
         environment: &mut Environment,
@@ -141,7 +141,10 @@ impl Replica {
         // Another leader may have sent entries since the offer.
         let is_usable = self.needs_snapshot(&receiver.offer) && !self.commit_offered_entries(&receiver.offer);
         let Some(staging) = staging.filter(|_| is_usable) else {
-            let body = Body::SnapshotEnd { snapshot_id: receiver.offer.snapshot_id };
+            let body = Body::SnapshotRefusal {
+                snapshot_id: receiver.offer.snapshot_id,
+                committed_entries: Vec::new(),
+            };
             return environment.send_message(receiver.build_message(body));
         };
         receiver.handle_chunks_staged(environment, staging);

@@ -39,6 +39,8 @@ pub(super) struct SnapshotSender {
     /// Absent while a job reads it, and after its end.
     export: Option<Box<dyn RowExport>>,
     unacknowledged_chunks: VecDeque<SnapshotChunk>,
+    /// An upper estimate of the chunks that are not read yet. Absent before the first read.
+    pub remaining_bytes: Option<u64>,
     offer_at: MonotonicTime,
     /// Released when the last chunk is acknowledged.
     permit: Option<Arc<()>>,
@@ -136,6 +138,7 @@ impl Replica {
             to: id,
             offer,
             session_id: None,
+            remaining_bytes: None,
             export: Some(environment.engine.create_export()),
             unacknowledged_chunks: VecDeque::new(),
             offer_at: environment.now.monotonic,
@@ -242,7 +245,7 @@ impl Replica {
             sender.send_chunk(environment, &chunk);
             sender.unacknowledged_chunks.push_back(chunk);
         }
-        sender.offer.sent_count = end_number;
+        (sender.offer.sent_count, sender.remaining_bytes) = (end_number, remaining_bytes.or(Some(0)));
     }
 
     /// Whatever ended the snapshot, the leader next probes at its index. A follower that did not install it

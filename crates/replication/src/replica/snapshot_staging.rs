@@ -167,7 +167,7 @@ impl SnapshotReceiver {
     }
 }
 
-/// Returns `None` if a chunk is malformed.
+/// Returns `None` if the engine rejects a chunk.
 fn stage_chunks(
     engine: &dyn Engine,
     mut staging: Box<dyn RowStaging>,
@@ -176,7 +176,11 @@ fn stage_chunks(
 ) -> StorageResult<Option<Box<dyn RowStaging>>> {
     for chunk in chunks {
         if !staging.add_chunk(&chunk.table)? {
-            tracing::warn!(chunk.snapshot_id, chunk.number, "received a malformed snapshot chunk");
+            tracing::warn!(
+                chunk.snapshot_id,
+                chunk.number,
+                "a snapshot chunk is malformed, or the disk has no room for it"
+            );
             return Ok(None);
         }
     }

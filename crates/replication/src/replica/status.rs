@@ -153,6 +153,8 @@ impl Replica {
             learners,
             awaited_nodes: self.list_awaited_nodes(environment),
             verification: self.verification,
+            repair_bytes: self.estimate_repair_bytes(environment),
+            repair_time_s: environment.repair.remaining_time_s,
         }
     }
 

@@ -45,6 +45,10 @@ impl RowTransfer for MemoryEngine {
         Box::new(MemoryExport { rows, changes, horizon: state.transfer.horizon, spans: VecDeque::new() })
     }
 
+    fn estimate_export_bytes(&self, span: &ExportSpan) -> u64 {
+        self.estimate_size_bytes(&span.start, &span.end)
+    }
+
     fn open_staging(&self, id: u64, _spans: Vec<KeySpan>) -> Box<dyn RowStaging> {
         let transfer = &mut self.lock_state().transfer;
         let batches = transfer.stagings.get(&id).map(|(_, batches)| batches.clone()).unwrap_or_default();

@@ -1,0 +1,39 @@
+//! Estimates what a leader has yet to send to its followers.
+
+use zonemeta_storage::ExportSpan;
+
+use super::Replica;
+use super::leadership::Follower;
+use crate::membership::Role;
+use crate::{Environment, row_keys};
+
+impl Replica {
+    /// Returns an upper estimate of the snapshots and missed entries that live followers lack.
+    pub fn estimate_repair_bytes(&self, environment: &Environment) -> u64 {
+        let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
+        followers
+            .filter(|follower| Self::find_live_member(environment, &follower.member).is_some())
+            .map(|follower| self.estimate_follower_bytes(environment, follower))
+            .sum()
+    }
+
+    fn estimate_follower_bytes(&self, environment: &Environment, follower: &Follower) -> u64 {
+        if let Some(size_bytes) = follower.snapshot_sender.as_ref().and_then(|sender| sender.remaining_bytes)
+        {
+            return size_bytes;
+        }
+        if follower.needs_snapshot || follower.snapshot_sender.is_some() {
+            // The follower has not reported the state of its rows yet. A learner usually has none.
+            let first_sequence =
+                self.history.find_first_sequence().filter(|_| follower.member.role != Role::Learner);
+            let spans = row_keys::list_spans(&self.header.descriptor).into_iter();
+            let spans = spans.map(|(start, end)| ExportSpan { start, end, first_sequence });
+            return spans.map(|span| environment.engine.estimate_export_bytes(&span)).sum();
+        }
+        let log = self.node.store();
+        let index =
+            self.get_matched_index(follower.member.id).clamp(log.get_base().index, log.get_last_index());
+        let missed_count = if follower.is_lagging { log.get_last_index() - index } else { 0 };
+        log.get_size_bytes() as u64 * missed_count / (log.get_last_index() - log.get_base().index).max(1)
+    }
+}
