@@ -13,6 +13,7 @@ mod object_model;
 mod objects;
 mod output;
 mod placement;
+mod proxy;
 mod recover;
 mod session;
 mod status;
@@ -49,6 +50,8 @@ enum Command {
     Dev(dev::DevArguments),
     /// Run one node
     Node(node::NodeArguments),
+    /// Serve the native protocol, HTTP/JSON and gRPC on behalf of a cluster
+    Proxy(proxy::ProxyArguments),
     /// Create, list and delete buckets
     #[command(subcommand)]
     Bucket(buckets::BucketCommand),
@@ -87,6 +90,8 @@ enum AdminCommand {
     Renew(init::RenewArguments),
     /// Register new nodes, and generate their certificates and configurations
     AddNode(membership::AddArguments),
+    /// Generate the credentials of proxies
+    AddProxy(proxy::AddProxyArguments),
     /// Move leadership away from nodes, before maintenance
     Drain(membership::ModeArguments),
     /// Move all replicas away from nodes, and remove the nodes from the cluster
@@ -115,6 +120,7 @@ fn main() -> ExitCode {
     let result = match arguments.command {
         // A node creates its own threads and runtime.
         Command::Node(node) => node::run_node(&node),
+        Command::Proxy(proxy) => proxy::run_proxy(proxy, &arguments.client),
         command => run_on_main_thread(run_command(command, &arguments.client)),
     };
     result.map_or_else(|error| failure::report_failure(&error, is_json), |()| ExitCode::SUCCESS)
@@ -137,7 +143,8 @@ fn run_on_main_thread(task: impl Future<Output = Result<()>>) -> Result<()> {
 async fn run_command(command: Command, client: &ClientArguments) -> Result<()> {
     let session = Session::connect(client);
     match command {
-        Command::Node(_) => unreachable!("main runs a node without a runtime"),
+        Command::Node(_) | Command::Proxy(_) => unreachable!("main runs a server without a runtime"),
+        Command::Admin(AdminCommand::AddProxy(arguments)) => proxy::add_proxy(&arguments, client.json),
         Command::Completions { shell } => print_completions(shell),
         Command::Dev(arguments) => dev::run_cluster(&arguments).await,
         Command::Bucket(command) => buckets::run_bucket_command(&session.await?, command).await,

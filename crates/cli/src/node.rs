@@ -13,6 +13,12 @@ pub struct NodeArguments {
     /// The node's TOML configuration
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    #[command(flatten)]
+    log: LogArguments,
+}
+
+#[derive(clap::Args)]
+pub struct LogArguments {
     /// The format of the log on standard error
     #[arg(long, value_enum, default_value = "text")]
     log_format: LogFormat,
@@ -25,20 +31,26 @@ enum LogFormat {
     Json,
 }
 
-/// Logs to standard error, filtered by `RUST_LOG`.
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let config = NodeConfig::load(&arguments.config)?;
-    let subscriber = tracing_subscriber::fmt()
-        .with_env_filter(
-            EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy(),
-        )
-        .with_ansi(stderr().is_terminal())
-        .with_writer(stderr)
-        // The subscriber reports a failed write with `eprintln!`, which panics when the log's disk is full.
-        .log_internal_errors(false);
-    match arguments.log_format {
-        LogFormat::Text => subscriber.init(),
-        LogFormat::Json => subscriber.json().flatten_event(true).init(),
-    }
+    arguments.log.install_subscriber();
     zonemeta_server::run_node(config)
+}
+
+impl LogArguments {
+    /// Logs to standard error, filtered by `RUST_LOG`.
+    pub fn install_subscriber(&self) {
+        let subscriber = tracing_subscriber::fmt()
+            .with_env_filter(
+                EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy(),
+            )
+            .with_ansi(stderr().is_terminal())
+            .with_writer(stderr)
+            // The subscriber reports a failed write with `eprintln!`, which panics when the log's disk is full.
+            .log_internal_errors(false);
+        match self.log_format {
+            LogFormat::Text => subscriber.init(),
+            LogFormat::Json => subscriber.json().flatten_event(true).init(),
+        }
+    }
 }

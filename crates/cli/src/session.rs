@@ -40,17 +40,23 @@ pub struct Session {
     pub timeout: Option<Duration>,
 }
 
-impl Session {
-    pub async fn connect(arguments: &ClientArguments) -> Result<Session> {
-        let endpoints = select_endpoints(&arguments.endpoints)?;
-        let timeout = arguments.timeout.unwrap_or(Duration::from_millis(DEFAULT_TIMEOUT_MS));
-        let mut config = ClientConfig::new(endpoints.clone());
-        config.options = Options::with_timeout(timeout);
-        if let Some(directory) = &arguments.credentials {
+impl ClientArguments {
+    pub fn build_config(&self) -> Result<ClientConfig> {
+        let mut config = ClientConfig::new(select_endpoints(&self.endpoints)?);
+        config.options =
+            Options::with_timeout(self.timeout.unwrap_or(Duration::from_millis(DEFAULT_TIMEOUT_MS)));
+        if let Some(directory) = &self.credentials {
             let tls = ClientTls::load(&TlsFiles::from_directory(directory));
             config.tls = Some(tls.with_context(|| format!("cannot load --credentials {directory:?}"))?);
         }
-        probe_endpoints(&endpoints, timeout).await?;
+        Ok(config)
+    }
+}
+
+impl Session {
+    pub async fn connect(arguments: &ClientArguments) -> Result<Session> {
+        let config = arguments.build_config()?;
+        probe_endpoints(&config.core.endpoints, config.options.timeout).await?;
         Ok(Session {
             client: Client::new(config)?,
             is_json: arguments.json,

@@ -55,7 +55,7 @@ impl ClientCore {
         self.router.record_attempt_timeout(options.attempt_timeout);
         let validation = validate_operation(&operation, &options);
         let size_bytes = estimate_size_bytes(&operation);
-        let task = Task::new(operation, &mut self.router.environment);
+        let task = Task::new(operation, &mut self.router);
         let progress = Progress::new(options, now.monotonic);
         let key = self.operations.insert(RunningOperation { task, progress, size_bytes });
         self.outstanding_bytes += size_bytes;

@@ -52,6 +52,7 @@ pub(crate) fn validate_operation(operation: &Operation, options: &Options) -> Re
         Operation::ListUploads(request) => validate_bucket_listing(&request.listing),
         Operation::ListGarbage(request) => validate_garbage_listing(request),
         Operation::ListBuckets
+        | Operation::Ping
         | Operation::GetStatus
         | Operation::VerifyShard { .. }
         | Operation::CallNode { .. }

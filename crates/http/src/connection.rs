@@ -11,6 +11,7 @@ use axum::response::Response;
 use http_body_util::{BodyExt, Full};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
+use zonemeta_client::Client;
 use zonemeta_protocol::{Error, ErrorCode};
 use zonemeta_transport::Role;
 
@@ -24,6 +25,7 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The host inserts an `Arc` of it into each request, as an extension.
 pub struct Connection {
+    pub(crate) client: Client,
     pub(crate) role: Role,
     read_queue_delay: Box<dyn Fn() -> Duration + Send + Sync>,
     unsent: Mutex<UnsentResponses>,
@@ -43,8 +45,12 @@ pub(crate) struct ReadResponse;
 
 impl Connection {
     /// `read_queue_delay` returns at most the time since the connection last received data.
-    pub fn new(role: Role, read_queue_delay: impl Fn() -> Duration + Send + Sync + 'static) -> Connection {
-        Connection { role, read_queue_delay: Box::new(read_queue_delay), unsent: Mutex::default() }
+    pub fn new(
+        client: Client,
+        role: Role,
+        read_queue_delay: impl Fn() -> Duration + Send + Sync + 'static,
+    ) -> Connection {
+        Connection { client, role, read_queue_delay: Box::new(read_queue_delay), unsent: Mutex::default() }
     }
 
     pub(crate) fn from_extensions(extensions: &Extensions) -> Result<Arc<Connection>, Error> {
@@ -166,7 +172,10 @@ mod tests {
     use super::*;
 
     fn build_connection() -> Arc<Connection> {
-        Arc::new(Connection::new(Role::ReadWrite, || Duration::from_millis(300)))
+        // No test executes an operation, so the client never dials.
+        let client =
+            Client::new(zonemeta_client::ClientConfig::new(vec!["unused.invalid:1".into()])).unwrap();
+        Arc::new(Connection::new(client, Role::ReadWrite, || Duration::from_millis(300)))
     }
 
     async fn admit_bytes(
@@ -183,8 +192,8 @@ mod tests {
         budget.admit_response(connection.clone(), permit, response).await
     }
 
-    #[test]
-    fn subtract_queue_delay_from_timeout() {
+    #[tokio::test]
+    async fn subtract_queue_delay_from_timeout() {
         let compute_remaining_ms = |timeout_ms| {
             let result = build_connection().compute_remaining_time(Duration::from_millis(timeout_ms));
             result.map(|remaining| remaining.as_millis()).map_err(|error| error.code)

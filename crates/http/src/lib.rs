@@ -1,4 +1,4 @@
-//! The interfaces on the HTTP address: `POST /v1/<operation>`, gRPC and the dashboard. The node's own client
+//! The interfaces on the HTTP address: `POST /v1/<operation>`, gRPC and the dashboard. The connection's client
 //! executes their requests.
 //!
 //! The host owns the listener, TLS, the connection limit and the header timeout, and authenticates each
@@ -24,7 +24,6 @@ use axum::http::{Extensions, Method, StatusCode};
 use axum::response::Response;
 use axum::routing::any;
 use axum::{Router, middleware};
-use zonemeta_client::Client;
 use zonemeta_protocol::Error;
 
 use crate::body::{BodyReader, BufferedBody};
@@ -41,7 +40,6 @@ pub use crate::response::{BatchResult, ErrorBody, ErrorDetail, RecordBody, Succe
 const PATH_PREFIX: &str = "/v1/";
 
 struct Service {
-    client: Client,
     body_reader: BodyReader,
     call_memory: CallMemory,
     response_budget: ResponseBudget,
@@ -49,13 +47,8 @@ struct Service {
 
 /// Builds the API routes and the fallback. `is_loopback` says that the listener is bound to a loopback
 /// address, and restricts the `Host` header accordingly. Requires a tokio runtime.
-pub fn build_router(
-    client: Client,
-    is_loopback: bool,
-    is_ready: impl Fn() -> bool + Send + 'static,
-) -> Router {
+pub fn build_router(is_loopback: bool, is_ready: impl Fn() -> bool + Send + 'static) -> Router {
     let service = Arc::new(Service {
-        client,
         body_reader: BodyReader::default(),
         call_memory: CallMemory::default(),
         response_budget: ResponseBudget::default(),
@@ -121,7 +114,7 @@ impl Service {
         if call.is_read() {
             extensions.insert(ReadResponse);
         }
-        Ok((execute_call(&self.client, connection.role, call, timeout).await?, extensions))
+        Ok((execute_call(&connection.client, connection.role, call, timeout).await?, extensions))
     }
 }
 

@@ -62,7 +62,8 @@ impl WorkerAssignment {
             | RequestBody::InspectReplica { shard_id } => self.find_shard_worker(*shard_id),
             RequestBody::RecoverReplica(order) => self.find_shard_worker(order.shard_id),
             RequestBody::GetReplicas { worker_index } => *worker_index as usize % self.worker_count,
-            RequestBody::Ping
+            RequestBody::Execute(_)
+            | RequestBody::Ping
             | RequestBody::ExchangeRegistry(_)
             | RequestBody::GetMap { .. }
             | RequestBody::ListCachedBuckets { .. }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Condition, ListObjects, Location, ObjectVersion, Part, RequestId, UploadSummary};
 
 /// The key that a write changes, and the options that all writes have.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteTarget {
     pub bucket: String,
     pub key: String,
@@ -43,7 +43,7 @@ pub struct UploadWritten {
     pub request_id: RequestId,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListVersions {
     pub listing: ListObjects,
     /// Starts with the versions of `listing.start_after` below this one, which need not exist.
@@ -52,7 +52,7 @@ pub struct ListVersions {
     pub include_content: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VersionPage {
     /// By key, and newest first within a key.
     pub versions: Vec<ObjectVersion>,
@@ -61,7 +61,7 @@ pub struct VersionPage {
     pub next_continuation_token: Option<String>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListUploads {
     pub listing: ListObjects,
     /// Starts with the uploads of `listing.start_after` above this one, which need not exist.
@@ -78,7 +78,7 @@ pub struct UploadPage {
     pub next_continuation_token: Option<String>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListParts {
     pub bucket: String,
     pub key: String,
@@ -97,7 +97,7 @@ pub struct PartPage {
     pub is_truncated: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListGarbage {
     pub bucket: String,
     /// Defaults to the grace period.

@@ -9,7 +9,7 @@ use crate::{
     Timestamp, UploadPage, UploadWritten, VersionPage, WriteTarget,
 };
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PutObject {
     pub bucket: String,
     pub key: String,
@@ -19,7 +19,7 @@ pub struct PutObject {
     pub request_id: Option<RequestId>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeleteObject {
     pub bucket: String,
     pub key: String,
@@ -28,7 +28,7 @@ pub struct DeleteObject {
     pub request_id: Option<RequestId>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListObjects {
     pub bucket: String,
     pub prefix: String,
@@ -41,7 +41,7 @@ pub struct ListObjects {
     pub continuation_token: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
     /// Returns `Done`.
     CreateBucket { bucket: String, stripe_count: Option<u16>, options: BucketOptions },
@@ -94,9 +94,31 @@ pub enum Operation {
     CallShard { shard_id: ShardId, request: Box<ShardRequest> },
     /// Used by nodes and by operator commands: sends one request to one node. Returns `Reply`.
     CallNode { node_id: NodeId, body: Box<RequestBody> },
+    /// Returns `Reply` once any node has answered.
+    Ping,
 }
 
 impl Operation {
+    /// Whether the operation changes nothing, so that its result may be discarded.
+    pub fn is_read(&self) -> bool {
+        match self {
+            Operation::GetBucket { .. }
+            | Operation::ListBuckets
+            | Operation::GetObject { .. }
+            | Operation::ListObjects(_)
+            | Operation::GetVersion { .. }
+            | Operation::ListVersions(_)
+            | Operation::ListUploads(_)
+            | Operation::ListParts(_)
+            | Operation::ListGarbage(_)
+            | Operation::LocateKey { .. }
+            | Operation::GetStatus
+            | Operation::Ping => true,
+            Operation::CallShard { request, .. } => !request.is_mutation(),
+            _ => false,
+        }
+    }
+
     pub fn from_mutation(target: WriteTarget, mutation: Mutation) -> Operation {
         Operation::Write { target, mutation: Box::new(mutation) }
     }
@@ -148,22 +170,22 @@ pub enum Outcome {
     Expired,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Output {
     Done,
     Buckets(Vec<BucketSummary>),
     Written(Written),
     Record(Record),
-    Page(Page),
+    Page(#[serde(with = "crate::forwarding::BinaryPage")] Page),
     Bucket(BucketSummary),
     Relocated(Relocated),
     Imported(Imported),
     UploadWritten(UploadWritten),
     Versions(VersionPage),
-    Uploads(UploadPage),
+    Uploads(#[serde(with = "crate::forwarding::BinaryUploadPage")] UploadPage),
     Parts(PartPage),
-    Garbage(GarbagePage),
-    Outcome(Outcome),
+    Garbage(#[serde(with = "crate::forwarding::BinaryGarbagePage")] GarbagePage),
+    Outcome(#[serde(with = "crate::forwarding::BinaryOutcome")] Outcome),
     Shard(ShardId),
     Status(ClusterStatus),
     Verification(ShardVerification),

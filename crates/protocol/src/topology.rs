@@ -87,7 +87,7 @@ impl ShardDescriptor {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub cluster_id: ClusterId,
     /// The controller's version. The map includes every change up to it, and may include later ones.

@@ -60,6 +60,8 @@ pub enum RequestBody {
     ListCachedBuckets {
         start_after: String,
     },
+    /// For a proxy. Returns `Executed`.
+    Execute(crate::EncodedOperation),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,6 +129,9 @@ pub enum Reply {
     Inspection(Box<NodeInspection>),
     RecoveryStarted,
     CachedBuckets(Vec<CatalogEntry>),
+    /// A proxy's answer to `GetMap`: the client sends every operation as `Execute`.
+    Proxy,
+    Executed(Box<Result<crate::Output, crate::Error>>),
 }
 
 /// Why a node did not answer a request. Except after `Indeterminate`, this copy of the request was not

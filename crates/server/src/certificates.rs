@@ -36,7 +36,7 @@ impl CertificateAuthority {
         Ok(self.params.self_signed(&self.key)?.pem())
     }
 
-    /// Returns a PEM certificate for `key`. `host` is set for a node: HTTP clients verify it.
+    /// Returns a PEM certificate for `key`. `host` is set for a node or a proxy: HTTP clients verify it.
     pub fn issue_certificate(
         &self,
         identity: Identity,

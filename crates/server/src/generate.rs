@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use rcgen::KeyPair;
 use zonemeta_protocol::{NodeId, NodeInfo};
-use zonemeta_transport::{IDENTITY_SUFFIX, Identity, TlsFiles};
+use zonemeta_transport::{IDENTITY_SUFFIX, Identity, Role, TlsFiles};
 
 use crate::certificates::{CertificateAuthority, generate_secret};
 use crate::config::{split_address, validate_node_count};
@@ -65,7 +65,7 @@ pub fn generate_cluster(hosts: &[HostSpec], output_directory: &Path) -> anyhow::
     write_new_file(&authority_files.key.with_file_name(HEARTBEAT_KEY_FILE), &heartbeat_key, SECRET_MODE)?;
 
     let generator = NodeGenerator::open(output_directory, true)?;
-    let write_client = |identity| generator.write_directory(identity, None);
+    let write_client = |identity| generator.write_directory(identity, None, None);
     Ok(GeneratedCluster {
         node_configs: configs.iter().map(|config| generator.write_node(config)).collect::<Result<_, _>>()?,
         client_directories: Identity::CLIENTS.into_iter().map(write_client).collect::<Result<_, _>>()?,
@@ -101,7 +101,7 @@ impl NodeGenerator {
         let identity = Identity::Node(config.id);
         let path = self.output_directory.join(identity.to_string()).join(CONFIG_FILE);
         if !path.exists() {
-            self.write_directory(identity, Some(config))?;
+            self.write_directory(identity, Some(get_host(config)?), Some(config))?;
         }
         ensure!(
             NodeConfig::load(&path)?.find_node(config.id) == config.find_node(config.id),
@@ -110,10 +110,35 @@ impl NodeGenerator {
         Ok(path)
     }
 
+    /// Returns the directory of the credentials, which any number of proxies may share. One that exists stays.
+    pub fn write_proxy(&self, role: Role, host: &str) -> anyhow::Result<PathBuf> {
+        let host = host.trim_matches(['[', ']']);
+        validate_host(host)?;
+        let directory = self.get_directory(Identity::Proxy(role), Some(host));
+        if directory.exists() {
+            Ok(directory)
+        } else {
+            self.write_directory(Identity::Proxy(role), Some(host), None)
+        }
+    }
+
+    fn get_directory(&self, identity: Identity, host: Option<&str>) -> PathBuf {
+        self.output_directory.join(match (identity, host) {
+            (Identity::Proxy(_), Some(host)) => format!("{identity}@{host}"),
+            _ => identity.to_string(),
+        })
+    }
+
     /// The directory appears complete or not at all.
-    fn write_directory(&self, identity: Identity, config: Option<&NodeConfig>) -> anyhow::Result<PathBuf> {
-        let directory = self.output_directory.join(identity.to_string());
-        let temporary_directory = directory.with_extension(format!("{}.tmp", std::process::id()));
+    fn write_directory(
+        &self,
+        identity: Identity,
+        host: Option<&str>,
+        config: Option<&NodeConfig>,
+    ) -> anyhow::Result<PathBuf> {
+        let directory = self.get_directory(identity, host);
+        let temporary_directory =
+            self.output_directory.join(format!("{identity}.{}.tmp", std::process::id()));
         fs::create_dir_all(&self.output_directory)?;
         let files = create_credentials_directory(&temporary_directory)?;
         if let Some(authority) = &self.authority {
@@ -123,8 +148,7 @@ impl NodeGenerator {
                 fs::copy(&source, path).with_context(|| format!("cannot copy {source:?}"))
             };
             let key = generate_key()?;
-            let certificate =
-                authority.issue_certificate(identity, config.map(get_host).transpose()?, &key)?;
+            let certificate = authority.issue_certificate(identity, host, &key)?;
             write_new_file(&files.key, &key.serialize_pem(), SECRET_MODE)?;
             write_new_file(&files.certificate, &certificate, PUBLIC_MODE)?;
             copy_file(&files.ca)?;
@@ -162,11 +186,14 @@ pub fn renew_certificates(output_directory: &Path) -> anyhow::Result<usize> {
     Ok(renewed_count)
 }
 
-/// Returns the identity whose credentials `directory` holds, and the host if it is a node.
+/// Returns the identity whose credentials `directory` holds, and the host if it is a node or a proxy.
 fn find_subject(directory: &Path) -> anyhow::Result<Option<(Identity, Option<String>)>> {
     if directory.join(CONFIG_FILE).exists() {
         let config = NodeConfig::load(&directory.join(CONFIG_FILE))?;
         return Ok(Some((Identity::Node(config.id), Some(get_host(&config)?.to_owned()))));
+    }
+    if let Some((label, host)) = directory.file_name().and_then(|name| name.to_str()?.split_once('@')) {
+        return Ok(Identity::from_label(label).map(|identity| (identity, Some(host.to_owned()))));
     }
     let identity = Identity::CLIENTS.into_iter().find(|identity| directory.ends_with(identity.to_string()));
     Ok(identity.map(|identity| (identity, None)))
@@ -198,11 +225,7 @@ fn build_config(
     nodes: &[NodeInfo],
     has_tls: bool,
 ) -> anyhow::Result<NodeConfig> {
-    ensure!(
-        !host.host.to_ascii_lowercase().ends_with(IDENTITY_SUFFIX),
-        "host is {:?}; names under {IDENTITY_SUFFIX} are reserved for identities",
-        host.host
-    );
+    validate_host(&host.host)?;
     let TlsFiles { ca, certificate, key } = TlsFiles::from_directory(Path::new(""));
     let listen_host = get_listen_host(&host.host);
     let config = NodeConfig {
@@ -211,6 +234,16 @@ fn build_config(
         ..NodeConfig::new(id, "data".into(), format_address(listen_host, host.http_port), nodes.to_vec())
     };
     config.validate().map(|()| config)
+}
+
+fn validate_host(host: &str) -> anyhow::Result<()> {
+    ensure!(
+        !host.to_ascii_lowercase().ends_with(IDENTITY_SUFFIX),
+        "host is {host:?}; names under {IDENTITY_SUFFIX} are reserved for identities"
+    );
+    let is_valid = split_address("host", &format_address(host, 1)).is_ok();
+    ensure!(is_valid, "host is {host:?}; expected a DNS name or an IP address");
+    Ok(())
 }
 
 /// A host often resolves its own name to a loopback address, so a named host listens on every interface, with

@@ -6,7 +6,7 @@
 //! | `log` | Group commit of all workers' log records |
 //! | `read-N`, `background-N` | Cache misses and scans; flushes and snapshots |
 //! | `liveness` | Heartbeats over UDP |
-//! | `http` | HTTP, metrics and the node's own client |
+//! | `frontend-N` | HTTP, gRPC, metrics and the node's own client. A proxy runs only these |
 //! | `handshake` | Accepts and dials native connections |
 //! | main | Recovery and joining |
 
@@ -15,12 +15,12 @@ mod client_connections;
 mod clock_error;
 mod config;
 mod event_loop;
+mod frontend;
 mod generate;
 mod handshakes;
 mod heartbeat_codec;
 mod heartbeat_socket;
 mod host;
-mod http_thread;
 mod inbox;
 mod job_pool;
 mod join;
@@ -32,6 +32,7 @@ mod member;
 mod metrics;
 mod peer_connections;
 mod process;
+mod proxy;
 mod read_monitor;
 mod resources;
 mod response_batch;
@@ -45,4 +46,5 @@ mod worker_thread;
 
 pub use config::{NodeConfig, TestingConfig, TlsConfig};
 pub use generate::{GeneratedCluster, HostSpec, NodeGenerator, generate_cluster, renew_certificates};
+pub use proxy::{ProxyConfig, run_proxy};
 pub use startup::run_node;

@@ -77,6 +77,13 @@ impl EncodeMetric for TrafficHistogram {
     }
 }
 
+pub(crate) fn encode_registry(registry: &Registry) -> String {
+    let mut text = String::new();
+    prometheus_client::encoding::prometheus_text::encode(&mut text, registry)
+        .expect("writing to a String cannot fail");
+    text
+}
+
 fn register_metric<M: Metric + Clone + Default>(registry: &mut Registry, name: &str, help: &str) -> M {
     let metric = M::default();
     registry.register(name, help, metric.clone());
@@ -253,9 +260,6 @@ impl Metrics {
 
     pub fn encode_text(&self) -> String {
         self.ready.set(self.is_ready().into());
-        let mut text = String::new();
-        prometheus_client::encoding::prometheus_text::encode(&mut text, &self.registry)
-            .expect("writing to a String cannot fail");
-        text
+        encode_registry(&self.registry)
     }
 }

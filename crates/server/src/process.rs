@@ -29,9 +29,9 @@ static PARENT_DEATH_SIGNAL: LazyLock<Option<Signal>> =
 
 /// Makes a panic in any thread or task abort the process, and SIGTERM and SIGINT end it.
 ///
-/// Everything that a node has acknowledged is durable, so an exit is safe at any time. The first signal lets
-/// the node transfer its leaders away, which spares clients a failover. A second one ends it at once.
-pub(crate) fn install_handlers(environment: Arc<Environment>) -> anyhow::Result<()> {
+/// Everything that a node has acknowledged is durable, so an exit is safe at any time. The first signal runs
+/// `drain`, which spares clients a failover. A second one ends it at once.
+pub(crate) fn install_handlers(drain: impl Future<Output = ()> + Send + 'static) -> anyhow::Result<()> {
     LazyLock::force(&EXECUTABLE_PATH);
     LazyLock::force(&PARENT_DEATH_SIGNAL);
     let report_panic = std::panic::take_hook();
@@ -57,14 +57,15 @@ pub(crate) fn install_handlers(environment: Arc<Environment>) -> anyhow::Result<
             tracing::info!("stopping on a signal");
             tokio::select! {
                 () = receive_signal() => {}
-                _ = tokio::time::timeout(DRAIN_TIMEOUT, drain_node(&environment)) => {}
+                _ = tokio::time::timeout(DRAIN_TIMEOUT, drain) => {}
             }
         });
         exit_process(0)
     })
 }
 
-async fn drain_node(environment: &Environment) {
+/// Lets the node transfer its leaders away.
+pub(crate) async fn drain_node(environment: Arc<Environment>) {
     environment.is_draining.store(true, Ordering::Relaxed);
     while !environment.metrics.is_drained() {
         tokio::time::sleep(HEARTBEAT_INTERVAL).await;

@@ -12,16 +12,16 @@ use zonemeta_transport::{Identity, TlsContext};
 
 use crate::NodeConfig;
 use crate::certificates::generate_secret;
+use crate::frontend::start_node_frontend;
 use crate::heartbeat_codec::HeartbeatCodec;
 use crate::heartbeat_socket::bind_heartbeat_socket;
 use crate::host::Environment;
-use crate::http_thread::start_http;
 use crate::join::join_cluster;
 use crate::listener::{bind_listener, resolve_listen_address};
 use crate::log_limiter::LogLimiter;
 use crate::member::{NodeSockets, run_member};
 use crate::metrics::Metrics;
-use crate::process::{exit_with_error, install_handlers};
+use crate::process::{drain_node, exit_with_error, install_handlers};
 use crate::resources::reserve_file::{create_reserve_file, release_reserve_if_full};
 use crate::resources::{
     build_engine_options, build_node_settings, configure_huge_pages, limit_disk_use, lock_data_directory,
@@ -59,8 +59,8 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         is_draining: false.into(),
         map: Default::default(),
     });
-    install_handlers(environment.clone())?;
-    let client = start_http(environment.clone(), http_listener)?;
+    install_handlers(drain_node(environment.clone()))?;
+    let client = start_node_frontend(environment.clone(), http_listener)?;
     open_and_serve(environment, sockets, client).map_err(|error| exit_with_error(error))
 }
 

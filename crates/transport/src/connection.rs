@@ -144,8 +144,9 @@ async fn run_dialing_handshake(
                 Socket::from_tls(tls.get_connector().connect(server_name, socket).await?.into())?
             }
         };
-        if let Some(identity) = socket.get_identity().filter(|identity| identity.get_role() != Role::Node) {
-            let message = format!("the remote certificate is for {identity}; expected a node");
+        if let Some(identity) = socket.get_identity().filter(|identity| Identity::CLIENTS.contains(identity))
+        {
+            let message = format!("the remote certificate is for {identity}; expected a node or a proxy");
             return Err(TransportError::Unauthenticated(message));
         }
         exchange_hellos(socket, hello, MAX_RESPONSE_BYTES).await

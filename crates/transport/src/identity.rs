@@ -7,7 +7,7 @@ use zonemeta_protocol::{
     ShardRequest,
 };
 
-/// A DNS name in every node certificate and in no other. Dialers verify it in place of the host name.
+/// A DNS name in every certificate of a node or a proxy, and in no other. Dialers verify it in place of the host name.
 pub const NODE_SERVER_NAME: &str = "node.zonemeta.invalid";
 /// Ends each DNS name that states an [`Identity`].
 pub const IDENTITY_SUFFIX: &str = ".zonemeta.invalid";
@@ -45,6 +45,7 @@ impl Role {
             | Operation::ListParts(_)
             | Operation::ListGarbage(_)
             | Operation::LocateKey { .. }
+            | Operation::Ping
             | Operation::GetStatus => Role::ReadOnly,
             Operation::CallNode { body, .. } => return self.authorize_request(body),
             Operation::CallShard { request, .. } => get_required_role(request),
@@ -66,7 +67,9 @@ impl Role {
     /// The same rule for the native protocol.
     pub fn authorize_request(self, body: &RequestBody) -> Result<(), Error> {
         self.require_role(match body {
-            RequestBody::Ping
+            // A proxy authorizes the decoded operation, and a node refuses it.
+            RequestBody::Execute(_)
+            | RequestBody::Ping
             | RequestBody::GetMap { .. }
             | RequestBody::GetCachedBucket { .. }
             | RequestBody::ListCachedBuckets { .. }
@@ -125,6 +128,8 @@ pub enum Identity {
     ReadWrite,
     Administrator,
     Node(NodeId),
+    /// Serves callers. Each has the lower of its own role and this one.
+    Proxy(Role),
 }
 
 impl Identity {
@@ -136,6 +141,7 @@ impl Identity {
             Identity::ReadWrite => Role::ReadWrite,
             Identity::Administrator => Role::Administrator,
             Identity::Node(_) => Role::Node,
+            Identity::Proxy(role) => role,
         }
     }
 
@@ -144,10 +150,17 @@ impl Identity {
     }
 
     pub(crate) fn from_dns_name(dns_name: &str) -> Option<Identity> {
-        let label = dns_name.strip_suffix(IDENTITY_SUFFIX)?;
-        match label.strip_prefix("node-") {
-            Some(node_id) => node_id.parse().ok().map(|node_id| Identity::Node(NodeId(node_id))),
-            None => Identity::CLIENTS.into_iter().find(|identity| identity.get_role().as_str() == label),
+        Identity::from_label(dns_name.strip_suffix(IDENTITY_SUFFIX)?)
+    }
+
+    /// The inverse of `to_string`.
+    pub fn from_label(label: &str) -> Option<Identity> {
+        let find_client =
+            |role| Identity::CLIENTS.into_iter().find(|client| client.get_role().as_str() == role);
+        match label.split_once('-') {
+            Some(("node", node_id)) => node_id.parse().ok().map(|node_id| Identity::Node(NodeId(node_id))),
+            Some(("proxy", role)) => find_client(role).map(|client| Identity::Proxy(client.get_role())),
+            _ => find_client(label),
         }
     }
 }
@@ -156,6 +169,7 @@ impl fmt::Display for Identity {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Identity::Node(node_id) => write!(formatter, "node-{node_id}"),
+            Identity::Proxy(role) => write!(formatter, "proxy-{role}"),
             _ => self.get_role().fmt(formatter),
         }
     }

@@ -18,5 +18,6 @@ mod membership;
 mod monitoring;
 mod object_model;
 mod process;
+mod proxy;
 mod recovery;
 mod tls;

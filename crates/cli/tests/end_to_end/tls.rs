@@ -5,10 +5,11 @@ use std::path::Path;
 use crate::http::{get_array, get_string};
 use crate::process::*;
 
-const CURL_CREDENTIALS: [&str; 6] = ["--cacert", "ca.pem", "--cert", "certificate.pem", "--key", "key.pem"];
+pub const CURL_CREDENTIALS: [&str; 6] =
+    ["--cacert", "ca.pem", "--cert", "certificate.pem", "--key", "key.pem"];
 
 /// Returns the paths of the node configurations.
-fn generate_cluster(directory: &Path, ports: &PortRange) -> Vec<String> {
+pub fn generate_cluster(directory: &Path, ports: &PortRange) -> Vec<String> {
     let hosts = ["a", "b", "c"].into_iter().zip((ports.base_port..).step_by(2));
     let mut command = build_command(PROGRAM);
     command.args(["admin", "init", "--json", "--output-dir"]).arg(directory);

@@ -134,8 +134,10 @@ impl Call {
     ) -> Call {
         Call {
             needs_admission: options.retry == RetryPolicy::Backoff
-                && (matches!(request, CallRequest::Positioned(_))
-                    || matches!(owner, Owner::BucketLookup(_) | Owner::CatalogPrefetch)),
+                && (matches!(
+                    request,
+                    CallRequest::Positioned(_) | CallRequest::AnyNode(RequestBody::Execute(_))
+                ) || matches!(owner, Owner::BucketLookup(_) | Owner::CatalogPrefetch)),
             request,
             route_key,
             owner,

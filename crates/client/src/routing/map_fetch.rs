@@ -67,13 +67,18 @@ impl Router {
         }
     }
 
+    /// Whether the endpoints are proxies. The map is then empty.
+    pub fn is_proxied(&self) -> bool {
+        self.routes.map.as_ref().is_some_and(|map| map.nodes.is_empty())
+    }
+
     fn start_map_fetch(&mut self) {
         let now = self.get_time();
         let body = if self.routes.map.is_none() {
             let start = self.map_fetch.partial.as_ref().map(|(_, start)| start.clone()).unwrap_or_default();
             RequestBody::GetMap { start, max_shard_count: u32::MAX }
         } else {
-            let is_due = now >= self.map_fetch.next_refresh_at;
+            let is_due = !self.is_proxied() && now >= self.map_fetch.next_refresh_at;
             let Some(start) = self.routes.refresh_start.take_if(|_| is_due) else { return };
             let node_count = self.routes.map.as_ref().map_or(0, |map| map.nodes.len() as u32);
             self.map_fetch.next_refresh_at =
@@ -112,8 +117,13 @@ impl Router {
 
     /// Takes the result of any [`RequestBody::GetMap`].
     pub fn merge_map_reply(&mut self, result: CallResult) -> Result<(), Error> {
-        let Reply::Map(page) = result.reply.map_err(Failure::into_error)? else {
-            return Err(build_protocol_error("Map"));
+        let page = match result.reply.map_err(Failure::into_error)? {
+            Reply::Map(page) => page,
+            Reply::Proxy if self.routes.map.is_none() => {
+                self.routes.map = Some(Arc::default());
+                return Ok(());
+            }
+            _ => return Err(build_protocol_error("Map")),
         };
         let page = Arc::unwrap_or_clone(page);
         let page = if self.routes.map.is_some() { Some(page) } else { self.map_fetch.add_page(page)? };

@@ -5,6 +5,7 @@ mod call;
 mod catalog;
 mod context;
 mod deletion;
+mod forward;
 mod garbage;
 mod list;
 mod locate;
@@ -42,7 +43,7 @@ use self::status::StatusTask;
 use self::verification::VerificationTask;
 use crate::buckets::Source;
 use crate::effects::Environment;
-use crate::routing::{CallResult, Failure, build_retry_later};
+use crate::routing::{CallResult, Failure, Router, build_retry_later};
 
 pub(crate) enum Event {
     /// The first event. The map is known.
@@ -62,6 +63,8 @@ pub(crate) enum Event {
 pub(crate) type Step = Result<Option<Output>, Error>;
 
 pub(crate) enum Task {
+    /// For a proxy. Before the first answer of an endpoint, it may still become any other task.
+    Forward(Box<Operation>),
     Object(ObjectTask),
     List(Box<ListTask>),
     ListGarbage(Box<ListGarbageTask>),
@@ -77,8 +80,16 @@ pub(crate) enum Task {
 }
 
 impl Task {
-    pub fn new(operation: Operation, environment: &mut Environment) -> Task {
+    pub fn new(operation: Operation, router: &mut Router) -> Task {
+        if router.get_map().is_none() || router.is_proxied() {
+            return Task::Forward(Box::new(operation));
+        }
+        Task::new_direct(operation, &mut router.environment)
+    }
+
+    fn new_direct(operation: Operation, environment: &mut Environment) -> Task {
         match operation {
+            Operation::Ping => Task::Call(CallTask::new_ping()),
             Operation::GetObject { bucket, key } => Task::Object(ObjectTask::new_get(bucket, key)),
             Operation::PutObject(PutObject { bucket, key, content, condition, request_id }) => {
                 let mutation = Mutation::Put(content);
@@ -154,6 +165,14 @@ impl Task {
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
         match self {
+            Task::Forward(operation) if context.router.is_proxied() => {
+                forward::forward_operation(operation, context, event)
+            }
+            Task::Forward(operation) => {
+                let operation = std::mem::replace(&mut **operation, Operation::Ping);
+                *self = Task::new_direct(operation, &mut context.router.environment);
+                self.handle_event(context, event)
+            }
             Task::Object(task) => task.handle_event(context, event),
             Task::List(task) => task.handle_event(context, event),
             Task::ListGarbage(task) => task.handle_event(context, event),

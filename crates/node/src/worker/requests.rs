@@ -71,6 +71,9 @@ impl Worker {
                 let turn = self.requests.push_request(self.environment.now.monotonic, arrival);
                 return turn.map_or(Ok(()), |turn| self.handle_turn(turn));
             }
+            RequestBody::Execute(_) => Err(zonemeta_protocol::Rejection::InvalidArgument(
+                "the endpoint is a node; expected only proxies or only nodes".into(),
+            )),
             RequestBody::RecoverReplica(order) => self.recover_replica(&order)?,
             RequestBody::ExchangeRegistry(registry) => self.exchange_registry(registry),
             RequestBody::WaiveNode { node_id } => self.waive_node(node_id),

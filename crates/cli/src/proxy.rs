@@ -1,0 +1,63 @@
+//! `zonemeta proxy` and `zonemeta admin add-proxy`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use zonemeta_server::{NodeGenerator, ProxyConfig};
+use zonemeta_transport::{Identity, Role};
+
+use crate::node::LogArguments;
+use crate::output::{print_json, print_line, quote_shell_word};
+use crate::session::ClientArguments;
+
+#[derive(clap::Args)]
+pub struct ProxyArguments {
+    /// Where the native protocol listens
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7300")]
+    listen_address: String,
+    /// Where HTTP/JSON, gRPC, /health and /metrics listen
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7301")]
+    http_address: String,
+    /// Each thread has its own connections to the nodes [default: one per core]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=256))]
+    threads: Option<u16>,
+    #[command(flatten)]
+    log: LogArguments,
+}
+
+#[derive(clap::Args)]
+pub struct AddProxyArguments {
+    /// The output directory of `zonemeta admin init`
+    #[arg(long, value_name = "DIR")]
+    output_dir: PathBuf,
+    /// The highest role that a caller has through the proxy: read-only, read-write or administrator
+    #[arg(long, default_value = "read-write", value_parser = parse_role)]
+    role: Role,
+    /// The name or IP address at which callers reach the proxies, such as localhost for sidecars
+    host: String,
+}
+
+fn parse_role(text: &str) -> Result<Role, &'static str> {
+    let mut roles = Identity::CLIENTS.into_iter().map(Identity::get_role);
+    roles.find(|role| role.as_str() == text).ok_or("expected read-only, read-write or administrator")
+}
+
+pub fn run_proxy(arguments: ProxyArguments, client: &ClientArguments) -> Result<()> {
+    let ProxyArguments { listen_address, http_address, threads, log } = arguments;
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let (client, thread_count) = (client.build_config()?, threads.map_or(core_count, usize::from));
+    log.install_subscriber();
+    zonemeta_server::run_proxy(ProxyConfig { client, listen_address, http_address, thread_count })
+}
+
+pub fn add_proxy(arguments: &AddProxyArguments, is_json: bool) -> Result<()> {
+    let directory =
+        NodeGenerator::open(&arguments.output_dir, true)?.write_proxy(arguments.role, &arguments.host)?;
+    if is_json {
+        return print_json(&serde_json::json!({ "directory": directory }));
+    }
+    print_line(format_args!(
+        "Copy the credentials to each proxy's host, and run there:\n\n  zonemeta proxy --credentials {} --endpoint NODES",
+        quote_shell_word(&directory.to_string_lossy())
+    ))
+}

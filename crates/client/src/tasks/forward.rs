@@ -1,0 +1,67 @@
+//! Sends a whole operation to a proxy, and to the next one if that fails.
+
+use rand::RngExt;
+use zonemeta_protocol::{
+    EncodedOperation, Error, ErrorCode, Operation, Output, Reply, RequestBody, RequestId, build_uuid,
+};
+
+use super::{Context, Event, Step, build_outcome_unknown, build_protocol_error};
+use crate::Options;
+use crate::effects::Environment;
+use crate::routing::{CallRequest, CallResult};
+
+pub(super) fn forward_operation(operation: &mut Operation, context: &mut Context, event: Event) -> Step {
+    if let Event::CallFinished { result, .. } = event {
+        return convert_result(operation, result).map(Some);
+    }
+    assign_request_id(operation, &mut context.router.environment);
+    // The proxy makes the attempts at the nodes. Pings detect a proxy that hangs.
+    let options = context.progress.options;
+    let options = Options { attempt_timeout: options.get_request_timeout(), ..options };
+    let body = RequestBody::Execute(EncodedOperation::new(operation));
+    context.start_call_with_options(0, CallRequest::AnyNode(body), options);
+    Ok(None)
+}
+
+/// Returns the bucket, the key and the request ID of a write to an object.
+fn find_write_target(operation: &mut Operation) -> Option<(&str, &str, &mut Option<RequestId>)> {
+    match operation {
+        Operation::PutObject(put) => Some((&put.bucket, &put.key, &mut put.request_id)),
+        Operation::DeleteObject(delete) => Some((&delete.bucket, &delete.key, &mut delete.request_id)),
+        Operation::Write { target, .. } => Some((&target.bucket, &target.key, &mut target.request_id)),
+        _ => None,
+    }
+}
+
+/// Every proxy that receives a write must execute it under the same ID.
+fn assign_request_id(operation: &mut Operation, environment: &mut Environment) {
+    if let Some((bucket, key, request_id @ None)) = find_write_target(operation) {
+        let uuid = build_uuid(environment.now.wall_ms, environment.random.random());
+        *request_id = Some(RequestId { uuid, bucket: bucket.to_owned(), key: key.to_owned() });
+    }
+}
+
+fn convert_result(operation: &mut Operation, result: CallResult) -> Result<Output, Error> {
+    let (answer, has_other_copy) = match result.reply {
+        Ok(Reply::Executed(answer)) => (*answer, result.is_ambiguous),
+        Ok(_) => (Err(build_protocol_error("Executed")), true),
+        Err(failure) => (Err(failure.into_error()), result.is_ambiguous),
+    };
+    if !has_other_copy || operation.is_read() || matches!(operation, Operation::GetOutcome { .. }) {
+        return answer;
+    }
+    // These have no request ID, so the other copy could take effect again after a success.
+    let is_repeatable = !matches!(operation, Operation::CreateBucket { .. } | Operation::DeleteBucket { .. });
+    let cause = match answer {
+        Ok(_) if !is_repeatable => Error::new(ErrorCode::OutcomeUnknown, "another proxy has not answered"),
+        Err(error) if !is_valid_for_every_copy(error.code) => error,
+        answer => return answer,
+    };
+    Err(build_outcome_unknown(&cause, find_write_target(operation).and_then(|(.., id)| id.take())))
+}
+
+/// Apart from the unknown one, these outcomes are recorded under the request ID.
+fn is_valid_for_every_copy(code: ErrorCode) -> bool {
+    use ErrorCode::{InvalidPart, NoSuchUpload, OutcomeUnknown, PreconditionFailed, RequestAborted};
+    matches!(code, InvalidPart | NoSuchUpload | OutcomeUnknown | PreconditionFailed | RequestAborted)
+}

@@ -1,0 +1,143 @@
+//! Serves HTTP/1 and HTTP/2 connections: the API, health and metrics.
+
+use std::net::TcpListener;
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Router, middleware};
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use zonemeta_client::Client;
+use zonemeta_http::Connection;
+use zonemeta_transport::accept_stream;
+
+use super::Frontend;
+use crate::listener::AcceptedSocket;
+
+/// Also closes an idle HTTP/1 connection, and is the interval of pings on an idle HTTP/2 connection.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+/// Limits the request line and headers.
+const MAX_BUFFER_BYTES: usize = 64 << 10;
+const MAX_STREAM_COUNT: u32 = 256;
+/// The kernel counts in ticks of at most this length, so it can overstate a delay by that much.
+const MAX_KERNEL_TICK: Duration = Duration::from_millis(10);
+const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+/// What `/health`, `/health/live` and `/metrics` report.
+pub(crate) trait Monitored: Send + Sync {
+    fn is_ready(&self) -> bool;
+    fn is_live(&self) -> bool;
+    fn encode_metrics(&self) -> String;
+}
+
+impl Frontend {
+    pub fn serve_http(
+        self: &Arc<Self>,
+        listener: TcpListener,
+        process: Arc<dyn Monitored>,
+    ) -> anyhow::Result<()> {
+        let _context = self.threads[0].runtime.enter();
+        let is_loopback = listener.local_addr()?.ip().is_loopback();
+        let router = Router::new()
+            .route("/metrics", get(get_metrics))
+            .route("/health", get(get_health))
+            .route("/health/live", get(get_liveness))
+            .route_layer(middleware::from_fn_with_state(is_loopback, zonemeta_http::reject_foreign_origin))
+            .with_state(process.clone())
+            .merge(zonemeta_http::build_router(is_loopback, move || process.is_ready()));
+        let frontend = self.clone();
+        self.serve_listener(listener, move |socket, client| {
+            frontend.clone().serve_http_connection(socket, client, router.clone())
+        });
+        Ok(())
+    }
+
+    async fn serve_http_connection(self: Arc<Self>, socket: AcceptedSocket, client: Client, router: Router) {
+        let (descriptor, remote_address) = (socket.as_raw_fd(), socket.remote_address);
+        let admission = self.admit_connection(socket, |socket| accept_stream(socket, self.get_tls()));
+        let Some((stream, _permit)) = admission.await else { return };
+        // A request that outlives `descriptor` has no caller, so its delay does not matter.
+        let connection =
+            Arc::new(Connection::new(client, stream.get_role(), move || read_queue_delay(descriptor)));
+        let router = TowerToHyperService::new(router);
+        let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
+            self.settings.http_requests.inc();
+            request.extensions_mut().insert(connection.clone());
+            router.call(request)
+        });
+        // The builder waits without a timeout for the bytes that tell the HTTP version.
+        let mut read_half = BufReader::with_capacity(64, stream.read_half);
+        let Ok(Ok(_)) = tokio::time::timeout(HEADER_TIMEOUT, read_half.fill_buf()).await else { return };
+        let stream = TokioIo::new(tokio::io::join(read_half, stream.write_half));
+        let builder = configure_connection();
+        let result = tokio::select! {
+            result = builder.serve_connection(stream, service) => result,
+            () = connection.wait_for_send_timeout() => Err("the client does not read a response".into()),
+        };
+        if let Err(error) = result {
+            tracing::debug!("the HTTP connection with {remote_address} ended: {error}");
+        }
+    }
+}
+
+/// Returns at most the time since the TCP socket `descriptor` last received data, and zero if it is closed. Unlike
+/// a timestamp taken here, it includes the time in the accept queue and in the receive buffer.
+fn read_queue_delay(descriptor: RawFd) -> Duration {
+    // SAFETY: `tcp_info` holds only integers, and the kernel writes at most `size_bytes` of it.
+    let delay_ms = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let mut size_bytes = size_of::<libc::tcp_info>() as libc::socklen_t;
+        libc::getsockopt(
+            descriptor,
+            libc::SOL_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &raw mut size_bytes,
+        );
+        info.tcpi_last_data_recv
+    };
+    Duration::from_millis(delay_ms.into()).saturating_sub(MAX_KERNEL_TICK)
+}
+
+fn configure_connection() -> auto::Builder<TokioExecutor> {
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_BUFFER_BYTES)
+        // Otherwise hyper copies a response into a buffer that the response budget does not count.
+        .writev(true);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(HEADER_TIMEOUT)
+        .max_concurrent_streams(MAX_STREAM_COUNT);
+    builder
+}
+
+async fn get_metrics(State(process): State<Arc<dyn Monitored>>) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], process.encode_metrics())
+}
+
+async fn get_health(State(process): State<Arc<dyn Monitored>>) -> impl IntoResponse {
+    match process.is_ready() {
+        true => (StatusCode::OK, "ready\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n"),
+    }
+}
+
+async fn get_liveness(State(process): State<Arc<dyn Monitored>>) -> impl IntoResponse {
+    match process.is_live() {
+        true => (StatusCode::OK, "live\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "a worker is hung\n"),
+    }
+}

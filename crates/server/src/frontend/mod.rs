@@ -1,0 +1,114 @@
+//! The threads that execute callers' operations with a cluster client, on a node and on a proxy alike.
+//!
+//! Each thread has its own runtime and client, and a connection stays on one thread. A request therefore crosses no
+//! thread, and the requests of a thread's callers share its packets to each node.
+
+mod http;
+mod node;
+
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use prometheus_client::metrics::counter::Counter;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use zonemeta_client::{Client, ClientConfig};
+use zonemeta_transport::{TlsContext, TransportError};
+
+pub(crate) use self::http::Monitored;
+pub(crate) use self::node::start_node_frontend;
+use crate::listener::{AcceptedSocket, accept_sockets};
+use crate::log_limiter::LogLimiter;
+use crate::process::{build_runtime, exit_with_error, spawn_thread};
+
+pub(crate) struct FrontendSettings {
+    /// Its credentials also authenticate callers.
+    pub client: ClientConfig,
+    pub thread_count: usize,
+    pub max_connection_count: usize,
+    pub http_requests: Counter,
+    pub failed_handshakes: Counter,
+}
+
+pub(crate) struct FrontendThread {
+    pub runtime: Handle,
+    /// Connects only when it is used.
+    pub client: Client,
+    /// Each connection holds a clone.
+    connection_token: Arc<()>,
+}
+
+pub(crate) struct Frontend {
+    pub threads: Vec<FrontendThread>,
+    settings: FrontendSettings,
+    connection_permits: Semaphore,
+    log_limiter: LogLimiter,
+}
+
+impl Frontend {
+    pub fn start_threads(settings: FrontendSettings) -> anyhow::Result<Arc<Frontend>> {
+        let start_thread = |index| {
+            let runtime = build_runtime()?;
+            let client = runtime.block_on(async { Client::new(settings.client.clone()) })?;
+            let handle = runtime.handle().clone();
+            spawn_thread(format!("frontend-{index}"), move || runtime.block_on(std::future::pending()))?;
+            anyhow::Ok(FrontendThread { runtime: handle, client, connection_token: Arc::default() })
+        };
+        Ok(Arc::new(Frontend {
+            threads: (0..settings.thread_count).map(start_thread).collect::<Result<_, _>>()?,
+            connection_permits: Semaphore::new(settings.max_connection_count),
+            log_limiter: LogLimiter::default(),
+            settings,
+        }))
+    }
+
+    pub fn get_tls(&self) -> Option<&TlsContext> {
+        self.settings.client.tls.as_ref()
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.settings.max_connection_count - self.connection_permits.available_permits()
+    }
+
+    /// Runs `serve_connection` for each connection to `listener`, on the thread that has the fewest.
+    pub fn serve_listener<F: Future<Output = ()> + Send + 'static>(
+        self: &Arc<Self>,
+        listener: TcpListener,
+        serve_connection: impl Fn(AcceptedSocket, Client) -> F + Send + Sync + 'static,
+    ) {
+        let frontend = self.clone();
+        let assign_socket = move |socket| {
+            let thread =
+                frontend.threads.iter().min_by_key(|thread| Arc::strong_count(&thread.connection_token));
+            let thread = thread.expect("thread_count is at least 1");
+            let (token, task) =
+                (thread.connection_token.clone(), serve_connection(socket, thread.client.clone()));
+            thread.runtime.spawn(async move {
+                task.await;
+                drop(token);
+            });
+        };
+        self.threads[0].runtime.spawn(async move {
+            accept_sockets(&listener, assign_socket).await.unwrap_or_else(|error| exit_with_error(error))
+        });
+    }
+
+    /// Returns the result of `handshake`, and the connection's share of `max_connection_count`.
+    pub async fn admit_connection<T, F: Future<Output = Result<T, TransportError>>>(
+        &self,
+        socket: AcceptedSocket,
+        handshake: impl FnOnce(tokio::net::TcpStream) -> F,
+    ) -> Option<(T, SemaphorePermit<'_>)> {
+        let remote_address = socket.remote_address;
+        let connection = socket.run_handshake(handshake).await.inspect_err(|error| {
+            self.settings.failed_handshakes.inc();
+            self.log_limiter.log_connection_error(remote_address, error);
+        });
+        let connection = connection.ok()?;
+        let permit = self.connection_permits.try_acquire().inspect_err(|_| {
+            let limit = self.settings.max_connection_count;
+            self.log_limiter.log_warning(format_args!("closed a connection at the limit of {limit}"));
+        });
+        Some((connection, permit.ok()?))
+    }
+}

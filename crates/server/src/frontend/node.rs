@@ -1,0 +1,58 @@
+//! The frontend of a node: its HTTP listener and its own client.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use zonemeta_client::{Client, ClientConfig};
+
+use super::{Frontend, FrontendSettings, Monitored};
+use crate::host::Environment;
+use crate::resources::build_node_settings;
+
+/// Every node is a client of the controller. If it is slow, this limits their handshakes to 200 per second.
+const RECONNECT_DELAY_PER_NODE: Duration = Duration::from_millis(5);
+
+/// Starts one thread per worker, and returns the client of the first.
+pub(crate) fn start_node_frontend(
+    environment: Arc<Environment>,
+    listener: TcpListener,
+) -> anyhow::Result<Client> {
+    let frontend = Frontend::start_threads(FrontendSettings {
+        client: build_client_config(&environment),
+        thread_count: build_node_settings(&environment.config).worker_count,
+        max_connection_count: environment.max_client_count,
+        http_requests: environment.metrics.http_requests.clone(),
+        failed_handshakes: environment.metrics.failed_handshakes.clone(),
+    })?;
+    frontend.threads[0].runtime.spawn(crate::clock_error::log_clock_errors(environment.clone()));
+    frontend.serve_http(listener, environment)?;
+    Ok(frontend.threads[0].client.clone())
+}
+
+/// The node's own address comes first, so that a starting cluster does not converge on one seed.
+fn build_client_config(environment: &Environment) -> ClientConfig {
+    let mut nodes = environment.config.nodes.clone();
+    let own_index = nodes.iter().position(|node| node.id == environment.config.id);
+    nodes.rotate_left(own_index.unwrap_or(0));
+    let endpoints = nodes.into_iter().map(|node| node.address).collect();
+    let mut config = ClientConfig { tls: environment.tls.clone(), ..ClientConfig::new(endpoints) };
+    let node_count = environment.config.nodes.len() as u32;
+    config.core.reconnect_after = config.core.reconnect_after.max(RECONNECT_DELAY_PER_NODE * node_count);
+    config
+}
+
+impl Monitored for Environment {
+    fn is_ready(&self) -> bool {
+        self.metrics.is_ready()
+    }
+
+    fn is_live(&self) -> bool {
+        self.metrics.is_live()
+    }
+
+    fn encode_metrics(&self) -> String {
+        self.tls.iter().for_each(|tls| self.metrics.set_certificate_expiry(tls.get_expiry_time_s()));
+        self.metrics.encode_text()
+    }
+}

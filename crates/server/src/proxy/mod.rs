@@ -1,0 +1,152 @@
+//! A stateless process that routes, batches and fails over on behalf of native, HTTP and gRPC callers.
+
+mod native;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::ensure;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use zonemeta_client::{Client, ClientConfig, Options};
+use zonemeta_protocol::Operation;
+use zonemeta_transport::Identity;
+
+use crate::frontend::{Frontend, FrontendSettings, Monitored};
+use crate::listener::{bind_listener, resolve_listen_address};
+use crate::metrics::encode_registry;
+use crate::process::install_handlers;
+use crate::resources::raise_descriptor_limit;
+
+const PING_INTERVAL: Duration = Duration::from_millis(500);
+/// Long enough to pass over the nodes of a hung zone.
+const PING_OPTIONS: Options = Options::with_timeout(Duration::from_secs(2));
+/// Longer than the interval at which the gRPC health service follows readiness.
+const DRAIN_TIME: Duration = Duration::from_secs(2);
+
+pub struct ProxyConfig {
+    /// Its credentials must be a proxy's. They also authenticate callers.
+    pub client: ClientConfig,
+    pub listen_address: String,
+    pub http_address: String,
+    pub thread_count: usize,
+}
+
+struct Proxy {
+    frontend: Arc<Frontend>,
+    is_cluster_reachable: AtomicBool,
+    is_draining: AtomicBool,
+    native_requests: Counter,
+    http_requests: Counter,
+    failed_handshakes: Counter,
+}
+
+/// Runs a proxy in this process, and returns only if `config` is unusable. Call it outside any tokio runtime.
+pub fn run_proxy(config: ProxyConfig) -> anyhow::Result<()> {
+    let ProxyConfig { client, listen_address, http_address, thread_count } = config;
+    if let Some(identity) = client.tls.as_ref().map(|tls| tls.get_identity()) {
+        ensure!(
+            matches!(identity, Identity::Proxy(_)),
+            "the credentials are for {identity}; expected those of `zonemeta admin add-proxy`"
+        );
+    }
+    let has_tls = client.tls.is_some();
+    let bind_address = |parameter, address: &str| {
+        let resolved = resolve_listen_address(parameter, address, true)?;
+        ensure!(
+            has_tls || resolved.ip().is_loopback(),
+            "{parameter} is {address:?}; expected a loopback address, or --credentials"
+        );
+        bind_listener(resolved)
+    };
+    let listener = bind_address("--listen-address", &listen_address)?;
+    let http_listener = bind_address("--http-address", &http_address)?;
+    tracing::info!(listen_address, http_address, thread_count, has_tls, "starting a proxy");
+
+    let proxy = Arc::new(Proxy::start_threads(client, thread_count)?);
+    let draining_proxy = proxy.clone();
+    install_handlers(async move {
+        draining_proxy.is_draining.store(true, Ordering::Relaxed);
+        tokio::time::sleep(DRAIN_TIME).await;
+    })?;
+    let thread = &proxy.frontend.threads[0];
+    thread.runtime.block_on(proxy.ping_cluster(&thread.client));
+    proxy.frontend.serve_http(http_listener, proxy.clone())?;
+    let native_proxy = proxy.clone();
+    proxy.frontend.serve_listener(listener, move |socket, client| {
+        native_proxy.clone().serve_connection(socket, client)
+    });
+    loop {
+        std::thread::sleep(PING_INTERVAL);
+        thread.runtime.block_on(proxy.ping_cluster(&thread.client));
+    }
+}
+
+impl Proxy {
+    fn start_threads(client: ClientConfig, thread_count: usize) -> anyhow::Result<Proxy> {
+        let [native_requests, http_requests, failed_handshakes]: [Counter; 3] = Default::default();
+        let frontend = Frontend::start_threads(FrontendSettings {
+            client,
+            thread_count,
+            max_connection_count: raise_descriptor_limit(),
+            http_requests: http_requests.clone(),
+            failed_handshakes: failed_handshakes.clone(),
+        })?;
+        let (is_cluster_reachable, is_draining) = (true.into(), false.into());
+        Ok(Proxy {
+            frontend,
+            is_cluster_reachable,
+            is_draining,
+            native_requests,
+            http_requests,
+            failed_handshakes,
+        })
+    }
+
+    async fn ping_cluster(&self, client: &Client) {
+        let result = client.execute(Operation::Ping, PING_OPTIONS).await;
+        match (self.is_cluster_reachable.swap(result.is_ok(), Ordering::Relaxed), result) {
+            (true, Err(error)) => {
+                tracing::warn!(error = error.message, "no node answers; the proxy is not ready")
+            }
+            (false, Ok(_)) => tracing::info!("a node answers; the proxy is ready"),
+            _ => {}
+        }
+    }
+}
+
+impl Monitored for Proxy {
+    fn is_ready(&self) -> bool {
+        self.is_cluster_reachable.load(Ordering::Relaxed) && !self.is_draining.load(Ordering::Relaxed)
+    }
+
+    fn is_live(&self) -> bool {
+        true
+    }
+
+    fn encode_metrics(&self) -> String {
+        let mut registry = Registry::with_prefix("zonemeta");
+        registry.register("requests", "Native requests received", self.native_requests.clone());
+        registry.register("http_requests", "HTTP requests received", self.http_requests.clone());
+        registry.register(
+            "failed_handshakes",
+            "Connections that failed TLS or Hello",
+            self.failed_handshakes.clone(),
+        );
+        let mut register_gauge =
+            |name, help, value: i64| registry.register(name, help, ConstGauge::new(value));
+        register_gauge("ready", "1 if /health answers 200", self.is_ready().into());
+        register_gauge(
+            "client_connections",
+            "Open connections from callers",
+            self.frontend.count_connections() as i64,
+        );
+        if let Some(tls) = self.frontend.get_tls() {
+            let help = "When the proxy's certificate expires";
+            register_gauge("certificate_expiry_timestamp_seconds", help, tls.get_expiry_time_s());
+        }
+        encode_registry(&registry)
+    }
+}
