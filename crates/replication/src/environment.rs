@@ -19,6 +19,8 @@ use crate::{
 pub struct ReplicationSettings {
     /// Row bytes per snapshot message.
     pub snapshot_chunk_bytes: usize,
+    /// The least that the receiver of a snapshot makes durable at once. The engine would merge smaller tables again.
+    pub snapshot_commit_bytes: u64,
     /// The highest rate at which one worker sends repair data, and at which it receives it, whatever the I/O
     /// scheduler and the operator allow.
     pub repair_bytes_per_second: u64,
@@ -30,6 +32,7 @@ impl Default for ReplicationSettings {
     fn default() -> ReplicationSettings {
         ReplicationSettings {
             snapshot_chunk_bytes: 256 << 10,
+            snapshot_commit_bytes: 16 << 20,
             repair_bytes_per_second: u64::MAX,
             leader_return_delay: Duration::from_secs(3),
         }

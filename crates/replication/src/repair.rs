@@ -85,7 +85,9 @@ pub struct RepairPacer {
     pub received_bytes: u64,
     /// The time that the data to send takes at the recent rate, unless either is 0.
     pub(crate) remaining_time_s: Option<u64>,
-    /// When the repair being sent started, and the size sent since.
+    /// The size sent since the worker's leaders last had nothing to send.
+    total_sent_bytes: u64,
+    /// The start of the period whose rate is measured, and the size sent since.
     sent: (MonotonicTime, u64),
     /// When the repair being received started, and the size acknowledged since.
     acknowledged: (MonotonicTime, u64),
@@ -105,6 +107,7 @@ impl RepairPacer {
             usage: RepairUsage::default(),
             received_bytes: 0,
             remaining_time_s: None,
+            total_sent_bytes: 0,
             sent: Default::default(),
             acknowledged: Default::default(),
         }
@@ -135,6 +138,9 @@ impl RepairPacer {
     pub fn estimate_remaining_time(&mut self, now: MonotonicTime, remaining_bytes: u64) {
         if remaining_bytes == 0 {
             self.sent = (now, 0);
+            if let size_bytes @ 1.. = std::mem::take(&mut self.total_sent_bytes) {
+                tracing::info!(size_bytes, "repair sent");
+            }
         }
         let (duration, sent_bytes) = (now - self.sent.0, self.sent.1);
         self.remaining_time_s = (sent_bytes > 0)
@@ -163,7 +169,10 @@ impl RepairPacer {
         let [receive_rate, send_rate] = [write_bytes_per_second, read_bytes_per_second]
             .map(|rate| rate.min(self.max_bytes_per_second) as f64);
         let receive_share = (1.0 - write_pressure / MAX_WRITE_PRESSURE).max(MIN_RECEIVE_SHARE);
-        let sent_bytes = data.release_messages(now, send_rate, &mut send_message);
+        let sent_bytes = data.release_messages(now, send_rate, &mut |message| {
+            self.total_sent_bytes += message.estimate_size_bytes() as u64;
+            send_message(message)
+        });
         usage.read_bytes += sent_bytes;
         self.sent.1 += sent_bytes;
         usage.is_read_limited |=

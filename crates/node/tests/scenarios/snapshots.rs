@@ -1,6 +1,8 @@
 //! What a snapshot copies, and how it resumes.
 
 use zonemeta_protocol::NodeId;
+use zonemeta_storage::FileSystem;
+use zonemeta_storage::memory::MemoryFileSystem;
 
 use crate::harness::*;
 
@@ -72,6 +74,27 @@ fn keep_the_old_rows_until_all_chunks_have_arrived() {
     assert!(cluster.has_record(third, &format!("{LOWER_KEY}{:0100}", 0)));
     assert!(cluster.has_record(third, &format!("{UPPER_KEY}{:0100}", 1)));
     cluster.assert_recovery();
+}
+
+#[test]
+fn erase_the_old_rows_for_a_full_copy_only_on_a_full_disk() {
+    for is_receiver_full in [false, true] {
+        let (mut cluster, [leader, _, third]) = start_with_stopped_follower();
+        cluster.put_values_on_both_sides(2);
+        // A leader with a nearly full disk releases its history.
+        let full_nodes = [Some(leader), is_receiver_full.then_some(third)].into_iter().flatten();
+        for fs in full_nodes.clone().map(|node_id| &cluster[node_id].disk.fs) {
+            let space = fs.get_space("/".as_ref()).unwrap();
+            fs.set_capacity((space.total_bytes - space.available_bytes) * 5 / 4);
+        }
+        cluster.run_for(3 * SECOND);
+        cluster.network.hold_messages(SHARD, Kind::SnapshotAcknowledgement);
+        cluster[third].power_on();
+        cluster.wait_for_message(SHARD, Kind::SnapshotAcknowledgement);
+        assert_eq!(cluster.has_record(third, &format!("{UPPER_KEY}{:0100}", 1)), !is_receiver_full);
+        full_nodes.for_each(|id| cluster[id].disk.fs.set_capacity(MemoryFileSystem::DEFAULT_CAPACITY_BYTES));
+        cluster.assert_recovery();
+    }
 }
 
 #[test]

@@ -226,7 +226,7 @@ impl Replica {
             Body::RequestSnapshot => self.handle_snapshot_request(environment, from),
             Body::SnapshotOffer(offer) => self.handle_snapshot_offer(environment, from, *offer)?,
             Body::SnapshotAcceptance(acceptance) => self.handle_snapshot_acceptance(environment, *acceptance),
-            Body::SnapshotChunk(chunk) => self.handle_snapshot_chunk(environment, from, *chunk),
+            Body::SnapshotChunk(chunk) => self.handle_snapshot_chunk(environment, from, *chunk)?,
             Body::SnapshotAcknowledgement { snapshot_id, staged_count } => {
                 self.handle_snapshot_acknowledgement(environment, snapshot_id, staged_count);
             }

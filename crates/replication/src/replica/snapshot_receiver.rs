@@ -5,9 +5,10 @@
 //! one atomic change of the engine replaces them.
 
 use rand::RngExt;
-use zonemeta_protocol::codec;
+use zonemeta_protocol::{DiskFullness, codec};
 use zonemeta_storage::{RowStaging, StorageResult, WriteBatchBuilder};
 
+use super::creation::claim_empty_range;
 use super::snapshot_staging::{SnapshotReceiver, StagingProgress};
 use super::{JobOutput, JobResult, Replica};
 use crate::change_history::ChangeHistory;
@@ -121,12 +122,37 @@ impl Replica {
         environment: &mut Environment,
         leader: ReplicaId,
         chunk: SnapshotChunk,
-    ) {
+    ) -> StorageResult<()> {
+        self.free_space_for_snapshot(environment)?;
         environment.repair.received_bytes += chunk.table.blocks.len() as u64;
         match self.snapshot_receiver.as_mut().filter(|receiver| receiver.session_id == chunk.session_id) {
             Some(receiver) => receiver.handle_chunk(environment, chunk),
             None => self.send_body(environment, leader, Body::SnapshotEnd { snapshot_id: chunk.snapshot_id }),
         }
+        Ok(())
+    }
+
+    /// Ends a full copy that fills the disk, and erases the old rows to make room for the next attempt.
+    fn free_space_for_snapshot(&mut self, environment: &Environment) -> StorageResult<()> {
+        let receiver = self.snapshot_receiver.as_ref().filter(|receiver| !receiver.is_installing);
+        let (Some(receiver), fullness) = (receiver, environment.view.disk.fullness) else { return Ok(()) };
+        if fullness >= DiskFullness::Full
+            && receiver.is_full_copy == Some(true)
+            && self.find_row_state().is_some()
+            && self.needs_snapshot(&receiver.offer)
+        {
+            let offer = self.snapshot_receiver.take().expect("the receiver was just found").offer;
+            if !self.commit_offered_entries(&offer) {
+                tracing::warn!(
+                    shard_id = self.get_shard_id().0,
+                    "erasing outdated rows to make room for a full copy"
+                );
+                (self.header.is_installing, self.history) =
+                    (true, ChangeHistory::new(self.header.replica_id, None));
+                claim_empty_range(environment, &self.header, &self.applied, false)?;
+            }
+        }
+        Ok(())
     }
 
     /// `staging` is `None` if the engine has rejected a chunk.
@@ -138,6 +164,10 @@ impl Replica {
     ) {
         let receiver = self.snapshot_receiver.take_if(|receiver| receiver.session_id == session_id);
         let Some(mut receiver) = receiver else { return };
+        if staging.is_none() {
+            // Flushes may need the space.
+            environment.engine.discard_staging(self.get_shard_id().0);
+        }
         // Another leader may have sent entries since the offer.
         let is_usable = self.needs_snapshot(&receiver.offer) && !self.commit_offered_entries(&receiver.offer);
         let Some(staging) = staging.filter(|_| is_usable) else {

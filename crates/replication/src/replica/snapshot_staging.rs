@@ -15,8 +15,8 @@ use crate::{Environment, ReplicaId, ReplicaJob, ShardMessage};
 
 /// An interruption loses the chunks since the latest commit. Each commit costs a table and three syncs.
 const COMMITS_PER_SNAPSHOT: u64 = 8;
-/// The limits of the interval between commits.
-const COMMIT_CHUNK_COUNTS: (u64, u64) = (8, 256);
+/// The longest interval between commits, as a multiple of the shortest.
+const MAX_COMMIT_FACTOR: u64 = 4;
 
 /// Stored with the staged chunks.
 #[derive(Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub(super) struct SnapshotReceiver {
     /// Absent while a job uses it.
     pub staging: Option<Box<dyn RowStaging>>,
     pub is_installing: bool,
+    /// Whether no chunk so far builds on earlier rows. `None` before the first.
+    pub is_full_copy: Option<bool>,
     replica_id: ReplicaId,
     staged_bases: Vec<RangeBase>,
     row_state: Option<RowState>,
@@ -63,6 +65,7 @@ impl SnapshotReceiver {
             session_id,
             staging: Some(staging),
             is_installing: false,
+            is_full_copy: None,
             replica_id: progress.replica_id,
             staged_bases: progress.bases,
             row_state,
@@ -130,6 +133,7 @@ impl SnapshotReceiver {
             self.next_number += 1;
             self.received_bytes += chunk.table.blocks.len() as u64;
             self.remaining_bytes = chunk.remaining_bytes;
+            self.is_full_copy = Some(self.is_full_copy != Some(false) && chunk.table.is_replacement);
             chunks.push(chunk);
         }
         let progress = self.is_commit_due(environment).then(|| {
@@ -145,11 +149,10 @@ impl SnapshotReceiver {
     }
 
     fn is_commit_due(&self, environment: &Environment) -> bool {
-        let (chunk_bytes, (min_count, max_count)) =
-            (environment.settings.snapshot_chunk_bytes as u64, COMMIT_CHUNK_COUNTS);
+        let min_bytes = environment.settings.snapshot_commit_bytes;
         self.remaining_bytes.is_some_and(|remaining_bytes| {
             let interval_bytes = (self.received_bytes.saturating_add(remaining_bytes) / COMMITS_PER_SNAPSHOT)
-                .clamp(min_count * chunk_bytes, max_count * chunk_bytes);
+                .clamp(min_bytes, MAX_COMMIT_FACTOR * min_bytes);
             self.received_bytes - self.committed_bytes >= interval_bytes
         })
     }

@@ -71,6 +71,7 @@ impl IndexMut<NodeId> for Cluster {
 pub fn force_snapshots(settings: &mut NodeSettings) {
     settings.retained_log_bytes = 0;
     settings.replication.snapshot_chunk_bytes = 256;
+    settings.replication.snapshot_commit_bytes = 2 << 10;
 }
 
 impl Cluster {
