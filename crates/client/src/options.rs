@@ -92,7 +92,7 @@ pub struct CoreSettings {
     pub ping_after: Duration,
     /// A node that is silent for this long, plus four round trips, is suspect: its requests go to other replicas.
     pub suspect_after: Duration,
-    /// A connection that is silent for this long, plus eight round trips, is closed.
+    /// A connection that is silent for this long gets another ping, or is replaced if many calls need it.
     pub reconnect_after: Duration,
 }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
+use std::task::{Context, Poll, ready};
 
 use rustix::time::{
     ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
@@ -45,16 +46,21 @@ impl PreciseTimer {
     /// Cancel-safe. A timer that is armed for an earlier time stays armed, so a caller that is usually
     /// cancelled before its deadline makes few system calls.
     pub async fn sleep_until(&mut self, deadline: MonotonicTime) -> io::Result<()> {
+        std::future::poll_fn(|context| self.poll_deadline(context, deadline)).await
+    }
+
+    /// See [`PreciseTimer::sleep_until`].
+    pub fn poll_deadline(&mut self, context: &mut Context, deadline: MonotonicTime) -> Poll<io::Result<()>> {
         while read_monotonic_clock() < deadline {
             if self.armed_deadline.is_none_or(|armed_deadline| deadline < armed_deadline) {
                 arm_timer(self.descriptor.get_ref(), deadline)?;
                 self.armed_deadline = Some(deadline);
             }
             // Arming resets the expiration count and readiness is edge-triggered, so no read is needed.
-            self.descriptor.readable().await?.clear_ready();
+            ready!(self.descriptor.poll_read_ready(context))?.clear_ready();
             self.armed_deadline = None;
         }
-        Ok(())
+        Poll::Ready(Ok(()))
     }
 }
 

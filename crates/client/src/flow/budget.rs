@@ -11,7 +11,7 @@ use zonemeta_protocol::MonotonicTime;
 use super::window::Window;
 
 /// The capacity is this plus the window, so that every request in flight can be repeated once.
-const RESERVE_TOKEN_COUNT: f64 = 24.0;
+const RESERVE_TOKEN_COUNT: f64 = 16.0;
 const TOKENS_PER_SUCCESS: f64 = 0.1;
 /// Without successes, the window's share of the capacity is refilled in this time.
 const REFILL_TIME: Duration = Duration::from_secs(2);

@@ -12,8 +12,10 @@ use crate::keys::{CallKey, PeerIndex};
 
 /// Under congestion, a call waits for the window for at most its timeout divided by this.
 const TIMEOUT_PER_WAIT: u32 = 4;
-/// The delays say nothing about a later time, so a call that can wait longer waits for its whole timeout.
+/// The delays say nothing about a later time.
 const MAX_PREDICTED_WAIT: Duration = Duration::from_secs(2);
+/// With this much time left, a call waits for the window and the budget instead of failing at once.
+pub(super) const LONG_TIMEOUT: Duration = MAX_PREDICTED_WAIT.saturating_mul(TIMEOUT_PER_WAIT);
 
 impl Router {
     /// Returns whether the call was queued or rejected.
@@ -30,9 +32,8 @@ impl Router {
             return false;
         }
         let timeout = call.options.get_request_timeout().min(call.deadline - now);
-        let max_wait =
-            Some(timeout / TIMEOUT_PER_WAIT).filter(|&wait| wait < MAX_PREDICTED_WAIT).unwrap_or(timeout);
-        if max_wait < MAX_PREDICTED_WAIT && !call.is_continuation() {
+        let max_wait = if timeout < LONG_TIMEOUT { timeout / TIMEOUT_PER_WAIT } else { timeout };
+        if timeout < LONG_TIMEOUT && !call.is_continuation() {
             if rejected_share.is_some_and(|share| self.environment.random.random_bool(share)) {
                 self.shed_call(key, format!("the path to {} is congested", self.peers[peer].address));
                 return true;

@@ -155,7 +155,7 @@ impl Router {
         let route = self.routes.find_effective_route(call.route_key)?;
         if matches!(call.route_key, RouteKey::Shard(_)) {
             for &member in route.members.iter().take(MAX_PROBED_MEMBER_COUNT) {
-                self.peers.probe_in_background(&mut self.environment, member);
+                self.peers.probe_in_background(&mut self.environment, member, call.last_peer.is_none());
             }
         }
         Some(route.find_responsive_peer(&self.peers).unwrap_or_else(|| {
@@ -181,7 +181,7 @@ impl Router {
             let members: SmallVec<[_; MAX_PROBED_MEMBER_COUNT]> =
                 route.members.iter().copied().take(MAX_PROBED_MEMBER_COUNT).collect();
             // The shard may have moved to other nodes.
-            if members.iter().any(|&member| self.peers[member].disconnect.is_some()) {
+            if members.iter().any(|&member| self.peers[member].may_be_removed(now)) {
                 self.routes.request_refresh(route.start.clone());
             }
             self.wait_for_answer(key, &members);

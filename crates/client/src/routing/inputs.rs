@@ -5,6 +5,7 @@ use std::time::Duration;
 use slotmap::KeyData;
 use zonemeta_protocol::{Error, ErrorCode, Rejection, Reply, Response};
 
+use super::admission::LONG_TIMEOUT;
 use super::call::{Failure, Owner, Phase, build_retry_later};
 use super::copies::RequestCopy;
 use super::peers::Escalation;
@@ -194,8 +195,9 @@ impl Router {
             && matches!(call.owner, Owner::Operation { is_first_call: true, .. })
             && !call.is_ambiguous();
         if can_fail_at_once {
-            call.is_prepaid = now + hint < call.deadline && self.environment.withdraw_token();
-            if !call.is_prepaid {
+            let has_time = now + hint < call.deadline;
+            call.is_prepaid = has_time && self.environment.withdraw_token();
+            if !has_time || (!call.is_prepaid && call.options.get_request_timeout() < LONG_TIMEOUT) {
                 call.options.max_attempts = 0;
             }
         }

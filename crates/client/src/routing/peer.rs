@@ -12,6 +12,7 @@ use crate::timer_wheel::TimerKey;
 
 /// A timer that fires later than this shows that the client itself is behind, and may not have read an answer.
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(20);
+const MAX_SLOW_SILENCE: Duration = Duration::from_secs(1);
 
 /// A node or a seed endpoint.
 #[derive(Default)]
@@ -26,8 +27,12 @@ pub(super) struct Peer {
     pub suspect_since: Option<MonotonicTime>,
     /// How the latest connection ended, until the peer answers again.
     pub disconnect: Option<Box<Disconnect>>,
-    /// Whether a call or a background probe has asked for the peer since its latest answer.
-    pub is_needed: bool,
+    /// Until then, a call or a background probe waits for the peer.
+    pub needed_until: MonotonicTime,
+    /// The calls to the peer's shards since its latest answer or dial.
+    pub call_count: u32,
+    /// Until then, the peer may wait for a leader's answer to a relayed request.
+    pub relay_deadline: MonotonicTime,
     pub next_dial_at: MonotonicTime,
     pub next_background_dial_at: MonotonicTime,
     pub outstanding_count: u32,
@@ -57,6 +62,11 @@ impl Peer {
                 *start = now.min(*start + lateness + MAX_TIMER_LATENESS);
             }
         }
+    }
+
+    /// Whether the peer is more than slow.
+    pub fn may_be_removed(&self, now: MonotonicTime) -> bool {
+        self.disconnect.is_some() || self.suspect_since.is_some_and(|since| now - since >= MAX_SLOW_SILENCE)
     }
 
     pub fn get_refusal(&self) -> Option<&Error> {

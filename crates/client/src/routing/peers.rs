@@ -13,18 +13,27 @@ use super::peer::Peer;
 use super::zone::Zone;
 use crate::effects::{ConnectionId, Disconnect, Effect, Environment, Timer};
 use crate::flow::budget::TOKENS_PER_DIAL;
-use crate::flow::delay::{Delays, MAX_ROUND_TRIP, RecentDelay};
+use crate::flow::delay::{Delays, MAX_ROUND_TRIP, RecentDelay, TARGET_DELAY};
 use crate::keys::{PING_REQUEST_ID, PeerIndex, RouteKey};
 use crate::options::CoreSettings;
 
 /// Dials that a call waits for are spaced by 1/16 of the outage so far, within these limits.
 const MIN_REDIAL_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_REDIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// TCP, TLS and the `Hello` exchange.
+const HANDSHAKE_ROUND_TRIP_COUNT: u32 = 3;
 /// A caller chooses an attempt timeout of at least this many round trips of a quiet network.
 const TIMEOUT_PER_DISTANCE: u32 = 6;
 
 /// With fewer unanswered requests, asking their successors costs as little, and spares a node that is only slow.
 const MIN_REQUESTS_PER_PING: u32 = 3;
+
+/// A silent connection is replaced early only after this many calls to the node's shards since its last answer or
+/// dial. Thousands of clients would otherwise send a congested node more handshakes than they had requests for it.
+const MIN_CALLS_PER_REDIAL: u32 = 64;
+const MAX_PINGS_PER_CONNECTION: u32 = 5;
+/// The longest time for which a follower's wait for a relayed request delays its suspicion.
+const MAX_RELAY_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(super) enum Escalation {
@@ -118,6 +127,10 @@ impl Peers {
     /// Each call needs a later call of [`Peers::release_request`].
     pub fn send_request(&mut self, environment: &mut Environment, index: PeerIndex, request: Request) {
         self[index].outstanding_count += 1;
+        if matches!(request.body, RequestBody::Relay(..)) {
+            let timeout = Duration::from_millis(request.timeout_ms.into());
+            self[index].relay_deadline = environment.now.monotonic + timeout.min(MAX_RELAY_WAIT);
+        }
         self.transmit_request(environment, index, request);
     }
 
@@ -161,20 +174,30 @@ impl Peers {
 
     /// Lets the peer's connection be replaced once it has been silent for long enough.
     pub fn allow_reconnect(&mut self, environment: &mut Environment, index: PeerIndex) {
-        if !std::mem::replace(&mut self[index].is_needed, true) && self[index].silent_since.is_some() {
+        self[index].needed_until = environment.now.monotonic + MAX_REDIAL_INTERVAL;
+        if self[index].timer.is_none() && self[index].silent_since.is_some() {
             self.set_timer(environment, index, environment.now.monotonic);
         }
     }
 
     /// Reconnects to a replica that may have failed, before it leads again. Otherwise the leaders of a returning
     /// zone would each make calls wait for a handshake, all at once.
-    pub fn probe_in_background(&mut self, environment: &mut Environment, index: PeerIndex) {
+    pub fn probe_in_background(
+        &mut self,
+        environment: &mut Environment,
+        index: PeerIndex,
+        is_new_call: bool,
+    ) {
+        self[index].call_count = self[index].call_count.saturating_add(is_new_call.into());
         let (now, peer) = (environment.now.monotonic, &self[index]);
         let zone = &self.zones[peer.zone_index];
         let is_due = match peer.suspect_since {
             Some(since) => {
                 now >= peer.next_background_dial_at
-                    && (peer.connection.is_none() || (!peer.is_needed && now - since >= self.reconnect_after))
+                    && (peer.connection.is_none()
+                        || (now >= peer.needed_until
+                            && peer.call_count >= MIN_CALLS_PER_REDIAL
+                            && now - since >= self.reconnect_after))
             }
             // A ping during the zone's outage would put an intact connection into TCP's backoff.
             None => {
@@ -209,20 +232,22 @@ impl Peers {
         let peer = &mut self[index];
         peer.answered_sent_at = peer.answered_sent_at.max(sent_at);
         peer.round_trip = RecentDelay { duration: round_trip, measured_at: now };
-        if peer.established_at.is_none_or(|established_at| sent_at < established_at) {
-            // A handshake mostly waits for processors, and has its own limit.
-            environment.window.silence.record_answer(sent_at, latency);
-            return environment.window.record_handshake();
-        }
+        let has_handshake = peer.established_at.is_none_or(|established_at| sent_at < established_at);
         self.get_zone(index).distance.add_sample(now, round_trip);
         let max_distance = self.attempt_timeout / TIMEOUT_PER_DISTANCE;
         let distance = self.get_zone(index).distance.get_distance(max_distance);
         // The request and the response each wait half of the node's interval, on average.
         let expected_delay = distance + Duration::from_millis(response.request_interval_ms.into());
         let queueing_delay = round_trip.saturating_sub(expected_delay + environment.get_local_delay());
-        self[index].queue.record_answer(now, sent_at, queueing_delay);
+        // A handshake mostly waits for processors, and has its own limit. Only a very slow one shows a queue.
+        if has_handshake && queueing_delay < HANDSHAKE_ROUND_TRIP_COUNT * (distance + 2 * TARGET_DELAY) {
+            environment.window.silence.record_answer(sent_at, latency);
+            return environment.window.record_handshake();
+        }
         environment.window.silence.record_answer(sent_at, latency - queueing_delay);
         environment.window.record_answer(now, Delays { latency, round_trip, queueing_delay });
+        let own_delay = queueing_delay.saturating_sub(environment.window.estimator.shared_delay);
+        self[index].queue.record_answer(now, sent_at, own_delay);
     }
 
     /// Records any message from the peer. Call it after releasing the answered request.
@@ -235,7 +260,7 @@ impl Peers {
             zone.finish_dial(index);
         }
         self.suspect_count -= usize::from(peer.suspect_since.take().is_some());
-        (peer.disconnect, peer.ping_sent_at, peer.is_needed) = (None, None, false);
+        (peer.disconnect, peer.ping_sent_at, peer.call_count) = (None, None, 0);
         if peer.outstanding_count == 0 {
             return self.end_silence(environment, index);
         }
@@ -303,12 +328,19 @@ impl Peers {
         let (peer, round_trip) = (&self[index], self.get_round_trip(environment, index));
         let silent_since = peer.silent_since?;
         let (timeout, escalation) = match peer.ping_sent_at {
-            // TCP resumes the connection after a partition, without a handshake.
-            _ if peer.suspect_since.is_some() && peer.established_at.is_some() && !peer.is_needed => {
+            _ if peer.suspect_since.is_some() && environment.now.monotonic >= peer.needed_until => {
                 return None;
             }
             _ if peer.suspect_since.is_some() => {
-                (self.reconnect_after.saturating_add(8 * round_trip), Escalation::Close)
+                // TCP resumes a connection after a partition, and repeats a SYN, which is cheaper than a handshake.
+                let timeout = self.reconnect_after.saturating_add(2 * round_trip);
+                let next_ping_time = (peer.last_sent_at - silent_since).saturating_add(timeout);
+                let max_timeout = timeout.saturating_mul(MAX_PINGS_PER_CONNECTION);
+                match peer.call_count >= MIN_CALLS_PER_REDIAL {
+                    true => (timeout, Escalation::Close),
+                    false if next_ping_time < max_timeout => (next_ping_time, Escalation::Ping),
+                    false => (max_timeout, Escalation::Close),
+                }
             }
             Some(sent_at) => {
                 let ping_timeout = self.suspect_after.saturating_sub(self.ping_after);
@@ -319,9 +351,12 @@ impl Peers {
                 (self.ping_after.saturating_add(2 * round_trip), Escalation::Ping)
             }
             // A replica that expects an election holds a request for about `suspect_after`.
-            None => {
-                (self.suspect_after.saturating_add(self.ping_after + 4 * round_trip), Escalation::Suspect)
-            }
+            None => (
+                self.suspect_after
+                    .max(peer.relay_deadline - silent_since)
+                    .saturating_add(self.ping_after + 4 * round_trip),
+                Escalation::Suspect,
+            ),
         };
         Some(((silent_since + timeout).max(environment.window.get_escalation_time(silent_since)), escalation))
     }
@@ -350,6 +385,7 @@ impl Peers {
 
     fn dial_peer(&mut self, environment: &mut Environment, index: PeerIndex) -> ConnectionId {
         self.dial_count += 1;
+        self[index].call_count = 0;
         environment.budget.charge_tokens(TOKENS_PER_DIAL);
         let timeout = self.suspect_after + 2 * self.get_round_trip(environment, index);
         self.get_zone(index).start_dial(index, environment.now.monotonic + timeout);

@@ -7,9 +7,9 @@ use zonemeta_protocol::MonotonicTime;
 
 use crate::keys::CallKey;
 
-/// Probes are spaced by a third of the search's age, within these limits. A replica that expects an election
+/// Probes are spaced by half of the search's age, within these limits. A replica that expects an election
 /// holds a probe until the election ends, so the interval rarely delays a failover.
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Search {
@@ -33,7 +33,7 @@ impl Search {
             None => self.started_at = Some(now),
             Some(started_at) => {
                 self.next_probe_at =
-                    now + ((now - started_at) / 3).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
+                    now + ((now - started_at) / 2).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
             }
         }
     }

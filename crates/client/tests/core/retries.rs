@@ -71,6 +71,17 @@ fn stop_retrying_when_budget_is_empty() {
 }
 
 #[test]
+fn wait_for_the_budget_with_a_long_timeout() {
+    let mut harness = Harness::new();
+    let options = Options::with_timeout(std::time::Duration::from_secs(120));
+    (0..10).for_each(|_| harness.submit_with_options(build_put(None), options));
+    while harness.now_ms < 100_000 {
+        let sent = harness.wait_for_request().expect("no operation has failed");
+        harness.answer(&sent, Err(OVERLOADED));
+    }
+}
+
+#[test]
 fn retry_a_whole_batch_that_one_stall_rejected() {
     let mut harness = Harness::new();
     (0..1000).for_each(|_| harness.submit(build_get()));
