@@ -1,7 +1,7 @@
 //! The asynchronous client.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
 use zonemeta_protocol::{
@@ -9,45 +9,13 @@ use zonemeta_protocol::{
     Operation, Outcome, Output, Page, PlacementRequest, PlacementStatus, PutObject, Record, RequestId,
     ShardId, ShardVerification, Written, build_uuid,
 };
-use zonemeta_transport::{PreciseTimer, read_clocks};
+use zonemeta_transport::{read_clocks, read_monotonic_clock};
 
-use crate::driver::{Recipient, Submission, run_driver};
+use crate::config::{ClientConfig, Completion};
+use crate::driver::{Driver, Recipient, Submission};
+use crate::options::{AttemptCounts, Options};
 use crate::tasks::build_protocol_error;
-use crate::{AttemptCounts, ClientTls, CoreSettings, Options, Traffic, TrafficCounter};
-
-#[derive(Clone, Debug)]
-pub struct ClientConfig {
-    pub core: CoreSettings,
-    /// The options of the typed methods.
-    pub options: Options,
-    pub tls: Option<ClientTls>,
-    /// For benchmarks: the zone of this client.
-    pub zone: Option<String>,
-    /// For benchmarks: the delay added to requests for nodes outside `zone`.
-    pub zone_round_trip: Duration,
-}
-
-impl ClientConfig {
-    /// `endpoints` holds the `host:port` of any nodes.
-    pub fn new(endpoints: Vec<String>) -> ClientConfig {
-        ClientConfig {
-            core: CoreSettings::new(endpoints),
-            options: Options::default(),
-            tls: None,
-            zone: None,
-            zone_round_trip: Duration::ZERO,
-        }
-    }
-}
-
-/// The result of [`Client::submit`].
-#[derive(Debug)]
-pub struct Completion {
-    pub tag: u64,
-    pub result: Result<Output, Error>,
-    pub attempts: AttemptCounts,
-    pub completed_at: Instant,
-}
+use crate::traffic::{Traffic, TrafficCounter};
 
 /// Clones share one driver task, with its connections and caches. The task stops when the last clone is
 /// dropped and its operations have finished. Dropping a future does not cancel its operation.
@@ -78,12 +46,15 @@ impl Client {
     /// Outside a tokio runtime with I/O and time enabled.
     pub fn new(config: ClientConfig) -> Result<Client, Error> {
         validate_endpoints(&config.core.endpoints)?;
-        let timer = PreciseTimer::new()
-            .map_err(|error| Error::new(ErrorCode::RetryLater, format!("cannot create a timer: {error}")))?;
         let (submissions, receiver) = mpsc::unbounded_channel();
         let options = config.options;
         let traffic = Arc::<TrafficCounter>::default();
-        tokio::spawn(run_driver(config, timer, receiver, traffic.clone()));
+        let mut driver = Driver::new(config, receiver, Arc::clone(&traffic))
+            .map_err(|error| Error::new(ErrorCode::RetryLater, format!("cannot create a timer: {error}")))?;
+        // Each iteration is bounded, and must read every ready socket before it runs the timeouts.
+        tokio::spawn(tokio::task::unconstrained(std::future::poll_fn(move |context| {
+            driver.poll_inputs(context)
+        })));
         Ok(Client { submissions, options, traffic })
     }
 
@@ -99,7 +70,7 @@ impl Client {
 
     pub async fn execute(&self, operation: Operation, options: Options) -> Result<Output, Error> {
         let (sender, receiver) = oneshot::channel();
-        self.send_submission(Submission { operation, options, recipient: Recipient::Future(sender) });
+        self.send_submission(operation, options, Recipient::Future(sender));
         receiver.await.unwrap_or_else(|_| {
             Err(Error::new(ErrorCode::OutcomeUnknown, "the client's runtime stopped during the operation"))
         })
@@ -115,7 +86,7 @@ impl Client {
         completions: &mpsc::UnboundedSender<Completion>,
     ) {
         let recipient = Recipient::Channel { tag, completions: completions.clone() };
-        self.send_submission(Submission { operation, options, recipient });
+        self.send_submission(operation, options, recipient);
     }
 
     pub async fn create_bucket(&self, bucket: &str, stripe_count: Option<u16>) -> Result<(), Error> {
@@ -192,7 +163,8 @@ impl Client {
         execute_typed!(self, Operation::VerifyShard { shard_id }, Output::Verification)
     }
 
-    fn send_submission(&self, submission: Submission) {
+    fn send_submission(&self, operation: Operation, options: Options, recipient: Recipient) {
+        let submission = Submission { operation, options, recipient, submitted_at: read_monotonic_clock() };
         if let Err(mpsc::error::SendError(submission)) = self.submissions.send(submission) {
             let error = Error::new(ErrorCode::RetryLater, "the client's runtime has stopped");
             submission.recipient.deliver_result(Err(error), AttemptCounts::default());

@@ -1,116 +1,162 @@
-//! The task that owns the socket to one node.
+//! The connection to one node: its dial, its socket, and the requests that wait to be written.
 
-use std::convert::Infallible;
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
 use zonemeta_protocol::{Error, ErrorCode, Hello, MonotonicTime, Request, Response};
 use zonemeta_transport::{
-    DialOptions, FrameReader, FrameSender, FrameWriter, SendError, TransportError, create_frame_queue, dial,
+    DialOptions, FrameSocket, SocketBuffers, TlsContext, TransportError, dial_frame_socket, encode_frame,
 };
 
+use crate::effects::Disconnect;
+use crate::keys::PING_REQUEST_ID;
 use crate::request_pacing::RequestPacer;
-use crate::routing::PING_REQUEST_ID;
-use crate::{ClientTls, ConnectionId, Disconnect};
+use crate::socket::Socket;
 
 /// The core closes a silent dial earlier, after a time that follows the round trip.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(20);
-
-type EventSender = mpsc::Sender<(ConnectionId, ConnectionEvent)>;
-
-pub(crate) enum ConnectionEvent {
-    Received(Vec<Response>),
-    /// The last event of a connection.
-    Ended(Disconnect),
-}
+/// A larger buffer is freed after its write.
+const RETAINED_BUFFER_BYTES: usize = 64 << 10;
 
 pub(crate) struct ConnectionSettings {
     pub address: String,
     pub hello: Hello,
-    pub tls: Option<ClientTls>,
+    pub tls: Option<TlsContext>,
     /// Added to every request.
     pub delay: Duration,
     pub queue_capacity_bytes: usize,
 }
 
-/// Dropping the handle closes the connection.
-pub(crate) struct ConnectionHandle {
-    /// Everything that is queued when the task next runs goes out in one write.
-    sender: FrameSender,
-    pub pacer: RequestPacer,
-    task: JoinHandle<()>,
+/// A task of its own keeps the handshake's computation off the driver. Dropping it aborts the task.
+struct Dial(JoinHandle<Result<FrameSocket, Disconnect>>);
+
+impl Drop for Dial {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
 }
 
-impl ConnectionHandle {
-    pub fn spawn_task(
-        id: ConnectionId,
-        settings: ConnectionSettings,
-        events: EventSender,
-    ) -> ConnectionHandle {
-        let (sender, writer) = create_frame_queue(settings.queue_capacity_bytes.max(MAX_REQUEST_BYTES));
-        let task = tokio::spawn(async move {
-            let disconnect = run_connection(id, settings, writer, &events).await;
-            drop(events.send((id, ConnectionEvent::Ended(disconnect))).await);
-        });
-        ConnectionHandle { sender, pacer: RequestPacer::default(), task }
+/// Consecutive requests that share one write.
+struct Batch {
+    write_time: MonotonicTime,
+    size_bytes: usize,
+}
+
+/// Dropping it closes the connection.
+pub(crate) struct Connection {
+    /// Exactly one of these two is set.
+    dial: Option<Dial>,
+    socket: Option<Socket>,
+    /// Requests a call of [`Connection::poll_socket`].
+    waker: Waker,
+    pacer: RequestPacer,
+    /// The frames of `batches`.
+    output: Vec<u8>,
+    batches: VecDeque<Batch>,
+    delay: Duration,
+    capacity_bytes: usize,
+}
+
+impl Connection {
+    pub fn new(settings: ConnectionSettings, waker: Waker) -> Connection {
+        waker.wake_by_ref();
+        Connection {
+            socket: None,
+            waker,
+            pacer: RequestPacer::default(),
+            output: Vec::new(),
+            batches: VecDeque::new(),
+            delay: settings.delay,
+            capacity_bytes: settings.queue_capacity_bytes.max(MAX_REQUEST_BYTES),
+            dial: Some(Dial(tokio::spawn(dial_node(settings)))),
+        }
     }
 
-    /// See [`RequestPacer::compute_delay`] for `is_concurrent`.
-    pub fn send_request(
+    /// Returns the time for [`Connection::write_due_requests`], if that is a new one. See
+    /// [`RequestPacer::compute_delay`] for `is_concurrent`.
+    pub fn queue_request(
         &mut self,
         now: MonotonicTime,
         request: &Request,
         is_concurrent: bool,
-    ) -> Result<usize, SendError> {
+    ) -> Result<Option<MonotonicTime>, Disconnect> {
+        let blocked_bytes = self.socket.as_ref().map_or(0, |socket| socket.frames.count_queued_bytes());
+        let start = self.output.len();
+        if start + blocked_bytes >= self.capacity_bytes {
+            // The node has stopped reading.
+            return Err(Disconnect::Lost);
+        }
+        encode_frame(request, &mut self.output);
+        let size_bytes = self.output.len() - start;
         // A ping decides whether the node is suspect, so it never waits.
-        let is_concurrent = is_concurrent && request.id != PING_REQUEST_ID;
-        self.sender.send_message_within(request, self.pacer.compute_delay(now, request, is_concurrent))
+        let pacing_delay =
+            self.pacer.compute_delay(now, request, is_concurrent && request.id != PING_REQUEST_ID);
+        let write_time = now + pacing_delay + self.delay;
+        let Some(batch) = self.batches.back_mut().filter(|batch| batch.write_time >= now + self.delay) else {
+            self.batches.push_back(Batch { write_time, size_bytes });
+            return Ok(Some(write_time));
+        };
+        batch.size_bytes += size_bytes;
+        let is_earlier = write_time < batch.write_time;
+        batch.write_time = batch.write_time.min(write_time);
+        Ok(is_earlier.then_some(write_time))
+    }
+
+    pub fn poll_socket(
+        &mut self,
+        now: MonotonicTime,
+        buffers: &mut SocketBuffers,
+        remaining_bytes: &mut usize,
+        mut handle_response: impl FnMut(Response),
+    ) -> Result<(), Disconnect> {
+        let context = &mut Context::from_waker(&self.waker);
+        if let Some(Dial(task)) = &mut self.dial
+            && let Poll::Ready(result) = Pin::new(task).poll(context)
+        {
+            let frames = result.map_err(|error| Disconnect::NeverConnected(error.to_string()))??;
+            let socket =
+                Socket::new(frames).map_err(|error| Disconnect::NeverConnected(error.to_string()))?;
+            (self.dial, self.socket) = (None, Some(socket));
+        }
+        let Some(socket) = &mut self.socket else { return Ok(()) };
+        let result = socket.read_responses(now, context, buffers, remaining_bytes, |response| {
+            self.pacer.record_response(&response);
+            handle_response(response);
+        });
+        result.map_err(|_| Disconnect::Lost)?;
+        self.write_due_requests(now, buffers)
+    }
+
+    pub fn write_due_requests(
+        &mut self,
+        now: MonotonicTime,
+        buffers: &mut SocketBuffers,
+    ) -> Result<(), Disconnect> {
+        let Some(socket) = &mut self.socket else { return Ok(()) };
+        let due_batches = std::iter::from_fn(|| self.batches.pop_front_if(|batch| batch.write_time <= now));
+        let size_bytes = due_batches.map(|batch| batch.size_bytes).sum();
+        socket.frames.queue_frames(&self.output[..size_bytes]);
+        self.output.drain(..size_bytes);
+        if self.output.is_empty() {
+            self.output.shrink_to(RETAINED_BUFFER_BYTES);
+        }
+        socket.write_frames(&mut Context::from_waker(&self.waker), buffers).map_err(|_| Disconnect::Lost)
     }
 }
 
-impl Drop for ConnectionHandle {
-    fn drop(&mut self) {
-        self.task.abort();
-    }
-}
-
-async fn run_connection(
-    id: ConnectionId,
-    settings: ConnectionSettings,
-    writer: FrameWriter,
-    events: &EventSender,
-) -> Disconnect {
+async fn dial_node(settings: ConnectionSettings) -> Result<FrameSocket, Disconnect> {
     let options = DialOptions {
         tls: settings.tls,
         connect_timeout: DIAL_TIMEOUT,
         handshake_timeout: DIAL_TIMEOUT,
         ..DialOptions::default()
     };
-    let connection = match dial(&settings.address, &settings.hello, &options).await {
-        Ok(connection) => connection,
-        Err(error) => return classify_dial_error(&settings.address, &error),
-    };
-    tokio::select! {
-        _ = writer.write_delayed_frames(connection.write_half, settings.delay) => Disconnect::Lost,
-        _ = forward_responses(id, connection.reader, events) => Disconnect::Lost,
-    }
-}
-
-async fn forward_responses(
-    id: ConnectionId,
-    mut reader: FrameReader,
-    events: &EventSender,
-) -> Result<Infallible, TransportError> {
-    loop {
-        reader.wait_for_frame().await?;
-        let mut responses = Vec::new();
-        while let Some((response, _)) = reader.take_message()? {
-            responses.push(response);
-        }
-        events.send((id, ConnectionEvent::Received(responses))).await.map_err(|_| TransportError::Closed)?;
-    }
+    let result = dial_frame_socket(&settings.address, &settings.hello, &options).await;
+    result.map_err(|error| classify_dial_error(&settings.address, &error))
 }
 
 fn classify_dial_error(address: &str, error: &TransportError) -> Disconnect {

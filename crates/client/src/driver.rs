@@ -1,23 +1,27 @@
 //! The task that hosts a [`ClientCore`] on tokio.
+//!
+//! It reads and writes every socket itself. A lone request then costs one write, one read and two wakeups, and an
+//! idle connection has no task and no timer.
 
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
-use zonemeta_protocol::{Error, Hello, NodeInfo, Now, Operation, Output, Reply, Request};
-use zonemeta_transport::{PreciseTimer, SendError};
+use zonemeta_protocol::{Error, Hello, MonotonicTime, NodeInfo, Now, Operation, Output};
 
+use crate::client_core::ClientCore;
 use crate::clock::read_clocks;
-use crate::connection::{ConnectionEvent, ConnectionHandle, ConnectionSettings};
-use crate::{
-    AttemptCounts, ClientConfig, ClientCore, Completion, ConnectionId, Disconnect, Effect, OperationId,
-    Options, TrafficCounter,
-};
+use crate::config::{ClientConfig, Completion};
+use crate::connection::ConnectionSettings;
+use crate::connections::Connections;
+use crate::effects::{ConnectionId, Effect, OperationId};
+use crate::options::{AttemptCounts, Options};
+use crate::traffic::TrafficCounter;
+use crate::wakeup_timer::WakeupTimer;
 
-/// The submissions or connection events that one iteration handles, so that neither starves the other.
+/// The submissions that one iteration handles, so that they do not starve the sockets.
 const MAX_BATCH_LENGTH: usize = 1024;
-/// Each event holds the responses of one socket read.
-const EVENT_QUEUE_LENGTH: usize = 256;
 
 pub(crate) enum Recipient {
     Future(oneshot::Sender<Result<Output, Error>>),
@@ -41,113 +45,109 @@ impl Recipient {
     }
 }
 
-/// A record grows up to 80 times when it is decoded, so its recipient runs before the driver decodes more than this.
-const MAX_UNDELIVERED_RECORD_BYTES: usize = 128 << 10;
-
 pub(crate) struct Submission {
     pub operation: Operation,
     pub options: Options,
     pub recipient: Recipient,
+    pub submitted_at: MonotonicTime,
 }
 
-struct Driver {
+pub(crate) struct Driver {
     config: ClientConfig,
     core: ClientCore,
-    connections: FxHashMap<ConnectionId, ConnectionHandle>,
+    connections: Connections,
+    submissions: mpsc::UnboundedReceiver<Submission>,
+    submission_batch: Vec<Submission>,
     recipients: FxHashMap<OperationId, Recipient>,
-    event_sender: mpsc::Sender<(ConnectionId, ConnectionEvent)>,
+    core_timer: WakeupTimer,
+    write_timer: WakeupTimer,
     traffic: Arc<TrafficCounter>,
-}
-
-/// Runs until `submissions` is closed and every operation has finished.
-pub(crate) async fn run_driver(
-    config: ClientConfig,
-    mut timer: PreciseTimer,
-    mut submissions: mpsc::UnboundedReceiver<Submission>,
-    traffic: Arc<TrafficCounter>,
-) {
-    let (event_sender, mut events) = mpsc::channel(EVENT_QUEUE_LENGTH);
-    let core = ClientCore::new(config.core.clone(), rand::random());
-    let mut driver = Driver {
-        config,
-        core,
-        connections: Default::default(),
-        recipients: Default::default(),
-        event_sender,
-        traffic,
-    };
-    let (mut event_batch, mut submission_batch) = (Vec::new(), Vec::new());
-    let mut is_open = true;
-    while is_open || !driver.recipients.is_empty() {
-        let deadline = driver.core.get_deadline();
-        tokio::select! {
-            _ = events.recv_many(&mut event_batch, MAX_BATCH_LENGTH) => {}
-            count = submissions.recv_many(&mut submission_batch, MAX_BATCH_LENGTH), if is_open => {
-                is_open = count > 0;
-            }
-            result = timer.sleep_until(deadline.unwrap_or_default()), if deadline.is_some() => {
-                // The timer fails only when the runtime shuts down.
-                if result.is_err() {
-                    return;
-                }
-            }
-        }
-        // Responses that have arrived precede the timeouts of their requests.
-        event_batch.extend(std::iter::from_fn(|| events.try_recv().ok()).take(EVENT_QUEUE_LENGTH));
-        driver.handle_inputs(event_batch.drain(..), submission_batch.drain(..)).await;
-    }
 }
 
 impl Driver {
-    async fn handle_inputs(
-        &mut self,
-        events: impl Iterator<Item = (ConnectionId, ConnectionEvent)>,
-        submissions: impl Iterator<Item = Submission>,
-    ) {
-        let (mut now, mut record_bytes) = (read_clocks(), 0);
-        for (connection, event) in events {
-            match event {
-                ConnectionEvent::Received(responses) => {
-                    if let Some(handle) = self.connections.get_mut(&connection) {
-                        responses.iter().for_each(|response| handle.pacer.record_response(response));
-                    }
-                    for response in responses {
-                        if let Ok(Reply::Record(Some(record))) = &response.result {
-                            record_bytes += record.len();
-                        }
-                        self.core.handle_response(now, connection, response);
-                        if record_bytes >= MAX_UNDELIVERED_RECORD_BYTES {
-                            self.apply_effects(now);
-                            tokio::task::yield_now().await;
-                            (now, record_bytes) = (read_clocks(), 0);
-                        }
-                    }
-                }
-                ConnectionEvent::Ended(disconnect) => {
-                    self.connections.remove(&connection);
-                    self.core.handle_disconnect(now, connection, disconnect);
-                }
-            }
+    pub fn new(
+        config: ClientConfig,
+        submissions: mpsc::UnboundedReceiver<Submission>,
+        traffic: Arc<TrafficCounter>,
+    ) -> std::io::Result<Driver> {
+        Ok(Driver {
+            core: ClientCore::new(config.core.clone(), rand::random()),
+            connections: Connections::default(),
+            submissions,
+            submission_batch: Vec::new(),
+            recipients: FxHashMap::default(),
+            core_timer: WakeupTimer::new_coarse(),
+            write_timer: match config.zone_round_trip.is_zero() {
+                true => WakeupTimer::new_coarse(),
+                false => WakeupTimer::new_precise()?,
+            },
+            config,
+            traffic,
+        })
+    }
+
+    /// Ready once the submission channel is closed and every operation has finished.
+    pub fn poll_inputs(&mut self, context: &mut Context) -> Poll<()> {
+        let is_open = self.receive_submissions(context);
+        let now = read_clocks();
+        if let Some(oldest) = self.submission_batch.first() {
+            self.core.record_scheduling_delay(now.monotonic - oldest.submitted_at);
         }
+        // Responses that have arrived precede the timeouts of their requests.
+        self.connections.poll_sockets(now, &mut self.core, context.waker());
         self.core.handle_timers(now);
-        for Submission { operation, options, recipient } in submissions {
+        for Submission { operation, options, recipient, .. } in self.submission_batch.drain(..) {
             self.recipients.insert(self.core.submit(now, operation, options), recipient);
         }
         self.apply_effects(now);
+        if !is_open && self.recipients.is_empty() {
+            return Poll::Ready(());
+        }
+        self.core_timer.request_wakeup(now.monotonic, self.core.get_deadline(), context);
+        self.write_timer.request_wakeup(now.monotonic, self.connections.get_write_time(), context);
+        Poll::Pending
     }
 
+    /// Returns whether more may follow. If so, they wake `context`.
+    fn receive_submissions(&mut self, context: &mut Context) -> bool {
+        while self.submission_batch.len() < MAX_BATCH_LENGTH {
+            match self.submissions.poll_recv_many(context, &mut self.submission_batch, MAX_BATCH_LENGTH) {
+                Poll::Pending => return true,
+                Poll::Ready(0) => return false,
+                Poll::Ready(_) => {}
+            }
+        }
+        context.waker().wake_by_ref();
+        true
+    }
+
+    /// All requests for one connection share a write. A failed write causes further effects.
     fn apply_effects(&mut self, now: Now) {
-        while let Some(effect) = self.core.poll_effect() {
-            self.traffic.record_effect(&effect);
-            self.apply_effect(now, effect);
+        loop {
+            while let Some(effect) = self.core.poll_effect() {
+                self.traffic.record_effect(&effect);
+                self.apply_effect(now, effect);
+            }
+            if self.connections.get_write_time().is_none_or(|time| time > now.monotonic) {
+                return;
+            }
+            self.connections.write_due_requests(now, &mut self.core);
         }
     }
 
     fn apply_effect(&mut self, now: Now, effect: Effect) {
         match effect {
             Effect::Connect { connection, address, node } => self.open_connection(connection, address, node),
-            Effect::Send { connection, request } => self.send_request(now, connection, &request),
-            Effect::Close { connection } => drop(self.connections.remove(&connection)),
+            Effect::Send { connection, request } => {
+                self.connections.send_request(
+                    now,
+                    &mut self.core,
+                    connection,
+                    &request,
+                    self.recipients.len() > 1,
+                );
+            }
+            Effect::Close { connection } => self.connections.close_connection(connection),
             Effect::Finished { operation, result, attempts } => {
                 let recipient = self.recipients.remove(&operation).expect("an operation finishes once");
                 recipient.deliver_result(result, attempts);
@@ -165,16 +165,6 @@ impl Driver {
             delay: if is_remote { self.config.zone_round_trip } else { Default::default() },
             queue_capacity_bytes: self.config.core.max_outstanding_bytes,
         };
-        let handle = ConnectionHandle::spawn_task(connection, settings, self.event_sender.clone());
-        self.connections.insert(connection, handle);
-    }
-
-    fn send_request(&mut self, now: Now, connection: ConnectionId, request: &Request) {
-        let Some(handle) = self.connections.get_mut(&connection) else { return };
-        // A closed queue reports its own disconnect. A full one means that the node has stopped reading.
-        if handle.send_request(now.monotonic, request, self.recipients.len() > 1) == Err(SendError::Full) {
-            self.connections.remove(&connection);
-            self.core.handle_disconnect(now, connection, Disconnect::Lost);
-        }
+        self.connections.open_connection(connection, settings);
     }
 }

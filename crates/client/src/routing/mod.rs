@@ -22,4 +22,3 @@ mod zone;
 
 pub(crate) use self::call::{CallRequest, CallResult, Failure, Owner, build_retry_later};
 pub(crate) use self::router::Router;
-pub(crate) use crate::keys::PING_REQUEST_ID;

@@ -1,0 +1,42 @@
+//! The configuration of the asynchronous client, and the results that it sends to a channel.
+
+use std::time::{Duration, Instant};
+
+use zonemeta_protocol::{Error, Output};
+use zonemeta_transport::TlsContext as ClientTls;
+
+use crate::options::{AttemptCounts, CoreSettings, Options};
+
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    pub core: CoreSettings,
+    /// The options of the typed methods.
+    pub options: Options,
+    pub tls: Option<ClientTls>,
+    /// For benchmarks: the zone of this client.
+    pub zone: Option<String>,
+    /// For benchmarks: the delay added to requests for nodes outside `zone`.
+    pub zone_round_trip: Duration,
+}
+
+impl ClientConfig {
+    /// `endpoints` holds the `host:port` of any nodes.
+    pub fn new(endpoints: Vec<String>) -> ClientConfig {
+        ClientConfig {
+            core: CoreSettings::new(endpoints),
+            options: Options::default(),
+            tls: None,
+            zone: None,
+            zone_round_trip: Duration::ZERO,
+        }
+    }
+}
+
+/// The result of [`crate::Client::submit`].
+#[derive(Debug)]
+pub struct Completion {
+    pub tag: u64,
+    pub result: Result<Output, Error>,
+    pub attempts: AttemptCounts,
+    pub completed_at: Instant,
+}
