@@ -48,6 +48,11 @@ impl World {
         Ok(())
     }
 
+    /// Until then, late messages and duplicates make a dead node look alive.
+    fn get_last_delivery_time(&self) -> Nanos {
+        self.network.delay.end_time.max(self.network.duplication.end_time) + MAX_MESSAGE_DELAY
+    }
+
     fn stop_survivor_before_outage(&mut self, survivors: &[usize]) -> CheckResult {
         let count_nodes = |zone| {
             (0..self.machines.len())
@@ -55,7 +60,7 @@ impl World {
                 .count()
         };
         if (0..ZONE_COUNT).all(|zone| count_nodes(zone) > 1) && self.random.draw_bool(0.7) {
-            self.run_until(self.get_time().max(self.network.delay.end_time + MAX_MESSAGE_DELAY), |_| false)?;
+            self.run_until(self.get_time().max(self.get_last_delivery_time()), |_| false)?;
             tracing::info!("FAULT power loss before the outage");
             self.faults.add_count("power_loss_before_outage", 1);
             let (node, outage_time) =
@@ -68,7 +73,7 @@ impl World {
     }
 
     fn restart_survivors(&mut self, survivors: &[usize]) -> CheckResult {
-        let silent_since = (self.get_time() - SECOND).max(self.network.delay.end_time + MAX_MESSAGE_DELAY);
+        let silent_since = (self.get_time() - SECOND).max(self.get_last_delivery_time());
         self.run_until(silent_since + RESTART_DELAY, |_| false)?;
         tracing::info!("FAULT power loss during the outage");
         self.faults.add_count("power_loss_during_outage", 1);

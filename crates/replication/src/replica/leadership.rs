@@ -216,6 +216,7 @@ impl Replica {
             let progress = raft.prs().get(follower.member.id.0).expect("every member has a progress");
             let is_behind = progress.matched < raft.raft_log.last_index()
                 || progress.committed_index < raft.raft_log.committed
+                || follower.tail_grant.is_some()
                 || follower.find_promise_expiry(environment).is_none();
             if !is_behind || Self::find_live_member(environment, &follower.member).is_none() {
                 follower.waiting_since = None;

@@ -104,11 +104,15 @@ impl Replica {
 
     /// Call with each Raft message.
     pub(super) fn record_completeness(&mut self, from: ReplicaId, message: &RaftMessage) {
-        let is_acknowledgement = message.kind == Kind::AppendResponse && message.reject_hint.is_none();
+        let held_index = match message.kind {
+            Kind::AppendResponse if message.reject_hint.is_none() => Some(message.index),
+            Kind::HeartbeatResponse => Some(message.commit_index),
+            _ => None,
+        };
         match self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(from)) {
-            Some(follower) if is_acknowledgement && message.term == self.node.raft.term => {
+            Some(follower) if held_index.is_some() && message.term == self.node.raft.term => {
                 if message.is_installing
-                    || follower.tail_grant.is_some_and(|grant| message.index < grant.index)
+                    || follower.tail_grant.is_some_and(|grant| held_index < Some(grant.index))
                 {
                     return;
                 }
