@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zonemeta_protocol::{MonotonicTime, Request, Response, WritePacer};
+use zonemeta_protocol::{DelayClass, MonotonicTime, Request, Response, WritePacer};
 
 #[derive(Default)]
 pub(crate) struct RequestPacer {
@@ -14,7 +14,13 @@ pub(crate) struct RequestPacer {
 impl RequestPacer {
     /// A caller that is not concurrent has no second request to wait for.
     pub fn compute_delay(&mut self, now: MonotonicTime, request: &Request, is_concurrent: bool) -> Duration {
-        self.pacer.compute_delay(now, self.max_delay_ms, request.timeout_ms, is_concurrent)
+        self.pacer.compute_delay(
+            now,
+            DelayClass::from_request(request),
+            self.max_delay_ms,
+            request.timeout_ms,
+            is_concurrent,
+        )
     }
 
     pub fn record_response(&mut self, response: &Response) {

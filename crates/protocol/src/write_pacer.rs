@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use crate::MonotonicTime;
+use crate::{MonotonicTime, Reply, Request, RequestBody, Response};
 
 /// A write of this size amortizes its packets without a delay.
 pub const MAX_DELAYED_BYTES: usize = 32 << 10;
@@ -17,6 +17,33 @@ const SMOOTHING_COUNT: f32 = 16.0;
 const MAX_GAP: Duration = Duration::from_millis(4 * u8::MAX as u64);
 /// A delay is at most the request's timeout divided by this.
 const TIMEOUT_PER_DELAY: u32 = 8;
+
+/// Limits a message's delay to `max_delay` divided by the discriminant. A mutation also waits for its commit, so it
+/// waits less for its packets, and all operations reach a similar latency.
+#[derive(Clone, Copy, Debug)]
+pub enum DelayClass {
+    Read = 1,
+    MutationRequest = 2,
+    MutationResponse = 8,
+}
+
+impl DelayClass {
+    #[inline]
+    pub fn from_request(request: &Request) -> DelayClass {
+        match &request.body {
+            RequestBody::Shard(_, request) if request.is_mutation() => DelayClass::MutationRequest,
+            _ => DelayClass::Read,
+        }
+    }
+
+    #[inline]
+    pub fn from_response(response: &Response) -> DelayClass {
+        match response.result {
+            Ok(Reply::Outcome(_)) => DelayClass::MutationResponse,
+            _ => DelayClass::Read,
+        }
+    }
+}
 
 /// One direction of one connection between a client and a node.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +68,7 @@ impl WritePacer {
     pub fn compute_delay(
         &mut self,
         now: MonotonicTime,
+        class: DelayClass,
         max_delay_ms: u8,
         timeout_ms: u32,
         is_more_expected: bool,
@@ -53,7 +81,8 @@ impl WritePacer {
             return Duration::ZERO;
         }
         let max_delay_ns = u32::from(max_delay_ms).min(timeout_ms / TIMEOUT_PER_DELAY) as f32 * 1e6;
-        Duration::from_nanos((2.0 * (self.average_gap_ns * max_delay_ns).sqrt() - self.average_gap_ns) as u64)
+        let delay_ns = 2.0 * (self.average_gap_ns * max_delay_ns).sqrt() - self.average_gap_ns;
+        Duration::from_nanos(delay_ns.min(max_delay_ns / f32::from(class as u8)) as u64)
     }
 }
 
@@ -69,8 +98,9 @@ mod tests {
     ) -> u128 {
         let mut pacer = WritePacer::default();
         let times = (0..500).map(|index| MonotonicTime(index * gap_ms * 1_000_000));
-        let delays: Vec<_> =
-            times.map(|now| pacer.compute_delay(now, max_delay_ms, timeout_ms, is_more_expected)).collect();
+        let delays: Vec<_> = times
+            .map(|now| pacer.compute_delay(now, DelayClass::Read, max_delay_ms, timeout_ms, is_more_expected))
+            .collect();
         assert_eq!(delays[0], Duration::ZERO);
         (delays[499].as_micros() + 500) / 1000
     }
@@ -80,6 +110,15 @@ mod tests {
         let delays_ms =
             [0, 1, 4, 16, 36, 64, 300].map(|gap_ms| compute_steady_delay_ms(gap_ms, 16, 500, true));
         assert_eq!(delays_ms, [0, 7, 12, 16, 12, 0, 0]);
+    }
+
+    #[test]
+    fn delay_mutations_less_than_reads() {
+        let pacer = WritePacer { average_gap_ns: 16e6, ..WritePacer::default() };
+        let classes = [DelayClass::Read, DelayClass::MutationRequest, DelayClass::MutationResponse];
+        let delays =
+            classes.map(|class| { pacer }.compute_delay(MonotonicTime(16_000_000), class, 16, 500, true));
+        assert_eq!(delays.map(|delay| (delay.as_micros() + 500) / 1000), [16, 8, 2]);
     }
 
     #[test]

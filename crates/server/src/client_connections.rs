@@ -2,7 +2,9 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use zonemeta_node::{ConnectionId, Gate, Input};
 use zonemeta_protocol::{
@@ -22,19 +24,25 @@ const RESPONSE_QUEUE_BYTES: usize = 4 << 20;
 /// With this many in all of a worker's connections, every blocked one has its large replies rejected. With twice as
 /// many, the longest queues are closed.
 const WORKER_QUEUE_BYTES: usize = 32 << 20;
-/// These reads and the writes of their rejections take less time than a round's evaluation, so the worker keeps
-/// most of its time however many connections overload it.
-const MAX_READS_PER_ROUND: usize = 128;
+/// A commit takes several rounds on two nodes, so a round that follows the lower bound lasts about a millisecond. The
+/// upper bound leaves the worker half of its time, however many connections overload it.
+const READS_PER_ROUND: RangeInclusive<usize> = 32..=512;
+/// Between those bounds a readable socket waits for this many rounds. A longer backlog forms in the worker.
+const SOCKET_WAIT_ROUND_COUNT: usize = 8;
 /// Many times what a round evaluates, so that the backlog of a few connections forms in the worker, which measures
 /// its delay, and not in their sockets.
 const MAX_REQUESTS_PER_ROUND: u64 = 8192;
 /// Delayed writes are due at multiples of this, so that they share wakeups.
 const WRITE_GRID_NS: u64 = 1_000_000;
+/// The time for which Linux lets an acknowledgement wait for data, less one kernel tick.
+const DELAYED_ACK_TIMEOUT: Duration = Duration::from_millis(36);
 pub(crate) const OVERLOADED: Rejection = Rejection::Overloaded { retry_after_ms: 50 };
 
 struct ClientState {
     _permit: ClientPermit,
     unanswered_count: usize,
+    /// The first read since the last write.
+    read_at: Option<MonotonicTime>,
     /// From the latest request.
     timeout_ms: u32,
     pacer: WritePacer,
@@ -84,8 +92,14 @@ impl ClientConnections {
 
     pub fn add_socket(&mut self, poller: &Poller, socket: FrameSocket, permit: ClientPermit) {
         let pacer = WritePacer::default();
-        let state =
-            ClientState { _permit: permit, unanswered_count: 0, timeout_ms: 0, pacer, write_at: None };
+        let state = ClientState {
+            _permit: permit,
+            unanswered_count: 0,
+            read_at: None,
+            timeout_ms: 0,
+            pacer,
+            write_at: None,
+        };
         self.sockets.add_socket(poller, self.next_token, socket, state);
         self.next_token += self.router.host.inboxes.len() as u64;
     }
@@ -113,7 +127,8 @@ impl ClientConnections {
         }
         let router = &mut self.router;
         router.gates.extend(router.host.inboxes.iter().map(Inbox::get_gate));
-        for _ in 0..MAX_READS_PER_ROUND {
+        let read_count = self.sockets.count_readable_sockets() / SOCKET_WAIT_ROUND_COUNT;
+        for _ in 0..read_count.clamp(*READS_PER_ROUND.start(), *READS_PER_ROUND.end()) {
             self.sockets
                 .read_next_socket(|token, client| router.decode_requests(now, ConnectionId(token), client));
             if !self.sockets.has_readable_socket() || router.request_count >= MAX_REQUESTS_PER_ROUND {
@@ -143,8 +158,11 @@ impl ClientConnections {
         }
         while self.find_deadline().is_some_and(|deadline| deadline <= now) {
             let Reverse((_, token)) = self.write_deadlines.pop().expect("the heap has a deadline");
-            self.sockets.entries.get_mut(&token).expect("a current deadline has a socket").state.write_at =
-                None;
+            let client = self.sockets.entries.get_mut(&token).expect("a current deadline has a socket");
+            client.state.write_at = None;
+            if client.state.read_at.take().is_some_and(|read_at| now - read_at >= DELAYED_ACK_TIMEOUT) {
+                client.socket.resume_delayed_acks();
+            }
             self.sockets.write_frames(token);
         }
         while self.sockets.queued_bytes > 2 * WORKER_QUEUE_BYTES {
@@ -185,8 +203,14 @@ impl ClientConnections {
             state.unanswered_count -= 1;
             let is_more_expected =
                 state.unanswered_count > 0 && socket.count_queued_bytes() < MAX_DELAYED_BYTES;
-            let deadline =
-                now + state.pacer.compute_delay(now, max_delay_ms, state.timeout_ms, is_more_expected);
+            let deadline = now
+                + state.pacer.compute_delay(
+                    now,
+                    header.delay_class,
+                    max_delay_ms,
+                    state.timeout_ms,
+                    is_more_expected,
+                );
             let deadline = MonotonicTime(deadline.0 - deadline.0 % WRITE_GRID_NS);
             if state.write_at.is_none_or(|write_at| deadline < write_at) {
                 state.write_at = Some(deadline);
@@ -209,6 +233,7 @@ impl Router {
         let (role, has_gate, mut refused_count) =
             (socket.remote_role, self.gates.iter().any(Option::is_some), 0);
         while let Some(payload) = socket.take_frame()? {
+            state.read_at.get_or_insert(received_at);
             let size_bytes = payload.len();
             self.request_count += 1;
             self.received_bytes += size_bytes as u64;

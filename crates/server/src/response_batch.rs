@@ -1,7 +1,7 @@
 //! The encoded responses of one round, for the connections of one worker.
 
 use zonemeta_node::ConnectionId;
-use zonemeta_protocol::{ControlResponse, Reply, Response};
+use zonemeta_protocol::{ControlResponse, DelayClass, Reply, Response};
 use zonemeta_transport::encode_frame;
 
 /// A larger buffer is freed after its round.
@@ -12,6 +12,7 @@ pub(crate) struct ResponseHeader {
     /// The request's ID, if it is a read with a large reply. A rejection may replace such a reply, whereas any other
     /// may report a mutation.
     pub read_id: Option<u64>,
+    pub delay_class: DelayClass,
     frame_range: std::ops::Range<usize>,
 }
 
@@ -26,7 +27,12 @@ impl ResponseBatch {
         let start = self.frames.len();
         encode_frame(response, &mut self.frames);
         let read_id = is_large_read(response).then_some(response.id);
-        self.headers.push(ResponseHeader { connection, read_id, frame_range: start..self.frames.len() });
+        self.headers.push(ResponseHeader {
+            connection,
+            read_id,
+            delay_class: DelayClass::from_response(response),
+            frame_range: start..self.frames.len(),
+        });
     }
 
     pub fn get_size_bytes(&self) -> usize {

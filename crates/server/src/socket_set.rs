@@ -69,6 +69,10 @@ impl<T> SocketSet<T> {
         !self.readable_tokens.is_empty()
     }
 
+    pub fn count_readable_sockets(&self) -> usize {
+        self.readable_tokens.len()
+    }
+
     /// Reads once from the socket that has waited longest, and passes its token and entry to `take_frames`.
     pub fn read_next_socket(
         &mut self,

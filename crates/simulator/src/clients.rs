@@ -9,7 +9,7 @@ use zonemeta_client::{
     ClientCore, ConnectionId, CoreSettings, Disconnect, Effect, OperationId, Options, TrafficCounter,
 };
 use zonemeta_node::Input;
-use zonemeta_protocol::{Error, ErrorCode, Now, Operation, Output, Request, Response};
+use zonemeta_protocol::{DelayClass, Error, ErrorCode, Now, Operation, Output, Request, Response};
 
 use crate::capacity::HANDSHAKE_MESSAGE_COUNT;
 use crate::network::{Channel, Link, PacedWriter};
@@ -274,7 +274,7 @@ impl World {
         let Connection { requests, responses, .. } = &mut self.clients.connections[connection_index];
         (requests.timeout_ms, responses.timeout_ms) = (request.timeout_ms, request.timeout_ms);
         let send_packet = || self.network.draw_delivery_time(link, time, &mut self.random);
-        match requests.write_message(time, is_concurrent, send_packet) {
+        match requests.write_message(time, DelayClass::from_request(&request), is_concurrent, send_packet) {
             Some(time) => {
                 let message = Message::Request { connection_index, request };
                 self.queue.schedule_at(time, Event::Message { node, message });
@@ -319,7 +319,12 @@ impl World {
             self.network.send_acknowledgement(Link { from: client_host, to: node, ..link }, time);
             Some(delivery_time)
         };
-        match connection.responses.write_message(time, unanswered_count > 0, send_packet) {
+        match connection.responses.write_message(
+            time,
+            DelayClass::from_response(&response),
+            unanswered_count > 0,
+            send_packet,
+        ) {
             Some(time) => self
                 .queue
                 .schedule_at(time, Event::Client { client, event: ClientEvent::Response(id, response) }),

@@ -1,6 +1,6 @@
 //! The links between hosts. Hosts are the machines, by index, followed by the application clients.
 
-use zonemeta_protocol::{MonotonicTime, WritePacer};
+use zonemeta_protocol::{DelayClass, MonotonicTime, WritePacer};
 
 use crate::capacity::{HANDSHAKE_PACKET_COUNT, HANDSHAKE_ROUND_TRIP_COUNT, MAX_PACKET_DELAY, ServiceQueue};
 use crate::random::Random;
@@ -57,11 +57,13 @@ impl PacedWriter {
     pub fn write_message(
         &mut self,
         time: Nanos,
+        class: DelayClass,
         is_more_expected: bool,
         send_packet: impl FnOnce() -> Option<Nanos>,
     ) -> Option<Nanos> {
         let delay = self.pacer.compute_delay(
             MonotonicTime(time),
+            class,
             self.max_delay_ms,
             self.timeout_ms,
             is_more_expected,

@@ -88,6 +88,12 @@ impl FrameSocket {
         crate::connection::set_user_timeout(&self.socket, user_timeout)
     }
 
+    /// Once a delayed acknowledgement has timed out, Linux acknowledges the next request at once, in a packet of its own.
+    /// This lets that acknowledgement wait for the response again. A failure only costs the packet.
+    pub fn resume_delayed_acks(&self) {
+        _ = rustix::net::sockopt::set_tcp_quickack(&self.socket, false);
+    }
+
     /// Makes one system call. Returns how much of the kernel's buffer it took.
     pub fn receive_bytes(&mut self, buffers: &mut SocketBuffers) -> Result<Received, TransportError> {
         let mut received = match self.socket.read(&mut buffers.received) {

@@ -24,11 +24,13 @@ const MAX_CYCLE_INTERVAL: Duration = Duration::from_millis(5);
 /// Workers share a grid, and so their syncs, only if their cycles are exactly equal.
 const CYCLE_STEP: Duration = Duration::from_micros(500);
 /// The longest delay of a request or a response at level 1.
-const MAX_CLIENT_DELAY: Duration = Duration::from_millis(12);
+const MAX_CLIENT_DELAY: Duration = Duration::from_millis(22);
 /// On a congested path, a message waits this many times as long for others as its packet waits in the network.
 const INTERVAL_PER_QUEUEING_DELAY: u32 = 2;
 /// Just below the 40 ms after which Linux sends an acknowledgement in a packet of its own.
-const MAX_NETWORK_INTERVAL: Duration = Duration::from_millis(36);
+const MAX_CONGESTED_CLIENT_DELAY: Duration = Duration::from_millis(36);
+/// A write waits for up to one interval in each direction between its leader and a follower.
+const MAX_NETWORK_INTERVAL: Duration = Duration::from_millis(72);
 
 /// Short intervals delay requests without batching them, so the level starts slowly.
 fn compute_level(load: f64) -> f64 {
@@ -53,8 +55,10 @@ pub fn compute_local_queueing_delay(view: &LivenessView) -> Duration {
 /// Returns [`zonemeta_protocol::Response::request_interval_ms`].
 pub(crate) fn compute_request_interval_ms(load: f64, view: &LivenessView) -> u8 {
     let queueing_delay = compute_local_queueing_delay(view);
-    MAX_CLIENT_DELAY.mul_f64(compute_level(load)).max(compute_network_interval(queueing_delay)).as_millis()
-        as u8
+    MAX_CLIENT_DELAY
+        .mul_f64(compute_level(load))
+        .max(compute_network_interval(queueing_delay).min(MAX_CONGESTED_CLIENT_DELAY))
+        .as_millis() as u8
 }
 
 #[cfg(test)]
