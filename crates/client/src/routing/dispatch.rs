@@ -226,13 +226,14 @@ impl Router {
 
     /// Returns whether `peer` should pass the request on to a leader that only this client cannot reach. A leader
     /// that may only be slow gets no second copy that way.
-    fn needs_relay(&self, key: CallKey, peer: PeerIndex) -> bool {
+    pub(super) fn needs_relay(&self, key: CallKey, peer: PeerIndex) -> bool {
         let route_key = self.calls[key].route_key;
         self.peers.has_suspects()
             && matches!(route_key, RouteKey::Shard(_))
             && self.routes.find_effective_route(route_key).is_some_and(|&Route { leader, .. }| {
                 peer != leader
                     && self.peers.is_suspect(leader)
+                    && self.get_time() < self.peers[leader].relay_until
                     && self
                         .find_latest_copy(key, leader)
                         .is_none_or(|copy| self.get_time() - copy.sent_at >= RELAY_DELAY)

@@ -11,6 +11,8 @@ use crate::keys::{PeerIndex, RouteKey};
 
 /// With backoff, these attempts take about two seconds, in which a new shard reaches the maps of the nodes.
 const UNKNOWN_SHARD_ATTEMPT_COUNT: u32 = 8;
+/// A relayed reply does not name the leader, so a redirect must do so this often.
+const RELAY_PERIOD: Duration = Duration::from_secs(2);
 
 impl Router {
     /// Records that `sender` names `leader`, or with `None` that it does not lead. Returns the leader's peer.
@@ -50,7 +52,13 @@ impl Router {
             self.routes.request_refresh(route.start.clone());
         }
         match leader_peer {
-            Some(peer) if self.peers.is_suspect(peer) => self.wait_for_answer(key, &[peer]),
+            Some(peer) if self.peers.is_suspect(peer) => {
+                self.peers[peer].relay_until = self.get_time() + RELAY_PERIOD;
+                if !copy.is_relayed && self.needs_relay(key, copy.peer) {
+                    return self.start_hop(key, Some(copy.peer));
+                }
+                self.wait_for_answer(key, &[peer]);
+            }
             Some(_) if self.calls[key].hop_count == 0 => {}
             _ => self.start_search(key, self.get_time()),
         }

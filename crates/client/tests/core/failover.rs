@@ -156,6 +156,7 @@ fn replace_silent_connection_and_follow_redirect_to_restarted_node() {
 
     harness.submit(build_get());
     harness.answer_next(2, build_redirect(1));
+    assert!(harness.answer_next(2, build_redirect(1)).is_relayed);
     harness.silent_nodes.clear();
     harness.advance_time(2);
     harness.answer_next(2, build_redirect(1));
@@ -297,6 +298,8 @@ fn relay_through_a_follower_until_the_leader_is_reachable() {
     harness.submit(build_put(None));
     let first = harness.take_request(1);
     harness.disconnect(first.connection, Disconnect::Lost);
+    harness.advance_time(100);
+    assert!(!harness.answer_next(2, build_redirect(1)).is_relayed);
     assert!(harness.answer_next(2, Ok(COMMITTED)).is_relayed);
 
     harness.silent_nodes.clear();
