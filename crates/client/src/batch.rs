@@ -6,8 +6,10 @@ use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use zonemeta_protocol::limits::{MAX_BATCH_ITEMS, validate_range};
 use zonemeta_protocol::{Error, ErrorCode, Operation, Output};
 
-use crate::routing::build_retry_later;
-use crate::{Client, Completion, Options};
+use crate::client::Client;
+use crate::config::Completion;
+use crate::errors::build_retry_later;
+use crate::options::Options;
 
 /// The size of a record is unknown until it arrives, so few gets run at once.
 const MAX_OUTSTANDING_GET_COUNT: usize = 128;

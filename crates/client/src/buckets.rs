@@ -6,9 +6,9 @@ use rustc_hash::FxHashMap;
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{CatalogEntry, ControlRequest, Reply, RequestBody};
 
-pub(crate) use crate::keys::Source;
-use crate::keys::{LookupKey, OperationKey};
-use crate::routing::{CallRequest, Owner, Router};
+use crate::keys::{LookupKey, OperationKey, Source};
+use crate::routing::call::{CallRequest, Owner};
+use crate::routing::router::Router;
 
 const MAX_CACHED_BUCKET_COUNT: usize = 100_000;
 /// A pass over the catalog starts after one miss for every this many cached buckets, and after at least two.

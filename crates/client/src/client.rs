@@ -13,8 +13,8 @@ use zonemeta_transport::{read_clocks, read_monotonic_clock};
 
 use crate::config::{ClientConfig, Completion};
 use crate::driver::{Driver, Recipient, Submission};
+use crate::errors::build_protocol_error;
 use crate::options::{AttemptCounts, Options};
-use crate::tasks::build_protocol_error;
 use crate::traffic::{Traffic, TrafficCounter};
 
 /// Clones share one driver task, with its connections and caches. The task stops when the last clone is

@@ -10,10 +10,15 @@ use zonemeta_protocol::{
 
 use crate::buckets::Buckets;
 use crate::effects::{ConnectionId, Disconnect, Effect, OperationId, Timer};
+use crate::errors::build_retry_later;
 use crate::keys::{LookupKey, OperationKey, Source};
 use crate::options::{CoreSettings, Options, RetryPolicy};
-use crate::routing::{CallResult, Failure, Owner, Router, build_retry_later};
-use crate::tasks::{self, Context, Event, Progress, Task, Wait};
+use crate::routing::call::{CallResult, Failure, Owner};
+use crate::routing::router::Router;
+use crate::tasks::context::{Context, Progress, Wait};
+use crate::tasks::event::Event;
+use crate::tasks::replies::expect_entry;
+use crate::tasks::task::Task;
 use crate::validation::{estimate_size_bytes, validate_operation};
 
 struct RunningOperation {
@@ -232,6 +237,6 @@ fn parse_lookup_reply(source: Source, reply: Result<Reply, Failure>) -> Result<C
     match (source, reply) {
         (Source::Node, Ok(Reply::CachedBucket(Some(entry)))) => Ok(*entry),
         (Source::Node, _) => Ok(CatalogEntry::default()),
-        (Source::Controller, reply) => tasks::expect_entry(reply),
+        (Source::Controller, reply) => expect_entry(reply),
     }
 }

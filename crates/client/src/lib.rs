@@ -13,6 +13,7 @@ mod connection;
 mod connections;
 mod driver;
 mod effects;
+mod errors;
 mod flow;
 mod keys;
 mod listing;

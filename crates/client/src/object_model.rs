@@ -8,8 +8,7 @@ use zonemeta_protocol::{
     UploadCompletion, UploadPage, UploadWritten, VersionPage, WriteTarget, Written,
 };
 
-use crate::Client;
-use crate::client::execute_typed;
+use crate::client::{Client, execute_typed};
 
 impl Client {
     pub async fn create_bucket_with_options(

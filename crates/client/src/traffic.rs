@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use zonemeta_protocol::{Request, RequestBody, ShardRequest};
 
-use crate::Effect;
+use crate::effects::Effect;
 
 /// Totals since the client's creation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -3,9 +3,9 @@
 use zonemeta_protocol::limits::{self, validate_bucket_name, validate_key, validate_range};
 use zonemeta_protocol::{Condition, Error, ListObjects, Operation, RequestId};
 
-use crate::Options;
 use crate::listing::validate_listing;
-use crate::tasks::validate_garbage_listing;
+use crate::options::Options;
+use crate::tasks::garbage::validate_garbage_listing;
 
 /// The state of an operation, its call and its copy.
 const OPERATION_OVERHEAD_BYTES: usize = 1024;

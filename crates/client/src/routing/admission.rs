@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::call::{Failure, Phase, build_retry_later};
+use super::call::{Failure, Phase};
 use super::router::Router;
 use crate::effects::Timer;
+use crate::errors::build_retry_later;
 use crate::flow::delay::TARGET_DELAY;
 use crate::keys::{CallKey, PeerIndex};
 

@@ -2,18 +2,15 @@
 
 use smallvec::SmallVec;
 use zonemeta_protocol::{
-    ClusterMap, ControlRequest, Error, ErrorCode, MonotonicTime, NodeId, Reply, RequestBody, ShardId,
-    ShardRequest,
+    ClusterMap, ControlRequest, Error, MonotonicTime, NodeId, Reply, RequestBody, ShardId, ShardRequest,
 };
 
 use super::slot_index::SlotIndex;
+use crate::errors::build_retry_later;
 use crate::flow::budget::Budget;
 use crate::keys::{CopyKey, LookupKey, OperationKey, PeerIndex, RouteKey};
 use crate::options::{AttemptCounts, Options, RetryPolicy};
 use crate::timer_wheel::TimerKey;
-
-/// The `retry_after_ms` of an error for which no node gave a hint.
-pub(crate) const DEFAULT_RETRY_AFTER_MS: u32 = 100;
 
 /// A request and its destination.
 pub(crate) enum CallRequest {
@@ -206,9 +203,4 @@ pub(crate) struct CallResult {
     /// Whether a copy of a mutation other than the one behind `reply` may be executed, now or later.
     pub is_ambiguous: bool,
     pub attempts: AttemptCounts,
-}
-
-pub(crate) fn build_retry_later(message: String, retry_after_ms: Option<u32>) -> Error {
-    let retry_after_ms = Some(retry_after_ms.unwrap_or(DEFAULT_RETRY_AFTER_MS));
-    Error { retry_after_ms, ..Error::new(ErrorCode::RetryLater, message) }
 }

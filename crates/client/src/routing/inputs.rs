@@ -6,11 +6,12 @@ use slotmap::KeyData;
 use zonemeta_protocol::{Error, ErrorCode, Rejection, Reply, Response};
 
 use super::admission::LONG_TIMEOUT;
-use super::call::{Failure, Owner, Phase, build_retry_later};
+use super::call::{Failure, Owner, Phase};
 use super::copies::RequestCopy;
 use super::peers::Escalation;
 use super::router::Router;
 use crate::effects::{ConnectionId, Disconnect, Effect};
+use crate::errors::build_retry_later;
 use crate::keys::{CallKey, CopyKey, PeerIndex, RouteKey};
 use crate::options::RetryPolicy;
 

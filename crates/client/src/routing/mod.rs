@@ -5,20 +5,18 @@
 //! copy ends the call. While a route has no usable leader, its calls wait behind one *search*.
 
 mod admission;
-mod call;
+pub(crate) mod call;
 mod copies;
 mod dispatch;
 mod inputs;
 mod map_fetch;
+mod map_refresh;
 mod peer;
 mod peers;
 mod redirects;
-mod router;
+pub(crate) mod router;
 mod routes;
 mod search;
 mod searches;
 mod slot_index;
 mod zone;
-
-pub(crate) use self::call::{CallRequest, CallResult, Failure, Owner, build_retry_later};
-pub(crate) use self::router::Router;

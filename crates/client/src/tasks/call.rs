@@ -2,8 +2,10 @@
 
 use zonemeta_protocol::{NodeId, Output, RequestBody, ShardId, ShardRequest};
 
-use super::{Context, Event, Step, build_outcome_unknown};
-use crate::routing::CallRequest;
+use super::context::Context;
+use super::event::{Event, Step};
+use crate::errors::build_outcome_unknown;
+use crate::routing::call::CallRequest;
 
 pub(crate) struct CallTask {
     /// `None` once it is sent.

@@ -7,11 +7,11 @@ use zonemeta_protocol::{
     BucketOptions, BucketSummary, CatalogEntry, ControlRequest, ControlResponse, Error, ErrorCode, Output,
 };
 
-use super::{
-    Context, Event, Step, build_no_such_bucket, build_outcome_unknown, build_protocol_error,
-    expect_control_response, expect_entry,
-};
-use crate::routing::{CallRequest, CallResult};
+use super::context::Context;
+use super::event::{Event, Step};
+use super::replies::{expect_control_response, expect_entry};
+use crate::errors::{build_no_such_bucket, build_outcome_unknown, build_protocol_error};
+use crate::routing::call::{CallRequest, CallResult};
 
 pub(crate) enum CatalogTask {
     CreateBucket {

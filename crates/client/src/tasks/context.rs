@@ -10,7 +10,8 @@ use crate::buckets::Buckets;
 use crate::effects::Timer;
 use crate::keys::{CallKey, LookupKey, OperationKey, Source};
 use crate::options::{AttemptCounts, Options};
-use crate::routing::{CallRequest, Owner, Router};
+use crate::routing::call::{CallRequest, Owner};
+use crate::routing::router::Router;
 use crate::timer_wheel::TimerKey;
 
 /// What an operation without an outstanding call waits for.
@@ -86,7 +87,7 @@ impl Context<'_> {
         self.progress.deadline - self.router.get_time()
     }
 
-    /// The result arrives as [`super::Event::CallFinished`] with `tag`.
+    /// The result arrives as [`super::event::Event::CallFinished`] with `tag`.
     pub fn start_call(&mut self, tag: u32, request: CallRequest) {
         self.start_call_with_options(tag, request, self.progress.options);
     }
@@ -107,14 +108,14 @@ impl Context<'_> {
             .retain(|(owner, _)| !matches!(owner, Owner::Operation { key, .. } if *key == own_key));
     }
 
-    /// The entry arrives as [`super::Event::Catalog`]; on failure the operation ends with that error.
+    /// The entry arrives as [`super::event::Event::Catalog`]; on failure the operation ends with that error.
     /// Requires that the task has no outstanding call, and no write that can still commit.
     pub fn read_catalog(&mut self, name: &str, source: Source) {
         self.progress.start_wait(self.router, self.key, Wait::Catalog);
         self.buckets.join_lookup(self.router, LookupKey { name: name.to_owned(), source }, self.key);
     }
 
-    /// [`super::Event::DelayElapsed`] arrives after `delay`, or at the operation's deadline.
+    /// [`super::event::Event::DelayElapsed`] arrives after `delay`, or at the operation's deadline.
     pub fn start_delay(&mut self, delay: Duration) {
         self.progress.start_wait(self.router, self.key, Wait::Delay(delay));
     }

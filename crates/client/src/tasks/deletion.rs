@@ -9,10 +9,11 @@ use zonemeta_protocol::{
     Error, ErrorCode, Output, Position, PositionRange, Reply, SLOT_COUNT, ShardRequest,
 };
 
-use super::{
-    Context, Event, Step, build_no_such_bucket, build_outcome_unknown, build_protocol_error, expect_entry,
-};
-use crate::routing::{CallRequest, CallResult, Failure};
+use super::context::Context;
+use super::event::{Event, Step};
+use super::replies::expect_entry;
+use crate::errors::{build_no_such_bucket, build_outcome_unknown, build_protocol_error};
+use crate::routing::call::{CallRequest, CallResult, Failure};
 
 const CONTROLLER_TAG: u32 = 0;
 const BEGIN_TAG: u32 = 1;

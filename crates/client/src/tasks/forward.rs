@@ -5,10 +5,12 @@ use zonemeta_protocol::{
     EncodedOperation, Error, ErrorCode, Operation, Output, Reply, RequestBody, RequestId, build_uuid,
 };
 
-use super::{Context, Event, Step, build_outcome_unknown, build_protocol_error};
-use crate::Options;
+use super::context::Context;
+use super::event::{Event, Step};
 use crate::effects::Environment;
-use crate::routing::{CallRequest, CallResult};
+use crate::errors::{build_outcome_unknown, build_protocol_error};
+use crate::options::Options;
+use crate::routing::call::{CallRequest, CallResult};
 
 pub(super) fn forward_operation(operation: &mut Operation, context: &mut Context, event: Event) -> Step {
     if let Event::CallFinished { result, .. } = event {

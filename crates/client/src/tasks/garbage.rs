@@ -10,13 +10,14 @@ use zonemeta_protocol::{
     estimate_location_bytes,
 };
 
+use super::context::Context;
+use super::event::{Event, Step};
 use super::list::{expect_scan, start_scans};
-use super::{Context, Event, Step, build_no_such_bucket, build_outcome_unknown, build_protocol_error};
-use crate::ListingMerge;
-use crate::buckets::Source;
-use crate::listing::MAX_PAGE_CONTENT_BYTES;
+use crate::errors::{build_no_such_bucket, build_outcome_unknown, build_protocol_error};
+use crate::keys::Source;
 use crate::listing::token::{decode_checked, describe_invalid_token, encode_checked, encode_token};
-use crate::routing::{CallRequest, Failure};
+use crate::listing::{ListingMerge, MAX_PAGE_CONTENT_BYTES};
+use crate::routing::call::{CallRequest, Failure};
 
 /// Shortens the pages of a name with many deleted buckets.
 const MAX_FILTER_CALL_COUNT: u32 = 4000;

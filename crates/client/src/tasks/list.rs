@@ -2,11 +2,13 @@
 
 use zonemeta_protocol::{Error, KeySuffix, ListObjects, Output, Reply, ScanKind, ScanResponse, ShardRequest};
 
+use super::context::Context;
+use super::event::{Event, Step};
 use super::resolver::{BucketResolver, History};
-use super::{Context, Event, Step, build_protocol_error};
-use crate::ListingMerge;
-use crate::buckets::Source;
-use crate::routing::{CallRequest, CallResult, Failure};
+use crate::errors::build_protocol_error;
+use crate::keys::Source;
+use crate::listing::ListingMerge;
+use crate::routing::call::{CallRequest, CallResult, Failure};
 
 pub(crate) struct ListTask {
     request: ListObjects,

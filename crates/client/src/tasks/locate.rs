@@ -2,9 +2,10 @@
 
 use zonemeta_protocol::{Output, ShardRequest};
 
+use super::context::Context;
+use super::event::{Event, Step};
 use super::resolver::{BucketResolver, History};
-use super::{Context, Event, Step};
-use crate::routing::{CallRequest, Failure};
+use crate::routing::call::{CallRequest, Failure};
 
 pub(crate) struct LocateTask {
     resolver: BucketResolver,

@@ -6,14 +6,15 @@ use zonemeta_protocol::{
     Reply, RequestId, ShardRequest, Uuid, WriteOutcome, WriteRequest, build_uuid, get_uuid_time_ms,
 };
 
+use super::context::Context;
+use super::event::{Event, Step};
+use super::replies::expect_entry;
 use super::resolver::{BucketResolver, History};
 use super::write_result::{build_no_such_upload, convert_outcome};
-use super::{
-    Context, Event, Step, build_no_such_bucket, build_outcome_unknown, build_protocol_error, expect_entry,
-};
-use crate::buckets::Source;
 use crate::effects::Environment;
-use crate::routing::{CallRequest, Failure};
+use crate::errors::{build_no_such_bucket, build_outcome_unknown, build_protocol_error};
+use crate::keys::Source;
+use crate::routing::call::{CallRequest, Failure};
 
 const FENCE_TAG: u32 = 1;
 

@@ -4,8 +4,11 @@ use zonemeta_protocol::{
     BucketInfo, ControlRequest, Output, PositionRange, Reply, ScanKind, ScanRequest, ShardRequest,
 };
 
-use super::{Context, Event, Step, build_protocol_error, expect_control_response};
-use crate::routing::{CallRequest, Failure};
+use super::context::Context;
+use super::event::{Event, Step};
+use super::replies::expect_control_response;
+use crate::errors::build_protocol_error;
+use crate::routing::call::{CallRequest, Failure};
 
 const CONTROLLER_TAG: u32 = u32::MAX;
 

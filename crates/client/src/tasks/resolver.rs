@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use zonemeta_protocol::{BucketId, BucketInfo, CatalogEntry, Error};
 
-use super::{Context, Event, build_no_such_bucket};
-use crate::buckets::Source;
-use crate::routing::build_retry_later;
+use super::context::Context;
+use super::event::Event;
+use crate::errors::{build_no_such_bucket, build_retry_later};
+use crate::keys::Source;
 
 /// How often the catalog is read while a deletion is committing.
 const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(25);

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use zonemeta_protocol::{ControlResponse, Output, PlacementRequest, PlacementResponse, SplitProgress};
 
-use super::{
-    Context, Event, Step, build_no_such_bucket, build_outcome_unknown, build_protocol_error,
-    expect_control_response,
-};
-use crate::routing::{CallRequest, CallResult, build_retry_later};
+use super::context::Context;
+use super::event::{Event, Step};
+use super::replies::expect_control_response;
+use crate::errors::{build_no_such_bucket, build_outcome_unknown, build_protocol_error, build_retry_later};
+use crate::routing::call::{CallRequest, CallResult};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 

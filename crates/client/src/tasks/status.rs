@@ -11,9 +11,10 @@ use zonemeta_protocol::{
     ShardDescriptor, ShardStatus,
 };
 
+use super::context::Context;
+use super::event::{Event, Step};
 use super::survey::{SURVEY_OPTIONS, Survey};
-use super::{Context, Event, Step};
-use crate::routing::CallRequest;
+use crate::routing::call::CallRequest;
 
 /// Each query may need a TLS handshake. More at once would spend their timeout in the client's own queue.
 const MAX_CONCURRENT_QUERY_COUNT: u32 = 48;

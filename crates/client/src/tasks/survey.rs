@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use zonemeta_protocol::{NodeId, ReplicaStatus, Reply, RequestBody, ShardId};
 
-use super::Context;
-use crate::Options;
-use crate::routing::{CallRequest, CallResult};
+use super::context::Context;
+use crate::options::Options;
+use crate::routing::call::{CallRequest, CallResult};
 
 /// Short, so that the status is available during a zone loss. It covers a dial with a TLS handshake.
 pub(super) const SURVEY_OPTIONS: Options = Options::with_single_attempt(Duration::from_millis(300));

@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use zonemeta_protocol::{NodeId, Output, ReplicaDigest, Reply, ShardId, ShardRequest, ShardVerification};
 
+use super::context::Context;
+use super::event::{Event, Step};
 use super::survey::Survey;
-use super::{Context, Event, Step, build_protocol_error};
-use crate::routing::{CallRequest, Failure};
+use crate::errors::build_protocol_error;
+use crate::routing::call::{CallRequest, Failure};
 
 const VERIFICATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 

@@ -1,0 +1,115 @@
+//! Fetches the map in pages, from any node: all of it at the start, and one short page when it seems stale.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use zonemeta_protocol::{Error, Position, Reply, RequestBody, ShardDescriptor};
+
+use super::call::{CallRequest, CallResult, Failure, Owner};
+use super::router::Router;
+use crate::errors::build_protocol_error;
+use crate::keys::RouteKey;
+
+const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+/// A page holds the registry, and every node is a client, so a large cluster refreshes less often.
+const REFRESH_INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
+const REFRESH_SHARD_COUNT: u32 = 256;
+/// A short outage dials only the nodes that requests wait for.
+const PROBE_DELAY: Duration = Duration::from_secs(1);
+
+impl Router {
+    /// `has_waiters` tells whether an operation waits for the first map.
+    #[inline]
+    pub fn fetch_map_if_needed(&mut self, has_waiters: bool) {
+        if !self.map_fetch.is_running && (has_waiters || self.routes.refresh_start.is_some()) {
+            self.start_map_fetch();
+        }
+    }
+
+    /// Whether the endpoints are proxies. The map is then empty.
+    pub fn is_proxied(&self) -> bool {
+        self.routes.map.as_ref().is_some_and(|map| map.nodes.is_empty())
+    }
+
+    fn start_map_fetch(&mut self) {
+        let now = self.get_time();
+        let body = if self.routes.map.is_none() {
+            let start = self.map_fetch.partial.as_ref().map(|(_, start)| start.clone()).unwrap_or_default();
+            RequestBody::GetMap { start, max_shard_count: u32::MAX }
+        } else {
+            let is_due = !self.is_proxied() && now >= self.map_fetch.next_refresh_at;
+            let Some(start) = self.routes.refresh_start.take_if(|_| is_due) else { return };
+            let node_count = self.routes.map.as_ref().map_or(0, |map| map.nodes.len() as u32);
+            self.map_fetch.next_refresh_at =
+                now + REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_NODE * node_count);
+            // The previous node's copy may stay stale.
+            self.routes.draw_any_node(&mut self.environment);
+            let route = self.routes.find_route(RouteKey::AnyNode);
+            if route.and_then(|route| route.find_responsive_peer(&self.peers)).is_none() {
+                return self.probe_fallbacks();
+            }
+            self.map_fetch.probe_at = None;
+            RequestBody::GetMap { start, max_shard_count: REFRESH_SHARD_COUNT }
+        };
+        self.map_fetch.is_running = true;
+        self.start_shared_call(CallRequest::AnyNode(body), Owner::MapFetch);
+    }
+
+    /// Call while no node is responsive. Nothing else ends the suspicion of a node that no request is routed to.
+    /// Whichever answers serves the next refresh.
+    fn probe_fallbacks(&mut self) {
+        let now = self.get_time();
+        if now < *self.map_fetch.probe_at.get_or_insert(now + PROBE_DELAY) {
+            return;
+        }
+        let node = self.routes.find_route(RouteKey::AnyNode).map(|route| route.leader);
+        for peer in node.into_iter().chain(self.routes.draw_unregistered_seed(&mut self.environment)) {
+            self.peers.probe_peer(&mut self.environment, peer);
+        }
+    }
+
+    /// Takes the result of the call of [`Owner::MapFetch`].
+    pub fn finish_map_fetch(&mut self, result: CallResult) -> Result<(), Error> {
+        self.map_fetch.is_running = false;
+        self.merge_map_reply(result)
+    }
+
+    /// Takes the result of any [`RequestBody::GetMap`].
+    pub fn merge_map_reply(&mut self, result: CallResult) -> Result<(), Error> {
+        let page = match result.reply.map_err(Failure::into_error)? {
+            Reply::Map(page) => page,
+            Reply::Proxy if self.routes.map.is_none() => {
+                self.routes.map = Some(Arc::default());
+                return Ok(());
+            }
+            _ => return Err(build_protocol_error("Map")),
+        };
+        let page = Arc::unwrap_or_clone(page);
+        let page = if self.routes.map.is_some() { Some(page) } else { self.map_fetch.add_page(page)? };
+        let Some(page) = page else { return Ok(()) };
+        let unreachable_routes: Vec<_> =
+            self.searches.keys().copied().filter(|&key| !self.is_route_reachable(key)).collect();
+        for peer in self.routes.merge_page(&mut self.environment, &mut self.peers, page) {
+            self.close_peer(peer);
+        }
+        for route_key in unreachable_routes {
+            if self.is_route_reachable(route_key) {
+                self.resume_prober(route_key);
+            }
+        }
+        Ok(())
+    }
+
+    fn is_route_reachable(&self, route_key: RouteKey) -> bool {
+        let route = self.routes.find_effective_route(route_key);
+        route.and_then(|route| route.find_responsive_peer(&self.peers)).is_some()
+    }
+
+    pub fn merge_descriptors(&mut self, descriptors: Vec<ShardDescriptor>) {
+        self.routes.merge_descriptors(descriptors);
+    }
+
+    pub fn request_refresh(&mut self) {
+        self.routes.request_refresh(Position::default());
+    }
+}

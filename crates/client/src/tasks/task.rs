@@ -1,0 +1,152 @@
+//! Selects the state machine of an operation.
+
+use rand::RngExt;
+use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
+use zonemeta_protocol::{
+    DeleteObject, KeyQuery, KeySuffix, ListParts, ListUploads, ListVersions, Mutation, Operation, PutObject,
+    ScanKind, WriteTarget,
+};
+
+use super::call::CallTask;
+use super::catalog::CatalogTask;
+use super::context::Context;
+use super::deletion::DeletionTask;
+use super::event::{Event, Step};
+use super::forward::forward_operation;
+use super::garbage::{AcknowledgeTask, ListGarbageTask};
+use super::list::ListTask;
+use super::locate::LocateTask;
+use super::object::ObjectTask;
+use super::purge::PurgeTask;
+use super::split::SplitTask;
+use super::status::StatusTask;
+use super::verification::VerificationTask;
+use crate::effects::Environment;
+use crate::routing::router::Router;
+
+pub(crate) enum Task {
+    /// For a proxy. Before the first answer of an endpoint, it may still become any other task.
+    Forward(Box<Operation>),
+    Object(ObjectTask),
+    List(Box<ListTask>),
+    ListGarbage(Box<ListGarbageTask>),
+    Acknowledge(AcknowledgeTask),
+    Purge(Box<PurgeTask>),
+    Locate(LocateTask),
+    Call(CallTask),
+    Catalog(CatalogTask),
+    Deletion(DeletionTask),
+    Split(SplitTask),
+    Status(StatusTask),
+    Verification(VerificationTask),
+}
+
+impl Task {
+    pub fn new(operation: Operation, router: &mut Router) -> Task {
+        if router.get_map().is_none() || router.is_proxied() {
+            return Task::Forward(Box::new(operation));
+        }
+        Task::new_direct(operation, &mut router.environment)
+    }
+
+    fn new_direct(operation: Operation, environment: &mut Environment) -> Task {
+        match operation {
+            Operation::Ping => Task::Call(CallTask::new_ping()),
+            Operation::GetObject { bucket, key } => Task::Object(ObjectTask::new_get(bucket, key)),
+            Operation::PutObject(PutObject { bucket, key, content, condition, request_id }) => {
+                let mutation = Mutation::Put(content);
+                Task::Object(ObjectTask::new_write(bucket, key, request_id, condition, mutation, environment))
+            }
+            Operation::DeleteObject(DeleteObject { bucket, key, condition, request_id }) => {
+                let mutation = Mutation::Delete;
+                Task::Object(ObjectTask::new_write(bucket, key, request_id, condition, mutation, environment))
+            }
+            Operation::GetOutcome { request_id } => Task::Object(ObjectTask::new_outcome_lookup(request_id)),
+            Operation::ListObjects(request) => {
+                Task::List(Box::new(ListTask::new(request, ScanKind::Objects, None)))
+            }
+            Operation::Write { target: WriteTarget { bucket, key, condition, request_id }, mutation } => {
+                Task::Object(ObjectTask::new_write(
+                    bucket,
+                    key,
+                    request_id,
+                    condition,
+                    *mutation,
+                    environment,
+                ))
+            }
+            Operation::GetVersion { bucket, key, version } => {
+                Task::Object(ObjectTask::new_query(bucket, key, KeyQuery::Version(version)))
+            }
+            Operation::ListParts(ListParts {
+                bucket,
+                key,
+                upload_id,
+                start_after_part_number,
+                max_parts,
+            }) => {
+                let max_parts = max_parts.unwrap_or(MAX_PAGE_ENTRIES);
+                let query = KeyQuery::Parts { upload_id, start_after_part_number, max_parts };
+                Task::Object(ObjectTask::new_query(bucket, key, query))
+            }
+            Operation::ListVersions(request) => {
+                let ListVersions { listing, start_after_version, include_content } = *request;
+                let suffix = start_after_version.map(KeySuffix::from_version);
+                Task::List(Box::new(ListTask::new(listing, ScanKind::Versions { include_content }, suffix)))
+            }
+            Operation::ListUploads(request) => {
+                let ListUploads { listing, start_after_upload_id } = *request;
+                let suffix = start_after_upload_id.map(KeySuffix::Integer);
+                Task::List(Box::new(ListTask::new(listing, ScanKind::Uploads, suffix)))
+            }
+            Operation::ListGarbage(request) => Task::ListGarbage(Box::new(ListGarbageTask::new(request))),
+            Operation::AcknowledgeGarbage { bucket, garbage_ids } => {
+                Task::Acknowledge(AcknowledgeTask::new(bucket, garbage_ids))
+            }
+            Operation::PurgeBucket { bucket, deleted } => {
+                Task::Purge(Box::new(PurgeTask::new(bucket, *deleted)))
+            }
+            Operation::GetBucket { bucket } => Task::Catalog(CatalogTask::GetBucket { bucket }),
+            Operation::CreateBucket { bucket, stripe_count, options } => {
+                let creation_token = environment.random.random();
+                Task::Catalog(CatalogTask::CreateBucket { bucket, stripe_count, creation_token, options })
+            }
+            Operation::ListBuckets => Task::Catalog(CatalogTask::ListBuckets(Vec::new())),
+            Operation::CallNode { node_id, body } => Task::Call(CallTask::new_node_call(node_id, *body)),
+            Operation::CallShard { shard_id, request } => Task::Call(CallTask::new(shard_id, *request)),
+            Operation::LocateKey { bucket, key } => Task::Locate(LocateTask::new(bucket, key)),
+            Operation::DeleteBucket { bucket } => Task::Deletion(DeletionTask::new(bucket, None)),
+            Operation::ResumeBucketDeletion { bucket, bucket_id } => {
+                Task::Deletion(DeletionTask::new(bucket, Some(bucket_id)))
+            }
+            Operation::SplitShard { bucket, key } => Task::Split(SplitTask::new(bucket, key)),
+            Operation::GetStatus => Task::Status(StatusTask::default()),
+            Operation::VerifyShard { shard_id } => Task::Verification(VerificationTask::new(shard_id)),
+        }
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
+        match self {
+            Task::Forward(operation) if context.router.is_proxied() => {
+                forward_operation(operation, context, event)
+            }
+            Task::Forward(operation) => {
+                let operation = std::mem::replace(&mut **operation, Operation::Ping);
+                *self = Task::new_direct(operation, &mut context.router.environment);
+                self.handle_event(context, event)
+            }
+            Task::Object(task) => task.handle_event(context, event),
+            Task::List(task) => task.handle_event(context, event),
+            Task::ListGarbage(task) => task.handle_event(context, event),
+            Task::Acknowledge(task) => task.handle_event(context, event),
+            Task::Purge(task) => task.handle_event(context, event),
+            Task::Locate(task) => task.handle_event(context, event),
+            Task::Call(task) => task.handle_event(context, event),
+            Task::Catalog(task) => task.handle_event(context, event),
+            Task::Deletion(task) => task.handle_event(context, event),
+            Task::Split(task) => task.handle_event(context, event),
+            Task::Status(task) => task.handle_event(context, event),
+            Task::Verification(task) => task.handle_event(context, event),
+        }
+    }
+}
