@@ -56,7 +56,7 @@ impl ClientCore {
 
     /// Starts `operation`. Its result, a validation error included, arrives as [`Effect::Finished`].
     pub fn submit(&mut self, now: Now, operation: Operation, options: Options) -> OperationId {
-        self.router.environment.set_time(now);
+        self.router.set_time(now);
         self.router.record_attempt_timeout(options.attempt_timeout);
         let validation = validate_operation(&operation, &options);
         let size_bytes = estimate_size_bytes(&operation);
@@ -84,20 +84,20 @@ impl ClientCore {
     }
 
     pub fn handle_response(&mut self, now: Now, connection: ConnectionId, response: Response) {
-        self.router.environment.set_time(now);
+        self.router.set_time(now);
         self.router.handle_response(connection, response);
         self.dispatch_results();
     }
 
     pub fn handle_disconnect(&mut self, now: Now, connection: ConnectionId, disconnect: Disconnect) {
-        self.router.environment.set_time(now);
+        self.router.set_time(now);
         self.router.handle_disconnect(connection, disconnect);
         self.dispatch_results();
     }
 
     /// Runs the timers that have expired at `now`, if any.
     pub fn handle_timers(&mut self, now: Now) {
-        self.router.environment.set_time(now);
+        self.router.set_time(now);
         while let Some(timer) = self.router.environment.timers.pop_expired(now.monotonic) {
             match timer {
                 Timer::Call(key) => self.router.handle_call_timer(key),

@@ -1,4 +1,4 @@
-//! Sheds part of the requests for one node whose own link is congested.
+//! Pauses the requests for one node whose own link is congested.
 //!
 //! The window ignores a minority of delayed answers, so that healthy shards stay unaffected. The node cannot help
 //! itself either, because a rejection takes as many packets as a reply.
@@ -10,28 +10,40 @@ use zonemeta_protocol::MonotonicTime;
 use super::delay::{RecentDelay, TARGET_DELAY};
 
 /// Above the target of the window, which handles the congestion that all nodes share.
-const MAX_UNLIMITED_DELAY: Duration = TARGET_DELAY.saturating_mul(2);
+const MAX_IGNORED_DELAY: Duration = TARGET_DELAY.saturating_mul(2);
+/// TCP repeats what is delayed that long, so the queue drains only at well under half of the node's capacity.
+const PAUSE_PER_DELAY: u32 = 5;
+const MAX_PAUSE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct NodeQueue {
     latest: RecentDelay,
-    /// Of an answer that arrived before a later answer's request was sent. One stall cannot delay both.
-    earlier_delay: Duration,
-    /// Becomes `earlier_delay` when such an answer arrives.
-    candidate: RecentDelay,
+    /// When the first of the consecutive delayed answers arrived.
+    delayed_since: Option<MonotonicTime>,
+    /// Whether a request that was sent after that time was delayed too. One stall cannot cause this.
+    pub is_lasting: bool,
+    paused_until: MonotonicTime,
 }
 
 impl NodeQueue {
-    pub fn record_answer(&mut self, now: MonotonicTime, sent_at: MonotonicTime, queueing_delay: Duration) {
-        self.latest = RecentDelay { duration: queueing_delay, measured_at: now };
-        if sent_at >= self.candidate.measured_at {
-            self.earlier_delay = std::mem::replace(&mut self.candidate, self.latest).get_duration(sent_at);
+    pub fn is_paused(&self, now: MonotonicTime) -> bool {
+        now < self.paused_until
+    }
+
+    /// After a delayed answer, only one request is in flight.
+    pub fn record_request(&mut self, now: MonotonicTime) {
+        self.delayed_since.take_if(|_| self.latest.get_duration(now) <= MAX_IGNORED_DELAY);
+        if self.delayed_since.is_some() {
+            self.paused_until = now + (PAUSE_PER_DELAY * self.latest.duration).min(MAX_PAUSE);
         }
     }
 
-    /// Returns the share of new calls to reject. It is proportional, so clients need not agree on a state.
-    pub fn find_rejected_share(&self, now: MonotonicTime) -> Option<f64> {
-        let delay = Some(self.earlier_delay).filter(|&delay| delay > MAX_UNLIMITED_DELAY)?;
-        Some(1.0 - MAX_UNLIMITED_DELAY.div_duration_f64(delay.min(self.latest.get_duration(now))).min(1.0))
+    pub fn record_answer(&mut self, now: MonotonicTime, sent_at: MonotonicTime, queueing_delay: Duration) {
+        self.latest = RecentDelay { duration: queueing_delay, measured_at: now };
+        let excess = queueing_delay.saturating_sub(MAX_IGNORED_DELAY);
+        self.delayed_since = self.delayed_since.or(Some(now)).filter(|_| !excess.is_zero());
+        self.is_lasting = self.delayed_since.is_some_and(|since| since <= sent_at);
+        self.paused_until =
+            if self.is_lasting { now + (PAUSE_PER_DELAY * excess).min(MAX_PAUSE) } else { now };
     }
 }

@@ -2,14 +2,12 @@
 
 use std::time::Duration;
 
-use rand::RngExt;
-
 use super::call::{Failure, Phase};
 use super::router::Router;
 use crate::effects::Timer;
 use crate::errors::build_retry_later;
 use crate::flow::delay::TARGET_DELAY;
-use crate::keys::{CallKey, PeerIndex};
+use crate::keys::CallKey;
 
 /// Under congestion, a call waits for the window for at most its timeout divided by this.
 const TIMEOUT_PER_WAIT: u32 = 4;
@@ -19,35 +17,43 @@ const MAX_PREDICTED_WAIT: Duration = Duration::from_secs(2);
 pub(super) const LONG_TIMEOUT: Duration = MAX_PREDICTED_WAIT.saturating_mul(TIMEOUT_PER_WAIT);
 
 impl Router {
+    /// Rejects the call if a redirect has confirmed that a congested node leads its shard. Returns whether it did.
+    pub(super) fn shed_for_congested_leader(&mut self, key: CallKey) -> bool {
+        let (now, call) = (self.get_time(), &self.calls[key]);
+        let leader = self.routes.find_effective_route(call.route_key).map(|route| &self.peers[route.leader]);
+        let Some(leader) = leader.filter(|leader| {
+            leader.queue.is_paused(now)
+                && leader.queue.is_lasting
+                && now < leader.confirmed_until
+                && call.can_fail_at_once()
+                && call.options.get_request_timeout() < LONG_TIMEOUT
+        }) else {
+            return false;
+        };
+        self.shed_call(key, format!("the path to {} is congested", leader.address));
+        true
+    }
+
     /// Returns whether the call was queued or rejected.
-    pub(super) fn wait_for_admission(&mut self, key: CallKey, peer: PeerIndex) -> bool {
+    pub(super) fn wait_for_window(&mut self, key: CallKey) -> bool {
         let (now, window) = (self.environment.now.monotonic, &mut self.environment.window);
         let call = &self.calls[key];
-        if !call.needs_admission {
-            return false;
-        }
-        let rejected_share = self.peers[peer].queue.find_rejected_share(now);
-        let fits = self.window_waiters.is_empty()
-            && (call.is_continuation() || window.find_send_time(now) == Some(now));
-        if fits && rejected_share.is_none() {
+        if !call.needs_admission
+            || (self.window_waiters.is_empty()
+                && (call.is_continuation() || window.find_send_time(now) == Some(now)))
+        {
             return false;
         }
         let timeout = call.options.get_request_timeout().min(call.deadline - now);
         let max_wait = if timeout < LONG_TIMEOUT { timeout / TIMEOUT_PER_WAIT } else { timeout };
-        if timeout < LONG_TIMEOUT && !call.is_continuation() {
-            if rejected_share.is_some_and(|share| self.environment.random.random_bool(share)) {
-                self.shed_call(key, format!("the path to {} is congested", self.peers[peer].address));
-                return true;
-            } else if window.is_congested() && window.estimate_wait(self.window_waiters.len()) > max_wait {
-                self.reject_call(key);
-                return true;
-            }
-        }
-        if !fits {
+        let predicted_wait = window.estimate_wait(self.window_waiters.len()).min(MAX_PREDICTED_WAIT);
+        if window.is_congested() && predicted_wait > max_wait && !call.is_continuation() {
+            self.reject_call(key);
+        } else {
             self.window_waiters.push_back((key, now + max_wait));
             self.set_timer(key, Phase::Queued, now + timeout);
         }
-        !fits
+        true
     }
 
     /// Call after every input, and after every finished call.

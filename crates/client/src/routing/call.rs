@@ -164,6 +164,13 @@ impl Call {
         matches!(self.owner, Owner::Operation { is_first_call: false, .. })
     }
 
+    /// Whether an early `retry_later` is true, and discards no work.
+    pub fn can_fail_at_once(&self) -> bool {
+        self.options.retry == RetryPolicy::Backoff
+            && matches!(self.owner, Owner::Operation { is_first_call: true, .. })
+            && !self.is_ambiguous()
+    }
+
     pub fn is_waiting(&self) -> bool {
         matches!(self.phase, Phase::Delayed | Phase::Parked)
     }

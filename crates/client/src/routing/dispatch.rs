@@ -121,7 +121,7 @@ impl Router {
             // Through the timer, so that immediate retries with a zero timeout do not recurse.
             return self.set_timer(key, Phase::Sent, now + Duration::from_nanos(1));
         }
-        if self.wait_for_search(key) {
+        if self.shed_for_congested_leader(key) || self.wait_for_search(key) {
             return;
         }
         let Some(peer) = self.select_peer(key) else {
@@ -129,7 +129,7 @@ impl Router {
             return self.finish_call(key, Err(Failure::Error(Error::invalid_argument(message))));
         };
         self.calls[key].last_peer = Some(peer);
-        if self.wait_for_connection(key, peer) || self.wait_for_admission(key, peer) {
+        if self.wait_for_connection(key, peer) || self.wait_for_window(key) {
             return;
         }
         self.calls[key].needs_admission = false;
@@ -228,12 +228,12 @@ impl Router {
     /// that may only be slow gets no second copy that way.
     pub(super) fn needs_relay(&self, key: CallKey, peer: PeerIndex) -> bool {
         let route_key = self.calls[key].route_key;
-        self.peers.has_suspects()
-            && matches!(route_key, RouteKey::Shard(_))
+        matches!(route_key, RouteKey::Shard(_))
             && self.routes.find_effective_route(route_key).is_some_and(|&Route { leader, .. }| {
                 peer != leader
                     && self.peers.is_suspect(leader)
-                    && self.get_time() < self.peers[leader].relay_until
+                    && !self.peers[leader].queue.is_paused(self.get_time())
+                    && self.get_time() < self.peers[leader].confirmed_until
                     && self
                         .find_latest_copy(key, leader)
                         .is_none_or(|copy| self.get_time() - copy.sent_at >= RELAY_DELAY)

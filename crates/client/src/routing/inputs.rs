@@ -6,14 +6,13 @@ use slotmap::KeyData;
 use zonemeta_protocol::{Error, ErrorCode, Rejection, Reply, Response};
 
 use super::admission::LONG_TIMEOUT;
-use super::call::{Failure, Owner, Phase};
+use super::call::{Failure, Phase};
 use super::copies::RequestCopy;
 use super::peers::Escalation;
 use super::router::Router;
 use crate::effects::{ConnectionId, Disconnect, Effect};
 use crate::errors::build_retry_later;
 use crate::keys::{CallKey, CopyKey, PeerIndex, RouteKey};
-use crate::options::RetryPolicy;
 
 /// A node can reject for overload without being the leader, so a call then asks another replica.
 /// Asking after every rejection would add a redirect to every retry.
@@ -192,10 +191,7 @@ impl Router {
         let now = self.get_time();
         let call = &mut self.calls[copy.call];
         let hint = Duration::from_millis(retry_after_ms.into());
-        let can_fail_at_once = call.options.retry == RetryPolicy::Backoff
-            && matches!(call.owner, Owner::Operation { is_first_call: true, .. })
-            && !call.is_ambiguous();
-        if can_fail_at_once {
+        if call.can_fail_at_once() {
             let has_time = now + hint < call.deadline;
             call.is_prepaid = has_time && self.environment.withdraw_token();
             if !has_time || (!call.is_prepaid && call.options.get_request_timeout() < LONG_TIMEOUT) {

@@ -34,7 +34,7 @@ pub(super) struct Peer {
     /// Until then, the peer may wait for a leader's answer to a relayed request.
     pub relay_deadline: MonotonicTime,
     /// Until then, a redirect shows that the peer leads although it is suspect.
-    pub relay_until: MonotonicTime,
+    pub confirmed_until: MonotonicTime,
     pub next_dial_at: MonotonicTime,
     pub next_background_dial_at: MonotonicTime,
     pub outstanding_count: u32,

@@ -47,7 +47,8 @@ pub(super) struct Peers {
     zones: Vec<Zone>,
     /// Of the latest operation.
     pub attempt_timeout: Duration,
-    suspect_count: usize,
+    /// The time of the current input.
+    pub now: MonotonicTime,
     dial_count: u64,
     ping_after: Duration,
     suspect_after: Duration,
@@ -74,7 +75,7 @@ impl Peers {
             peers: Vec::new(),
             zones: Vec::new(),
             attempt_timeout: Duration::ZERO,
-            suspect_count: 0,
+            now: MonotonicTime::default(),
             dial_count: 0,
             ping_after: settings.ping_after.max(Duration::from_millis(1)),
             suspect_after: settings.suspect_after,
@@ -103,13 +104,12 @@ impl Peers {
         &mut self.zones[self.peers[index.0 as usize].zone_index]
     }
 
-    pub fn has_suspects(&self) -> bool {
-        self.suspect_count > 0
-    }
-
+    /// Returns whether requests avoid the peer: it or its zone seems to have failed, or it is congested.
     pub fn is_suspect(&self, index: PeerIndex) -> bool {
-        self.has_suspects()
-            && (self[index].suspect_since.is_some() || self.zones[self[index].zone_index].is_suspect())
+        let peer = &self[index];
+        peer.suspect_since.is_some()
+            || peer.queue.is_paused(self.now)
+            || self.zones[peer.zone_index].is_suspect()
     }
 
     fn get_round_trip(&self, environment: &Environment, index: PeerIndex) -> Duration {
@@ -142,7 +142,10 @@ impl Peers {
     pub fn probe_peer(&mut self, environment: &mut Environment, index: PeerIndex) {
         self.allow_reconnect(environment, index);
         let earliest_time = self[index].next_dial_at.max(environment.window.silence.get_send_time());
-        if self[index].ping_sent_at.is_none() && environment.now.monotonic >= earliest_time {
+        if self[index].ping_sent_at.is_none()
+            && !self[index].queue.is_paused(self.now)
+            && environment.now.monotonic >= earliest_time
+        {
             self.send_ping(environment, index);
         }
     }
@@ -259,7 +262,7 @@ impl Peers {
             peer.established_at = Some(now);
             zone.finish_dial(index);
         }
-        self.suspect_count -= usize::from(peer.suspect_since.take().is_some());
+        peer.suspect_since = None;
         (peer.disconnect, peer.ping_sent_at, peer.call_count) = (None, None, 0);
         if peer.outstanding_count == 0 {
             return self.end_silence(environment, index);
@@ -286,7 +289,6 @@ impl Peers {
     /// Returns since when the peer is suspect.
     fn suspect_peer(&mut self, now: MonotonicTime, index: PeerIndex) -> MonotonicTime {
         if self[index].suspect_since.is_none() {
-            self.suspect_count += 1;
             self.get_zone(index).record_failure(now);
         }
         *self[index].suspect_since.get_or_insert(now)
@@ -376,6 +378,7 @@ impl Peers {
         let connection = self[index].connection.unwrap_or_else(|| self.dial_peer(environment, index));
         environment.window.silence.record_request(now, self[index].zone_index);
         self[index].last_sent_at = now;
+        self[index].queue.record_request(now);
         environment.effects.push_back(Effect::Send { connection, request });
         if self[index].silent_since.is_none() {
             self[index].silent_since = Some(now);

@@ -12,7 +12,7 @@ use crate::keys::{PeerIndex, RouteKey};
 /// With backoff, these attempts take about two seconds, in which a new shard reaches the maps of the nodes.
 const UNKNOWN_SHARD_ATTEMPT_COUNT: u32 = 8;
 /// A relayed reply does not name the leader, so a redirect must do so this often.
-const RELAY_PERIOD: Duration = Duration::from_secs(2);
+const CONFIRMATION_PERIOD: Duration = Duration::from_secs(2);
 
 impl Router {
     /// Records that `sender` names `leader`, or with `None` that it does not lead. Returns the leader's peer.
@@ -53,7 +53,7 @@ impl Router {
         }
         match leader_peer {
             Some(peer) if self.peers.is_suspect(peer) => {
-                self.peers[peer].relay_until = self.get_time() + RELAY_PERIOD;
+                self.peers[peer].confirmed_until = self.get_time() + CONFIRMATION_PERIOD;
                 if !copy.is_relayed && self.needs_relay(key, copy.peer) {
                     return self.start_hop(key, Some(copy.peer));
                 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use slotmap::{Key, SlotMap};
-use zonemeta_protocol::{ClusterMap, MonotonicTime};
+use zonemeta_protocol::{ClusterMap, MonotonicTime, Now};
 
 use super::call::{Call, CallResult, Owner, Phase};
 use super::copies::Copies;
@@ -58,6 +58,11 @@ impl Router {
 
     pub fn get_map(&self) -> Option<&Arc<ClusterMap>> {
         self.routes.map.as_ref()
+    }
+
+    pub fn set_time(&mut self, now: Now) {
+        self.environment.set_time(now);
+        self.peers.now = now.monotonic;
     }
 
     pub fn get_time(&self) -> MonotonicTime {

@@ -303,7 +303,7 @@ fn relay_through_a_follower_until_the_leader_is_reachable() {
     assert!(harness.answer_next(2, Ok(COMMITTED)).is_relayed);
 
     harness.silent_nodes.clear();
-    harness.advance_time(2000);
+    harness.advance_time(1900);
     for (expected_node, is_relayed) in [(2, true), (1, false)] {
         harness.submit(build_put(None));
         assert_eq!(harness.answer_next(expected_node, Ok(COMMITTED)).is_relayed, is_relayed);

@@ -128,12 +128,34 @@ fn limit_concurrent_handshakes_of_a_new_client() {
 }
 
 #[test]
-fn shed_only_the_requests_of_a_congested_node() {
+fn pause_a_congested_node_without_affecting_other_shards() {
     let mut harness = Harness::new_large();
-    let get_delay_ms = |sent: &Sent| if sent.node == 2 { 280 + sent.sent_at_ms / 300 % 2 * 40 } else { 0 };
-    let failed_count = harness.run_reads(&[1, 2, 3, 4, 5], 10_000, get_delay_ms);
-    assert!((400..900).contains(&failed_count), "{failed_count} of the node's 2000 reads failed");
-    assert_eq!(harness.run_reads(&[1, 3, 4, 5], 1000, get_delay_ms), 0);
+    harness.run_reads(&[1, 2, 3, 4, 5], 100, |_| 0);
+    let (mut delayed_requests, mut request_count, mut healthy_count) = (Vec::<Sent>::new(), 0, 0);
+    for shard_id in [1, 2, 3, 4, 5].into_iter().cycle().take(20_000) {
+        harness.submit(build_shard_read(shard_id));
+        while let Some(sent) = harness.requests.pop_front() {
+            match sent.request.body {
+                _ if sent.node == 2 || sent.is_relayed => delayed_requests.push(sent),
+                RequestBody::Shard(ShardId(2), _) => harness.answer(&sent, build_redirect(2)),
+                _ => {
+                    healthy_count += 1;
+                    harness.answer(&sent, NOT_FOUND);
+                }
+            }
+        }
+        let now_ms = harness.now_ms;
+        for sent in delayed_requests.extract_if(.., |sent| sent.sent_at_ms + 600 + now_ms % 200 <= now_ms) {
+            request_count += usize::from(sent.sent_at_ms > 3000);
+            harness.answer(&sent, NOT_FOUND);
+        }
+        harness.advance_time(1);
+    }
+    assert_eq!(healthy_count, 16_000);
+    assert!((3..20).contains(&request_count), "the node received {request_count} requests");
+    harness.advance_time(5000);
+    harness.results.clear();
+    assert_eq!(harness.run_reads(&[1, 2, 3, 4, 5], 1000, |_| 0), 0);
 }
 
 #[test]
