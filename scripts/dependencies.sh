@@ -72,6 +72,22 @@ install_test_dependencies() {
     install_packages "${packages[@]}"
 }
 
+# For the Go example.
+install_go_dependencies() {
+    local packages=()
+    has_command go || packages+=(golang-go)
+    has_command protoc || packages+=(protobuf-compiler)
+    has_command protoc-gen-go || packages+=(protoc-gen-go)
+    has_command protoc-gen-go-grpc || packages+=(protoc-gen-go-grpc)
+    has_file /usr/include/google/protobuf/timestamp.proto || packages+=(libprotobuf-dev)
+    # With version 1.3, which apt would choose, gRPC cannot encode optional fields.
+    has_file /usr/share/gocode/src/github.com/golang/protobuf/proto/wire.go ||
+        packages+=(golang-github-golang-protobuf-1-5-dev)
+    has_file /usr/share/gocode/src/google.golang.org/grpc || packages+=(golang-google-grpc-dev)
+    has_file /usr/share/gocode/src/google.golang.org/protobuf || packages+=(golang-google-protobuf-dev)
+    install_packages "${packages[@]}"
+}
+
 # Puts the linters, pytest and the libraries that the Python tests use on PATH, in a virtual environment.
 install_python_tools() {
     local environment=$PWD/target/python

@@ -85,6 +85,26 @@ pub struct ClusterArguments {
     /// Enable TLS with new credentials
     #[arg(long, conflicts_with = "credentials")]
     pub tls: bool,
+    #[command(flatten)]
+    pub proxy: ProxyArguments,
+}
+
+#[derive(Clone, Debug, Args)]
+pub struct ProxyArguments {
+    /// Send the load through this many proxies, spread over the zones
+    #[arg(long, default_value_t = 0)]
+    pub proxies: u8,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    pub cores_per_proxy: u8,
+    /// Send the scheduled load to the proxies over gRPC
+    #[arg(long, requires = "proxies")]
+    pub grpc: bool,
+}
+
+impl ProxyArguments {
+    pub fn count_cores(&self) -> usize {
+        usize::from(self.proxies) * usize::from(self.cores_per_proxy)
+    }
 }
 
 #[derive(Clone, Debug, Args)]

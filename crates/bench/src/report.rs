@@ -38,6 +38,9 @@ pub struct Report {
     pub offered_ops_per_s: f64,
     pub server_cores: Option<usize>,
     pub server_cpu_us_per_op: Option<f64>,
+    pub proxy_cores: usize,
+    /// Per successful operation.
+    pub proxy_cpu_us_per_op: Option<f64>,
     pub max_node_rss_mib: Option<u64>,
     pub election_count: Option<u64>,
     pub transfer_count: Option<u64>,

@@ -1,6 +1,7 @@
 //! `zonemeta proxy` and `zonemeta admin add-proxy`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use zonemeta_server::{NodeGenerator, ProxyConfig};
@@ -21,6 +22,11 @@ pub struct ProxyArguments {
     /// Each thread has its own connections to the nodes [default: one per core]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=256))]
     threads: Option<u16>,
+    /// For benchmarks: requests to nodes outside this zone are delayed by --testing-zone-rtt-us
+    #[arg(long, hide = true)]
+    testing_zone: Option<String>,
+    #[arg(long, hide = true, default_value_t = 0)]
+    testing_zone_rtt_us: u32,
     #[command(flatten)]
     log: LogArguments,
 }
@@ -43,9 +49,11 @@ fn parse_role(text: &str) -> Result<Role, &'static str> {
 }
 
 pub fn run_proxy(arguments: ProxyArguments, client: &ClientArguments) -> Result<()> {
-    let ProxyArguments { listen_address, http_address, threads, log } = arguments;
+    let ProxyArguments { listen_address, http_address, threads, log, testing_zone, testing_zone_rtt_us } =
+        arguments;
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let (client, thread_count) = (client.build_config()?, threads.map_or(core_count, usize::from));
+    let (mut client, thread_count) = (client.build_config()?, threads.map_or(core_count, usize::from));
+    (client.zone, client.zone_round_trip) = (testing_zone, Duration::from_micros(testing_zone_rtt_us.into()));
     log.install_subscriber();
     zonemeta_server::run_proxy(ProxyConfig { client, listen_address, http_address, thread_count })
 }

@@ -34,7 +34,7 @@ impl Options {
     }
 
     /// Returns how long the attempts of one request can last, without backoff.
-    pub(crate) fn get_request_timeout(&self) -> Duration {
+    pub fn get_request_timeout(&self) -> Duration {
         self.timeout.min(self.attempt_timeout.saturating_mul(self.max_attempts))
     }
 

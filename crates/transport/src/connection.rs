@@ -62,7 +62,7 @@ pub struct DialOptions {
     pub tls: Option<TlsContext>,
     /// Covers the TCP handshake with one resolved address.
     pub connect_timeout: Duration,
-    /// Covers name resolution, and separately the TLS handshake with the `Hello` exchange.
+    /// Covers each of name resolution, the TLS handshake and the `Hello` exchange.
     pub handshake_timeout: Duration,
     /// `TCP_USER_TIMEOUT`: the connection fails when sent data stays unacknowledged for this long.
     pub user_timeout: Duration,
@@ -129,14 +129,24 @@ pub async fn accept_stream(socket: TcpStream, tls: Option<&TlsContext>) -> Resul
     authenticate_accepted_socket(socket, tls).await.map(Socket::into_stream)
 }
 
+/// Like [`dial`], without the `Hello` exchange, for HTTP.
+pub async fn dial_stream(address: &str, options: &DialOptions) -> Result<Stream, TransportError> {
+    dial_socket(address, options).await.map(Socket::into_stream)
+}
+
 async fn run_dialing_handshake(
     address: &str,
     hello: &Hello,
     options: &DialOptions,
 ) -> Result<Handshake, TransportError> {
+    let exchange = exchange_hellos(dial_socket(address, options).await?, hello, MAX_RESPONSE_BYTES);
+    run_with_timeout("the handshake", options.handshake_timeout, exchange).await
+}
+
+async fn dial_socket(address: &str, options: &DialOptions) -> Result<Socket, TransportError> {
     let socket = connect_socket(address, options).await?;
     configure_socket(&socket, options.user_timeout)?;
-    run_with_timeout("the handshake", options.handshake_timeout, async {
+    run_with_timeout("the TLS handshake", options.handshake_timeout, async {
         let socket = match &options.tls {
             None => Socket::Tcp(socket),
             Some(tls) => {
@@ -149,7 +159,7 @@ async fn run_dialing_handshake(
             let message = format!("the remote certificate is for {identity}; expected a node or a proxy");
             return Err(TransportError::Unauthenticated(message));
         }
-        exchange_hellos(socket, hello, MAX_RESPONSE_BYTES).await
+        Ok(socket)
     })
     .await
 }

@@ -2,6 +2,7 @@
 //! operation crosses a thread.
 
 pub mod audit;
+mod grpc;
 pub mod history;
 pub mod load;
 pub mod probes;
@@ -19,6 +20,7 @@ use zonemeta_protocol::{
     Condition, DeleteObject, ObjectContent, Operation, PutObject, RequestId, build_uuid,
 };
 
+use self::grpc::GrpcCaller;
 use self::history::{HistoryRecorder, KeySample};
 use crate::dataset::Random;
 
@@ -32,10 +34,18 @@ pub struct WorkerState {
     pub index: usize,
     pub worker_count: usize,
     pub clients: Vec<Client>,
+    /// Empty, or one per client.
+    grpc_callers: Vec<GrpcCaller>,
     pub audit: audit::Audit,
     history: HistoryRecorder,
     /// Time 0 of the history, which all workers share.
     history_origin: Instant,
+}
+
+pub struct CallerConfig {
+    pub client: ClientConfig,
+    /// If set, the scheduled load goes there. The other phases always use `client`.
+    pub grpc_address: Option<String>,
 }
 
 /// Where workers record their history.
@@ -50,25 +60,26 @@ pub struct HistorySettings<'a> {
 pub fn create_workers(
     name: &str,
     worker_count: usize,
-    configs: &[ClientConfig],
+    configs: &[CallerConfig],
     history: HistorySettings,
 ) -> Result<Vec<Worker>> {
     let create_worker = |index: usize| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let clients = {
-            let _context = runtime.enter();
-            configs
-                .iter()
-                .skip(index)
-                .step_by(worker_count)
-                .cloned()
-                .map(Client::new)
-                .collect::<Result<_, _>>()?
-        };
+        let context = runtime.enter();
+        let configs = configs.iter().skip(index).step_by(worker_count);
+        let clients =
+            configs.clone().map(|config| Client::new(config.client.clone())).collect::<Result<_, _>>()?;
+        let grpc_callers = configs
+            .filter_map(|config| {
+                Some(GrpcCaller::new(config.grpc_address.clone()?, config.client.tls.clone()))
+            })
+            .collect::<Result<_>>()?;
+        drop(context);
         let state = WorkerState {
             index,
             worker_count,
             clients,
+            grpc_callers,
             audit: audit::Audit::default(),
             history: HistoryRecorder::create(history.directory, &format!("{name}-{index}"), history.sample)?,
             history_origin: history.origin,

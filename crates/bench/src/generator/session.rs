@@ -9,7 +9,7 @@ use zonemeta_checker::Event;
 use zonemeta_client::{AttemptCounts, Completion, Options, RetryPolicy};
 use zonemeta_protocol::{Error, ErrorCode, MonotonicTime, Operation, Output};
 
-use super::WorkerState;
+use super::{GrpcCaller, WorkerState};
 
 /// For the phases before and after the schedule, in which every operation must get a definitive answer.
 pub const UNTIMED_OPTIONS: Options = Options {
@@ -61,7 +61,12 @@ impl<'a, T> Session<'a, T> {
     pub fn submit_operation(&mut self, client_index: usize, operation: Operation, context: T) {
         let pending = Pending { operation: operation.clone(), invoked_at: Instant::now(), context };
         let tag = self.pending.insert(pending).data().as_ffi();
-        self.worker.clients[client_index].submit(operation, self.options, tag, &self.sender);
+        match self.worker.grpc_callers.get(client_index) {
+            Some(caller) if self.options != UNTIMED_OPTIONS && GrpcCaller::supports_operation(&operation) => {
+                caller.submit_operation(operation, self.options.get_request_timeout(), tag, &self.sender)
+            }
+            _ => self.worker.clients[client_index].submit(operation, self.options, tag, &self.sender),
+        }
     }
 
     /// Returns an operation that has already completed, if there is one.

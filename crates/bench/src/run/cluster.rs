@@ -13,6 +13,9 @@ use zonemeta_protocol::{
 };
 use zonemeta_testbed::{Action, Fault, Testbed};
 
+use super::proxies::Proxy;
+use crate::generator::CallerConfig;
+
 const SERVICE_TIMEOUT: Duration = Duration::from_secs(120);
 pub const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
@@ -22,6 +25,7 @@ pub struct Cluster<'a> {
     pub testbed: Option<&'a Testbed>,
     pub client: Client,
     pub runtime: Runtime,
+    pub proxies: Vec<Proxy>,
     config: ClientConfig,
 }
 
@@ -47,7 +51,7 @@ impl<'a> Cluster<'a> {
     pub fn new(config: ClientConfig, testbed: Option<&'a Testbed>) -> Result<Cluster<'a>> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let client = runtime.block_on(async { Client::new(config.clone()) })?;
-        Ok(Cluster { testbed, client, runtime, config })
+        Ok(Cluster { testbed, client, runtime, proxies: Vec::new(), config })
     }
 
     pub fn has_tls(&self) -> bool {
@@ -55,13 +59,20 @@ impl<'a> Cluster<'a> {
     }
 
     /// Returns the configurations of `client_count` clients, spread evenly over the zones.
-    pub fn build_configs(&self, client_count: usize) -> Vec<ClientConfig> {
+    pub fn build_configs(&self, client_count: usize) -> Vec<CallerConfig> {
         let nodes = self.testbed.map(Testbed::get_nodes);
-        let build_config = |index: usize| ClientConfig {
-            zone: nodes.map(|nodes| nodes[index % nodes.len()].zone_name.clone()),
-            ..self.config.clone()
+        let build_config = |index: usize| {
+            let zone = nodes.map(|nodes| nodes[index % nodes.len()].zone_name.clone());
+            let mut client = ClientConfig { zone, ..self.config.clone() };
+            let proxy = self.proxies.iter().cycle().nth(index);
+            client.core.endpoints = proxy.map_or(client.core.endpoints, |proxy| vec![proxy.address.clone()]);
+            CallerConfig { client, grpc_address: proxy.and_then(|proxy| proxy.grpc_address.clone()) }
         };
         (0..client_count).map(build_config).collect()
+    }
+
+    pub fn read_proxy_cpu_time(&self) -> Result<Duration> {
+        self.proxies.iter().map(Proxy::read_cpu_time).sum()
     }
 
     pub async fn fetch_status(&self) -> Result<ClusterStatus, Error> {

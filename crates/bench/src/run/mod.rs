@@ -7,6 +7,7 @@ mod measurement;
 mod monitor;
 mod placement;
 mod preparation;
+mod proxies;
 mod resizing;
 mod verification;
 
@@ -80,26 +81,32 @@ pub fn run_on_testbed(
         faults: plan.workload.faults.clone(),
     };
     report.server_cores = Some(settings.node_count * settings.cores_per_node);
+    report.proxy_cores = arguments.proxy.count_cores();
     let tls = settings
         .credentials_directory
         .as_ref()
         .map(|path| load_tls(&path.join("administrator")))
         .transpose()?;
-    let testbed = Testbed::start(namespaces, settings)?;
+    let testbed = Testbed::start(namespaces, settings.clone())?;
     for unenforced in testbed.get_unenforced() {
         eprintln!("unenforced: {unenforced}");
         report.unenforced.push(unenforced.field.clone());
     }
+    if report.proxy_cores >= testbed.get_generator_cores().len() {
+        report.unenforced.push("cores_per_proxy".to_owned());
+    }
     // The calling thread keeps its affinity, from which the next testbed takes its cores.
     std::thread::scope(|scope| {
         join_thread(scope.spawn(|| {
-            zonemeta_testbed::set_thread_affinity(testbed.get_generator_cores())?;
             let endpoints =
                 testbed.get_nodes()[..plan.node_count].iter().map(|node| node.address.to_string()).collect();
             let mut config = ClientConfig::new(endpoints);
             config.tls = tls;
             config.zone_round_trip = Duration::from_secs_f64(plan.workload.environment.zone_rtt_ms / 1000.0);
-            execute_plan(plan, &Cluster::new(config, Some(&testbed))?, &mut report)
+            let proxies = proxies::start_proxies(&arguments.proxy, &settings, &testbed, &config)?;
+            let mut cluster = Cluster::new(config, Some(&testbed))?;
+            cluster.proxies = proxies;
+            execute_plan(plan, &cluster, &mut report)
         }))
     })?;
     for exit in testbed.get_unexpected_exits() {
@@ -261,7 +268,12 @@ impl<'a> Run<'a> {
         let status = self.cluster.wait_for_service().context("the cluster is not ready")?;
         report.client_count = self.load_workers.iter().map(|worker| worker.state.clients.len()).sum();
         self.prepare_cluster(&status).context("preparation failed")?;
+        let start_cpu_time = self.cluster.read_proxy_cpu_time()?;
         let object_counts = self.measure_schedule(&status, report).context("the schedule failed")?;
+        let cpu_time = self.cluster.read_proxy_cpu_time()?.saturating_sub(start_cpu_time);
+        let success_count: u64 = report.seconds.iter().map(|row| row.counts.succeeded).sum();
+        report.proxy_cpu_us_per_op =
+            (report.proxy_cores > 0).then(|| cpu_time.as_micros() as f64 / success_count as f64);
         self.verify_cluster(&object_counts, report).context("verification failed")
     }
 

@@ -72,3 +72,23 @@ fn run_workload_through_zone_loss_and_check_history() {
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&output.stdout).contains("bucket="));
 }
+
+#[test]
+fn send_checked_load_through_proxy_with_each_protocol() {
+    let directory = tempfile::tempdir().unwrap();
+    let workload = edit_workload(&[], "[[faults]]\nat_s = 1\nzone = 0\naction = \"kill\"\n");
+    std::fs::write(directory.path().join("workload.toml"), workload).unwrap();
+    for (name, protocol_flags) in [("native", ""), ("grpc", "--grpc --tls")] {
+        let base_port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let flags = format!(
+            "run workload.toml --nodes 3 --ops-per-node 200 --duration-s 6 --proxies 1 {protocol_flags} \
+             --output-dir {name} --base-port {base_port}"
+        );
+        let output = run_bench(directory.path(), &flags.split_whitespace().collect::<Vec<_>>());
+        assert!(output.status.success(), "{output:?}");
+        let report = std::fs::read(directory.path().join(name).join("report.json")).unwrap();
+        let report: Value = serde_json::from_slice(&report).unwrap();
+        assert_eq!((&report["violations"], &report["proxy_cores"]), (&serde_json::json!([]), &1.into()));
+        assert!(report["proxy_cpu_us_per_op"].as_f64() > Some(0.0), "{report}");
+    }
+}

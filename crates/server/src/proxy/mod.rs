@@ -17,7 +17,7 @@ use zonemeta_transport::Identity;
 use crate::frontend::{Frontend, FrontendSettings, Monitored};
 use crate::listener::{bind_listener, resolve_listen_address};
 use crate::metrics::encode_registry;
-use crate::process::install_handlers;
+use crate::process::{build_runtime, install_handlers};
 use crate::resources::raise_descriptor_limit;
 
 const PING_INTERVAL: Duration = Duration::from_millis(500);
@@ -65,22 +65,24 @@ pub fn run_proxy(config: ProxyConfig) -> anyhow::Result<()> {
     let http_listener = bind_address("--http-address", &http_address)?;
     tracing::info!(listen_address, http_address, thread_count, has_tls, "starting a proxy");
 
-    let proxy = Arc::new(Proxy::start_threads(client, thread_count)?);
+    let proxy = Arc::new(Proxy::start_threads(client.clone(), thread_count)?);
     let draining_proxy = proxy.clone();
     install_handlers(async move {
         draining_proxy.is_draining.store(true, Ordering::Relaxed);
         tokio::time::sleep(DRAIN_TIME).await;
     })?;
-    let thread = &proxy.frontend.threads[0];
-    thread.runtime.block_on(proxy.ping_cluster(&thread.client));
+    // The pings have their own thread and client, so that overload does not look like a lost cluster.
+    let runtime = build_runtime()?;
+    let ping_client = runtime.block_on(async { Client::new(client) })?;
+    runtime.block_on(proxy.ping_cluster(&ping_client));
     proxy.frontend.serve_http(http_listener, proxy.clone())?;
     let native_proxy = proxy.clone();
     proxy.frontend.serve_listener(listener, move |socket, client| {
         native_proxy.clone().serve_connection(socket, client)
     });
     loop {
-        std::thread::sleep(PING_INTERVAL);
-        thread.runtime.block_on(proxy.ping_cluster(&thread.client));
+        runtime.block_on(async { tokio::time::sleep(PING_INTERVAL).await });
+        runtime.block_on(proxy.ping_cluster(&ping_client));
     }
 }
 
