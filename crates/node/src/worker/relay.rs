@@ -14,7 +14,7 @@ use zonemeta_replication::LeaderHint;
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
-use crate::admission::{Arrival, Caller};
+use crate::admission::{AdmissionLimit, Arrival, Caller};
 use crate::peer_frame::FrameBody;
 use crate::{ConnectionId, Effect, PeerFrame};
 
@@ -81,6 +81,10 @@ impl Worker {
 
     pub(super) fn relay_request(&mut self, (leader, leader_nonce): (NodeId, u64), arrival: Arrival) {
         let now = self.environment.now.monotonic;
+        // Its clients take a congested leader for unreachable. Their requests would keep its queue from draining.
+        if self.environment.view.find_peer(leader).is_some_and(|peer| peer.is_congested) {
+            return self.outbox.reject_request(&arrival, AdmissionLimit::Queue);
+        }
         let Some(caller) = self.outbox.admit_request(now, || 0.0, &arrival) else { return };
         self.relay.last_sequence += 1;
         let id = RelayId {

@@ -34,6 +34,18 @@ fn report_unknown_outcome_only_of_write_whose_answer_is_lost() {
 }
 
 #[test]
+fn relay_nothing_to_congested_leader() {
+    let (mut cluster, [leader, follower, _]) = Cluster::start();
+    cluster.network.hold_messages(SHARD, Kind::AppendResponse);
+    cluster.submit_put(leader, SHARD, "prevents-transfer", 1);
+    (cluster.network.delay, cluster.network.delayed_node) = (100 * MILLISECOND, Some(leader));
+    cluster.run_for(2 * SECOND);
+    let put = build_relayed_put(&mut cluster, 1);
+    let result = cluster.call_worker(follower, put);
+    assert!(matches!(result, Err(Rejection::Overloaded { .. })), "got {result:?}");
+}
+
+#[test]
 fn ignore_duplicate_of_relayed_request_even_after_restart() {
     for is_restarted in [false, true] {
         let (mut cluster, [leader, follower, _]) = Cluster::start();
