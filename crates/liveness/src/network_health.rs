@@ -15,9 +15,9 @@ const LOSSY_GAP_COUNT: u8 = 4;
 /// election when it ends.
 const LOSS_RECOVERY_TIME: Duration = Duration::from_secs(5);
 /// A node is congested once its local delay has exceeded this, and a multiple of its peers' median, for some time.
-const CONGESTED_DELAY: Duration = Duration::from_millis(100);
+const CONGESTED_DELAY: Duration = Duration::from_millis(50);
 const CONGESTED_DELAY_FACTOR: u32 = 4;
-const MIN_CONGESTION_DURATION: Duration = Duration::from_millis(500);
+const MIN_CONGESTION_DURATION: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(crate) struct NetworkHealth {

@@ -156,6 +156,23 @@ fn transfer_each_leader_once_from_congested_node_and_once_back() {
     assert!(cluster.list_packets(start, |header| header.kind == Kind::PreVote).is_empty());
 }
 
+#[test]
+fn keep_lossy_leader_and_name_it_while_third_voter_is_down() {
+    let (mut cluster, [leader, follower, third]) = Cluster::start();
+    cluster[third].power_off();
+    cluster.run_for(3 * SECOND);
+    let term = cluster.get_term(leader);
+    lose_heartbeats(&mut cluster, 0.2, |_| true);
+    for value in 0..100 {
+        cluster.run_for(100 * MILLISECOND);
+        let write = cluster.submit_put(leader, SHARD, "key", value);
+        cluster.wait_for_commit(write);
+        let result = cluster.call_node(follower, SHARD, cluster.build_get(SHARD, "key"));
+        assert_eq!(result, Err(Rejection::NotLeader { leader: Some(leader) }));
+    }
+    assert_eq!(cluster.get_term(follower), term);
+}
+
 /// Pauses the node for 800 ms of every 8 s.
 fn pause_repeatedly(cluster: &mut Cluster, node_id: NodeId) {
     for _ in 0..6 {

@@ -25,11 +25,13 @@ pub enum LeaderHint {
 impl Replica {
     pub fn get_leader_hint(&self, environment: &Environment) -> LeaderHint {
         let is_responsive = |peer: &PeerView| environment.now.monotonic - peer.heard_at < SUSPICION_TIMEOUT;
-        let leader = self.election.get_bound_leader().map(|leader| leader.get_node_id());
+        let leader = self.find_expected_leader(environment).map(|leader| leader.get_node_id());
         match leader.and_then(|node_id| environment.view.find_live_peer(node_id)) {
             Some(peer) if is_responsive(peer) => LeaderHint::Known(peer.node_id),
             _ if self.iter_live_voters(environment).any(is_responsive) => LeaderHint::Pending,
-            _ => LeaderHint::Unknown,
+            // No election is possible, so a leader that is only slow remains the best guess.
+            Some(peer) => LeaderHint::Known(peer.node_id),
+            None => LeaderHint::Unknown,
         }
     }
 

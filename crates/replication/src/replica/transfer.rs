@@ -22,6 +22,8 @@ const SLOW_DISK_TRANSFER_INTERVAL: Duration = Duration::from_millis(10);
 /// A transfer pauses its shard for about four commits. Optional transfers are this many commits apart, so that under
 /// 1% of a worker's requests wait for one however slow the network is.
 const COMMITS_PER_OPTIONAL_TRANSFER: u32 = 16;
+/// Above this, the last two voters of a shard make no optional transfer.
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(300);
 /// The pause of a worker's transfers after one has timed out.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(2);
 /// Each repeated failure of a node multiplies the time for which it must be healthy before leaders return to it.
@@ -134,7 +136,10 @@ impl Replica {
                 true => peer.disk.sync_latency <= CONGESTED_SYNC_LATENCY,
                 false => !peer.disk.is_repairing && now >= environment.congested_until,
             };
-            is_target_suitable && has_recovered(environment, peer, self.get_shard_id())
+            // With a voter down, a transfer that times out is followed by an election over the same queue.
+            let is_path_usable =
+                peer.queueing_delay <= MAX_QUEUEING_DELAY || self.iter_live_voters(environment).count() > 1;
+            is_target_suitable && is_path_usable && has_recovered(environment, peer, self.get_shard_id())
         });
         is_bound
             && (is_stable || self.must_transfer(environment))

@@ -31,6 +31,7 @@ fn find_granted_epoch(environment: &Environment, replica_id: ReplicaId) -> Optio
 impl Replica {
     /// `leader` leads the current term.
     pub(super) fn bind_to_leader(&mut self, environment: &mut Environment, leader: ReplicaId) {
+        self.election.latest_leader = Some((leader, self.node.raft.term));
         match find_granted_epoch(environment, leader) {
             Some(epoch) => self.election.start_binding(Binding { leader, term: self.node.raft.term, epoch }),
             None => _ = self.election.end_binding(),
@@ -45,14 +46,24 @@ impl Replica {
         leader: ReplicaId,
         term: u64,
     ) -> bool {
-        let is_supported = |id: ReplicaId| find_granted_epoch(environment, id).is_some();
         self.election.get_campaign_count().is_some_and(|count| count <= MAX_BACKOFF_EXPONENT)
             && term == self.node.raft.term
-            && !is_supported(leader)
-            && self
-                .header
-                .membership
-                .find_quorum_value(|voter| voter.id == self.header.replica_id || is_supported(voter.id))
+            && find_granted_epoch(environment, leader).is_none()
+            && self.supports_quorum(environment)
+    }
+
+    fn supports_quorum(&self, environment: &Environment) -> bool {
+        self.header.membership.find_quorum_value(|voter| {
+            voter.id == self.header.replica_id || find_granted_epoch(environment, voter.id).is_some()
+        })
+    }
+
+    /// Returns the leader that this replica is bound to, or one without support that no quorum can replace.
+    pub(super) fn find_expected_leader(&self, environment: &Environment) -> Option<ReplicaId> {
+        self.election.get_bound_leader().or_else(|| {
+            let (leader, term) = self.election.latest_leader?;
+            (term == self.node.raft.term && !self.supports_quorum(environment)).then_some(leader)
+        })
     }
 
     /// Ends the binding if its epoch has ended. An unbound replica starts its campaigns afresh, because the
@@ -128,10 +139,9 @@ impl Replica {
         candidate: ReplicaId,
         request: &RaftMessage,
     ) -> bool {
-        let peer = environment.view.find_live_peer(candidate.get_node_id());
         request.kind == Kind::PreVote
             && self.get_serving_term().is_some_and(|term| request.term <= term + 1)
-            && peer.is_some_and(|peer| peer.is_lossy || !environment.view.is_lossy)
+            && environment.view.find_live_peer(candidate.get_node_id()).is_some()
     }
 
     pub(super) fn handle_vote_response(
@@ -167,6 +177,7 @@ impl Replica {
     }
 
     pub(super) fn handle_release(&mut self, environment: &mut Environment, from: ReplicaId, term: u64) {
+        self.election.latest_leader.take_if(|latest| *latest == (from, term));
         if self.election.find_bound_epoch(from, term).is_some() {
             self.end_binding(environment);
         }
