@@ -8,7 +8,7 @@ use super::Replica;
 use super::confirmation::Rounds;
 use super::snapshot_sender::SnapshotSender;
 use super::tail::TailGrant;
-use super::transfer::Transfer;
+use super::transfer::TransferPhase;
 use crate::membership::Member;
 use crate::message::RaftMessage;
 use crate::{Environment, ReplicaId};
@@ -53,16 +53,27 @@ impl Follower {
     }
 }
 
+/// The state of one term's leader.
 #[derive(Default)]
 pub(super) struct Leadership {
+    term: u64,
     pub followers: Vec<Follower>,
     /// A cached lower bound. Promises only get longer, so only a membership change resets it.
     lease_expires_at: MonotonicTime,
     pub rounds: Rounds,
-    pub transfer: Option<Transfer>,
+    pub transfer: TransferPhase,
 }
 
 impl Leadership {
+    pub fn new(term: u64) -> Leadership {
+        Leadership { term, ..Leadership::default() }
+    }
+
+    /// Bindings, rounds and the lease are void in any other term.
+    pub fn assert_term(&self, term: u64) {
+        assert_eq!(self.term, term, "the leader's state has outlived its term");
+    }
+
     pub fn find_follower(&self, id: ReplicaId) -> Option<&Follower> {
         self.followers.iter().find(|follower| follower.member.id == id)
     }
@@ -70,20 +81,13 @@ impl Leadership {
     pub fn find_follower_mut(&mut self, id: ReplicaId) -> Option<&mut Follower> {
         self.followers.iter_mut().find(|follower| follower.member.id == id)
     }
-
-    /// The transfer order may be delayed without limit and still force an election, so this lasts for the
-    /// rest of the term.
-    fn has_ordered_transfer(&self) -> bool {
-        self.transfer.as_ref().is_some_and(|transfer| transfer.is_ordered)
-    }
 }
 
 impl Replica {
     /// Returns the term if this replica leads it and has applied all entries of earlier terms.
     pub fn get_serving_term(&self) -> Option<u64> {
         let term = self.node.raft.term;
-        let is_leading =
-            self.leadership.as_ref().is_some_and(|leadership| !leadership.has_ordered_transfer());
+        let is_leading = self.leadership.as_ref().is_some_and(|leadership| !leadership.transfer.is_ordered());
         (is_leading && self.applied.entry.term == term).then_some(term)
     }
 
@@ -96,7 +100,7 @@ impl Replica {
         }
         self.leadership
             .as_ref()
-            .is_some_and(|leadership| !leadership.has_ordered_transfer() && now < leadership.lease_expires_at)
+            .is_some_and(|leadership| !leadership.transfer.is_ordered() && now < leadership.lease_expires_at)
     }
 
     pub(super) fn compute_lease_expiry(&self, environment: &Environment) -> MonotonicTime {

@@ -316,15 +316,16 @@ impl Replica {
                 tracing::debug!(shard_id, term, "became leader");
                 environment.election_count += 1;
                 self.election = Election::default();
-                self.leadership = Some(Leadership::default());
+                self.leadership = Some(Leadership::new(term));
                 self.update_followers(environment);
             }
+            (true, true) => self.leadership.iter().for_each(|leadership| leadership.assert_term(term)),
             (false, true) => {
                 tracing::debug!(shard_id, term, "stepped down");
                 self.leadership = None;
                 self.delay_campaign(environment);
             }
-            _ => {}
+            (false, false) => {}
         }
     }
 

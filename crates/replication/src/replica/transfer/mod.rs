@@ -4,11 +4,14 @@
 //! The leader first stops accepting mutations and finishes those in progress, so that none ends with an
 //! unknown outcome. It then gives up its lease and orders the target to campaign.
 
+mod phase;
+
 use std::time::Duration;
 
 use zonemeta_liveness::PeerView;
 use zonemeta_protocol::{MonotonicTime, ShardId};
 
+pub(super) use self::phase::TransferPhase;
 use super::Replica;
 use super::flow_control::CONGESTED_SYNC_LATENCY;
 use crate::{Environment, ReplicaId};
@@ -51,18 +54,14 @@ fn has_recovered(environment: &Environment, peer: &PeerView, shard_id: ShardId) 
     peer.healthy_since.is_some_and(|healthy_since| environment.now.monotonic - healthy_since >= delay)
 }
 
-pub(super) struct Transfer {
-    target: ReplicaId,
-    /// The start of the current phase.
-    started_at: MonotonicTime,
-    deadline: MonotonicTime,
-    pub is_ordered: bool,
-}
-
 impl Replica {
     /// Whether new mutations must wait for a transfer.
     pub fn is_transferring(&self) -> bool {
-        self.leadership.as_ref().is_some_and(|leadership| leadership.transfer.is_some())
+        self.get_transfer_phase() != TransferPhase::Inactive
+    }
+
+    fn get_transfer_phase(&self) -> TransferPhase {
+        self.leadership.as_ref().map_or(TransferPhase::Inactive, |leadership| leadership.transfer)
     }
 
     /// Returns whether a transfer is in progress or due later.
@@ -79,34 +78,39 @@ impl Replica {
             let interval =
                 if environment.view.disk.is_slow { SLOW_DISK_TRANSFER_INTERVAL } else { TRANSFER_INTERVAL };
             environment.transfer_pacer.reserve_time(now, interval);
-            self.set_transfer(environment, target.id, false);
+            let deadline = self.compute_phase_deadline(environment);
+            self.enter_transfer_phase(TransferPhase::Draining {
+                target: target.id,
+                started_at: now,
+                deadline,
+            });
         }
         !targets.is_empty()
     }
 
-    fn set_transfer(&mut self, environment: &Environment, target: ReplicaId, is_ordered: bool) {
-        let deadline = environment.now.monotonic + PHASE_TIMEOUT + self.estimate_election_time(environment);
-        if let Some(leadership) = &mut self.leadership {
-            leadership.transfer =
-                Some(Transfer { target, started_at: environment.now.monotonic, deadline, is_ordered });
-        }
+    fn compute_phase_deadline(&self, environment: &Environment) -> MonotonicTime {
+        environment.now.monotonic + PHASE_TIMEOUT + self.estimate_election_time(environment)
+    }
+
+    fn enter_transfer_phase(&mut self, phase: TransferPhase) {
+        self.leadership.as_mut().expect("only a leader transfers").transfer.enter_phase(phase);
     }
 
     fn expire_transfer(&mut self, environment: &mut Environment) {
         let now = environment.now.monotonic;
-        let Some(leadership) = &mut self.leadership else { return };
-        let Some(transfer) = leadership.transfer.take_if(|transfer| transfer.deadline <= now) else { return };
-        environment.transfer_pacer.reserve_time(now, FAILURE_BACKOFF);
-        if transfer.is_ordered {
-            // The order may still arrive, so this term can have no lease again.
-            self.step_down(environment);
+        match self.get_transfer_phase() {
+            TransferPhase::Draining { deadline, .. } if deadline <= now => {
+                self.enter_transfer_phase(TransferPhase::Inactive)
+            }
+            TransferPhase::Ordered { deadline } if deadline <= now => self.step_down(environment),
+            _ => return,
         }
+        environment.transfer_pacer.reserve_time(now, FAILURE_BACKOFF);
     }
 
     /// Call while a transfer is in progress and no mutation is.
     pub fn order_transfer(&mut self, environment: &mut Environment) {
-        let transfer = self.leadership.as_ref().and_then(|leadership| leadership.transfer.as_ref());
-        let Some(&Transfer { target, started_at, is_ordered: false, .. }) = transfer else { return };
+        let TransferPhase::Draining { target, started_at, .. } = self.get_transfer_phase() else { return };
         let last_index = self.node.raft.raft_log.last_index();
         if self.applied.entry.index == last_index && self.get_matched_index(target) == last_index {
             if !self.must_transfer(environment)
@@ -118,7 +122,9 @@ impl Replica {
                 let interval = ((now - started_at) * COMMITS_PER_OPTIONAL_TRANSFER).min(FAILURE_BACKOFF);
                 environment.transfer_pacer.reserve_time(now, interval.saturating_sub(TRANSFER_INTERVAL));
             }
-            self.set_transfer(environment, target, true);
+            self.enter_transfer_phase(TransferPhase::Ordered {
+                deadline: self.compute_phase_deadline(environment),
+            });
             self.node.raft.send_timeout_now(target.0);
             environment.transfer_count += 1;
         }
