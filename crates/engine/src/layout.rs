@@ -21,7 +21,7 @@ pub struct Run {
 impl Run {
     /// Returns `None` if `table` certainly has no row in `bounds`.
     pub fn new(table: &Arc<Table>, bounds: Bounds<'_>) -> Option<Run> {
-        let size_bytes = table.estimate_size_bytes(bounds);
+        let size_bytes = table.estimate_share_bytes(bounds);
         (size_bytes > 0).then(|| Run { table: table.clone(), size_bytes })
     }
 }
@@ -235,7 +235,7 @@ impl Layout {
     fn find_split_key(&self, index: usize, max_bytes: u64) -> Option<Vec<u8>> {
         let runs = Some(&self.partitions[index].runs).filter(|runs| sum_run_bytes(runs) > max_bytes)?;
         let largest = runs.iter().max_by_key(|run| run.size_bytes)?;
-        largest.table.find_middle_key(self.get_bounds(index)).map(<[u8]>::to_vec)
+        largest.table.find_middle_key(self.get_bounds(index))
     }
 
     /// Returns the runs of partition `index` and the next one together, if one's stack serves for both: it

@@ -13,7 +13,8 @@ use zonemeta_storage::{
 
 use crate::random::Random;
 
-const MAX_BACKGROUND_STEP_COUNT: usize = 4;
+/// Flushes and merges per maintenance tick.
+const BACKGROUND_STEP_COUNTS: [usize; 5] = [0, 1, 2, 3, 100];
 /// The chance per maintenance tick that the scrubber runs, or that the engine considers an early flush.
 const IDLE_WORK_PROBABILITY: f64 = 0.03;
 
@@ -199,7 +200,7 @@ impl Engine for FaultyReader<TieredEngine> {
             self.reader.request_early_flush()?;
             self.scrub_latent_damage()?;
         }
-        let step_count = lock_mutex(&self.random).draw_index(MAX_BACKGROUND_STEP_COUNT);
+        let step_count = lock_mutex(&self.random).choose_item(&BACKGROUND_STEP_COUNTS);
         for _ in 0..step_count {
             if !self.reader.run_flush(&mut |_| Ok(()))? && !self.reader.run_merge(&mut |_| Ok(()))? {
                 break;

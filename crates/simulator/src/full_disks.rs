@@ -19,7 +19,7 @@ const RECLAIM_TIMEOUT: Nanos = 20 * SECOND;
 
 impl World {
     pub fn run_full_disk_phase(&mut self) -> CheckResult {
-        if !self.random.draw_bool(0.0) {
+        if !self.random.draw_bool(0.01) {
             return Ok(());
         }
         self.faults.add_count("final_full_disks", 1);
@@ -101,7 +101,7 @@ impl World {
             let garbage_ids: Vec<_> =
                 self.fetch_garbage(BUCKET)?.into_iter().map(|entry| entry.garbage_id).collect();
             if !garbage_ids.is_empty() {
-                self.fetch_output(Operation::AcknowledgeGarbage { bucket: BUCKET.into(), garbage_ids })?;
+                self.try_write(Operation::AcknowledgeGarbage { bucket: BUCKET.into(), garbage_ids })?;
             }
             self.run_until(self.get_time() + SECOND, |_| false)?;
         }

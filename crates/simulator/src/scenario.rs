@@ -158,12 +158,15 @@ impl Scenario {
         settings.min_free_bytes = Some(8 << 20);
         settings.log.segment_bytes = random.draw_log_uniform(8 << 10..=128 << 10);
         settings.replication.snapshot_chunk_bytes = random.choose_item(&[2 << 10, 8 << 10, 64 << 10]);
+        settings.replication.snapshot_commit_bytes = settings.replication.snapshot_chunk_bytes as u64 / 4;
         settings.replication.repair_bytes_per_second = random.choose_item(&[256 << 10, 8 << 20]);
         settings.replication.leader_return_delay =
             Duration::from_millis(random.choose_item(&[100, 1_000, 3_000]));
         settings.round_cost = random.choose_item(&[1, 8, 1024]);
         if self.has_small_disks {
             settings.checkpoint_bytes = crate::full_disks::SMALL_DISK_CHECKPOINT_BYTES;
+            // A copy of one of these few shards would take a third of the disk.
+            settings.retained_log_bytes = 16 << 20;
             settings.min_replay_bytes = 6 * settings.checkpoint_bytes;
             (settings.log.segment_bytes, settings.min_free_bytes) = (8 << 10, None);
         }

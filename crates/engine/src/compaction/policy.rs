@@ -53,17 +53,24 @@ pub fn plan_merge(
 ) -> Option<Merge> {
     let planner = Planner { layout, options, busy_ranges, space };
     let has_room = |merge: &Merge| merge.sum_input_bytes() <= space.spare_bytes;
-    let plan_unused_merge = |slack| planner.plan_unused_merge(slack).filter(has_room);
+    let plan_unused_merge = |allowance_bytes| planner.plan_unused_merge(allowance_bytes).filter(has_room);
     // Any other merge frees its inputs only once the partitions that share their tables are merged too.
     if planner.is_space_critical()
-        && let Some(merge) = plan_unused_merge(0)
+        && let Some(merge) = plan_unused_merge(space.spare_bytes / 4)
     {
         return Some(merge);
     }
     // Merges for space go first when waste is twice its allowance, so that tier merges cannot starve them.
-    let plan_space_merge =
-        |slack| planner.plan_garbage_merge(slack).filter(has_room).or_else(|| plan_unused_merge(slack));
-    plan_space_merge(2)
+    let plan_space_merge = |slack| {
+        planner
+            .plan_garbage_merge(slack)
+            .filter(has_room)
+            .or_else(|| plan_unused_merge(slack * planner.compute_allowance(UNUSED_DIVISOR)))
+    };
+    // The reverse must not happen either, because write pressure would stop the deletes that free space.
+    Some(2)
+        .filter(|_| !space.is_scarce || compute_merge_pressure(layout) == 0.0)
+        .and_then(plan_space_merge)
         .or_else(|| planner.plan_tier_merge().filter(has_room))
         .or_else(|| plan_space_merge(1))
         .or_else(|| planner.plan_partition_merge().filter(has_room))
@@ -192,24 +199,29 @@ impl Planner<'_> {
     }
 
     /// Rewrites a run of the table that frees the most space per byte written.
-    fn plan_unused_merge(&self, slack: u64) -> Option<Merge> {
+    fn plan_unused_merge(&self, allowance_bytes: u64) -> Option<Merge> {
         let tables = self.layout.list_tables();
         let count_unused_bytes =
             |total: &Run| total.table.descriptor.data_bytes.saturating_sub(total.size_bytes);
-        if tables.values().map(count_unused_bytes).sum::<u64>()
-            <= slack * self.compute_allowance(UNUSED_DIVISOR)
-        {
+        if tables.values().map(count_unused_bytes).sum::<u64>() <= allowance_bytes {
             return None;
         }
-        let table =
-            &tables.values().max_by_key(|total| count_unused_bytes(total) * 1000 / total.size_bytes)?.table;
+        // Each run takes a merge of its own, which costs at least a block.
+        let mut costs = std::collections::BTreeMap::<u64, u64>::new();
+        for run in self.layout.iter_runs() {
+            *costs.entry(run.table.get_id()).or_default() += run.size_bytes + self.options.block_bytes as u64;
+        }
+        let table = &tables
+            .values()
+            .filter(|total| total.size_bytes <= self.space.spare_bytes && count_unused_bytes(total) > 0)
+            .max_by_key(|total| count_unused_bytes(total) * 1000 / costs[&total.table.get_id()])?
+            .table;
         self.iter_available().find_map(|(index, runs)| {
             let run_index = runs.iter().position(|run| Arc::ptr_eq(&run.table, table))?;
             // Small runs are merged along, because each would otherwise become a file of its own.
             let max_bytes = 2 * runs[run_index].size_bytes + self.options.partition_bytes / 16;
             let end = (run_index + 1..=runs.len()).rfind(|&end| sum_run_bytes(&runs[..end]) <= max_bytes);
-            let run_indexes =
-                end.filter(|_| !self.is_space_critical()).map_or(run_index..run_index + 1, |end| 0..end);
+            let run_indexes = end.map_or(run_index..run_index + 1, |end| 0..end);
             Some(Merge::Parts(vec![self.create_part(index, run_indexes)]))
         })
     }

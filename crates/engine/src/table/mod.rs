@@ -189,18 +189,32 @@ impl Table {
 
     /// Returns the size of the blocks that may have rows in `bounds`. It is 0 only if there is no such row.
     pub fn estimate_size_bytes(&self, bounds: Bounds<'_>) -> u64 {
+        self.sum_block_bytes(self.find_blocks(bounds))
+    }
+
+    /// Like [`Table::estimate_size_bytes`], but counts a block only where it starts, so that the shares of adjacent
+    /// bounds add up. With large rows, the keys of one block may span many partitions.
+    pub fn estimate_share_bytes(&self, bounds: Bounds<'_>) -> u64 {
         let blocks = self.find_blocks(bounds);
         if blocks.is_empty() {
             return 0;
         }
-        (self.index.get_extent(blocks.end - 1).end - self.index.get_extent(blocks.start).start) as u64
+        let own_blocks = self.index.count_lower_blocks(bounds.start).0..blocks.end;
+        self.sum_block_bytes(own_blocks).max(1)
     }
 
-    /// Returns a key inside `bounds` that roughly halves its rows, unless they fill few blocks.
-    pub fn find_middle_key(&self, bounds: Bounds<'_>) -> Option<&[u8]> {
+    fn sum_block_bytes(&self, blocks: Range<usize>) -> u64 {
+        if blocks.is_empty() {
+            return 0;
+        }
+        (self.get_extent(blocks.end - 1).end - self.get_extent(blocks.start).start) as u64
+    }
+
+    /// Returns a key inside `bounds` that roughly halves its rows, unless one block holds them.
+    pub fn find_middle_key(&self, bounds: Bounds<'_>) -> Option<Vec<u8>> {
         let blocks = Some(self.find_blocks(bounds)).filter(|blocks| !blocks.is_empty())?;
-        let key = self.index.get_group_fence(blocks.start.midpoint(blocks.end));
-        (bounds.start < key && bounds.ends_after(key)).then_some(key)
+        let key = self.index.decode_fence(blocks.start.midpoint(blocks.end));
+        (bounds.start < &key[..] && bounds.ends_after(&key)).then_some(key)
     }
 
     /// The caller has checked the filter.

@@ -105,7 +105,7 @@ impl<S: Deref<Target = Store>> TableWriter<S> {
         self.file.take().map(|_| self.id)
     }
 
-    fn get_size_bytes(&self) -> u64 {
+    pub fn get_size_bytes(&self) -> u64 {
         self.written_bytes + self.pending.len() as u64
     }
 

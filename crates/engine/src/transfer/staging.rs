@@ -13,6 +13,7 @@ use crate::cursor::Cursor;
 use crate::flush::{GARBAGE_SAMPLE_INTERVAL, find_older_row_bytes};
 use crate::keys::Bounds;
 use crate::layout::Layout;
+use crate::space::compute_max_table_bytes;
 use crate::store::Store;
 use crate::table::{Table, TableWriter, get_table_path};
 
@@ -116,13 +117,18 @@ impl StagingHandle {
         Ok(false)
     }
 
-    /// Ends the open table, and moves the earlier writes to the spans into the layout. Returns all passes.
-    fn finish_passes(&mut self, engine: &dyn Engine) -> StorageResult<Vec<Pass>> {
+    fn finish_table(&mut self) -> StorageResult<()> {
         let writer = std::mem::replace(&mut self.writer, TableWriter::new(self.store.clone()));
         if let Some(table) = writer.finish_table(&mut |_| Ok(()))?.map(Arc::new) {
             self.store.edit_layout(Some(&table), false, |_| ());
             self.pass.tables.push(table);
         }
+        Ok(())
+    }
+
+    /// Ends the open table, and moves the earlier writes to the spans into the layout. Returns all passes.
+    fn finish_passes(&mut self, engine: &dyn Engine) -> StorageResult<Vec<Pass>> {
+        self.finish_table()?;
         if self.has_buffered_writes()? {
             engine.flush()?;
         }
@@ -174,6 +180,10 @@ impl RowStaging for StagingHandle {
             _ => self.pass.replaced_spans.push((chunk.start.clone(), chunk.end.clone())),
         }
         let layout = self.store.get_layout();
+        // A full disk has room to rewrite only a table of this size.
+        if self.writer.get_size_bytes() >= compute_max_table_bytes(&layout, &self.store.options) {
+            self.finish_table()?;
+        }
         self.writer.add_chunk(&chunk.blocks, Bounds::new(&chunk.start, &chunk.end), |key, hash| {
             if !chunk.is_replacement && hash.is_multiple_of(GARBAGE_SAMPLE_INTERVAL) {
                 let partition = &layout.get_partitions()[layout.find_partition(key)];
