@@ -66,3 +66,30 @@ pub(crate) fn is_large_read(response: &Response) -> bool {
         _ => false,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use zonemeta_protocol::{WriteOutcome, codec};
+
+    use super::*;
+
+    #[test]
+    fn let_a_rejection_replace_reads_but_not_the_outcome_of_a_write() {
+        let outcome = Reply::Outcome(WriteOutcome::Committed { version: 1, revision: 1 });
+        let replies = [
+            Reply::Record(Some(vec![7; 100].into())),
+            Reply::Parts(None),
+            Reply::Locations(Vec::new()),
+            outcome,
+        ];
+        let responses = replies.map(|reply| Response::new(9, Ok(reply)));
+        let mut batch = ResponseBatch::default();
+        responses.iter().for_each(|response| batch.push_response(ConnectionId(1), response));
+        let (read_ids, decoded): (Vec<_>, Vec<Response>) = batch
+            .iter_frames()
+            .map(|(header, frame)| (header.read_id, codec::decode::<Response>(&frame[4..]).unwrap()))
+            .unzip();
+        assert_eq!(read_ids, [Some(9), Some(9), Some(9), None]);
+        assert_eq!(decoded, responses);
+    }
+}

@@ -1,21 +1,15 @@
 //! A queue of encoded frames, bounded in bytes, and the task that writes it to a socket.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::Notify;
-use tokio::time::Instant;
-use zonemeta_protocol::{MAX_DELAYED_BYTES, codec};
+use zonemeta_protocol::codec;
 
 use crate::frame_buffer::RETAINED_BUFFER_BYTES;
-use crate::{FRAME_HEADER_BYTES, PreciseTimer, TransportError, read_monotonic_clock};
-
-/// The runtime's timers expire about this late.
-const TIMER_ROUNDING: Duration = Duration::from_millis(1);
+use crate::{FRAME_HEADER_BYTES, TransportError};
 
 /// The message was not queued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,8 +26,6 @@ struct QueueState {
     /// Bytes that the writer has taken from `buffer` and not yet written.
     taken_bytes: usize,
     is_closed: bool,
-    /// When `buffer` is due, unless it is due at once.
-    write_at: Option<Instant>,
 }
 
 struct Queue {
@@ -71,21 +63,12 @@ pub struct FrameSender(Arc<Queue>);
 impl FrameSender {
     /// Queues `message` and returns the size of its frame. Never blocks.
     pub fn send_message<T: Serialize + ?Sized>(&self, message: &T) -> Result<usize, SendError> {
-        self.send_message_within(message, Duration::ZERO)
-    }
-
-    /// Like [`FrameSender::send_message`], but lets `message` wait up to `delay` for others to share its write.
-    pub fn send_message_within<T: Serialize + ?Sized>(
-        &self,
-        message: &T,
-        delay: Duration,
-    ) -> Result<usize, SendError> {
-        self.append_frame(message, self.0.capacity_bytes, delay)
+        self.append_frame(message, self.0.capacity_bytes)
     }
 
     /// Like [`FrameSender::send_message`], but ignores the capacity. The caller bounds these messages.
     pub fn force_message<T: Serialize + ?Sized>(&self, message: &T) -> Result<usize, SendError> {
-        self.append_frame(message, usize::MAX, Duration::ZERO)
+        self.append_frame(message, usize::MAX)
     }
 
     /// Waits until the queue is below its capacity.
@@ -104,19 +87,14 @@ impl FrameSender {
         &self,
         message: &T,
         capacity_bytes: usize,
-        delay: Duration,
     ) -> Result<usize, SendError> {
         let mut state = self.0.state.lock().unwrap();
         state.check_capacity(capacity_bytes)?;
         let start = state.buffer.len();
         encode_frame(message, &mut state.buffer);
         let frame_bytes = state.buffer.len() - start;
-        let is_delayed = delay >= TIMER_ROUNDING && state.buffer.len() < MAX_DELAYED_BYTES;
-        let write_at = is_delayed.then(|| Instant::now() + (delay - TIMER_ROUNDING));
-        // A deadline within the timer's resolution of the current one is not worth a wakeup.
-        if start == 0 || write_at.map(|time| time + TIMER_ROUNDING) < state.write_at {
-            state.write_at = write_at;
-            drop(state);
+        drop(state);
+        if start == 0 {
             self.0.frames_queued.notify_one();
         }
         Ok(frame_bytes)
@@ -150,54 +128,13 @@ impl FrameWriter {
         }
     }
 
-    /// Like [`FrameWriter::write_frames`], but writes each frame `delay` later, to model a network's latency.
-    pub async fn write_delayed_frames(
-        self,
-        mut sink: impl AsyncWrite + Unpin,
-        delay: Duration,
-    ) -> Result<Infallible, TransportError> {
-        if delay.is_zero() {
-            return self.write_frames(sink).await;
-        }
-        let mut timer = PreciseTimer::new()?;
-        let mut delayed = VecDeque::new();
-        loop {
-            let next_deadline = delayed.front().map(|&(deadline, _)| deadline);
-            let mut buffer = Vec::new();
-            tokio::select! {
-                biased;
-                () = self.take_frames(&mut buffer) => {
-                    delayed.push_back((read_monotonic_clock() + delay, buffer));
-                }
-                result = timer.sleep_until(next_deadline.unwrap_or_default()), if next_deadline.is_some() => {
-                    result?;
-                    let now = read_monotonic_clock();
-                    while let Some((_, mut frames)) = delayed.pop_front_if(|(deadline, _)| *deadline <= now) {
-                        if buffer.is_empty() { buffer = frames } else { buffer.append(&mut frames) }
-                    }
-                    self.write_buffer(&mut sink, &buffer).await?;
-                }
-            }
-        }
-    }
-
-    /// Waits until frames are due, and swaps them into `buffer`, which is empty. Cancel-safe.
+    /// Waits for frames, and swaps them into `buffer`, which is empty.
     async fn take_frames(&self, buffer: &mut Vec<u8>) {
-        loop {
-            let write_at = {
-                let mut state = self.0.state.lock().unwrap();
-                state.write_at.take_if(|time| *time <= Instant::now());
-                if state.write_at.is_none() && !state.buffer.is_empty() {
-                    std::mem::swap(&mut state.buffer, buffer);
-                    state.taken_bytes += buffer.len();
-                    return;
-                }
-                state.write_at
-            };
-            match write_at {
-                Some(time) => _ = tokio::time::timeout_at(time, self.0.frames_queued.notified()).await,
-                None => self.0.frames_queued.notified().await,
-            }
+        while buffer.is_empty() {
+            self.0.frames_queued.notified().await;
+            let mut state = self.0.state.lock().unwrap();
+            std::mem::swap(&mut state.buffer, buffer);
+            state.taken_bytes += buffer.len();
         }
     }
 

@@ -175,27 +175,6 @@ async fn refuse_messages_until_the_remote_end_reads() {
 }
 
 #[tokio::test]
-async fn deliver_delayed_frames_in_order_and_never_early() {
-    let delay = Duration::from_millis(3);
-    let (sender, writer) = create_frame_queue(1 << 20);
-    let (sink, source) = duplex(1 << 20);
-    tokio::spawn(writer.write_delayed_frames(sink, delay));
-    tokio::spawn(async move {
-        let mut timer = PreciseTimer::new().unwrap();
-        for frame_index in 0..50u32 {
-            sender.send_message(&(frame_index, read_monotonic_clock())).unwrap();
-            timer.sleep_until(read_monotonic_clock() + delay / 4).await.unwrap();
-        }
-    });
-    let mut reader = FrameReader::new(source, MAX_FRAME_BYTES);
-    for expected_index in 0..50u32 {
-        let (frame_index, sent_at): (u32, _) = reader.read_message().await.unwrap();
-        assert_eq!(frame_index, expected_index);
-        assert!(read_monotonic_clock() - sent_at >= delay);
-    }
-}
-
-#[tokio::test]
 async fn sleep_to_the_new_deadline_after_a_cancelled_sleep() {
     let mut timer = PreciseTimer::new().unwrap();
     for cancelled_delay in [Duration::from_millis(2), Duration::from_secs(3600)] {
@@ -204,22 +183,5 @@ async fn sleep_to_the_new_deadline_after_a_cancelled_sleep() {
         let deadline = read_monotonic_clock() + Duration::from_millis(10);
         tokio::time::timeout(Duration::from_secs(60), timer.sleep_until(deadline)).await.unwrap().unwrap();
         assert!(read_monotonic_clock() >= deadline);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn write_all_frames_at_the_earliest_deadline() {
-    let (sink, source) = duplex(1024);
-    let (sender, writer) = create_frame_queue(1024);
-    tokio::spawn(writer.write_frames(sink));
-    let mut reader = FrameReader::new(source, 1024);
-    for (second_delay_ms, expected_ms) in [(100, 100), (20, 30), (0, 10)] {
-        let started_at = tokio::time::Instant::now();
-        sender.send_message_within(&1u8, Duration::from_millis(100)).unwrap();
-        tokio::time::sleep(Duration::from_millis(10)).await;
-        sender.send_message_within(&2u8, Duration::from_millis(second_delay_ms)).unwrap();
-        assert_eq!(reader.read_message::<u8>().await.unwrap(), 1);
-        assert!(started_at.elapsed().as_millis().abs_diff(expected_ms) <= 1, "{:?}", started_at.elapsed());
-        assert_eq!(reader.take_message::<u8>().unwrap(), Some((2, 1)));
     }
 }

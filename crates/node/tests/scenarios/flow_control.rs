@@ -1,4 +1,4 @@
-//! A follower whose engine is behind slows its leader, but cannot stop it.
+//! A follower whose engine is behind slows its leader, but cannot stop it. A congested path gets fewer frames.
 
 use zonemeta_protocol::{
     Location, Mutation, NodeId, ObjectContent, Rejection, ShardId, ShardRequest, WriteRequest,
@@ -54,5 +54,28 @@ fn count_no_restated_entry_as_pressure_or_toward_a_checkpoint() {
         assert!((2 << 20..8 << 20).contains(&log_bytes), "node {node_id} logged {log_bytes} bytes");
     }
     cluster.put_value(ShardId(2), "key", 1);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn space_frames_only_on_a_congested_path_and_only_while_it_is_congested() {
+    let (mut cluster, [leader, healthy, congested]) = Cluster::start();
+    cluster.network.delayed_node = Some(congested);
+    let mut count_frames = |delay_ms: u32| {
+        cluster.network.delay = delay_ms * MILLISECOND;
+        cluster.run_for(4000 * MILLISECOND);
+        let first_index = cluster.network.trace.len();
+        cluster.write_for(2 * MILLISECOND, 1000 * MILLISECOND);
+        [healthy, congested].map(|follower| {
+            let packets = cluster.network.trace[first_index..].iter();
+            let appends = packets
+                .filter(|header| (header.from, header.to, header.kind) == (leader, follower, Kind::Append));
+            appends.map(|header| header.sent_at).collect::<std::collections::BTreeSet<_>>().len()
+        })
+    };
+    let counts = [0, 10, 0].map(&mut count_frames);
+    let [before, [healthy_count, congested_count], after] = counts;
+    assert!(before.into_iter().chain(after).chain([healthy_count]).all(|count| count > 200), "{counts:?}");
+    assert!((20..=35).contains(&congested_count), "{counts:?}");
     cluster.assert_recovery();
 }

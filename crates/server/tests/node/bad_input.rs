@@ -122,6 +122,28 @@ async fn check_memory_bound(cluster: &mut TestCluster) -> bool {
 }
 
 #[tokio::test]
+async fn bound_memory_for_many_clients_that_do_not_read() {
+    let mut cluster = TestCluster::start(true).await;
+    let (lookup, node_index) = store_large_record(&cluster).await;
+    let process_id = cluster.processes[node_index].as_ref().unwrap().id();
+    let (initial_bytes, requests) =
+        (read_peak_memory_bytes(process_id), build_frame(&encode_request(lookup)).repeat(12));
+    let mut connections = Vec::new();
+    for _ in 0..300 {
+        let mut connection = cluster.connect_as(node_index, "read-only").await;
+        // The first responses fill the kernel's buffers, and the others the node's queue.
+        connection.send_bytes(&requests).await;
+        _ = connection.read_response().await;
+        connection.send_bytes(&requests).await;
+        connections.push(connection);
+    }
+    cluster.assert_serving().await;
+    // A full queue for each connection would take 1.2 GB.
+    let growth_bytes = read_peak_memory_bytes(process_id) - initial_bytes;
+    assert!(growth_bytes < 768 << 20, "the peak memory grew by {growth_bytes} bytes");
+}
+
+#[tokio::test]
 async fn bound_memory_for_a_client_that_does_not_read_and_answer_it_later() {
     let mut cluster = TestCluster::start(false).await;
     wait_until("the node serves a part of the requests", async || check_memory_bound(&mut cluster).await)

@@ -4,9 +4,10 @@ use tokio::io::AsyncWriteExt;
 use zonemeta_protocol::{
     BucketId, Position, Rejection, Reply, Request, RequestBody, Response, ShardRequest, codec,
 };
+use zonemeta_transport::{DialOptions, dial};
 
 use crate::cluster::{TEST_TIMEOUT, TestCluster, wait_until};
-use crate::connections::build_frame;
+use crate::connections::{CLIENT_HELLO, build_frame};
 
 const REQUEST_COUNT: usize = 500_000;
 
@@ -51,4 +52,23 @@ async fn answer_each_request_of_a_flood_exactly_once() {
     let mut cluster = TestCluster::start(true).await;
     wait_until("the node serves a part of a flood", async || check_flood(&cluster).await).await;
     cluster.assert_serving().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn complete_every_handshake_of_a_burst_beyond_the_limit() {
+    let mut cluster = TestCluster::start(true).await;
+    let tls = cluster.load_credentials("read-only");
+    let options = DialOptions {
+        tls,
+        connect_timeout: TEST_TIMEOUT,
+        handshake_timeout: TEST_TIMEOUT,
+        ..DialOptions::default()
+    };
+    let mut dials = tokio::task::JoinSet::new();
+    for _ in 0..800 {
+        let (address, options) = (cluster.get_address(0).to_owned(), options.clone());
+        dials.spawn(async move { dial(&address, &CLIENT_HELLO, &options).await.map(drop) });
+    }
+    cluster.assert_serving().await;
+    dials.join_all().await.into_iter().for_each(Result::unwrap);
 }
