@@ -6,7 +6,7 @@ use zonemeta_client::Options;
 use zonemeta_protocol::{NodeId, Operation, Output, RequestBody};
 
 use crate::session::Session;
-use crate::status::format_node_ids;
+use crate::status::{format_node_ids, iter_groups};
 
 #[derive(clap::Args)]
 pub struct WaiveArguments {
@@ -22,7 +22,8 @@ pub async fn waive_nodes(session: &Session, arguments: &WaiveArguments) -> Resul
     let status = session.client.get_status().await?;
     let waived_ids: Vec<NodeId> = arguments.node_ids.iter().copied().map(NodeId).collect();
     for node_id in &waived_ids {
-        let is_down = status.nodes.iter().any(|node| node.id == *node_id && !node.is_live);
+        let is_down = status.nodes.iter().any(|node| node.id == *node_id && !node.is_live)
+            || iter_groups(&status).any(|shard| shard.awaited_nodes.contains(node_id));
         ensure!(is_down, "NODE_ID is {node_id}; expected a node of the cluster that is down");
     }
     for &node_id in &waived_ids {

@@ -10,6 +10,7 @@ use zonemeta_liveness::LivenessView;
 use zonemeta_protocol::{ClusterMap, DiskId, MonotonicTime, NodeId, Now, ShardId, codec};
 use zonemeta_storage::{Engine, StorageResult};
 
+use crate::shared_flush::SharedFlush;
 use crate::{
     ChildReplica, JobOutput, LogRecord, RangeClaims, RepairPacer, ReplicaId, RollbackChecks, ShardMessage,
     Tombstones,
@@ -97,6 +98,7 @@ pub struct Environment {
     pub are_tails_full: bool,
 
     pub(crate) rng: SmallRng,
+    pub(crate) flush: SharedFlush,
     pub(crate) transfer_pacer: Pacer,
     /// Until then, leadership moves only to leave a slow disk or a stopping node.
     pub(crate) congested_until: MonotonicTime,
@@ -139,6 +141,7 @@ impl Environment {
             tail_count: 0,
             are_tails_full: false,
             rng: SmallRng::seed_from_u64(seed),
+            flush: SharedFlush::default(),
             transfer_pacer: Pacer::default(),
             congested_until: MonotonicTime::default(),
             snapshot_permit: Arc::new(()),

@@ -24,6 +24,7 @@ mod replica_rows;
 mod rollback;
 pub mod row_keys;
 pub mod row_sizes;
+mod shared_flush;
 mod snapshot;
 mod state_machine;
 mod tombstones;

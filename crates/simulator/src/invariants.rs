@@ -87,6 +87,7 @@ impl World {
         leases.iter().try_for_each(|(node_id, status)| self.invariants.record_lease(*node_id, status))?;
         self.update_repair_state(&leases, &inspections);
         self.update_health(&replicas);
+        self.waive_retired_nodes(&replicas);
         self.run_operator()
     }
 

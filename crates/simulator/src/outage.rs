@@ -2,6 +2,7 @@
 
 use zonemeta_protocol::{NodeId, ShardDescriptor};
 
+use crate::health::Replicas;
 use crate::process::StopKind;
 use crate::scenario::{ZONE_COUNT, get_zone};
 use crate::time::{MILLISECOND, Nanos, SECOND};
@@ -94,6 +95,22 @@ impl World {
             return Ok(());
         }
         Err(format!("no service without zone {lost_zone}: {}", self.describe_unhealthy_state()))
+    }
+
+    /// A node that has missed an arbiter's decommission still waits for its revocation.
+    pub fn waive_retired_nodes(&mut self, replicas: &Replicas) {
+        if self.get_time() < self.faults_end_time.max(self.invariants.available_at) + FAILOVER_TIMEOUT / 2 {
+            return;
+        }
+        let mut awaited = replicas
+            .values()
+            .flatten()
+            .flat_map(|(_, status)| &status.awaited_nodes)
+            .map(|&id| get_node_index(id));
+        if let Some(node) = awaited.find(|&node| self.machines[node].conditions.is_switched_off) {
+            self.activity.add_count("waivers_of_retired_nodes", 1);
+            self.waive_node(node);
+        }
     }
 
     fn list_stable_shards(&self) -> Vec<ShardDescriptor> {

@@ -12,7 +12,7 @@ use crate::log_record::VoteState;
 use crate::log_store::LogStore;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
-use crate::{Environment, RecoveredReplica, ReplicaId, ReplicaJob, ShardMessage, row_keys};
+use crate::{Environment, RecoveredReplica, ReplicaId, ShardMessage, row_keys};
 
 /// Recovery ignores the log of a replica that the engine lacks, so a replica must not vote before its header is
 /// flushed.
@@ -93,8 +93,7 @@ impl Replica {
             HeaderState::Durable => return Some(message),
             HeaderState::Flushing(..) => {}
             HeaderState::Unflushed => {
-                let job: ReplicaJob =
-                    Box::new(|engine| engine.flush().map(|()| JobOutput(JobResult::HeaderFlushed)));
+                let job = environment.flush.create_job(JobOutput(JobResult::HeaderFlushed));
                 environment.jobs.push((self.get_shard_id(), self.header.replica_id, job));
             }
         }

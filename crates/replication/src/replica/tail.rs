@@ -25,7 +25,7 @@ use crate::membership::Role;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
 use crate::snapshot::SnapshotOffer;
-use crate::{Environment, RecoveredReplica, ReplicaId, ReplicaJob};
+use crate::{Environment, RecoveredReplica, ReplicaId};
 
 pub(super) const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(200);
 /// A follower that lacks fewer retained bytes receives them sooner than it could start a tail.
@@ -246,7 +246,7 @@ impl Replica {
         (self.tail.accepted_term, self.tail.unflushed_start) = (None, Some(offer.applied));
         let output =
             JobOutput(JobResult::TailStartFlushed { leader: offer.header.replica_id, term: offer.term });
-        let job: ReplicaJob = Box::new(move |engine| engine.flush().map(|()| output));
+        let job = environment.flush.create_job(output);
         environment.jobs.push((shard_id, replica_id, job));
         Ok(())
     }
