@@ -1,4 +1,4 @@
-//! Generates the gRPC messages and server, and the descriptors for reflection.
+//! Generates the gRPC messages and client, and the descriptors for reflection.
 
 use std::path::PathBuf;
 
@@ -10,6 +10,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     compiler.include_imports(true).open_file("zonemeta/v1/metadata.proto")?;
     let output_directory = PathBuf::from(std::env::var("OUT_DIR")?);
     std::fs::write(output_directory.join("descriptors.bin"), compiler.encode_file_descriptor_set())?;
-    let builder = tonic_prost_build::configure().build_transport(false).btree_map(".");
+    let builder = tonic_prost_build::configure().build_server(false).build_transport(false).btree_map(".");
     Ok(builder.compile_fds(compiler.file_descriptor_set())?)
 }

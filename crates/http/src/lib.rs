@@ -32,7 +32,7 @@ use crate::call_memory::CallMemory;
 pub use crate::connection::Connection;
 use crate::connection::{ReadResponse, ResponseBudget};
 use crate::failure::{Failure, truncate_text};
-pub use crate::grpc::proto;
+pub use crate::grpc::{MetadataService, proto};
 pub use crate::origin::reject_foreign_origin;
 pub use crate::request::{DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS, parse_request};
 pub use crate::response::{BatchResult, ErrorBody, ErrorDetail, RecordBody, SuccessBody, VersionBody};
@@ -45,21 +45,25 @@ struct Service {
     response_budget: ResponseBudget,
 }
 
-/// Builds the API routes and the fallback. `is_loopback` says that the listener is bound to a loopback
+/// Builds the routes, and the gRPC service. `is_loopback` says that the listener is bound to a loopback
 /// address, and restricts the `Host` header accordingly. Requires a tokio runtime.
-pub fn build_router(is_loopback: bool, is_ready: impl Fn() -> bool + Send + 'static) -> Router {
+pub fn build_router(
+    is_loopback: bool,
+    is_ready: impl Fn() -> bool + Send + 'static,
+) -> (Router, MetadataService) {
     let service = Arc::new(Service {
         body_reader: BodyReader::default(),
         call_memory: CallMemory::default(),
         response_budget: ResponseBudget::default(),
     });
-    Router::new()
+    let router = Router::new()
         .route("/v1/{operation}", any(handle_operation))
         .with_state(service.clone())
         .merge(dashboard::build_router())
-        .merge(grpc::build_router(service, is_ready))
+        .merge(grpc::build_router(is_ready))
         .fallback(reject_unknown_path)
-        .layer(middleware::from_fn_with_state(is_loopback, reject_foreign_origin))
+        .layer(middleware::from_fn_with_state(is_loopback, reject_foreign_origin));
+    (router, MetadataService { service, is_loopback })
 }
 
 async fn handle_operation(

@@ -21,13 +21,18 @@ pub async fn reject_foreign_origin(
     request: Request,
     next: Next,
 ) -> Response {
+    match check_origin(&request, is_loopback) {
+        Ok(()) => next.run(request).await,
+        Err(error) => Failure::from(error).into_response(),
+    }
+}
+
+pub(crate) fn check_origin(request: &Request, is_loopback: bool) -> Result<(), Error> {
     let headers = request.headers();
     let get_header = |name| headers.get(name).map(|value| value.to_str().unwrap_or("not ASCII"));
     let host = get_header(HOST).or(request.uri().authority().map(Authority::as_str));
-    match validate_origin(host, get_header(ORIGIN), is_loopback) {
-        Ok(()) => next.run(request).await,
-        Err(message) => Failure::from(Error::new(ErrorCode::PermissionDenied, message)).into_response(),
-    }
+    validate_origin(host, get_header(ORIGIN), is_loopback)
+        .map_err(|message| Error::new(ErrorCode::PermissionDenied, message))
 }
 
 fn validate_origin(host: Option<&str>, origin: Option<&str>, is_loopback: bool) -> Result<(), String> {

@@ -1,43 +1,18 @@
 //! Bounds the memory of a gRPC request before it is decoded.
 
-use std::sync::Arc;
-
-use axum::body::Body;
-use axum::extract::{Request, State};
-use axum::http::request::Parts;
-use axum::middleware::Next;
-use axum::response::Response;
 use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
 use zonemeta_protocol::Error;
 use zonemeta_protocol::limits::MAX_LOCATION_COUNT;
 
-use super::status::build_status;
-use crate::Service;
-
 /// The compression flag and the length.
-const FRAME_HEADER_BYTES: usize = 5;
+pub(super) const FRAME_HEADER_BYTES: usize = 5;
 /// An empty repeated field takes 2 bytes encoded, and up to 250 decoded. This covers the locations and metadata
 /// of the largest record.
 const MAX_FIELD_COUNT: usize = 2 * MAX_LOCATION_COUNT;
 /// In all requests of a batch together.
 const MAX_BATCH_FIELD_COUNT: usize = 200_000;
 
-/// Applies the memory budgets that JSON requests also use.
-pub(super) async fn limit_request(
-    State(service): State<Arc<Service>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let handle_body = async |parts: Parts, body: Vec<u8>| {
-        validate_field_counts(&body, parts.uri.path().contains("/Batch"))?;
-        Ok(next.run(Request::from_parts(parts, Body::from(body))).await)
-    };
-    let result = service.serve_within_budgets(request, handle_body).await;
-    result.unwrap_or_else(|failure| build_status(failure.error).into_http())
-}
-
-fn validate_field_counts(frame: &[u8], is_batch: bool) -> Result<(), Error> {
-    let message = get_single_message(frame)?;
+pub(super) fn validate_field_counts(message: &[u8], is_batch: bool) -> Result<(), Error> {
     let validate_count = |fields: &mut dyn Iterator<Item = &[u8]>, limit| match fields.nth(limit) {
         Some(_) => {
             Err(Error::invalid_argument(format!("request has more than {limit} fields and list elements")))
@@ -51,13 +26,13 @@ fn validate_field_counts(frame: &[u8], is_batch: bool) -> Result<(), Error> {
     )
 }
 
-/// tonic decodes a second message before it rejects the request, and the field counts cover only the first.
-fn get_single_message(frame: &[u8]) -> Result<&[u8], Error> {
-    let Some((&[_, length @ ..], message)) = frame.split_first_chunk::<FRAME_HEADER_BYTES>() else {
-        return Ok(&[]);
+/// Returns the message of a request's whole body.
+pub(super) fn get_single_message(frame: &[u8]) -> Result<&[u8], Error> {
+    let Some((&[0, length @ ..], message)) = frame.split_first_chunk::<FRAME_HEADER_BYTES>() else {
+        return Err(Error::invalid_argument("request lacks the header of an uncompressed message"));
     };
     let (declared_bytes, body_bytes) = (u32::from_be_bytes(length), message.len());
-    if body_bytes > declared_bytes as usize {
+    if body_bytes != declared_bytes as usize {
         return Err(Error::invalid_argument(format!(
             "request has {body_bytes} bytes after its header; expected one message of {declared_bytes} bytes"
         )));
@@ -97,13 +72,15 @@ mod tests {
     #[test]
     fn reject_a_second_message() {
         let body = [encode_batch(0, 0), encode_batch(MAX_FIELD_COUNT, 0)].concat();
-        assert!(validate_field_counts(&body, true).unwrap_err().message.contains("expected one message"));
+        assert!(get_single_message(&body).unwrap_err().message.contains("expected one message"));
     }
 
     #[test]
     fn limit_the_fields_of_a_batch() {
-        assert_eq!(validate_field_counts(&encode_batch(1000, 200), true), Ok(()));
-        assert!(validate_field_counts(&encode_batch(1000, 201), true).is_err());
-        assert!(validate_field_counts(&encode_batch(MAX_FIELD_COUNT, 0), true).is_err());
+        assert_eq!(validate_field_counts(&encode_batch(1000, 200)[FRAME_HEADER_BYTES..], true), Ok(()));
+        assert!(validate_field_counts(&encode_batch(1000, 201)[FRAME_HEADER_BYTES..], true).is_err());
+        assert!(
+            validate_field_counts(&encode_batch(MAX_FIELD_COUNT, 0)[FRAME_HEADER_BYTES..], true).is_err()
+        );
     }
 }

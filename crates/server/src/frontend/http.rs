@@ -1,13 +1,16 @@
 //! Serves HTTP/1 and HTTP/2 connections: the API, health and metrics.
 
+use std::convert::Infallible;
 use std::net::TcpListener;
 use std::os::fd::{AsRawFd, RawFd};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Router, middleware};
 use hyper::service::{Service, service_fn};
@@ -16,7 +19,7 @@ use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use zonemeta_client::Client;
-use zonemeta_http::Connection;
+use zonemeta_http::{Connection, MetadataService};
 use zonemeta_transport::accept_stream;
 
 use super::Frontend;
@@ -30,6 +33,8 @@ const MAX_STREAM_COUNT: u32 = 256;
 /// The kernel counts in ticks of at most this length, so it can overstate a delay by that much.
 const MAX_KERNEL_TICK: Duration = Duration::from_millis(10);
 const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+type ResponseFuture = Pin<Box<dyn Future<Output = Result<Response, Infallible>> + Send>>;
 
 /// What `/health`, `/health/live` and `/metrics` report.
 pub(crate) trait Monitored: Send + Sync {
@@ -46,21 +51,29 @@ impl Frontend {
     ) -> anyhow::Result<()> {
         let _context = self.threads[0].runtime.enter();
         let is_loopback = listener.local_addr()?.ip().is_loopback();
+        let health_process = process.clone();
+        let (api_router, grpc) = zonemeta_http::build_router(is_loopback, move || health_process.is_ready());
         let router = Router::new()
             .route("/metrics", get(get_metrics))
             .route("/health", get(get_health))
             .route("/health/live", get(get_liveness))
             .route_layer(middleware::from_fn_with_state(is_loopback, zonemeta_http::reject_foreign_origin))
-            .with_state(process.clone())
-            .merge(zonemeta_http::build_router(is_loopback, move || process.is_ready()));
+            .with_state(process)
+            .merge(api_router);
         let frontend = self.clone();
         self.serve_listener(listener, move |socket, client| {
-            frontend.clone().serve_http_connection(socket, client, router.clone())
+            frontend.clone().serve_http_connection(socket, client, router.clone(), grpc.clone())
         });
         Ok(())
     }
 
-    async fn serve_http_connection(self: Arc<Self>, socket: AcceptedSocket, client: Client, router: Router) {
+    async fn serve_http_connection(
+        self: Arc<Self>,
+        socket: AcceptedSocket,
+        client: Client,
+        router: Router,
+        grpc: MetadataService,
+    ) {
         let (descriptor, remote_address) = (socket.as_raw_fd(), socket.remote_address);
         let admission = self.admit_connection(socket, |socket| accept_stream(socket, self.get_tls()));
         let Some((stream, _permit)) = admission.await else { return };
@@ -71,7 +84,11 @@ impl Frontend {
         let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
             self.settings.http_requests.inc();
             request.extensions_mut().insert(connection.clone());
-            router.call(request)
+            let response: ResponseFuture = match MetadataService::find_method_name(request.uri().path()) {
+                Some(_) => Box::pin(grpc.clone().serve_request(request.map(Body::new))),
+                None => Box::pin(router.call(request)),
+            };
+            response
         });
         // The builder waits without a timeout for the bytes that tell the HTTP version.
         let mut read_half = BufReader::with_capacity(64, stream.read_half);
