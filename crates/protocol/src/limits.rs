@@ -42,6 +42,15 @@ pub fn validate_range<T: PartialOrd + std::fmt::Display>(
     Ok(())
 }
 
+/// Existing buckets with such a name stay usable.
+pub fn validate_new_bucket_name(name: &str) -> Result<(), Error> {
+    validate_bucket_name(name)?;
+    if name.contains(".-") || name.contains("-.") {
+        return Err(Error::invalid_argument(format!("bucket is {name:?}; expected no '-' next to a '.'")));
+    }
+    Ok(())
+}
+
 pub fn validate_key(key: &str) -> Result<(), Error> {
     validate_range("key length in bytes", key.len(), 1, MAX_KEY_BYTES)
 }

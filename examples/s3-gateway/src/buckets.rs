@@ -14,6 +14,7 @@ use crate::gateway::Gateway;
 /// How long the gateway can use the old setting, after another process has recreated a bucket with the other
 /// one. It affects the version IDs in responses, and the meaning of the version ID `null`.
 const CACHE_LIFETIME: Duration = Duration::from_secs(5);
+const MAX_PAGE_BUCKETS: i32 = 10_000;
 
 /// Keeps object requests away from the controller, which serves `get_bucket`.
 pub type VersioningCache = Mutex<HashMap<String, CachedVersioning>>;
@@ -58,16 +59,35 @@ impl Gateway {
         result.map(|()| Default::default()).map_err(convert_error)
     }
 
-    /// Returns all matching buckets in one page.
+    /// A continuation token is the name of the previous page's last bucket.
     pub async fn handle_list_buckets(&self, input: ListBucketsInput) -> S3Result<ListBucketsOutput> {
-        let buckets = self.client.list_buckets().await.map_err(convert_error)?.into_iter();
+        let max_count = match input.max_buckets {
+            None => usize::MAX,
+            Some(count @ 1..=MAX_PAGE_BUCKETS) => count as usize,
+            Some(count) => {
+                return Err(s3_error!(
+                    InvalidArgument,
+                    "max-buckets is {count}; expected 1 to {MAX_PAGE_BUCKETS}"
+                ));
+            }
+        };
+        let mut buckets = self.client.list_buckets().await.map_err(convert_error)?;
         let prefix = input.prefix.as_deref().unwrap_or_default();
-        let buckets = buckets.filter(|bucket| bucket.name.starts_with(prefix)).map(|bucket| Bucket {
+        buckets.retain(|bucket| {
+            bucket.name.starts_with(prefix) && Some(&bucket.name) > input.continuation_token.as_ref()
+        });
+        let continuation_token = (buckets.len() > max_count).then(|| buckets[max_count - 1].name.clone());
+        let buckets = buckets.into_iter().take(max_count).map(|bucket| Bucket {
             name: Some(bucket.name),
             creation_date: Some(convert_time(bucket.created_at)),
             ..Default::default()
         });
-        Ok(ListBucketsOutput { buckets: Some(buckets.collect()), prefix: input.prefix, ..Default::default() })
+        Ok(ListBucketsOutput {
+            buckets: Some(buckets.collect()),
+            continuation_token,
+            prefix: input.prefix,
+            ..Default::default()
+        })
     }
 
     pub async fn handle_get_versioning(

@@ -33,7 +33,10 @@ impl ReadConditions {
             return Err(s3_error!(PreconditionFailed, "If-Match or If-Unmodified-Since does not hold"));
         }
         if is_unchanged(&self.if_none_match, &self.if_modified_since) == Some(true) {
-            return Err(s3_error!(NotModified));
+            let etag = format_etag(&record.content.checksum).to_http_header();
+            let mut error = s3_error!(NotModified);
+            error.set_headers(etag.into_iter().map(|etag| (header::ETAG, etag)).collect());
+            return Err(error);
         }
         Ok(())
     }

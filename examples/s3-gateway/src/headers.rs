@@ -67,7 +67,9 @@ pub fn extract_metadata(headers: &HeaderMap) -> S3Result<BTreeMap<String, String
 pub fn build_headers(metadata: &BTreeMap<String, String>) -> HeaderMap {
     let mut headers: HeaderMap = metadata
         .iter()
-        .filter_map(|(name, value)| Some((name.parse().ok()?, value.parse().ok()?)))
+        .filter_map(|(name, value)| {
+            Some((name.parse().ok()?, HeaderValue::from_bytes(value.as_bytes()).ok()?))
+        })
         .filter(|(name, _)| is_stored(name))
         .collect();
     headers.entry(header::CONTENT_TYPE).or_insert(HeaderValue::from_static("binary/octet-stream"));

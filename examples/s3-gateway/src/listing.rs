@@ -69,7 +69,8 @@ macro_rules! fetch_nonempty_page {
 impl Query {
     fn encode_key(&self, key: &str) -> Option<String> {
         Some(if self.encoding_type.is_some() {
-            urlencoding::encode(key).into_owned()
+            // S3 leaves slashes as they are, and boto3 does not decode the `Prefix` of `ListObjects`.
+            urlencoding::encode(key).replace("%2F", "/")
         } else {
             key.to_owned()
         })

@@ -1,6 +1,7 @@
 """Paginated listings, with boto3, which requests URL-encoded keys."""
 
 import pytest
+from s3_fixtures import Gateway
 
 pytest_plugins = ["s3_fixtures"]
 
@@ -61,3 +62,14 @@ def test_upload_pages_resume_within_key(gateway):
     expected = [(key, gateway.s3.create_multipart_upload(Bucket=bucket, Key=key)["UploadId"]) for key in "aaabb"]
     pages = list_pages(gateway, "list_multipart_uploads", 2, Bucket=bucket)
     assert [(entry["Key"], entry["UploadId"]) for page in pages for entry in page["Uploads"]] == expected
+
+
+def test_version_1_listing_returns_prefix_with_slash(gateway: Gateway, filled_bucket: str) -> None:
+    assert gateway.s3.list_objects(Bucket=filled_bucket, Prefix="b/")["Prefix"] == "b/"
+
+
+def test_bucket_pages_follow_max_buckets(gateway: Gateway) -> None:
+    for name in ["paged-1", "paged-2", "paged-3"]:
+        gateway.s3.create_bucket(Bucket=name)
+    pages = list_pages(gateway, "list_buckets", 2, Prefix="paged-")
+    assert [[bucket["Name"] for bucket in page["Buckets"]] for page in pages] == [["paged-1", "paged-2"], ["paged-3"]]

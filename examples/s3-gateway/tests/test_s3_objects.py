@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import botocore
 import pytest
 from botocore.exceptions import ClientError
-from s3_fixtures import GATEWAY_ENVIRONMENT, PROGRAM, TIMEOUT_S, expect_error
+from s3_fixtures import GATEWAY_ENVIRONMENT, PROGRAM, TIMEOUT_S, Gateway, expect_error
 
 pytest_plugins = ["s3_fixtures"]
 
@@ -178,3 +178,24 @@ def test_unsafe_configuration_is_rejected(cluster, tmp_path, address, expected):
     environment = {**GATEWAY_ENVIRONMENT, "ZONEMETA_S3_SECRET_ACCESS_KEY": ""}
     result = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=TIMEOUT_S, check=False)
     assert result.returncode == 1 and expected in result.stderr
+
+
+def test_not_modified_response_has_etag(gateway: Gateway) -> None:
+    bucket = gateway.create_bucket()
+    etag = gateway.s3.put_object(Bucket=bucket, Key="key", Body=b"1")["ETag"]
+    with pytest.raises(gateway.s3.exceptions.ClientError) as raised:
+        gateway.s3.get_object(Bucket=bucket, Key="key", IfNoneMatch=etag)
+    response = raised.value.response["ResponseMetadata"]
+    assert (response["HTTPStatusCode"], response["HTTPHeaders"]["etag"]) == (304, etag)
+
+
+def test_get_returns_bytes_of_non_ascii_metadata(gateway: Gateway) -> None:
+    def add_header(params: dict, **_: object) -> None:
+        params["headers"]["x-amz-meta-name"] = "café"
+
+    bucket = gateway.create_bucket()
+    # boto3 refuses such a value in `Metadata`.
+    gateway.s3.meta.events.register("before-call.s3.PutObject", add_header)
+    gateway.s3.put_object(Bucket=bucket, Key="key")
+    gateway.s3.meta.events.unregister("before-call.s3.PutObject", add_header)
+    assert gateway.s3.get_object(Bucket=bucket, Key="key")["Metadata"]["name"].encode("latin-1") == "café".encode()

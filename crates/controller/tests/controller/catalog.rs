@@ -318,3 +318,13 @@ fn forget_no_fence_beyond_the_limits_on_names_and_uuids() {
         assert!(fences.contains(uuid) && !fences.contains(build_uuid(100, [2; 10])), "name={name}");
     }
 }
+
+#[test]
+fn refuse_to_create_bucket_whose_label_starts_or_ends_with_hyphen() {
+    let mut controller = Controller::new(3);
+    for name in ["a.-b", "a-.b"] {
+        let result = controller.execute_request(build_create(name, 1));
+        assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "{name}: {result:?}");
+    }
+    controller.create_bucket("a-b.c", 1);
+}
