@@ -131,10 +131,17 @@ pub async fn execute_operations(
     loop {
         if outcome.is_ok() {
             for operation in operations.by_ref().take(max_pending_count - session.count_pending()) {
-                session.submit_operation(client_index, operation, ());
+                session.submit_operation(client_index, operation, Instant::now());
             }
         }
         let Some(finished) = session.receive_next().await? else { return outcome };
+        // The client refuses a call before its timeout while the node is overloaded.
+        let is_refused = finished.result.as_ref().is_err_and(|error| error.code == ErrorCode::RetryLater);
+        if is_refused && outcome.is_ok() && finished.context.elapsed() < UNTIMED_OPTIONS.timeout {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            session.submit_operation(client_index, finished.operation, finished.context);
+            continue;
+        }
         outcome = outcome.and_then(|count| match finished.result {
             Err(error) if !is_definitive(error.code) => {
                 Err(anyhow!("{} failed: {error}", describe_operation(&finished.operation)))
