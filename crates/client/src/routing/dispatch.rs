@@ -230,13 +230,15 @@ impl Router {
         let route_key = self.calls[key].route_key;
         matches!(route_key, RouteKey::Shard(_))
             && self.routes.find_effective_route(route_key).is_some_and(|&Route { leader, .. }| {
+                let (now, state) = (self.get_time(), &self.peers[leader]);
+                let is_unreachable = || {
+                    self.peers.is_suspect(leader)
+                        && !state.queue.is_paused(now)
+                        && now < state.confirmed_until
+                };
                 peer != leader
-                    && self.peers.is_suspect(leader)
-                    && !self.peers[leader].queue.is_paused(self.get_time())
-                    && self.get_time() < self.peers[leader].confirmed_until
-                    && self
-                        .find_latest_copy(key, leader)
-                        .is_none_or(|copy| self.get_time() - copy.sent_at >= RELAY_DELAY)
+                    && (state.queue.needs_detour(now) || is_unreachable())
+                    && self.find_latest_copy(key, leader).is_none_or(|copy| now - copy.sent_at >= RELAY_DELAY)
             })
     }
 

@@ -12,6 +12,7 @@ use super::peers::Escalation;
 use super::router::Router;
 use crate::effects::{ConnectionId, Disconnect, Effect};
 use crate::errors::build_retry_later;
+use crate::flow::node_queue::NodeQueue;
 use crate::keys::{CallKey, CopyKey, PeerIndex, RouteKey};
 
 /// A node can reject for overload without being the leader, so a call then asks another replica.
@@ -136,9 +137,13 @@ impl Router {
 
     fn handle_reply(&mut self, copy: RequestCopy, reply: Reply) {
         let route_key = self.calls[copy.call].route_key;
-        if let Some(route) = self.routes.find_route(route_key).filter(|_| !copy.is_relayed) {
-            route.leader = copy.peer;
-            route.last_success = Some((self.environment.now.monotonic, copy.peer));
+        match self.routes.find_route(route_key) {
+            Some(route) if copy.is_relayed => self.peers[route.leader].queue = NodeQueue::default(),
+            Some(route) => {
+                route.leader = copy.peer;
+                route.last_success = Some((self.environment.now.monotonic, copy.peer));
+            }
+            None => {}
         }
         self.environment.budget.record_success();
         self.finish_search(route_key);
@@ -193,7 +198,7 @@ impl Router {
         let hint = Duration::from_millis(retry_after_ms.into());
         if call.can_fail_at_once() {
             let has_time = now + hint < call.deadline;
-            call.is_prepaid = has_time && self.environment.withdraw_token();
+            call.is_prepaid = has_time && !copy.is_relayed && self.environment.withdraw_token();
             if !has_time || (!call.is_prepaid && call.options.get_request_timeout() < LONG_TIMEOUT) {
                 call.options.max_attempts = 0;
             }

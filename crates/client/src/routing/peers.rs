@@ -109,6 +109,7 @@ impl Peers {
         let peer = &self[index];
         peer.suspect_since.is_some()
             || peer.queue.is_paused(self.now)
+            || peer.queue.needs_detour(self.now)
             || self.zones[peer.zone_index].is_suspect()
     }
 
