@@ -18,6 +18,8 @@ Only the chosen design was built. The figures for the others are calculated from
 
 ## Choice
 
+[Client flow control](client-flow-control.md) later replaced the fixed times below, the polling hops and the discarding of late answers.
+
 Any response proves that a node is alive, so a busy connection carries no pings and an idle one needs none. After 100 ms of silence with requests outstanding the client pings, and 150 ms later the node is suspect. Its requests are then copied to the successors within the same attempt. A follower that expects an election holds them, so they are already queued when it wins.
 
 - Suspicion counts from the ping, not from the last response. Otherwise a pause of the client would make every node suspect.

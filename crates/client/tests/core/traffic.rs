@@ -136,7 +136,8 @@ fn pause_a_congested_node_without_affecting_other_shards() {
         harness.submit(build_shard_read(shard_id));
         while let Some(sent) = harness.requests.pop_front() {
             match sent.request.body {
-                _ if sent.node == 2 || sent.is_relayed => delayed_requests.push(sent),
+                _ if sent.node == 2 => delayed_requests.push(sent),
+                _ if sent.is_relayed => harness.answer(&sent, Err(OVERLOADED)),
                 RequestBody::Shard(ShardId(2), _) => harness.answer(&sent, build_redirect(2)),
                 _ => {
                     healthy_count += 1;
@@ -200,4 +201,23 @@ fn report_retry_later_for_a_write_whose_dials_stay_silent() {
     harness.submit(build_put(None));
     harness.advance_time(5000);
     assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+}
+
+#[test]
+fn ask_a_follower_whether_a_rarely_used_node_is_still_congested() {
+    let mut harness = Harness::new_large();
+    harness.run_reads(&[1, 2, 3], 30, |_| 0);
+    harness.submit(build_shard_read(1));
+    harness.advance_time(340);
+    harness.answer_next(1, NOT_FOUND);
+    harness.take_output();
+    harness.run_reads(&[2, 3], 1000, |_| 0);
+
+    harness.submit(build_shard_read(1));
+    assert!(harness.answer_next(2, Err(OVERLOADED)).is_relayed);
+    assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+    for (expected_node, is_relayed) in [(2, true), (1, false)] {
+        harness.submit(build_shard_read(1));
+        assert_eq!(harness.answer_next(expected_node, NOT_FOUND).is_relayed, is_relayed);
+    }
 }
