@@ -144,12 +144,13 @@ impl Router {
                 return self.set_timer(key, Phase::Delayed, now + delay);
             }
         }
+        self.calls[key].next_peer = None;
         self.set_timer(key, Phase::Sent, attempt_deadline);
     }
 
     fn select_peer(&mut self, key: CallKey) -> Option<PeerIndex> {
         let call = &mut self.calls[key];
-        if let Some(peer) = call.next_peer.take().filter(|&peer| !self.peers.is_suspect(peer)) {
+        if let Some(peer) = call.next_peer.filter(|&peer| !self.peers.is_suspect(peer)) {
             return Some(peer);
         }
         let route = self.routes.find_effective_route(call.route_key)?;

@@ -1,15 +1,21 @@
 //! The state of fetching the map, and the assembly of its pages.
 
+use std::time::Duration;
+
 use zonemeta_protocol::{
     ClusterMap, Error, MonotonicTime, Position, PositionRange, SLOT_COUNT, ShardDescriptor,
 };
 
 use crate::errors::build_protocol_error;
 
+const MAX_BACKOFF_FACTOR: u32 = 16;
+const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 pub(super) struct MapFetch {
     pub is_running: bool,
     pub next_refresh_at: MonotonicTime,
+    refresh_interval: Duration,
     /// Set while no node is responsive.
     pub probe_at: Option<MonotonicTime>,
     /// The pages of the first map so far, and the start of the next.
@@ -17,6 +23,17 @@ pub(super) struct MapFetch {
 }
 
 impl MapFetch {
+    /// Call at each refresh. While the need for one persists, the cause is an outage and not a stale map, so the
+    /// interval doubles.
+    pub fn schedule_refresh(&mut self, now: MonotonicTime, min_interval: Duration) {
+        let max_interval = (MAX_BACKOFF_FACTOR * min_interval).min(MAX_REFRESH_INTERVAL);
+        let is_repeated = now - self.next_refresh_at < max_interval;
+        self.refresh_interval = if is_repeated { 2 * self.refresh_interval } else { min_interval }
+            .max(min_interval)
+            .min(max_interval);
+        self.next_refresh_at = now + self.refresh_interval;
+    }
+
     /// Returns the map after its last page. Pages may come from different nodes, so their ranges may overlap.
     pub fn add_page(&mut self, mut page: ClusterMap) -> Result<Option<ClusterMap>, Error> {
         let last = page.shards.last().filter(|_| !page.nodes.is_empty());

@@ -40,8 +40,8 @@ impl Router {
             let is_due = !self.is_proxied() && now >= self.map_fetch.next_refresh_at;
             let Some(start) = self.routes.refresh_start.take_if(|_| is_due) else { return };
             let node_count = self.routes.map.as_ref().map_or(0, |map| map.nodes.len() as u32);
-            self.map_fetch.next_refresh_at =
-                now + REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_NODE * node_count);
+            self.map_fetch
+                .schedule_refresh(now, REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_NODE * node_count));
             // The previous node's copy may stay stale.
             self.routes.draw_any_node(&mut self.environment);
             let route = self.routes.find_route(RouteKey::AnyNode);

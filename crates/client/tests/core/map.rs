@@ -195,3 +195,29 @@ fn assemble_100_000_shards_from_overlapping_pages() {
     }
     assert!(**harness.core.get_map().unwrap() == map);
 }
+
+#[test]
+fn follow_the_redirect_of_an_unknown_shard_after_waiting_for_the_budget() {
+    let mut harness = Harness::new();
+    harness.submit_with_options(
+        Operation::VerifyShard { shard_id: ShardId(9) },
+        build_options(60_000, 1, RetryPolicy::Backoff),
+    );
+    let mut sent = harness.take_any_request();
+    for _ in 0..8 {
+        // Each rejected read takes what the budget has left.
+        (0..20).for_each(|_| {
+            harness.submit_with_options(build_get(), build_options(1, 2, RetryPolicy::Backoff))
+        });
+        while let Some(read) = harness.requests.pop_front() {
+            harness.answer(&read, Err(OVERLOADED));
+        }
+        harness.advance_time(60);
+        harness.requests.clear();
+        harness.results.clear();
+        let leader = sent.node % 3 + 1;
+        harness.answer(&sent, build_redirect(leader));
+        sent = harness.wait_for_request().unwrap();
+        assert_eq!(sent.node, leader);
+    }
+}

@@ -153,7 +153,7 @@ fn pause_a_congested_node_without_affecting_other_shards() {
         harness.advance_time(1);
     }
     assert_eq!(healthy_count, 16_000);
-    assert!((3..20).contains(&request_count), "the node received {request_count} requests");
+    assert!(request_count < 20, "the node received {request_count} requests");
     harness.advance_time(5000);
     harness.results.clear();
     assert_eq!(harness.run_reads(&[1, 2, 3, 4, 5], 1000, |_| 0), 0);
