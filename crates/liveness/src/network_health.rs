@@ -60,3 +60,24 @@ impl NetworkHealth {
         self.is_congested = self.delayed_since.is_some_and(|since| now - since >= MIN_CONGESTION_DURATION);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn take_only_delay_of_every_live_path_for_local() {
+        for (peers, expected_ms) in
+            [([(true, 0), (true, 100)], 0), ([(true, 10), (true, 100)], 10), ([(false, 0), (true, 10)], 10)]
+        {
+            let peers = peers.map(|(is_live, delay_ms)| PeerView {
+                is_live,
+                queueing_delay: Duration::from_millis(delay_ms),
+                ..PeerView::default()
+            });
+            let mut health = NetworkHealth::default();
+            health.update_congestion(MonotonicTime::default(), &peers);
+            assert_eq!(health.local_delay, Duration::from_millis(expected_ms));
+        }
+    }
+}

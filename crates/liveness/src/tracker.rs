@@ -205,6 +205,7 @@ impl Liveness {
             is_draining: self.is_draining,
             is_lossy: self.network.is_lossy,
             is_congested: self.network.is_congested,
+            local_delay: self.network.local_delay,
             disk: self.get_disk_condition(),
             peers: self.peers.values().map(Peer::get_view).collect(),
         }

@@ -21,7 +21,7 @@ pub struct PeerView {
     pub incarnation: Option<Incarnation>,
     /// Whether heartbeats and frames pass in both directions, and the peer's workers and log make progress.
     pub is_live: bool,
-    /// Since when the peer has been live and not lossy.
+    /// Since when the peer has been live, and neither lossy nor congested.
     pub healthy_since: Option<MonotonicTime>,
     /// How often `healthy_since` has ended in this incarnation, without a long healthy period in between.
     pub failure_count: u8,
@@ -64,6 +64,8 @@ pub struct LivenessView {
     pub is_lossy: bool,
     /// Whether packets queue much longer at this node than at its peers.
     pub is_congested: bool,
+    /// The queueing delay that the paths to all live peers share. It arises at this node's own link.
+    pub local_delay: Duration,
     pub disk: DiskCondition,
     /// Sorted by node ID.
     pub peers: Vec<PeerView>,

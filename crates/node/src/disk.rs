@@ -205,3 +205,24 @@ impl Disk {
         Ok(self.fs.get_space(&self.directory)?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use zonemeta_protocol::WIRE_VERSION;
+    use zonemeta_storage::memory::MemoryFileSystem;
+
+    use super::*;
+
+    #[test]
+    fn refuse_directory_after_cluster_version_exceeds_wire_version() {
+        let fs = Arc::new(MemoryFileSystem::new(0));
+        let open_disk = || Disk::open(fs.clone(), "/data".into(), NodeId(1), [1, 2]);
+        let disk = open_disk().unwrap();
+        assert_eq!(disk.load_cluster_version().unwrap(), MIN_WIRE_VERSION);
+        assert!(matches!(
+            disk.write_cluster_version(WIRE_VERSION + 1),
+            Err(StorageError::UnsupportedFormat(_))
+        ));
+        assert!(matches!(open_disk(), Err(StorageError::UnsupportedFormat(_))));
+    }
+}

@@ -25,7 +25,6 @@ mod worker_assignment;
 pub use admission::{AdmissionLimit, Gate};
 pub use disk::Disk;
 pub use effect::*;
-pub use flow_control::compute_local_queueing_delay;
 pub use join::{JOIN_INTERVAL, Joiner};
 pub use log_writer::LogWriter;
 pub use open::{Node, OpenEngine, Opened, open_node};

@@ -4,7 +4,6 @@ use std::sync::atomic::Ordering;
 
 use crossbeam_channel::Receiver;
 use zonemeta_liveness::{Liveness, WorkerReport};
-use zonemeta_node::compute_local_queueing_delay;
 use zonemeta_transport::read_clocks;
 
 use crate::clock_error::measure_clock_error;
@@ -49,7 +48,7 @@ pub(crate) fn run_liveness(
         socket.send_heartbeats(&output.heartbeats);
         if !output.heartbeats.is_empty() {
             measure_clock_error(read_clocks(), &liveness.get_view(), host.get_metrics());
-            let queueing_delay = compute_local_queueing_delay(&liveness.get_view());
+            let queueing_delay = liveness.get_view().local_delay;
             host.get_metrics().network_delay.set(queueing_delay.as_millis() as i64);
         }
         socket.wait_for_round(liveness.get_deadline());

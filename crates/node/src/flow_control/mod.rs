@@ -47,14 +47,9 @@ pub(crate) fn compute_network_interval(queueing_delay: Duration) -> Duration {
     (INTERVAL_PER_QUEUEING_DELAY * queueing_delay).min(MAX_NETWORK_INTERVAL)
 }
 
-/// The queueing delay that the paths to all live peers share arises at this node's own link, which its clients use too.
-pub fn compute_local_queueing_delay(view: &LivenessView) -> Duration {
-    view.peers.iter().filter(|peer| peer.is_live).map(|peer| peer.queueing_delay).min().unwrap_or_default()
-}
-
 /// Returns [`zonemeta_protocol::Response::request_interval_ms`].
 pub(crate) fn compute_request_interval_ms(load: f64, view: &LivenessView) -> u8 {
-    let queueing_delay = compute_local_queueing_delay(view);
+    let queueing_delay = view.local_delay;
     MAX_CLIENT_DELAY
         .mul_f64(compute_level(load))
         .max(compute_network_interval(queueing_delay).min(MAX_CONGESTED_CLIENT_DELAY))
@@ -63,7 +58,6 @@ pub(crate) fn compute_request_interval_ms(load: f64, view: &LivenessView) -> u8 
 
 #[cfg(test)]
 mod tests {
-    use zonemeta_liveness::PeerView;
     use zonemeta_protocol::MonotonicTime;
 
     use super::*;
@@ -87,17 +81,12 @@ mod tests {
     }
 
     #[test]
-    fn delay_requests_only_if_the_path_to_every_live_peer_is_congested() {
-        let compute_interval_ms = |peers: [(bool, u64); 2]| {
-            let peers = peers.map(|(is_live, delay_ms)| PeerView {
-                is_live,
-                queueing_delay: Duration::from_millis(delay_ms),
-                ..PeerView::default()
-            });
-            compute_request_interval_ms(0.0, &LivenessView { peers: peers.into(), ..LivenessView::default() })
+    fn delay_requests_in_proportion_to_local_delay() {
+        let compute_interval_ms = |delay_ms| {
+            let view =
+                LivenessView { local_delay: Duration::from_millis(delay_ms), ..LivenessView::default() };
+            compute_request_interval_ms(0.0, &view)
         };
-        assert_eq!(compute_interval_ms([(true, 0), (true, 100)]), 0);
-        assert_eq!(compute_interval_ms([(true, 10), (true, 100)]), 20);
-        assert_eq!(compute_interval_ms([(false, 0), (true, 10)]), 20);
+        assert_eq!([0, 10].map(compute_interval_ms), [0, 20]);
     }
 }

@@ -166,6 +166,10 @@ impl Worker {
     /// Ends the requests that have timed out, or whose leader has failed.
     pub(super) fn expire_relayed_requests(&mut self) {
         let (view, now) = (&self.environment.view, self.environment.now.monotonic);
+        self.relay.received_sequences.retain(|&(node_id, nonce, _), _| {
+            let incarnation = view.find_peer(node_id).and_then(|peer| peer.incarnation);
+            incarnation.is_none_or(|incarnation| incarnation.nonce == nonce)
+        });
         let is_expired = |_: &u64, sent: &mut SentRequest| {
             sent.deadline <= now || view.find_live_peer(sent.leader).is_none()
         };
