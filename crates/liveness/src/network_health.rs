@@ -55,7 +55,9 @@ impl NetworkHealth {
         self.local_delay = live_peers().map(|peer| peer.queueing_delay).min().unwrap_or_default();
         let faster_count =
             live_peers().filter(|peer| peer.local_delay < self.local_delay / CONGESTED_DELAY_FACTOR).count();
-        let is_delayed = self.local_delay > CONGESTED_DELAY && 2 * faster_count > live_peers().count();
+        let is_delayed = self.local_delay > CONGESTED_DELAY
+            && live_peers().all(|peer| peer.latest_delay > CONGESTED_DELAY / 2)
+            && 2 * faster_count > live_peers().count();
         self.delayed_since = self.delayed_since.or(Some(now)).filter(|_| is_delayed);
         self.is_congested = self.delayed_since.is_some_and(|since| now - since >= MIN_CONGESTION_DURATION);
     }

@@ -29,6 +29,8 @@ pub struct PeerView {
     pub round_trip: Duration,
     /// The part of `round_trip` that is due to queues. Zero unless the peer is live.
     pub queueing_delay: Duration,
+    /// The queueing delay of the latest heartbeat. It shows the end of a stall while `queueing_delay` still decays.
+    pub latest_delay: Duration,
     /// The epoch under which this node supports the peer. Only a later view ends it: a worker never judges
     /// its expiry by the clock, because the liveness thread may have extended it meanwhile.
     pub granted_epoch: Option<u64>,

@@ -230,6 +230,8 @@ fn tolerate_longer_silence_after_recovering_from_shorter_one() {
         pair.run_connected(1000);
         assert_eq!(pair.find_granted_epoch(), epoch, "after {silence_ms} ms");
     }
+    pair.run_for(1250, |_| None);
+    assert_eq!(pair.find_granted_epoch(), None);
 }
 
 #[test]

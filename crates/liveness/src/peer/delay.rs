@@ -53,6 +53,11 @@ impl DelayEstimator {
         self.base_round_trip + self.excess_delay
     }
 
+    /// Returns the queueing delay of the latest sample alone.
+    pub fn get_latest_delay(&self) -> Duration {
+        self.samples[0].saturating_sub(self.base_round_trip)
+    }
+
     pub fn get_queueing_delay(&self) -> Duration {
         self.excess_delay.saturating_sub(MAX_JITTER)
     }

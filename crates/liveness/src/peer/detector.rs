@@ -1,8 +1,8 @@
 //! Decides whether a peer is live. No lease depends on it.
 //!
 //! A peer is silent from the local send time of the latest heartbeat that it has echoed while healthy. It has failed
-//! once its silence is twice as long as any that it has recently recovered from. Delay, loss and a host that
-//! pauses the peer therefore all lengthen the timeout, and an outage does not.
+//! once its silence is twice as long as the round trip explains, and as any that it has recently recovered from. Delay,
+//! loss and a host that pauses the peer therefore all lengthen the timeout, and an outage does not.
 
 use std::time::Duration;
 
@@ -13,6 +13,8 @@ use crate::{HEARTBEAT_INTERVAL, SUPPORT_DURATION};
 
 /// Leaves time for an election within the 10 s in which every shard must accept writes again.
 const MAX_FAILURE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Longer silences lengthen the timeout no further, so that only a long round trip delays a failover beyond 2 s.
+const MAX_PEAK_SILENCE: Duration = Duration::from_millis(600);
 /// The time constant with which a long silence is forgotten.
 const SILENCE_DECAY_TIME: Duration = Duration::from_secs(20);
 /// A peer that has been healthy for this long has no earlier failures.
@@ -23,6 +25,7 @@ pub(super) struct FailureDetector {
     /// `None` while the peer is not live.
     silent_since: Option<MonotonicTime>,
     peak_silence: Duration,
+    timeout: Duration,
     heard_at: MonotonicTime,
     /// `None` while the peer is not live, or is lossy or congested.
     healthy_since: Option<MonotonicTime>,
@@ -32,7 +35,7 @@ pub(super) struct FailureDetector {
 impl FailureDetector {
     /// Returns when the peer fails unless it is heard again, or `None` if it is not live.
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
-        Some(self.silent_since? + (2 * self.peak_silence).clamp(SUPPORT_DURATION, MAX_FAILURE_TIMEOUT))
+        Some(self.silent_since? + self.timeout)
     }
 
     pub fn get_heard_time(&self) -> MonotonicTime {
@@ -60,7 +63,9 @@ impl FailureDetector {
         // A repeated echo ends no silence. It is all that a peer sends that has stopped receiving.
         let silence = now - self.silent_since.filter(|&time| time < echoed_time).unwrap_or(now);
         self.peak_silence = decay_duration(self.peak_silence, now - self.heard_at, SILENCE_DECAY_TIME)
-            .max(silence.max(expected_silence).min(MAX_FAILURE_TIMEOUT / 2));
+            .max(silence.min(MAX_PEAK_SILENCE));
+        self.timeout =
+            (2 * self.peak_silence.max(expected_silence)).clamp(SUPPORT_DURATION, MAX_FAILURE_TIMEOUT);
         self.heard_at = now;
         self.silent_since = self.silent_since.max(Some(echoed_time));
         self.check_deadline(now);

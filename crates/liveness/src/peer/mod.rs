@@ -92,6 +92,7 @@ impl Peer {
             healthy_since: self.detector.get_healthy_time(),
             failure_count: self.detector.get_failure_count(),
             heard_at: self.detector.get_heard_time(),
+            latest_delay: self.delay.get_latest_delay(),
             round_trip: self.delay.get_round_trip(),
             queueing_delay: if is_live { self.delay.get_queueing_delay() } else { Duration::ZERO },
             ..self.view.clone()

@@ -173,6 +173,19 @@ fn keep_lossy_leader_and_name_it_while_third_voter_is_down() {
     assert_eq!(cluster.get_term(follower), term);
 }
 
+#[test]
+fn move_no_leader_after_one_burst_of_delayed_packets() {
+    let (mut cluster, [leader, ..]) = Cluster::start_with(0, |settings| settings.shards_per_node = 4);
+    cluster.run_for(3 * SECOND);
+    let terms = cluster.list_served_terms();
+    let stall = cluster.network.hold_packets(move |header| header.to == leader);
+    cluster.run_for(330 * MILLISECOND);
+    cluster.network.release_packets(stall);
+    cluster.network.remove_rule(stall);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.list_served_terms(), terms);
+}
+
 /// Pauses the node for 800 ms of every 8 s.
 fn pause_repeatedly(cluster: &mut Cluster, node_id: NodeId) {
     for _ in 0..6 {
