@@ -47,3 +47,20 @@ The last leader left the slow zone after 5.5 s: 2.25 s for three syncs, 1.6 s fo
 ## Partial partitions
 
 Moving leaders to the zone that reaches both others would triple its load, and would not help a client whose own link is cut. A follower relays the request instead. A duplicated frame could be rejected while its twin commits, which would report an executed write as refused, so the leader accepts each relay ID once per incarnation.
+
+## A node at its packet limit
+
+In the simulator, with 30 nodes, 1,500 clients and two machines at half speed, which are nearly saturated before the cut. The figures are the success rates of the cut's last five seconds, for two seeds, after 15 s of load.
+
+| A node sheds leaders from | Success | Every shard writable after |
+|---|---|---|
+| Never | 58 to 79% | 12.2 s; never |
+| 100 ms for 500 ms | 73 to 89% | 1.5 s; 1.4 s |
+| 50 ms for 200 ms (chosen) | 70 to 90% | 2.1 s; 2.5 s |
+| 15 ms for 200 ms, held for 3 s | 65 to 89% | 1.2 s; 1.4 s |
+
+With only 3 s before the cut, 100 ms gave 2.7 s and never, and 40 ms gave 1.6 and 3.2 s. No threshold prevents the queue: a redirect costs the node as many packets as a lookup, and each client asks it only every few seconds. Such a node needs fewer leaders before the cut, which takes a planner that knows each node's capacity. That is not built.
+
+On 600 real nodes, shedding during a zone outage did harm: transfers timed out over a queue of seconds, and left up to 340 of one machine's 384 replicas without a leader. The last two voters of a shard now keep their leader once the queue exceeds 300 ms or drops packets.
+
+We first let survived silences raise the timeout up to 4 s. The slowest of 1,600 links decides when every shard is writable, so they now raise it to 1.2 s at most.
