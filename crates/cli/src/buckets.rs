@@ -15,6 +15,9 @@ pub enum BucketCommand {
         /// The number of ranges that keys are hashed over, from 1 to 1024 [default: 16]
         #[arg(long, value_name = "COUNT")]
         stripe_count: Option<u16>,
+        /// Keep keys that agree through this many slashes in one stripe; 0 hashes whole keys
+        #[arg(long, value_name = "COUNT", default_value_t = 0)]
+        stripe_depth: u8,
         /// Keep the previous versions of each key
         #[arg(long)]
         versioning: bool,
@@ -38,8 +41,8 @@ pub enum BucketCommand {
 
 pub async fn run_bucket_command(session: &Session, command: BucketCommand) -> Result<()> {
     match command {
-        BucketCommand::Create { bucket, stripe_count, versioning, version_floor } => {
-            let options = BucketOptions { versioning, version_floor };
+        BucketCommand::Create { bucket, stripe_count, stripe_depth, versioning, version_floor } => {
+            let options = BucketOptions { versioning, version_floor, stripe_depth };
             session.client.create_bucket_with_options(&bucket, stripe_count, options).await?;
             session.print_result(Output::Done, &format!("created bucket {bucket}"))
         }
@@ -61,8 +64,16 @@ pub async fn run_bucket_command(session: &Session, command: BucketCommand) -> Re
 }
 
 fn format_buckets(buckets: &[BucketSummary]) -> String {
-    let rows = buckets.iter().map(|BucketSummary { name, stripe_count, versioning, created_at, .. }| {
-        [name.clone(), stripe_count.to_string(), created_at.to_string(), versioning.to_string()]
-    });
-    format_table_with_header(["NAME", "STRIPES", "CREATED", "VERSIONING"], rows)
+    let rows = buckets.iter().map(
+        |BucketSummary { name, stripe_count, stripe_depth, versioning, created_at, .. }| {
+            [
+                name.clone(),
+                stripe_count.to_string(),
+                created_at.to_string(),
+                versioning.to_string(),
+                stripe_depth.to_string(),
+            ]
+        },
+    );
+    format_table_with_header(["NAME", "STRIPES", "CREATED", "VERSIONING", "STRIPE DEPTH"], rows)
 }

@@ -110,7 +110,7 @@ fn build_reply(body: RequestBody, shard_reply: &Reply) -> Reply {
         RequestBody::Shard(..) => shard_reply.clone(),
         RequestBody::GetMap { .. } => Reply::Map(Arc::new(build_map())),
         RequestBody::GetCachedBucket { name } => {
-            let layout = BucketLayout { bucket_id: BucketId(1), stripe_count: parse_argument(2, 16) };
+            let layout = BucketLayout::new(BucketId(1), parse_argument(2, 16));
             let bucket = BucketInfo::new(layout, Timestamp(0), 0);
             Reply::CachedBucket(Some(Box::new(CatalogEntry {
                 name,

@@ -137,7 +137,7 @@ async fn main() -> Result<(), Error> {
         [(); 4].map(|()| format!("measure-{:x}", rand::random::<u64>()));
     for (bucket, versioning) in [(&listed, false), (&plain, false), (&imported, false), (&versioned, true)] {
         client
-            .create_bucket_with_options(bucket, None, BucketOptions { versioning, version_floor: 0 })
+            .create_bucket_with_options(bucket, None, BucketOptions { versioning, ..Default::default() })
             .await?;
     }
     measure_listing_after_deletes(&client, &listed, key_count).await?;

@@ -27,6 +27,8 @@ pub(crate) struct Buckets {
     /// Only entries with a current bucket. A stale one is safe: its shards answer `BucketDeleted`.
     entries: FxHashMap<String, Arc<CatalogEntry>>,
     lookups: FxHashMap<LookupKey, Lookup>,
+    /// The scans of all listings of many stripes.
+    pub scan_count: Arc<std::sync::atomic::AtomicUsize>,
     /// The lookups that found a bucket since the latest pass over the catalog ended.
     miss_count: usize,
     /// The last name of the current pass so far.

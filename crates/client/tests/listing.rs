@@ -18,7 +18,10 @@ struct Store {
 
 impl Store {
     fn new(stripe_count: u16, keys: &BTreeMap<String, bool>, max_step_count: usize) -> Store {
-        let layout = BucketLayout { bucket_id: BucketId(1), stripe_count };
+        Store::with_layout(BucketLayout::new(BucketId(1), stripe_count), keys, max_step_count)
+    }
+
+    fn with_layout(layout: BucketLayout, keys: &BTreeMap<String, bool>, max_step_count: usize) -> Store {
         let rows = keys.iter().map(|(key, is_live)| (layout.locate_key(key), is_live.then(|| key.clone())));
         Store { layout, rows: rows.collect(), max_step_count, scan_count: 0, fetched_entry_count: 0 }
     }
@@ -157,6 +160,21 @@ proptest! {
         let pages = Store::new(stripe_count, &keys, max_step_count).fetch_all_pages(request.clone());
         prop_assert!(pages.iter().all(|page| page.len() <= request.max_keys.unwrap() as usize));
         prop_assert_eq!(pages.concat(), list_model(&keys, &request));
+    }
+
+    #[test]
+    fn scan_one_stripe_for_a_prefix_that_reaches_the_stripe_depth(
+        keys in prop::collection::btree_map(generate_text(1, 6), any::<bool>(), 0..300),
+        request in generate_request(),
+        prefix in "[a/]{0,3}",
+        stripe_depth in 1..3u8,
+    ) {
+        let layout = BucketLayout { stripe_depth, ..BucketLayout::new(BucketId(1), 16) };
+        let is_directory = prefix.matches('/').count() >= stripe_depth.into();
+        let (mut store, request) = (Store::with_layout(layout, &keys, usize::MAX), ListObjects { prefix, ..request });
+        let pages = store.fetch_all_pages(request.clone());
+        prop_assert_eq!(pages.concat(), list_model(&keys, &request));
+        prop_assert!(!is_directory || store.scan_count <= pages.len());
     }
 
     #[test]

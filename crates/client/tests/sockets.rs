@@ -79,7 +79,7 @@ async fn serve_connection(
 
 /// A put commits with its size as the version. The bucket holds the keys "a", "b" and "c".
 fn build_reply(body: RequestBody, map: &Arc<ClusterMap>) -> Reply {
-    let layout = BucketLayout { bucket_id: BucketId(1), stripe_count: 1 };
+    let layout = BucketLayout::new(BucketId(1), 1);
     match body {
         RequestBody::Ping => Reply::Pong,
         RequestBody::GetMap { .. } => Reply::Map(Arc::clone(map)),

@@ -5,7 +5,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::limits::{
-    MAX_INTEGER, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, MAX_VERSION_FLOOR, validate_range,
+    MAX_INTEGER, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH, MAX_VERSION_FLOOR, validate_range,
 };
 use zonemeta_protocol::{
     BucketId, BucketInfo, BucketLayout, BucketOptions, CatalogEntry, DeletionPhase, Error, Operation,
@@ -14,8 +14,8 @@ use zonemeta_protocol::{
 
 use crate::purge_schedule::PurgeSchedule;
 
-/// A name with this many deleted buckets cannot be created again. An encoded bucket takes at most 55 bytes,
-/// so an entry stays below 560 KiB.
+/// A name with this many deleted buckets cannot be created again. An encoded bucket takes at most 56 bytes,
+/// so an entry stays below 570 KiB.
 pub const MAX_DELETED_BUCKETS_PER_NAME: usize = 10_000;
 
 /// A page ends once it holds this many deleted buckets and fences, which keeps it below 1 MiB.
@@ -99,6 +99,7 @@ impl Catalog {
         created_at: Timestamp,
     ) -> Result<Option<CatalogEntry>, Error> {
         validate_range("stripe_count", stripe_count, 1, MAX_STRIPE_COUNT)?;
+        validate_range("stripe_depth", options.stripe_depth, 0, MAX_STRIPE_DEPTH)?;
         validate_range("version_floor", options.version_floor, 0, MAX_VERSION_FLOOR)?;
         let mut entry = self.get_entry(name);
         let is_duplicate = entry.deleted.iter().any(|bucket| bucket.creation_token == creation_token);
@@ -111,7 +112,11 @@ impl Catalog {
         let version_base = entry.get_max_deleted_version().max(options.version_floor);
         validate_range(&format!("the version_base of bucket {name:?}"), version_base, 0, MAX_INTEGER - 1)?;
         self.counters.last_bucket_id += 1;
-        let layout = BucketLayout { bucket_id: BucketId(self.counters.last_bucket_id), stripe_count };
+        let layout = BucketLayout {
+            bucket_id: BucketId(self.counters.last_bucket_id),
+            stripe_count,
+            stripe_depth: options.stripe_depth,
+        };
         entry.current = Some(BucketInfo {
             version_base,
             is_versioned: options.versioning,

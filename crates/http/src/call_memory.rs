@@ -18,6 +18,7 @@ const MAX_TOTAL_BYTES: usize = 192 << 20;
 const MAX_BUCKET_BYTES: usize = 64 << 20;
 /// The parsed requests that wait for a reservation.
 const MAX_WAITING_BYTES: usize = 32 << 20;
+const MIN_REFUSED_BODY_BYTES: usize = 256 << 10;
 /// Smaller calls need no reservation. The limit on requests in progress bounds their total.
 const MIN_RESERVED_BYTES: usize = 16 << 10;
 /// The state of one operation in the client, and a result other than a large record or a page.
@@ -46,6 +47,13 @@ impl Default for CallMemory {
 }
 
 impl CallMemory {
+    /// Refuses a large body before the time is spent to parse it, if its call could likely not wait.
+    pub fn check_body_size(&self, size_bytes: usize) -> Result<(), Error> {
+        let is_refused =
+            size_bytes >= MIN_REFUSED_BODY_BYTES && self.waiting.available_permits() < MAX_WAITING_BYTES / 2;
+        if is_refused { Err(build_limit_error()) } else { Ok(()) }
+    }
+
     /// Returns the permits to hold while `call` runs, and subtracts the wait for them from `timeout`. A batch
     /// counts toward the bucket of its last operation.
     pub async fn reserve_memory(
@@ -62,12 +70,6 @@ impl CallMemory {
         if size_bytes < MIN_RESERVED_BYTES {
             return Ok(Vec::new());
         }
-        let build_error = || {
-            let message = format!(
-                "calls in progress reached the limit of {MAX_BUCKET_BYTES} bytes per bucket or {MAX_TOTAL_BYTES} in total"
-            );
-            Error::new(ErrorCode::RetryLater, message)
-        };
         let (start_time, permit_count) = (Instant::now(), size_bytes.min(MAX_BUCKET_BYTES) as u32);
         let mut permits = Vec::new();
         for budget in [self.get_bucket_budget(bucket), self.total.clone()] {
@@ -75,11 +77,13 @@ impl CallMemory {
                 permits.push(permit);
                 continue;
             }
-            let _waiting = self.waiting.try_acquire_many(request_bytes as u32).map_err(|_| build_error())?;
+            let _waiting =
+                self.waiting.try_acquire_many(request_bytes as u32).map_err(|_| build_limit_error())?;
             // A call that starts later would likely time out after its work is done.
             let permit =
                 tokio::time::timeout_at(start_time + *timeout / 2, budget.acquire_many_owned(permit_count));
-            permits.push(permit.await.map_err(|_| build_error())?.expect("the semaphore is never closed"));
+            permits
+                .push(permit.await.map_err(|_| build_limit_error())?.expect("the semaphore is never closed"));
         }
         *timeout = timeout.saturating_sub(start_time.elapsed());
         Ok(permits)
@@ -96,6 +100,13 @@ impl CallMemory {
             budget
         })
     }
+}
+
+fn build_limit_error() -> Error {
+    let message = format!(
+        "calls in progress reached {MAX_BUCKET_BYTES} bytes per bucket or {MAX_TOTAL_BYTES} in total"
+    );
+    Error::new(ErrorCode::RetryLater, message)
 }
 
 /// Returns the bucket, the bytes that the operation owns, and the bytes that its result can take.

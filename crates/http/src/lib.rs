@@ -95,6 +95,7 @@ impl Service {
         // can discard the response. The reservation also covers the parsed operation.
         let BufferedBody { bytes, reservation, permit } = self.body_reader.read_body(body).await?;
         let connection = Connection::from_extensions(&parts.extensions)?;
+        self.call_memory.check_body_size(bytes.len())?;
         let response = handle_body(parts, bytes).await?;
         drop(reservation);
         Ok(self.response_budget.admit_response(connection, permit, response).await?)

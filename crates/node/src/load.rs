@@ -136,7 +136,7 @@ mod tests {
 
     /// Sends 10,000 lookups per second for three seconds.
     fn measure_keys(stripe_count: u16, build_key: impl Fn(u64) -> String) -> (LoadMeter, Vec<Position>) {
-        let layout = BucketLayout { bucket_id: BucketId(1), stripe_count };
+        let layout = BucketLayout::new(BucketId(1), stripe_count);
         let mut meter = LoadMeter::new(MonotonicTime(0));
         let positions: Vec<_> = (0..30_000).map(|index| layout.locate_key(&build_key(index))).collect();
         for (position, index) in positions.iter().zip(0..) {

@@ -92,7 +92,7 @@ fn rule_11_keeps_a_tombstone_across_leaders() {
 fn deletion_ignores_other_buckets() {
     let mut shard = Shard::new();
     shard.put_object("key", &[]);
-    let layout = BucketLayout { bucket_id: BucketId(8), stripe_count: 1024 };
+    let layout = BucketLayout::new(BucketId(8), 1024);
     let request =
         ShardRequest::SetBucketState { position: Position::from_slot(0), layout, attempt: 1, state: Fenced };
     assert_eq!(shard.execute_request(request), build_report(1, Fenced, true, 1));

@@ -52,7 +52,7 @@ impl Cluster {
         alphabet.shuffle(&mut random);
         alphabet.truncate(random.random_range(2..6));
         let stripe_count = *[1, 1, 2, 3, 16, 40].choose(&mut random).unwrap();
-        let layout = BucketLayout { bucket_id: BucketId(random.random_range(2..1000)), stripe_count };
+        let layout = BucketLayout::new(BucketId(random.random_range(2..1000)), stripe_count);
         let mut cluster = Cluster { random, alphabet, layout, shards: Vec::new(), versions: BTreeMap::new() };
         cluster.create_shards();
         for _ in 0..cluster.random.random_range(0..200) {

@@ -61,7 +61,7 @@ fn count_max_stripes(map: &ClusterMap, stripe_count: u16) -> (usize, usize) {
     for bucket_id in (1..=1000).map(BucketId) {
         let mut node_counts: BTreeMap<NodeId, usize> = BTreeMap::new();
         let mut zone_counts: BTreeMap<&str, usize> = BTreeMap::new();
-        for range in (BucketLayout { bucket_id, stripe_count }).iter_stripe_ranges() {
+        for range in BucketLayout::new(bucket_id, stripe_count).iter_stripe_ranges() {
             let leader = map.shards[map.find_shard_index(&range.start)].nodes[0];
             *node_counts.entry(leader).or_default() += 1;
             *zone_counts.entry(get_zone(map, leader)).or_default() += 1;

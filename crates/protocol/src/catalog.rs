@@ -41,6 +41,8 @@ pub struct BucketOptions {
     pub versioning: bool,
     /// Every version that the bucket assigns is above this. For restoring a backup.
     pub version_floor: u64,
+    /// See [`BucketLayout::stripe_depth`].
+    pub stripe_depth: u8,
 }
 
 /// One bucket, from its creation to its deletion.

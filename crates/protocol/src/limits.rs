@@ -19,6 +19,7 @@ pub const MAX_VERSION_FLOOR: u64 = 1 << 52;
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 pub const DEFAULT_STRIPE_COUNT: u16 = 16;
 pub const MAX_STRIPE_COUNT: u16 = 1024;
+pub const MAX_STRIPE_DEPTH: u8 = 16;
 pub const MAX_PAGE_ENTRIES: u32 = 1000;
 /// The highest [`crate::ScanRequest::max_content_bytes`].
 pub const MAX_SCAN_CONTENT_BYTES: u32 = 1 << 20;

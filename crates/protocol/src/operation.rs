@@ -137,10 +137,17 @@ impl From<ControlRequest> for Operation {
 pub struct BucketSummary {
     pub name: String,
     pub stripe_count: u16,
+    /// JSON omits 0.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub stripe_depth: u8,
     pub versioning: bool,
     /// Every version that the bucket assigns is above this.
     pub version_floor: u64,
     pub created_at: Timestamp,
+}
+
+fn is_zero(integer: &u8) -> bool {
+    *integer == 0
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

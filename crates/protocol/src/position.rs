@@ -88,13 +88,48 @@ impl PositionRange {
 
 /// How one bucket's keys are spread over the slots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedLayout", into = "EncodedLayout")]
 pub struct BucketLayout {
     pub bucket_id: BucketId,
     /// From 1 to [`crate::limits::MAX_STRIPE_COUNT`].
     pub stripe_count: u16,
+    /// Keys that agree through this many slashes are in one stripe. With 0, or fewer slashes, the whole key
+    /// selects the stripe.
+    pub stripe_depth: u8,
+}
+
+/// The low 16 bits of the integer are `stripe_count`, so a layout of depth 0 has the encoding of disk format 4.
+type EncodedLayout = (BucketId, u32);
+
+impl From<EncodedLayout> for BucketLayout {
+    fn from((bucket_id, stripes): EncodedLayout) -> BucketLayout {
+        BucketLayout { bucket_id, stripe_count: stripes as u16, stripe_depth: (stripes >> u16::BITS) as u8 }
+    }
+}
+
+impl From<BucketLayout> for EncodedLayout {
+    fn from(layout: BucketLayout) -> EncodedLayout {
+        (layout.bucket_id, u32::from(layout.stripe_depth) << u16::BITS | u32::from(layout.stripe_count))
+    }
 }
 
 impl BucketLayout {
+    /// Returns a layout that hashes whole keys.
+    pub const fn new(bucket_id: BucketId, stripe_count: u16) -> BucketLayout {
+        BucketLayout { bucket_id, stripe_count, stripe_depth: 0 }
+    }
+
+    /// Returns the index of the stripe that holds all keys with `prefix`, if `stripe_depth` implies one.
+    pub fn find_directory_stripe(&self, prefix: &str) -> Option<u16> {
+        let slash_index = usize::from(self.stripe_depth.checked_sub(1)?);
+        let (offset, _) = prefix.match_indices('/').nth(slash_index)?;
+        Some(self.select_stripe(&prefix[..=offset]))
+    }
+
+    fn select_stripe(&self, text: &str) -> u16 {
+        (xxh3_64(text.as_bytes()) % u64::from(self.stripe_count)) as u16
+    }
+
     /// Stripes are spaced evenly over the slots, from an offset hashed from the bucket ID.
     pub fn get_slot(&self, stripe_index: u16) -> u16 {
         let offset = xxh3_64(&self.bucket_id.0.to_be_bytes()) as u16;
@@ -102,7 +137,7 @@ impl BucketLayout {
     }
 
     pub fn locate_key(&self, key: &str) -> Position {
-        let stripe_index = (xxh3_64(key.as_bytes()) % u64::from(self.stripe_count)) as u16;
+        let stripe_index = self.find_directory_stripe(key).unwrap_or_else(|| self.select_stripe(key));
         Position::new(self.get_slot(stripe_index), self.bucket_id, &encode_key(key))
     }
 

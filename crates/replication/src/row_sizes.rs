@@ -61,7 +61,7 @@ mod tests {
 
     /// Returns the median, and the number of keys below it.
     fn divide_keys(stripe_count: u16, keys: impl Iterator<Item = String>) -> Option<(Position, usize)> {
-        let layout = BucketLayout { bucket_id: BucketId(1), stripe_count };
+        let layout = BucketLayout::new(BucketId(1), stripe_count);
         let positions: Vec<_> = keys.map(|key| layout.locate_key(&key)).collect();
         let (engine, mut builder) = (MemoryEngine::new(0), WriteBatchBuilder::default());
         positions.iter().for_each(|position| builder.put_row(&[&[2], &position.0[..]].concat(), &[0; 100]));

@@ -69,8 +69,10 @@ class Client:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def create_bucket(self, bucket: str, *, stripe_count: int | None = None, versioning: bool = False) -> None:
-        body = {"bucket": bucket, "stripe_count": stripe_count, "versioning": versioning}
+    def create_bucket(
+        self, bucket: str, *, stripe_count: int | None = None, stripe_depth: int | None = None, versioning: bool = False
+    ) -> None:
+        body = {"bucket": bucket, "stripe_count": stripe_count, "stripe_depth": stripe_depth, "versioning": versioning}
         self._execute_request("create_bucket", Request(body, is_write=True), dict)
 
     def get_bucket(self, bucket: str) -> types.Bucket:

@@ -51,6 +51,7 @@ class Bucket(Struct):
     versioning: bool
     version_floor: int
     created_at: datetime
+    stripe_depth: int = 0
 
 
 class Written(Struct):

@@ -73,10 +73,23 @@ impl Run<'_> {
         names: impl IntoIterator<Item = &'a String>,
         stripe_count: Option<u16>,
     ) -> Result<u64> {
+        let stripe_depths: BTreeMap<String, u8> = self
+            .datasets
+            .iter()
+            .flat_map(|dataset| {
+                dataset
+                    .bucket_names
+                    .iter()
+                    .filter_map(|name| dataset.group.stripe_depth.map(|depth| (name.clone(), depth)))
+            })
+            .collect();
         let creations = names.into_iter().map(|name| Operation::CreateBucket {
             bucket: name.clone(),
             stripe_count,
-            options: Default::default(),
+            options: zonemeta_protocol::BucketOptions {
+                stripe_depth: stripe_depths.get(name).copied().unwrap_or(0),
+                ..Default::default()
+            },
         });
         let max_pending_count = self.get_max_pending_count();
         self.probe_worker

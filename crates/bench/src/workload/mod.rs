@@ -58,6 +58,7 @@ pub struct Group {
     pub bucket_count: u32,
     pub bucket_skew: f64,
     pub part_count: Option<u32>,
+    pub stripe_depth: Option<u8>,
     pub key_template: String,
     pub mix: std::collections::BTreeMap<OperationKind, f64>,
     pub popularity: Popularity,

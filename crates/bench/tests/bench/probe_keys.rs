@@ -6,7 +6,7 @@ use zonemeta_protocol::{
 };
 
 const PROCESS_COUNT: usize = 3;
-const LAYOUT: BucketLayout = BucketLayout { bucket_id: BucketId(1000), stripe_count: 16 };
+const LAYOUT: BucketLayout = BucketLayout::new(BucketId(1000), 16);
 
 /// Returns a map of `shard_count` even shards that is also split at `split_keys` of one stripe of [`LAYOUT`].
 fn build_map(shard_count: u32, split_keys: &[&str]) -> ClusterMap {
@@ -37,10 +37,7 @@ fn create_processes(map: &ClusterMap) -> Vec<ProbeKeys> {
         keys.add_workload_bucket("photos".to_owned(), LAYOUT);
         for id in 1..512 {
             if !keys.has_enough_probe_buckets(map) {
-                keys.add_probe_bucket(
-                    format!("probes.{id}"),
-                    BucketLayout { bucket_id: BucketId(id), stripe_count: 1024 },
-                );
+                keys.add_probe_bucket(format!("probes.{id}"), BucketLayout::new(BucketId(id), 1024));
             }
         }
         keys

@@ -143,6 +143,7 @@ impl Exporter {
                 let line = Bucket {
                     name: bucket.name.clone(),
                     stripe_count: Some(bucket.stripe_count),
+                    stripe_depth: Some(bucket.stripe_depth).filter(|&depth| depth > 0),
                     versioning: bucket.versioning,
                     version_floor: bucket.version_floor + MAX_VERSION_COUNTER,
                 };

@@ -39,6 +39,8 @@ pub struct Header {
 pub struct Bucket {
     pub name: String,
     pub stripe_count: Option<u16>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stripe_depth: Option<u8>,
     #[serde(default)]
     pub versioning: bool,
     #[serde(default)]

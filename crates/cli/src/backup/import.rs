@@ -259,9 +259,9 @@ fn add_line_context(line_number: u64, error: anyhow::Error) -> anyhow::Error {
 
 async fn create_bucket(
     client: &Client,
-    Bucket { name, stripe_count, versioning, version_floor }: Bucket,
+    Bucket { name, stripe_count, stripe_depth, versioning, version_floor }: Bucket,
 ) -> Result<()> {
-    let options = BucketOptions { versioning, version_floor };
+    let options = BucketOptions { versioning, version_floor, stripe_depth: stripe_depth.unwrap_or(0) };
     let existing = match client.create_bucket_with_options(&name, stripe_count, options).await {
         Err(error) if error.code == ErrorCode::BucketExists => client.get_bucket(&name).await?,
         // This code replaces `bucket_exists` while a copy of the request is unanswered.

@@ -148,3 +148,20 @@ fn restore_a_collected_version_only_on_request() {
     }
     assert_eq!(import_text(&cluster, &text, "--restore-deleted").expect_json()["imported_count"], 1);
 }
+
+#[test]
+fn keep_each_directory_in_one_shard_and_export_the_stripe_depth() {
+    let cluster = get_shared_cluster();
+    let (client, bucket) = (cluster.connect_http(0), crate::http::generate_bucket_name());
+    let keys: Vec<_> = (10..30).map(|number| format!("user/{number}/photo")).collect();
+    let mut text = format!("{}\n", json!({"bucket": {"name": bucket, "stripe_depth": 1}}));
+    text.extend(keys.iter().map(|key| format_object(&bucket, key, 1)));
+    import_text(&cluster, text, "").expect_success();
+    let locate_key = |key| client.call_on_key("locate_key", &bucket, key, json!({})).expect_success();
+    assert!(keys.iter().all(|key| locate_key(key) == locate_key(&keys[0])));
+    for prefix in ["", "user/"] {
+        assert_eq!(client.list_all(&bucket, json!({"prefix": prefix})).0, keys);
+    }
+    let exported = run_line(&cluster, &format!("export - --bucket {bucket}")).expect_success();
+    assert!(exported.contains(r#""stripe_depth":1"#), "{exported}");
+}

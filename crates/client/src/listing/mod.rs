@@ -73,9 +73,16 @@ impl ListingMerge {
         let max_keys = request.max_keys.unwrap_or(MAX_PAGE_ENTRIES) as usize;
         let end = build_prefix_end(&request.prefix);
         let start = if max_keys == 0 { end.clone() } else { build_start(request, start_after_suffix)? };
+        let (mut reached, mut stripe_count) =
+            (vec![start; usize::from(layout.stripe_count)], layout.stripe_count);
+        if let Some(stripe_index) = layout.find_directory_stripe(&request.prefix) {
+            let other_bounds = reached.iter_mut().zip(0..).filter(|(_, index)| *index != stripe_index);
+            other_bounds.for_each(|(bound, _)| bound.clone_from(&end));
+            stripe_count = 1;
+        }
         // Keys are hashed to stripes, so a stripe's share of a page is binomial. Three standard deviations
         // above the mean make a second round rare.
-        let mean_share = (max_keys + 1).div_ceil(usize::from(layout.stripe_count));
+        let mean_share = (max_keys + 1).div_ceil(usize::from(stripe_count));
         let mut merge = ListingMerge {
             layout,
             kind,
@@ -83,19 +90,23 @@ impl ListingMerge {
             delimiter: request.delimiter.clone(),
             max_keys,
             end,
-            reached: vec![start; usize::from(layout.stripe_count)],
+            reached,
             entries: Vec::new(),
             unsent_stripes: Vec::new(),
             unanswered_count: 0,
             entries_per_scan: mean_share + 3 * mean_share.isqrt() + 1,
             has_full_scan: false,
-            content_bytes_per_scan: (MAX_PAGE_CONTENT_BYTES as u32 / u32::from(layout.stripe_count))
+            content_bytes_per_scan: (MAX_PAGE_CONTENT_BYTES as u32 / u32::from(stripe_count))
                 .min(MAX_SCAN_CONTENT_BYTES),
             is_size_limited: false,
             round_count: 0,
         };
         merge.plan_round();
         Ok(merge)
+    }
+
+    pub(crate) fn count_unsent_scans(&self) -> usize {
+        self.unsent_stripes.len()
     }
 
     /// Returns a scan to run, with the index of its stripe.

@@ -105,6 +105,7 @@ fn summarize_bucket(entry: CatalogEntry) -> Option<BucketSummary> {
     Some(BucketSummary {
         name: entry.name,
         stripe_count: info.layout.stripe_count,
+        stripe_depth: info.layout.stripe_depth,
         versioning: info.is_versioned,
         version_floor: info.version_base,
         created_at: info.created_at,

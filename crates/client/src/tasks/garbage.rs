@@ -13,6 +13,7 @@ use zonemeta_protocol::{
 use super::context::Context;
 use super::event::{Event, Step};
 use super::list::{expect_scan, start_scans};
+use super::scan_limit::ScanPermit;
 use crate::errors::{build_no_such_bucket, build_outcome_unknown, build_protocol_error};
 use crate::keys::Source;
 use crate::listing::token::{decode_checked, describe_invalid_token, encode_checked, encode_token};
@@ -73,6 +74,7 @@ pub(crate) struct ListGarbageTask {
     /// The bucket of this page, and then the later ones.
     layouts: Vec<BucketLayout>,
     phase: Phase,
+    permit: ScanPermit,
 }
 
 enum Phase {
@@ -98,7 +100,12 @@ struct FilteredEntry {
 
 impl ListGarbageTask {
     pub fn new(request: ListGarbage) -> ListGarbageTask {
-        ListGarbageTask { request, layouts: Vec::new(), phase: Phase::ReadingCatalog }
+        ListGarbageTask {
+            request,
+            layouts: Vec::new(),
+            phase: Phase::ReadingCatalog,
+            permit: ScanPermit::default(),
+        }
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
@@ -118,10 +125,11 @@ impl ListGarbageTask {
                     )?;
                 }
             }
+            (Event::DelayElapsed, _) => {}
             // A deleted bucket's shards still answer, so nothing would reveal a stale cached entry.
             _ => context.read_catalog(&self.request.bucket, Source::Controller),
         }
-        self.advance_scans(context);
+        self.advance_scans(context)?;
         Ok(self.take_page().map(Output::Garbage))
     }
 
@@ -149,10 +157,10 @@ impl ListGarbageTask {
         ListingMerge::with_kind(layout, &listing, kind, None).map(Phase::Scanning)
     }
 
-    fn advance_scans(&mut self, context: &mut Context) {
-        let Phase::Scanning(merge) = &mut self.phase else { return };
-        start_scans(context, merge);
-        let Some((entries, next_start)) = merge.take_entries() else { return };
+    fn advance_scans(&mut self, context: &mut Context) -> Result<(), Error> {
+        let Phase::Scanning(merge) = &mut self.phase else { return Ok(()) };
+        start_scans(context, merge, &mut self.permit)?;
+        let Some((entries, next_start)) = merge.take_entries() else { return Ok(()) };
         let entries: Vec<_> = entries
             .into_iter()
             .filter_map(|entry| {
@@ -169,6 +177,7 @@ impl ListGarbageTask {
         let entry_count = entries.len();
         self.phase = Phase::Filtering { entries, unanswered_count: 0, next_cursor };
         (0..entry_count).for_each(|index| self.advance_entry(context, index));
+        Ok(())
     }
 
     /// Filtering can divide locations, so it may shorten the page.

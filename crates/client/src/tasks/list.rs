@@ -1,10 +1,11 @@
 //! One page of a listing.
 
-use zonemeta_protocol::{Error, KeySuffix, ListObjects, Output, Reply, ScanKind, ScanResponse, ShardRequest};
+use zonemeta_protocol::{Error, KeySuffix, ListObjects, Reply, ScanKind, ScanResponse, ShardRequest};
 
 use super::context::Context;
 use super::event::{Event, Step};
 use super::resolver::{BucketResolver, History};
+use super::scan_limit::ScanPermit;
 use crate::errors::build_protocol_error;
 use crate::keys::Source;
 use crate::listing::ListingMerge;
@@ -16,6 +17,7 @@ pub(crate) struct ListTask {
     start_after_suffix: Option<KeySuffix>,
     resolver: BucketResolver,
     merge: Option<ListingMerge>,
+    permit: ScanPermit,
     /// Whether a shard or the controller has confirmed that the bucket exists.
     is_bucket_confirmed: bool,
 }
@@ -23,7 +25,15 @@ pub(crate) struct ListTask {
 impl ListTask {
     pub fn new(request: ListObjects, kind: ScanKind, start_after_suffix: Option<KeySuffix>) -> ListTask {
         let resolver = BucketResolver::new(request.bucket.clone(), History::None);
-        ListTask { request, kind, start_after_suffix, resolver, merge: None, is_bucket_confirmed: false }
+        ListTask {
+            request,
+            kind,
+            start_after_suffix,
+            resolver,
+            merge: None,
+            permit: ScanPermit::default(),
+            is_bucket_confirmed: false,
+        }
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
@@ -34,6 +44,7 @@ impl ListTask {
                 merge.handle_scan(tag as u16, expect_scan(result)?);
                 self.is_bucket_confirmed = true;
             }
+            (Event::DelayElapsed, Some(_)) => {}
             (event, _) => {
                 if self.merge.take().is_some() {
                     context.cancel_calls();
@@ -52,28 +63,36 @@ impl ListTask {
                     .transpose()?;
             }
         }
-        Ok(self.advance_merge(context))
+        self.advance_merge(context)
     }
 
-    fn advance_merge(&mut self, context: &mut Context) -> Option<Output> {
-        let merge = self.merge.as_mut()?;
-        start_scans(context, merge);
-        let output = merge.take_output()?;
+    fn advance_merge(&mut self, context: &mut Context) -> Step {
+        let Some(merge) = &mut self.merge else { return Ok(None) };
+        start_scans(context, merge, &mut self.permit)?;
+        let Some(output) = merge.take_output() else { return Ok(None) };
         if !self.is_bucket_confirmed {
             // The page needed no scan, and the cached bucket may have been deleted.
             self.resolver = BucketResolver::new(self.request.bucket.clone(), History::None);
             context.read_catalog(&self.request.bucket, Source::Controller);
-            return None;
+            return Ok(None);
         }
-        Some(output)
+        Ok(Some(output))
     }
 }
 
 /// The tag of each call is its stripe index.
-pub(super) fn start_scans(context: &mut Context, merge: &mut ListingMerge) {
+pub(super) fn start_scans(
+    context: &mut Context,
+    merge: &mut ListingMerge,
+    permit: &mut ScanPermit,
+) -> Result<(), Error> {
+    if !permit.acquire_scans(context, merge.count_unsent_scans())? {
+        return Ok(());
+    }
     while let Some((stripe_index, scan)) = merge.poll_scan() {
         context.start_call(stripe_index.into(), CallRequest::Positioned(ShardRequest::Scan(scan)));
     }
+    Ok(())
 }
 
 pub(super) fn expect_scan(result: CallResult) -> Result<ScanResponse, Error> {

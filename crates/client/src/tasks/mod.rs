@@ -14,6 +14,7 @@ mod object;
 mod purge;
 pub(crate) mod replies;
 mod resolver;
+mod scan_limit;
 mod split;
 mod status;
 mod survey;

@@ -165,6 +165,7 @@ fn list_buckets_over_several_pages() {
         assert_eq!(sent.get_shard_request(), &ShardRequest::Control(expected));
     }
     let expected = BucketSummary {
+        stripe_depth: 0,
         name: BUCKET.into(),
         stripe_count: 2,
         created_at: Timestamp(0),
@@ -235,4 +236,23 @@ fn rule_11_sends_no_request_id_that_a_purged_bucket_may_have_executed() {
     harness.submit(Operation::GetOutcome { request_id });
     assert_eq!(harness.take_output(), Output::Outcome(Outcome::Expired));
     harness.assert_idle();
+}
+
+#[test]
+fn run_few_listings_of_many_stripes_at_once_and_finish_all() {
+    let mut entry = build_entry(&[], Some(1));
+    entry.current.as_mut().unwrap().layout.stripe_count = 1024;
+    let mut harness = Harness::new_warm(build_settings(), entry);
+    (0..6).for_each(|_| harness.submit(build_list(10)));
+    let mut scan_count = 0;
+    while harness.results.len() < 6 {
+        let sent = harness.wait_for_request().or_else(|| {
+            harness.advance_time(20);
+            harness.requests.pop_front()
+        });
+        answer_empty_scan(&mut harness, &sent.unwrap());
+        scan_count += 1;
+        assert!(scan_count + harness.requests.len() <= 1024 * (harness.results.len() + 2));
+    }
+    assert!(harness.results.iter().all(|(result, _)| result.is_ok()));
 }

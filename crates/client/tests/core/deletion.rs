@@ -65,7 +65,7 @@ impl Harness {
         version_counter: u64,
         shard_end: Position,
     ) -> Position {
-        let layout = BucketLayout { bucket_id: BUCKET_ID, stripe_count: 2 };
+        let layout = BucketLayout::new(BUCKET_ID, 2);
         let sent = self
             .answer_next(1, Ok(Reply::BucketState { attempt, state, is_empty, version_counter, shard_end }));
         let position = sent.get_shard_request().get_position().unwrap().clone();

@@ -235,8 +235,7 @@ pub fn build_map() -> ClusterMap {
 
 /// Each bucket has two stripes, one in each shard.
 pub fn build_entry(deleted_ids: &[u32], current_id: Option<u32>) -> CatalogEntry {
-    let build_bucket =
-        |id| BucketInfo::new(BucketLayout { bucket_id: BucketId(id), stripe_count: 2 }, Timestamp(0), 0);
+    let build_bucket = |id| BucketInfo::new(BucketLayout::new(BucketId(id), 2), Timestamp(0), 0);
     CatalogEntry {
         name: BUCKET.into(),
         version: 2 * deleted_ids.len() as u64 + u64::from(current_id.is_some()),

@@ -171,7 +171,7 @@ fn cache_and_listing_follow_a_large_catalog() {
 #[test]
 fn entries_and_pages_stay_below_the_frame_limit() {
     let largest_bucket = BucketInfo {
-        layout: BucketLayout { bucket_id: BucketId(u32::MAX), stripe_count: 1024 },
+        layout: BucketLayout::new(BucketId(u32::MAX), 1024),
         created_at: Timestamp(u64::MAX),
         creation_token: u64::MAX,
         deletion_attempt: u64::MAX,

@@ -57,6 +57,7 @@ type Metadata = BTreeMap<String, String>;
 
 convert_values! {
     bool => bool: |value| value;
+    u8 => u32: |value| value.into();
     u16 => u32: |value| value.into();
     u32 => u32: |value| value;
     u64 => u64: |value| value;
@@ -97,7 +98,7 @@ convert_fields! {
     proto::Location => Location { volume_id, blob_id, offset, length }
     proto::PartReference => PartReference { part_number, checksum }
     Location => proto::Location { volume_id, blob_id, offset, length }
-    BucketSummary => proto::Bucket { name, stripe_count, versioning, version_floor, created_at }
+    BucketSummary => proto::Bucket { name, stripe_count, stripe_depth, versioning, version_floor, created_at }
     Written => proto::Written { version, request_id }
     ObjectSummary => proto::ObjectSummary { key, version, size, checksum, modified_at }
     Page => proto::ObjectPage { objects, common_prefixes, next_continuation_token }

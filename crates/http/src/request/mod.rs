@@ -6,7 +6,7 @@ pub(crate) mod uploads;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
-use zonemeta_protocol::limits::{MAX_STRIPE_COUNT, validate_range};
+use zonemeta_protocol::limits::{MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH, validate_range};
 use zonemeta_protocol::{BucketOptions, Error, Operation, PlacementRequest, RequestId};
 
 use crate::Call;
@@ -138,12 +138,16 @@ define_request! {
     CreateBucketRequest {
         bucket: String,
         stripe_count: Option<u64>,
+        stripe_depth: Option<u64>,
         versioning: Option<bool>,
         version_floor: Option<u64>,
     } => {
         let stripe_count = narrow_integer("stripe_count", stripe_count, 1, MAX_STRIPE_COUNT)?;
-        let options =
-            BucketOptions { versioning: versioning.unwrap_or(false), version_floor: version_floor.unwrap_or(0) };
+        let options = BucketOptions {
+            versioning: versioning.unwrap_or(false),
+            version_floor: version_floor.unwrap_or(0),
+            stripe_depth: narrow_integer("stripe_depth", stripe_depth, 0, MAX_STRIPE_DEPTH)?.unwrap_or(0),
+        };
         Operation::CreateBucket { bucket, stripe_count, options }
     }
 }

@@ -122,7 +122,7 @@ impl Generator {
         match self.random.random_range(0..200) {
             0 => ShardRequest::SetBucketState {
                 position,
-                layout: BucketLayout { bucket_id, stripe_count: self.draw_stripe_count() },
+                layout: BucketLayout::new(bucket_id, self.draw_stripe_count()),
                 attempt: integer,
                 state: self.choose_value(&[BucketState::Fenced, BucketState::Open, BucketState::Deleted]),
             },
@@ -171,6 +171,7 @@ impl Generator {
                 stripe_count: self.draw_stripe_count(),
                 creation_token: attempt,
                 options: BucketOptions {
+                    stripe_depth: self.choose_value(&[0, 1, u8::MAX]),
                     versioning: self.random.random(),
                     version_floor: self.draw_integer(),
                 },
@@ -239,4 +240,16 @@ fn answer_requests_with_extreme_fields() {
         cluster.assert_recovery();
         cluster.assert_disk_counts(None);
     }
+}
+
+#[test]
+fn bound_the_copies_of_the_map_that_one_round_builds() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    let body =
+        zonemeta_protocol::RequestBody::GetMap { start: Position::default(), max_shard_count: u32::MAX };
+    let request_ids: Vec<_> = (0..50_000).map(|_| cluster.submit_body(leader, body.clone())).collect();
+    let replies = request_ids.into_iter().filter_map(|request_id| cluster.wait_for_response(request_id).ok());
+    let size_bytes: usize = replies.map(|reply| reply.estimate_read_bytes()).sum();
+    assert!((1 << 20..8 << 20).contains(&size_bytes), "size_bytes={size_bytes}");
+    assert!(cluster.call_worker(leader, body).is_ok());
 }

@@ -104,7 +104,7 @@ fn rule_11_passes_a_bucket_state_to_the_child() {
         [(BucketState::Fenced, Rejection::BucketFenced), (BucketState::Deleted, Rejection::BucketDeleted)];
     for (state, rejection) in cases {
         let (mut cluster, [leader, ..]) = Cluster::start();
-        let layout = BucketLayout { bucket_id: BucketId(1), stripe_count: 1024 };
+        let layout = BucketLayout::new(BucketId(1), 1024);
         let range = cluster.read_descriptor(SHARD).range;
         let mut stripes = layout.iter_stripe_ranges().filter(|stripe| range.contains(&stripe.start));
         let [divided_slot, upper_slot] = [(); 2].map(|()| stripes.next().unwrap().start.split().unwrap().0);

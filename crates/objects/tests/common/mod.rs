@@ -17,7 +17,7 @@ use zonemeta_storage::{Engine, RowReader, ScanStep, WriteBatch};
 pub const START_MS: u64 = 1_800_000_000_000;
 pub const RETENTION_MS: u64 = 3_600_000;
 pub const GRACE_PERIOD_MS: u64 = 600_000;
-pub const LAYOUT: BucketLayout = BucketLayout { bucket_id: BucketId(7), stripe_count: 4 };
+pub const LAYOUT: BucketLayout = BucketLayout::new(BucketId(7), 4);
 
 pub type Answer = Result<Reply, Rejection>;
 

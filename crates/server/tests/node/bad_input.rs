@@ -77,8 +77,7 @@ async fn store_large_record(cluster: &TestCluster) -> (RequestBody, usize) {
     let content = ObjectContent { locations: vec![location; MAX_LOCATION_COUNT], ..ObjectContent::default() };
     let client = cluster.create_client();
     client.put_object(build_put("large", content)).await.unwrap();
-    let position = BucketLayout { bucket_id: BucketId(1), stripe_count: limits::DEFAULT_STRIPE_COUNT }
-        .locate_key("large");
+    let position = BucketLayout::new(BucketId(1), limits::DEFAULT_STRIPE_COUNT).locate_key("large");
     let shard_id = client.locate_key(BUCKET, "large").await.unwrap();
     let lookup = RequestBody::Shard(shard_id, ShardRequest::Get { position });
     let mut node_index = 0;

@@ -16,7 +16,7 @@ const CREDENTIALS: [(&str, Role); 4] = [
 
 /// Returns one request of every kind with the lowest role that may send it. None affects [`BUCKET`].
 pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
-    let layout = BucketLayout { bucket_id: BucketId(1000), stripe_count: 1 };
+    let layout = BucketLayout::new(BucketId(1000), 1);
     let (position, uuid) = (layout.locate_key("key"), generate_request_id(BUCKET, "key").uuid);
     let shard_id = map.shards[map.find_shard_index(&position)].id;
     let to_shard = |request| RequestBody::Shard(shard_id, request);

@@ -73,7 +73,7 @@ impl Flow {
 }
 
 fn generate_keys() -> Vec<Vec<String>> {
-    let layout = BucketLayout { bucket_id: BucketId(1), stripe_count: MAX_STRIPE_COUNT };
+    let layout = BucketLayout::new(BucketId(1), MAX_STRIPE_COUNT);
     let stripe_indexes: BTreeMap<_, _> =
         (0..MAX_STRIPE_COUNT).map(|index| (layout.get_slot(index), usize::from(index))).collect();
     let mut keys = vec![Vec::new(); stripe_indexes.len()];
@@ -92,7 +92,7 @@ impl Traffic {
         let (mut flows, mut bucket_count) = (BTreeMap::new(), 0);
         while flows.len() < map.shards.len() {
             bucket_count += 1;
-            let layout = BucketLayout { bucket_id: BucketId(bucket_count), stripe_count: MAX_STRIPE_COUNT };
+            let layout = BucketLayout::new(BucketId(bucket_count), MAX_STRIPE_COUNT);
             for (stripe_index, range) in layout.iter_stripe_ranges().enumerate() {
                 flows.entry(map.find_shard_index(&range.start)).or_insert_with(|| Flow {
                     bucket: String::new(),

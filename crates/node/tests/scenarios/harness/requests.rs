@@ -61,7 +61,7 @@ impl Cluster {
         self.wait_for_response(request_id)
     }
 
-    fn submit_body(&mut self, node_id: NodeId, body: RequestBody) -> u64 {
+    pub fn submit_body(&mut self, node_id: NodeId, body: RequestBody) -> u64 {
         self.request_count += 1;
         let request = Request { id: self.request_count, timeout_ms: 5000, body };
         let received_at = self[node_id].read_clocks(self.time).monotonic;

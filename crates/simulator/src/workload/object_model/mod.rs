@@ -48,7 +48,11 @@ pub struct ModelWorkload {
 
 impl ModelBucket {
     fn build_creation(&self, random: &mut Random) -> Operation {
-        let options = BucketOptions { versioning: self.history.is_versioned, ..BucketOptions::default() };
+        let options = BucketOptions {
+            versioning: self.history.is_versioned,
+            stripe_depth: 1,
+            ..BucketOptions::default()
+        };
         Operation::CreateBucket {
             bucket: self.name.into(),
             stripe_count: Some(random.choose_item(&[1, 2, 5])),
