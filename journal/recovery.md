@@ -1,0 +1,65 @@
+# Catch-up by changed rows
+
+**Problem.** Retained entries lived in memory and covered under two minutes. After that a follower erased each shard and
+received it row by row, one chunk at a time, at up to 32 MiB/s. An outage of 200 s missed 505 MB and copied 3.9 GB in
+160 s. Any interruption started a shard again. [docs/recovery.md](../docs/recovery.md) describes the result.
+
+## Options
+
+Only the last was built. The figures of the others are estimates.
+
+| Option | Bytes sent | Cost during the outage | Why not |
+|---|---|---|---|
+| Entries from the shared log on disk | What was missed, 2.5 MB/s of outage | 216 GB of log per node and day, and an index per shard | A shard's entries are spread over the whole log, so each of 48 shards reads all of it or reads at random. The receiver writes everything to its log and again to its engine. It does nothing for a full copy, or for resuming one |
+| Entries spilled to engine rows | The same | Twice the engine's writes, while the survivors carry 50% more | That cost |
+| Whole runs newer than a merge barrier | Up to one flush more, 48 MiB | Merges cannot cross one barrier per lagging replica | 3 times the missed bytes after 10 s. Barriers block the merges that reclaim space |
+| **A sequence per recently changed row** | 0.7 to 0.8 times what was missed (measured) | About 3 bytes per changed row, and tombstones | |
+
+Sequences also make copies resumable at no further cost: the staged keys are a replica at an earlier index, so the next
+sender sends them as a delta. Nothing about a transfer is stored at the sender.
+
+Range deletions leave no tombstones, and keeping dense tombstones would slow listings for as long as a node is down.
+Both are recorded as *replaced ranges*, which an export copies in full. They hold few rows by construction.
+
+The sender merges its runs into new blocks. Sending the stored blocks of each run would save it that work, but would also
+copy superseded rows and other shards' edges, and could not leave out unchanged rows.
+
+## Single runs
+
+On 10 cores of a shared machine, three nodes with 512 MiB each, 6M records per node unless stated, and 9,200 operations/s
+per node. Missed bytes are taken as 2.5 MB per second of outage, as measured earlier for this load.
+
+| Case | Cores per node | Copied | Time | Worst window's write p99 |
+|---|---|---|---|---|
+| Outage of 40 s | 1 | 82 MB of 101 | 3.8 s of transfer, complete after 6 s | Under 40 ms |
+| Outage of 150 s, 4.5M records | 2 | 263 MB of 379 | Complete after 7 s | 52.5 ms |
+| Wipe, tables of 2 MiB or more | 1 | | Unfinished after 30 s | 67 ms |
+| The same | 2 | 1,150 MB | 9 s of transfer | 89 ms in the worst second |
+| Wipe, disks capped at 96 MiB/s, tables of 16 MiB or more | 2 | 1,156 MB | Complete after 17 s | 21 ms |
+
+With one core the survivors were at 85 to 90% before the rebuild, so their budget stayed near its floor of 12 MiB/s each.
+
+A rebuild of 20 MiB under `--max-repair-mib-s 1`, with overwrites of 2 MiB/s, never ended. It now takes 16 s.
+
+## What failed
+
+- **Small staged tables.** Committing every 2 MiB gave a partition more than six equal runs, so the engine merged them again:
+  the receiver wrote about twice what it received. With 16 MiB the capped rebuild wrote about 1.1 times.
+- **Releasing marks with a heartbeat every second.** It delayed the next frame on a congested path. The leader now sends one
+  only if an idle shard's followers have not heard the replicated index.
+- **Never erasing old rows.** On a full disk a full copy then has no room. It is the one case that erases first.
+
+## The scheduler
+
+With 50 ms added to syncs for 0.1 s of every 0.5 s, the budget fell to 2 MiB/s, below the live writes. A pause of three
+syncs usually missed the slow period, and one fast sync discarded the baseline. The pause, its four constants and that
+rule are gone: if stalls continue at half the throughput, their latency is the baseline. One curve around the latest stall
+replaced the plateau, the cautious steps and the acceleration. The controller has 7 named constants and a table of 8 rates,
+instead of 21 constants. In the disk model, repair gets over 80% of the spare bandwidth with throttle periods of 10 to
+250 ms, and over 70% with the uneven syncs.
+
+Two wrong guesses: counting four decreases as proof of another cause took the scheduler's own long queue for a baseline,
+and remembering the last decrease of an episode as the limit understated it, so the budget came back too fast.
+
+Not done: admission control still estimates sync latency by itself (`sync_monitor.rs`), with a threshold that assumes a
+throttle period of 100 ms, and the simulator paces repair but not flushes or merges.
