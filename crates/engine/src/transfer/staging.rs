@@ -167,9 +167,9 @@ impl RowStaging for StagingHandle {
         if chunk.start < self.end_key || chunk.end <= chunk.start || !self.spans.iter().any(is_inside) {
             return Ok(false);
         }
-        // The next flush must still fit.
+        // The unreleased log and its flushes must still fit.
         if self.store.measure_space()?.spare_bytes
-            < (self.store.options.buffer_bytes + chunk.blocks.len()) as u64
+            < (4 * self.store.options.buffer_bytes + chunk.blocks.len()) as u64
         {
             return Ok(false);
         }

@@ -1,7 +1,7 @@
 //! Decides which writes the disk has room for. Worker 0 does this for the node, and its heartbeats tell the leaders.
 //!
 //! Free space is measured once a second, and sooner if much was logged. In between,
-//! every logged byte that is not flushed yet counts as used.
+//! every logged byte that is not flushed yet counts twice: in the log, and in a table.
 
 use zonemeta_protocol::DiskFullness;
 use zonemeta_storage::DiskSpace;
@@ -64,8 +64,8 @@ impl Worker {
         let (exhausted_bytes, min_free_bytes) =
             compute_thresholds(&self.node.settings, total_bytes, engine.estimate_merge_reserve_bytes());
         engine.set_free_space_target(min_free_bytes + min_free_bytes / 2);
-        let free_bytes =
-            available_bytes.saturating_sub(self.log.get_new_bytes() - self.space.measured_flushed_bytes);
+        let free_bytes = available_bytes
+            .saturating_sub(2 * (self.log.get_new_bytes() - self.space.measured_flushed_bytes));
         self.space.usable_bytes = free_bytes.saturating_sub(min_free_bytes);
         let fullness = match free_bytes {
             _ if free_bytes < exhausted_bytes => DiskFullness::Exhausted,
