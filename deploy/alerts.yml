@@ -48,6 +48,10 @@ groups:
         expr: sum(rate(zonemeta_rejections_total{reason="insufficient_storage"}[1m])) > 0
         labels: {severity: critical}
         annotations: {summary: "Puts get insufficient_storage."}
+      - alert: ZonemetaDamagedBlocks
+        expr: increase(zonemeta_damage_incidents_total[1h]) > 0 or zonemeta_damaged_ranges > 0
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} has returned damaged blocks."}
       - alert: ZonemetaRepeatedElections
         expr: sum(increase(zonemeta_elections_total[10m])) - sum(increase(zonemeta_transfers_total[10m])) > sum(zonemeta_leaders)
         labels: {severity: warning}

@@ -20,7 +20,7 @@ Peers witness each node's `(disk, incarnation, log sequence)`.
 | Repair the damaged entry or shard | Little to copy | RocksDB stops all writes after a corrupt compaction input, and a lost vote has no owner to repair it from. Three recovery paths to test. |
 | Abandon the whole disk | One path for wipe, rollback and corruption; one atomic write | Copies the whole node for one bad block, and needs room for two copies |
 
-We abandon the disk. Two nodes of one copyset that are both damaged before either is rebuilt leave their common shards without a quorum. Those shards stop, and the suspect data is kept.
+We abandon the disk, except for [damaged table blocks](damaged-blocks.md), which came later. Two nodes of one copyset that are both damaged before either is rebuilt leave their common shards without a quorum. Those shards stop, and the suspect data is kept.
 
 ## When a rebuild is complete
 
