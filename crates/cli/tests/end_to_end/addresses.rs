@@ -30,6 +30,9 @@ fn form_cluster_with_resolver(resolved_address: &str, delay_s: u32) {
         fs::write(&path, format!("worker_count = 1\n{}", fs::read_to_string(&path).unwrap())).unwrap();
         ChildGuard(build_program().args(["node", "--config"]).arg(path).spawn().unwrap())
     });
+    wait_until(|| {
+        std::net::TcpStream::connect((resolved_address, ports.base_port)).map_err(|error| error.to_string())
+    });
     let mut command = build_program();
     command.args([
         "--endpoint",
