@@ -260,6 +260,12 @@ impl Replica {
                 self.learn_commit_index(&message);
                 self.step_raft(environment, from, message);
             }
+            // A refusal has the sender's commit index, which raft-rs would ignore in an earlier term. A removed voter
+            // has no other way to tell the candidate that it is no longer needed.
+            Kind::PreVoteResponse if message.reject_hint.is_some() => {
+                let term = message.term.max(self.node.raft.term);
+                self.step_raft(environment, from, RaftMessage { term, ..message })
+            }
             Kind::PreVoteResponse => self.step_raft(environment, from, message),
             Kind::VoteResponse => self.handle_vote_response(environment, from, message),
         }

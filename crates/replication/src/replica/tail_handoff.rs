@@ -155,6 +155,6 @@ impl Replica {
         let entries = tail.build_entries(u64::MAX);
         // No leader of the new term has an acknowledgement of the entries that these replace.
         raft.become_follower(raft.term.max(tail.term) + 1, raft::INVALID_ID);
-        raft.raft_log.maybe_append(previous.index, previous.term, 0, &entries).is_some()
+        raft.raft_log.maybe_append(previous.index, previous.term, tail.commit_index, &entries).is_some()
     }
 }
