@@ -158,7 +158,7 @@ impl Replica {
             replica_rows::put_tombstone(self.get_shard_id(), removed_id, builder);
         }
         self.header.put_row(builder);
-        self.applied.put_row(self.get_shard_id(), builder);
+        self.get_stored_applied_state().put_row(self.get_shard_id(), builder);
         self.history.put_row(self.get_shard_id(), builder);
     }
 

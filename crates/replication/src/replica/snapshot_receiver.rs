@@ -149,7 +149,7 @@ impl Replica {
                 );
                 (self.header.is_installing, self.history) =
                     (true, ChangeHistory::new(self.header.replica_id, None));
-                claim_empty_range(environment, &self.header, &self.applied, false)?;
+                claim_empty_range(environment, &self.header, self.get_stored_applied_state(), false)?;
             }
         }
         Ok(())

@@ -284,6 +284,12 @@ impl Replica {
         self.tail.unflushed_start.is_none() || !self.header.is_installing
     }
 
+    /// Returns the value of the replica's applied row. A rewrite must not undo the start of a tail.
+    pub(super) fn get_stored_applied_state(&self) -> &AppliedState {
+        let start = self.tail.unflushed_start.as_ref();
+        start.filter(|start| start.entry.index > self.applied.entry.index).unwrap_or(&self.applied)
+    }
+
     /// Returns the lowest index at which a snapshot meets the log.
     pub(super) fn get_min_snapshot_index(&self) -> u64 {
         self.tail
