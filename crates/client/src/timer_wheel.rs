@@ -2,7 +2,7 @@
 //!
 //! Nearly every timer is cancelled, so cancellation is eager: a finished request causes no wakeup.
 
-use slotmap::SlotMap;
+use slotmap::{Key, SlotMap};
 use zonemeta_protocol::MonotonicTime;
 
 const TICK_NS: u64 = 1_000_000;
@@ -16,13 +16,16 @@ slotmap::new_key_type! {
 
 struct Entry<T> {
     tick: u64,
-    index_in_slot: usize,
+    /// The neighbors in the slot's list; the default key at its ends.
+    previous: TimerKey,
+    next: TimerKey,
     value: T,
 }
 
 pub(crate) struct TimerWheel<T> {
     entries: SlotMap<TimerKey, Entry<T>>,
-    slots: Vec<Vec<TimerKey>>,
+    /// The first entry of each slot. Linked lists touch less memory than a vector per slot, which is always cold.
+    slots: Vec<TimerKey>,
     /// One bit per non-empty slot.
     occupancy: [u64; (SLOT_COUNT / WORD_BITS) as usize],
     /// No entry has a lower tick.
@@ -31,7 +34,7 @@ pub(crate) struct TimerWheel<T> {
 
 impl<T> TimerWheel<T> {
     pub fn new() -> TimerWheel<T> {
-        let slots = vec![Vec::new(); SLOT_COUNT as usize];
+        let slots = vec![TimerKey::default(); SLOT_COUNT as usize];
         TimerWheel { entries: SlotMap::with_key(), slots, occupancy: Default::default(), cursor: 0 }
     }
 
@@ -45,9 +48,10 @@ impl<T> TimerWheel<T> {
     pub fn insert_timer(&mut self, deadline: MonotonicTime, value: T) -> TimerKey {
         let tick = deadline.0.div_ceil(TICK_NS).max(self.cursor);
         let slot_index = tick % SLOT_COUNT;
-        let slot = &mut self.slots[slot_index as usize];
-        let key = self.entries.insert(Entry { tick, index_in_slot: slot.len(), value });
-        slot.push(key);
+        let next = self.slots[slot_index as usize];
+        let key = self.entries.insert(Entry { tick, previous: TimerKey::default(), next, value });
+        self.slots[slot_index as usize] = key;
+        self.entries.get_mut(next).into_iter().for_each(|next| next.previous = key);
         self.occupancy[(slot_index / WORD_BITS) as usize] |= 1 << (slot_index % WORD_BITS);
         key
     }
@@ -56,11 +60,12 @@ impl<T> TimerWheel<T> {
     pub fn remove_timer(&mut self, key: TimerKey) -> Option<T> {
         let entry = self.entries.remove(key)?;
         let slot_index = entry.tick % SLOT_COUNT;
-        let slot = &mut self.slots[slot_index as usize];
-        slot.swap_remove(entry.index_in_slot);
-        if let Some(&moved_key) = slot.get(entry.index_in_slot) {
-            self.entries[moved_key].index_in_slot = entry.index_in_slot;
-        } else if slot.is_empty() {
+        self.entries.get_mut(entry.next).into_iter().for_each(|next| next.previous = entry.previous);
+        match self.entries.get_mut(entry.previous) {
+            Some(previous) => previous.next = entry.next,
+            None => self.slots[slot_index as usize] = entry.next,
+        }
+        if entry.previous.is_null() && entry.next.is_null() {
             self.occupancy[(slot_index / WORD_BITS) as usize] &= !(1 << (slot_index % WORD_BITS));
         }
         Some(entry.value)
@@ -76,8 +81,11 @@ impl<T> TimerWheel<T> {
         let now_tick = now.0 / TICK_NS;
         while let Some(tick) = self.find_occupied_tick().filter(|&tick| tick <= now_tick) {
             self.cursor = tick;
-            let slot = &self.slots[(tick % SLOT_COUNT) as usize];
-            if let Some(&key) = slot.iter().rfind(|&&key| self.entries[key].tick == tick) {
+            let mut key = self.slots[(tick % SLOT_COUNT) as usize];
+            while let Some(entry) = self.entries.get(key).filter(|entry| entry.tick != tick) {
+                key = entry.next;
+            }
+            if !key.is_null() {
                 return self.remove_timer(key);
             }
             self.cursor += 1;
