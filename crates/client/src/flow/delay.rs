@@ -9,6 +9,7 @@ use zonemeta_protocol::MonotonicTime;
 pub(crate) const TARGET_DELAY: Duration = Duration::from_millis(100);
 /// Longer round trips do not raise timeouts and pauses further.
 pub(crate) const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
+const LOSS_GAIN: u32 = 16;
 
 /// One answer, or the mean of several.
 #[derive(Clone, Copy, Debug, Default)]
@@ -52,8 +53,7 @@ impl DelayEstimator {
     pub fn add_sample(&mut self, now: MonotonicTime, sample: Delays) -> Option<Duration> {
         self.sum.latency += sample.latency;
         self.sum.round_trip += sample.round_trip;
-        // With this limit, the mean exceeds the target only if most answers are delayed.
-        self.sum.queueing_delay += sample.queueing_delay.min(2 * TARGET_DELAY);
+        self.sum.queueing_delay += self.weigh_delay(sample.queueing_delay);
         self.sample_count += 1;
         self.min_queueing_delay = self.min_queueing_delay.min(sample.queueing_delay);
         let round_duration = now - self.round_started_at;
@@ -72,6 +72,15 @@ impl DelayEstimator {
             ..DelayEstimator::default()
         };
         Some(round_duration)
+    }
+
+    /// A few slow nodes must not raise the mean to the target, so a long delay counts as twice that. But if the fastest
+    /// answers are delayed too, it is probably a retransmission after a loss at a short, full queue, and counts more.
+    fn weigh_delay(&self, queueing_delay: Duration) -> Duration {
+        if queueing_delay < 2 * TARGET_DELAY {
+            return queueing_delay;
+        }
+        2 * TARGET_DELAY + LOSS_GAIN * self.min_queueing_delay.min(TARGET_DELAY / 2)
     }
 
     /// Forgets everything but `sample`.

@@ -120,7 +120,7 @@ impl Window {
 
     /// Call before [`Window::remove_request`].
     pub fn record_answer(&mut self, now: MonotonicTime, sample: Delays) {
-        let is_timely = sample.queueing_delay < TARGET_DELAY / 2;
+        let is_timely = sample.queueing_delay < TARGET_DELAY / 4;
         let previous = self.estimator.mean;
         let round_duration = self.estimator.add_sample(now, sample);
         match self.state {

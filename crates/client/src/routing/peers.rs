@@ -235,13 +235,15 @@ impl Peers {
         let round_trip = latency.saturating_sub(Duration::from_millis(response.service_time_ms.into()));
         let peer = &mut self[index];
         peer.answered_sent_at = peer.answered_sent_at.max(sent_at);
+        let answer_gap = now - peer.round_trip.measured_at;
         peer.round_trip = RecentDelay { duration: round_trip, measured_at: now };
         let has_handshake = peer.established_at.is_none_or(|established_at| sent_at < established_at);
         self.get_zone(index).distance.add_sample(now, round_trip);
         let max_distance = self.attempt_timeout / TIMEOUT_PER_DISTANCE;
         let distance = self.get_zone(index).distance.get_distance(max_distance);
-        // The request and the response each wait half of the node's interval, on average.
-        let expected_delay = distance + Duration::from_millis(response.request_interval_ms.into());
+        // On a busy connection, the request and the response each wait about half of the node's interval.
+        let interval = Duration::from_millis(response.request_interval_ms.into());
+        let expected_delay = distance + interval.saturating_sub(answer_gap / 4);
         let queueing_delay = round_trip.saturating_sub(expected_delay + environment.get_local_delay());
         // A handshake mostly waits for processors, and has its own limit. Only a very slow one shows a queue.
         if has_handshake && queueing_delay < HANDSHAKE_ROUND_TRIP_COUNT * (distance + 2 * TARGET_DELAY) {

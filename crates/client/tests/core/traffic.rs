@@ -221,3 +221,21 @@ fn ask_a_follower_whether_a_rarely_used_node_is_still_congested() {
         assert_eq!(harness.answer_next(expected_node, NOT_FOUND).is_relayed, is_relayed);
     }
 }
+
+#[test]
+fn take_retransmissions_behind_a_short_queue_for_congestion() {
+    for (queueing_delay_ms, expected_failed_counts) in [(0, 0..500), (40, 2500..5000)] {
+        let mut harness = Harness::new_large();
+        let shard_ids = Vec::from_iter(1..=NODE_COUNT);
+        harness.run_reads(&shard_ids, 1200, |_| 0);
+        let get_delay_ms = |sent: &Sent| {
+            queueing_delay_ms * (5 + sent.sent_at_ms / 200 % 2) / 5
+                + if sent.sent_at_ms.is_multiple_of(4) { 200 } else { 0 }
+        };
+        let failed_count = harness.run_reads(&shard_ids[1..], 5000, get_delay_ms);
+        assert!(
+            expected_failed_counts.contains(&failed_count),
+            "{failed_count} failed at {queueing_delay_ms} ms"
+        );
+    }
+}
