@@ -37,10 +37,10 @@ whose blobs all differ skips that by comparing pairs.
   catalog's deleted buckets instead of expecting `no_such_bucket`. And after a collector with `min_age_ms` 0 acknowledges a location's latest row, an older row lists it
   within the grace period. Its bytes are deleted by then, so the checker exempts it.
 
-## Shard time never catches up
+## The age of garbage ignores wall clocks
 
-It does not harm the grace period. The release and the listing use the same clock, so a constant lag cancels, and a pause
-only delays the entries that exist during it. Letting it catch up would let a wall clock step skip the period.
+The release and the listing use the same elapsed time, so a pause only delays the entries that exist during it. Only the
+horizon of request IDs follows the wall clocks. If the age did, a step would skip the grace period.
 
 ## Purging deleted buckets
 

@@ -42,8 +42,18 @@ cannot change. A key whose record is in flight needs no job, so a hot key pipeli
 ## Expiry
 
 The leader advances shard time on each write and tick, and every proposal carries it. `Expired` waits until
-a horizon above the ID is committed, so an idle shard proposes only once a minute. Shard time never catches
-up: downtime, and up to a minute for each leader change, lengthen the retention of that shard for good.
+a horizon above the ID is committed, so an idle shard proposes only once a minute. In 0.1.0 that time could neither
+catch up nor go back: downtime lengthened the retention for good, and a cluster formed 8 hours ahead rejected every write for
+7 hours after its clocks were corrected.
+
+| Option | Drawback |
+|---|---|
+| Follow the median at once | One step expires every outcome, and a step back applies purged writes again |
+| Stamp each outcome with the elapsed time | An ID without a row could be new or purged |
+| **Forward after one retention; back only across times of no accepted ID** | About 18 bytes per proposal |
+
+Only the last was built. Catching up needs the second half, or an hour of wrong clocks would stop writes afterwards. One case stays:
+when corrected clocks reach a period whose outcomes are purged, a new ID cannot be told from a retry, so both are `expired`.
 
 A sweep pass starts once a row has been expired for an eighth of the retention, so a young or idle shard
 reads nothing. It reads four rows for each one written. At 2,000 outcome rows/s with a 16 s retention, stored
