@@ -81,3 +81,22 @@ fn serve_many_clients_through_a_zone_cut_on_machines_of_finite_speed() {
     let success_ratio = compute_success_ratio(&report.seconds[8..]);
     assert!(success_ratio >= 0.999, "success_ratio is {success_ratio}");
 }
+
+/// A machine at half speed cannot carry its share during the cut, and it is one of 12 survivors.
+#[test]
+fn confine_failures_to_the_shards_of_a_slow_machine() {
+    for zone in 0..3 {
+        let report = cut_off_zone(&format!("--slow-percent 5 --zone {zone}"));
+        let [cut_ratio, final_ratio] =
+            [8..13, 28..33].map(|seconds| compute_success_ratio(&report.seconds[seconds]));
+        assert!(
+            cut_ratio >= 0.8 && final_ratio >= 0.99,
+            "zone {zone}: success ratios are {cut_ratio} and {final_ratio}"
+        );
+        assert!(
+            report.writable_after.is_some_and(|delay| delay <= Duration::from_secs(10)),
+            "zone {zone}: {:?}",
+            report.writable_after
+        );
+    }
+}

@@ -21,7 +21,7 @@ const TRAFFIC_OPTIONS: Options = Options {
     retry: RetryPolicy::Backoff,
 };
 /// The clients that connect at once before time 0, which bounds the memory of their requests.
-const WARM_UP_CLIENT_COUNT: usize = 100;
+const WARM_UP_CLIENT_COUNT: usize = 1024;
 /// The traffic runs for this long before the machines are limited.
 const WARM_UP_TIME: Nanos = 500 * MILLISECOND;
 
