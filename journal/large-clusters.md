@@ -3,7 +3,7 @@
 ## Problem
 
 The simulator passes zone losses at 1,000 nodes, but its network and CPUs never saturate. Real processes had run only in
-clusters of 9. [Performance](../docs/performance.md#separate-machines) has the resulting figures.
+clusters of 9. [Large clusters](../docs/large-clusters.md) has the resulting figures.
 
 ## Checking a history from many machines
 
@@ -120,6 +120,83 @@ mistake, pinned to the cores on which the network's kernel threads run.
 
 One overloaded node had 81 leaders while another had 38. Loads counted only served requests, so a saturated node looked light.
 `b5693d9` counts rejections too; its own gain was not measured.
+
+## Third round: a thousand clients
+
+Version 0.1.0 failed at 180,000 operations/s from 1,200 clients, before any fault. These runs accompanied the new
+[flow control](../docs/flow-control.md). A zone is cut off for 20 s. Success is that of the worst operation type, usually listings, from 5 s
+after the cut until 30 s after the return. Packets are those of all machines. No history had a violation.
+
+| Run | Commit | Server machines | Clients | Operations/s | Zone | Success; of all types | Longest outage | Requests; packets per operation |
+|---|---|---|---|---|---|---|---|---|
+| 0 | Before the client's redesign | 3 of 2 cores, 9 nodes, a cut of 8 s | 18 | 2,700 | a | 100% | 0.8 s | 1.39; 7.4 |
+| 1 | `d3640a7` and the [planner's wait](planner.md#a-change-of-the-whole-load) | 75 of 6 cores | 1,040 | 437,000 | a | 85.4%; 97.6% | 14.6 s | 1.28; 5.0 |
+| 2 | `51ef07a` before a rebase | 75 of 6 cores | 1,180 | 496,000 | a | 97.0%; 99.6% | Not separated | 1.10; 4.6 |
+| 2 | | | 1,180 | 743,000 | b | 52.0%; 86.0% | 41.8 s | 1.34; 4.6 |
+| 3 | The same cluster | | 120 | 1,020,000 | c | 99.998% | 5.3 s | 1.10; 2.8 |
+| 4 | `69db736` | 120 of 4 cores | 1,200 | 504,000 | a | 99.9998% | 2.4 s | 1.11; 4.8 |
+| 4 | | | 1,200 | 756,000 | b | 99.987% | 2.5 s | 1.09; 4.3 |
+| 4 | | | 1,200 | 1,008,000 | c | 99.2%; 99.5% | 7.9 s | 1.09; 3.9 |
+
+In runs 1 and 2, eight load processes and one broke in their preparation, because the client rejected calls that had two minutes left.
+The figures of run 4 lack one process, whose report was not fetched.
+
+### Run 1: the return is harder than the loss
+
+Every operation succeeded while the zone was down. At its return each client dialed 226 times, the load machines ran out of processor
+time, and the clients' windows took that for congestion.
+
+| Cause | Change |
+|---|---|
+| TCP keepalive with a user timeout of 10 s closed every idle connection during the cut | 90 s, and retransmissions at most 3 s apart, so that a kept connection resumes soon |
+| A handshake took about 3 ms on each side | See below |
+| The client replaced silent connections, and counted handshakes as queueing delay | It does neither |
+| Leaders returned amid the handshakes | They wait longer in a larger cluster |
+
+We had assumed that a handshake takes a few hundred microseconds. A profile showed P-384 arithmetic: it is the certificate library's
+default key, and the TLS library's preferred key exchange. These are profile samples of the handshake threads for 4,860 handshakes, one
+run each on a busy machine.
+
+| Keys; key exchange | Samples |
+|---|---|
+| P-384; P-384 | 12,376 |
+| P-256; P-384 | 5,020 |
+| P-256; X25519 listed first | 5,231. The server ranks the groups itself |
+| P-256; only X25519 offered | 2,186 |
+
+The four changes were not measured separately on 600 nodes. No later return below a machine's packet limit caused a timeout.
+
+### Run 2: one machine at its packet limit
+
+At the cut, one of 50 surviving machines reached 75,000 packets/s, and stayed there for 12 s. Its requests rose from 7,000 to 16,000
+per second. Once the delay exceeds 40 ms, TCP acknowledges each request separately, and beyond 200 ms it retransmits, up to 6,700 segments per
+second here. Such a machine drains only far below the load that filled it.
+
+Wrong guess: that moving its leaders away would relieve it. A redirect takes as many packets as an answer, and transfers over a queue
+of seconds, with the third zone down, left shards without a leader. Clients now pause every kind of request for a delayed node, and a
+leader whose last link is that slow stays.
+
+Run 4 has those changes, but also five nodes per machine instead of eight, and so 60% more packet capacity on 7% more cores. It does not
+isolate their gain. The machine that came closest to its limit there, at 1M operations/s, drained in 5 s.
+
+### The simulator's model
+
+Packets reserve their time in both machines' queues when they are sent, so a queue needs no events of its own. At the real rate, one simulated
+second would take over ten minutes, so the load and the machines are scaled down. That lengthens the time in which a client learns anything:
+it sends a node one request in 12 s, against one in 1.4 s on the real machines.
+
+| 30 nodes, 1,500 clients | Success during the cut | With two machines at half speed |
+|---|---|---|
+| 0.1.0 | None from 4 s on, nor after the return | |
+| One window and one budget per client | 40 to 60%, and no recovery in 20 s | 40 to 50% |
+| The planner's wait, and pacing in the workers | 99.9% | About 70% |
+| No ping for a single late request | 100% | 25 to 80% |
+| Every request to a delayed node pauses | | About 90%, after 15 s instead of 3 s before the cut |
+
+A ping for each late request doubled the load of exactly the node that was late. No client's window noticed one node among 30.
+
+The model missed run 1 entirely, because it has no keepalive and its clients have no processor cost. It showed the failure of run 2
+half an hour before that run.
 
 ## Open problems
 

@@ -74,3 +74,17 @@ tolerance, wherever that is. Without noise every tested history ends in an empty
 
 At 100,000 shards the first version took up to 1.2 s on a busy machine. Caching each shard's eligibility, and taking
 one step per 32 shards from each pass over a node, were made together and brought the worst case to 0.53 s.
+
+## A change of the whole load
+
+When traffic began on 30 simulated nodes with a map that was already balanced for it, the planner moved about 180 of 480 leaders in
+3 s. Each average rises when its node reports, so during a ramp the nodes that reported last look busiest. With 1,500 clients the redirects
+raised the requests by half. On 600 nodes, idle reports are 30 s apart, which stretches the ramp.
+
+| Option | Result |
+|---|---|
+| Divide each average by the trend of the total | Not built. It is wrong when only one bucket's load changes |
+| Wait while the total changes by over 10% in 5 s | No move in that run. Kept, with a limit of 90 s so that a bursty cluster is still balanced. A real hot spot that also changes the total waits about 10 s longer |
+
+On 600 real nodes the planner also split 113 shards just after a zone returned, despite the 30 s that it should wait. The controller's
+new leader had allowed the missing nodes their idle delay of 29 s, so it never saw them as down. A late first report now counts as a recovery.

@@ -68,3 +68,10 @@ sets its own affinity and seccomp filter and calls `posix_spawn`; `sh` joins the
 A parent-death signal belongs to one thread and is lost when the node calls `exec` from another. Signal handlers miss
 SIGKILL. A shell that waits for its pipe to close covers drop, panic and all signals with one code path. Nodes are in
 one such shell's process group, so it kills them with `kill 0` and cannot hit a reused process ID.
+
+## Packet limits and loss
+
+The kernels that we test on have no `netem`, so the nodes and clients still add the delay themselves. HTB with a minimum packet size of
+60,000 bytes counts packets instead of bytes, and has a class per node, which the earlier script's `tbf` had not. A loopback packet passes
+only one queue, so a packet between two nodes counts at its receiver. Version 0.1.0 collapses alike, within 2 s, behind one queue of 12,000
+packets/s and behind nine of 1,333.

@@ -80,7 +80,8 @@ pub struct CongestionReport {
     pub writable_after: Option<Duration>,
     /// From the offered rates and the leaders at the end of the cut.
     pub balance: LoadBalance,
-    /// The inputs and effects of the busiest survivor's worker during the cut, over the mean.
+    /// The inputs and effects of the busiest survivor's worker during the cut, over the mean. In a large
+    /// cluster that is the controller's leader.
     pub message_ratio: f64,
 }
 
