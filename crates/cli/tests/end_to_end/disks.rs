@@ -45,13 +45,15 @@ fn start_small_nodes() -> DevCluster {
     cluster
 }
 
-fn find_largest_table(data_directory: &Path) -> Option<PathBuf> {
+/// A later one may be unfinished, and then the next start removes it.
+fn find_first_large_table(data_directory: &Path) -> Option<PathBuf> {
     let list_paths =
         |path: PathBuf| fs::read_dir(path).into_iter().flatten().map(|entry| entry.unwrap().path());
     list_paths(data_directory.into())
         .flat_map(|path| list_paths(path.join("engine")))
         .filter(|path| path.extension().is_some_and(|extension| extension == "table"))
-        .max_by_key(|path| path.metadata().unwrap().len())
+        .filter(|path| path.metadata().unwrap().len() > 1 << 20)
+        .min()
 }
 
 #[test]
@@ -63,7 +65,7 @@ fn repair_a_flipped_bit_on_every_node_without_any_read() {
     let put_key = |key: &String| client.put_object(&bucket, key, generate_content()).expect_version();
     let versions: Vec<u64> = keys.iter().map(put_key).collect();
     restart_nodes(&mut cluster, |cluster, index| {
-        let path = find_largest_table(&cluster.nodes[index].data_dir).unwrap();
+        let path = find_first_large_table(&cluster.nodes[index].data_dir).unwrap();
         let contents = fs::read(&path).unwrap();
         let offset = contents.len() * (index + 1) / 4;
         let file = fs::File::options().write(true).open(path).unwrap();
@@ -73,7 +75,7 @@ fn repair_a_flipped_bit_on_every_node_without_any_read() {
         wait_until(|| {
             let log = cluster.read_node_log(index);
             assert!(!log.contains("abandoning"), "{log}");
-            if log.contains("all damaged rows are repaired") { Ok(()) } else { Err(log) }
+            if log.contains("the damaged rows are repaired") { Ok(()) } else { Err(log) }
         });
     }
     cluster.wait_until_replicated();
@@ -151,8 +153,9 @@ fn serve_reads_restart_and_regain_space_on_full_disks() {
     let (client, content) = (cluster.connect_http(0), generate_content());
     let bucket = client.create_bucket();
     let put_key = |index: usize| client.put_object(&bucket, &format!("key-{index}"), content.clone());
-    let key_count = (0..10_000).position(|index| put_key(index).status == 507).unwrap();
-    assert!(key_count > 2000, "the disks were full after {key_count} puts");
+    // A merge in progress may cause a brief refusal before the disks are full.
+    (0..2000).for_each(|index| _ = wait_until(|| put_key(index).check_success()));
+    let key_count = (2000..10_000).find(|&index| put_key(index).status == 507).unwrap();
 
     let (mut revision, mut refusal_count) =
         (client.get_object(&bucket, "key-0").expect_success()["revision"].clone(), 0);

@@ -13,6 +13,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(super) struct DamageState {
     check_at: MonotonicTime,
+    /// Only those that this worker repairs. Another worker may never see them.
     pub span_count: usize,
     /// How often `span_count` has become positive.
     pub incident_count: u64,
@@ -27,19 +28,25 @@ impl Worker {
     fn repair_damaged_spans(&mut self) -> StorageResult<()> {
         self.damage.check_at = self.environment.now.monotonic + CHECK_INTERVAL;
         let spans = self.environment.engine.list_damaged_spans();
-        match (std::mem::replace(&mut self.damage.span_count, spans.len()), spans.len()) {
-            (0, 0) => return Ok(()),
-            (0, span_count) if self.index == 0 => {
+        if spans.is_empty() && self.damage.span_count == 0 {
+            return Ok(());
+        }
+        let mut span_count = 0;
+        for shard in self.shards.values_mut() {
+            span_count += shard.replica.repair_rows(&mut self.environment, &spans)?;
+        }
+        if self.index == 0 {
+            span_count += self.environment.erase_unclaimed_spans(spans)?;
+        }
+        match (std::mem::replace(&mut self.damage.span_count, span_count), span_count) {
+            (0, 1..) => {
                 self.damage.incident_count += 1;
-                tracing::error!(span_count, "the disk has damaged blocks; fetching their rows from peers");
+                tracing::error!(span_count, "the disk has damaged blocks; repairing their rows");
             }
-            (_, 0) if self.index == 0 => tracing::info!("all damaged rows are repaired"),
+            (1.., 0) => tracing::info!("the damaged rows are repaired"),
             _ => {}
         }
-        for shard in self.shards.values_mut() {
-            shard.replica.repair_rows(&mut self.environment, &spans)?;
-        }
-        if self.index == 0 { self.environment.erase_unclaimed_spans(spans) } else { Ok(()) }
+        Ok(())
     }
 
     /// A job of the shard has read a damaged block: one of service `service_id`, or else one of the replica.

@@ -32,7 +32,7 @@ pub struct WorkerStatistics {
     pub rejection_counts: [u64; AdmissionLimit::LABELS.len()],
     /// Only from worker 0.
     pub disk_space: Option<DiskSpace>,
-    /// Only from worker 0: the key spans that wait for repair, and how often the node has found damage.
+    /// The key spans that wait for repair, and how often the worker has found damage.
     pub damaged_span_count: u64,
     pub damage_incident_count: u64,
 }
@@ -65,7 +65,7 @@ impl Worker {
             }),
             traffic: self.outbox.traffic,
             rejection_counts: self.outbox.rejection_counts,
-            damaged_span_count: if self.index == 0 { self.damage.span_count as u64 } else { 0 },
+            damaged_span_count: self.damage.span_count as u64,
             damage_incident_count: self.damage.incident_count,
             disk_space: self.space.measured,
         }

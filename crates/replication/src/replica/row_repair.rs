@@ -101,7 +101,8 @@ fn copy_changes_within(
 
 impl Environment {
     /// Repairs the parts of `damaged_spans` that belong to no replica. Their only rows are tombstones of replicas.
-    pub fn erase_unclaimed_spans(&self, damaged_spans: Vec<KeySpan>) -> StorageResult<()> {
+    /// Returns the number of parts.
+    pub fn erase_unclaimed_spans(&self, damaged_spans: Vec<KeySpan>) -> StorageResult<usize> {
         let ranges = self.claims.lock_ranges();
         let claimed_spans = ranges.iter().flat_map(|(&shard_id, range)| {
             let families = [row_keys::REPLICA_FAMILY, row_keys::SHARD_FAMILY];
@@ -109,35 +110,37 @@ impl Environment {
             own_spans.into_iter().chain(row_keys::iter_position_spans(range))
         });
         let mut builder = WriteBatchBuilder::default();
-        for span in subtract_spans(damaged_spans, claimed_spans.collect()) {
+        let parts = subtract_spans(damaged_spans, claimed_spans.collect());
+        for span in &parts {
             builder.delete_range(&span.0, &span.1);
             for (shard_id, replica_id) in self.tombstones.list_removed_ids() {
-                if intersect_spans(&span, &row_keys::build_shard_span(row_keys::REPLICA_FAMILY, shard_id))
+                if intersect_spans(span, &row_keys::build_shard_span(row_keys::REPLICA_FAMILY, shard_id))
                     .is_some()
                 {
                     replica_rows::put_tombstone(shard_id, replica_id, &mut builder);
                 }
             }
         }
-        self.engine.write(&[builder.take_batch()])
+        self.engine.write(&[builder.take_batch()]).map(|()| parts.len())
     }
 }
 
 impl Replica {
     /// Takes the next step for this replica's parts of `damaged_spans`. Call at each tick while there is one, and
-    /// once after that.
+    /// once after that. Returns the number of parts.
     pub fn repair_rows(
         &mut self,
         environment: &mut Environment,
         damaged_spans: &[KeySpan],
-    ) -> StorageResult<()> {
+    ) -> StorageResult<usize> {
         let list_damaged_parts = |spans: &[KeySpan]| -> Vec<KeySpan> {
             let intersect =
                 |span| damaged_spans.iter().filter_map(move |damaged| intersect_spans(damaged, span));
             spans.iter().filter(|_| !self.header.is_installing).flat_map(intersect).collect()
         };
         let own_span = row_keys::build_shard_span(row_keys::REPLICA_FAMILY, self.get_shard_id());
-        if !list_damaged_parts(std::slice::from_ref(&own_span)).is_empty() {
+        let own_part_count = list_damaged_parts(std::slice::from_ref(&own_span)).len();
+        if own_part_count > 0 {
             let mut builder = WriteBatchBuilder::default();
             builder.delete_range(&own_span.0, &own_span.1);
             self.put_own_rows(environment, &mut builder);
@@ -149,7 +152,7 @@ impl Replica {
             Some(span) => self.fetch_rows(environment, span),
             None => (self.row_repair.fetch, self.row_repair.timeout_count) = (None, 0),
         }
-        Ok(())
+        Ok(own_part_count + parts.len())
     }
 
     /// Adds every row that the shard has in [`row_keys::REPLICA_FAMILY`].
