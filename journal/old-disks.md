@@ -40,6 +40,8 @@ The survey is the recovery protocol of Viewstamped Replication, applied to a nod
   restarted is discarded.
 - **Only silence should suspend a link.** The original reproduction then could not even be set up: it stops C gracefully
   and restarts B at once, and that waited for C. A stopping node now announces its departure.
+- **One token per arbiter is enough.** In seed 2064, revocations of other links changed it before every retry, and the
+  arbiter never held the suspension. Each link now has its own.
 
 ## Cost
 

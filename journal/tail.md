@@ -27,3 +27,15 @@ shard for 102 s, with two zones up. The returning voter acknowledged nothing unt
   now has the tail's committed entries passed to the other.
 
 In 1,000 seeds, 489 tails started in processes that a fault later stopped.
+
+## Runs
+
+`second-zone-loss.toml` on 3 nodes and 10 reserved cores of a busy machine, one run each, without a violation:
+
+| Commit | All shards writable after the second loss | Cause |
+|---|---|---|
+| `3b11dfc` | 2.76 s | Each of 48 replicas flushed the engine by itself, on four threads |
+| `41e0bf4` | 1.43 s | They share one flush |
+
+Seed 1634 found that erasing old rows on a full disk rewrote the applied row while a tail's start was being flushed. The next
+start then took the log for damaged.

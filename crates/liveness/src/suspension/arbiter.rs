@@ -1,8 +1,9 @@
 //! An arbiter holds the suspensions of other nodes, and tells anyone whether it still does.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use zonemeta_protocol::NodeId;
 
 use super::SuspensionKey;
 
@@ -26,38 +27,47 @@ pub(super) enum Verdict {
 pub(super) struct Arbiter {
     /// At most one per ordered pair of nodes.
     pub held_keys: BTreeSet<SuspensionKey>,
-    /// Random at each start. Every revocation changes it.
-    token: u64,
+    /// Random at each start.
+    initial_token: u64,
+    /// Every revocation changes the token of its link.
+    tokens: BTreeMap<(NodeId, NodeId), u64>,
 }
 
 impl Arbiter {
-    pub fn new(held_keys: BTreeSet<SuspensionKey>, token: u64) -> Arbiter {
-        Arbiter { held_keys, token }
+    pub fn new(held_keys: BTreeSet<SuspensionKey>, initial_token: u64) -> Arbiter {
+        Arbiter { held_keys, initial_token, tokens: BTreeMap::new() }
     }
 
     /// The verdict may be sent only once `held_keys` is durable.
     pub fn handle_action(&mut self, key: SuspensionKey, action: Action) -> Verdict {
+        let current_token = self.tokens.entry((key.node_id, key.peer_id)).or_insert(self.initial_token);
         match action {
-            Action::Hold { token } if token == self.token => {
+            Action::Hold { token } if token == *current_token => {
                 self.held_keys.retain(|held| (held.node_id, held.peer_id) != (key.node_id, key.peer_id));
                 self.held_keys.insert(key);
             }
             Action::Revoke => {
                 self.held_keys.remove(&key);
-                self.token = self.token.wrapping_add(1);
+                *current_token = current_token.wrapping_add(1);
                 return Verdict::Revoked;
             }
             Action::Query | Action::Hold { .. } => {}
         }
-        if self.held_keys.contains(&key) { Verdict::Held } else { Verdict::NotHeld { token: self.token } }
+        if self.held_keys.contains(&key) { Verdict::Held } else { Verdict::NotHeld { token: *current_token } }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use zonemeta_protocol::NodeId;
-
     use super::*;
+
+    #[test]
+    fn hold_suspension_while_another_link_is_revoked() {
+        let key = SuspensionKey { node_id: NodeId(1), peer_id: NodeId(2), id: 7 };
+        let mut arbiter = Arbiter::new(BTreeSet::new(), 40);
+        arbiter.handle_action(SuspensionKey { peer_id: NodeId(3), ..key }, Action::Revoke);
+        assert_eq!(arbiter.handle_action(key, Action::Hold { token: 40 }), Verdict::Held);
+    }
 
     #[test]
     fn ignore_hold_that_arrives_after_revocation() {

@@ -259,7 +259,11 @@ impl Replica {
     pub fn abort_snapshots(&mut self, environment: &mut Environment) {
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
         for follower in followers.filter(|follower| follower.snapshot_sender.is_some()) {
-            self.send_tail_message(environment, follower.member.id, TailMessage::Share);
+            self.send_tail_message(
+                environment,
+                follower.member.id,
+                TailMessage::Share { committed: self.applied.entry },
+            );
         }
         for follower in self.leadership.iter_mut().flat_map(|leadership| &mut leadership.followers) {
             if follower.snapshot_sender.take().is_some() {

@@ -41,7 +41,9 @@ pub(crate) enum TailMessage {
         index: u64,
     },
     /// From a leader that cannot send snapshots: pass the tail to the other voters.
-    Share,
+    Share {
+        committed: EntryId,
+    },
     Entries(TailEntries),
     /// Asks for the entries after `last_entry`, or after `matched_index` if the logs differ there.
     Request {
@@ -93,7 +95,10 @@ impl Replica {
             TailMessage::Acceptance { term, index } => {
                 self.handle_tail_acceptance(environment, from, term, index)
             }
-            TailMessage::Share => self.share_tail(environment),
+            TailMessage::Share { committed } => {
+                self.node.raft.raft_log.maybe_commit(committed.index, committed.term);
+                self.share_tail(environment)
+            }
             TailMessage::Entries(entries) => self.handle_tail_entries(environment, from, entries),
             TailMessage::Request { last_entry, matched_index } => {
                 self.handle_tail_request(environment, from, last_entry, matched_index)
