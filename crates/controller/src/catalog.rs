@@ -77,17 +77,7 @@ impl Catalog {
     }
 
     fn collect_page<'a>(&self, names: impl Iterator<Item = &'a String>) -> Vec<CatalogEntry> {
-        let mut page = Vec::new();
-        let mut item_count = 0;
-        for name in names.take(MAX_PAGE_ENTRIES as usize) {
-            let entry = self.get_entry(name);
-            item_count += entry.deleted.len() + entry.fences.get_uuid_count();
-            page.push(entry);
-            if item_count >= MAX_ITEMS_PER_PAGE {
-                break;
-            }
-        }
-        page
+        collect_page(names.map(|name| &self.entries[name]))
     }
 
     pub fn create_bucket(
@@ -210,6 +200,17 @@ impl Catalog {
         self.counters.catalog_version += 1;
         CatalogEntry { version: self.counters.catalog_version, ..entry }
     }
+}
+
+/// Returns as many of the first `entries` as fit in one response.
+pub fn collect_page<'a>(entries: impl Iterator<Item = &'a CatalogEntry>) -> Vec<CatalogEntry> {
+    let mut item_count = 0;
+    let page = entries.take(MAX_PAGE_ENTRIES as usize).take_while(|entry| {
+        let has_capacity = item_count < MAX_ITEMS_PER_PAGE;
+        item_count += entry.deleted.len() + entry.fences.get_uuid_count();
+        has_capacity
+    });
+    page.cloned().collect()
 }
 
 fn find_current(entry: &mut CatalogEntry, bucket_id: BucketId) -> Option<&mut BucketInfo> {

@@ -15,6 +15,6 @@ mod rows;
 mod topology;
 
 pub use cache::CatalogCache;
-pub use catalog::MAX_DELETED_BUCKETS_PER_NAME;
+pub use catalog::{MAX_DELETED_BUCKETS_PER_NAME, collect_page};
 pub use machine::ControlMachine;
 pub use recovery::skip_lost_values;

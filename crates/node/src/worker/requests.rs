@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
+use zonemeta_controller::collect_page;
 use zonemeta_protocol::{Flow, MonotonicTime, Reply, Request, RequestBody};
 use zonemeta_storage::StorageResult;
 
@@ -85,9 +85,9 @@ impl Worker {
             RequestBody::GetCachedBucket { name } => {
                 Ok(Reply::CachedBucket(self.catalog.get_entry(&name).cloned().map(Box::new)))
             }
-            RequestBody::ListCachedBuckets { start_after } => Ok(Reply::CachedBuckets(
-                self.catalog.iter_entries(&start_after).take(MAX_PAGE_ENTRIES as usize).cloned().collect(),
-            )),
+            RequestBody::ListCachedBuckets { start_after } => {
+                Ok(Reply::CachedBuckets(collect_page(self.catalog.iter_entries(&start_after))))
+            }
             RequestBody::GetReplicas { .. } => Ok(Reply::Replicas {
                 worker_count: self.node.settings.worker_count as u32,
                 replicas: self.list_replicas(self.environment.now),
