@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{MonotonicTime, codec};
 use zonemeta_storage::{
@@ -50,7 +50,9 @@ struct Fetch {
 pub(super) struct RowRepair {
     fetch: Option<Fetch>,
     timeout_count: u32,
-    /// The latest request of a peer. It waits until this replica has applied `min_index`.
+    /// Advances after each failed request, so that every live member has its turn.
+    peer_index: usize,
+    /// The latest request of a peer. It waits until this replica has applied `min_index`, unless it has no rows.
     peer_request: Option<(ReplicaId, RowRequest)>,
 }
 
@@ -169,11 +171,14 @@ impl Replica {
     fn fetch_rows(&mut self, environment: &mut Environment, span: &KeySpan) {
         let (repair, now) = (&mut self.row_repair, environment.now.monotonic);
         let has_timed_out = |fetch: &mut Fetch| fetch.response.is_none() && fetch.deadline <= now;
-        repair.timeout_count += u32::from(repair.fetch.take_if(has_timed_out).is_some());
+        if repair.fetch.take_if(has_timed_out).is_some() {
+            repair.timeout_count += 1;
+            repair.peer_index += 1;
+        }
         let members = self.header.membership.members.iter().filter(|_| repair.fetch.is_none());
         let peers: Vec<_> =
             members.filter(|member| Self::find_live_member(environment, member).is_some()).collect();
-        let Some(peer) = peers.into_iter().choose(&mut environment.rng) else { return };
+        let Some(peer) = peers.get(repair.peer_index % peers.len().max(1)) else { return };
         let request = RowRequest { span: span.clone(), min_index: self.applied.entry.index };
         let deadline = now + MIN_FETCH_TIMEOUT * (1 << repair.timeout_count.min(MAX_BACKOFF_EXPONENT));
         repair.fetch = Some(Fetch { request: request.clone(), deadline, response: None });
@@ -191,15 +196,20 @@ impl Replica {
         };
         match response {
             Some(rows) => fetch.response = Some(rows).filter(|rows| rows.span.0 == fetch.request.span.0),
-            None => self.row_repair.fetch = None,
+            None => {
+                self.row_repair.fetch = None;
+                self.row_repair.peer_index += 1;
+            }
         }
     }
 
     /// Call after entries were applied.
     pub(super) fn advance_row_repair(&mut self, environment: &mut Environment) -> StorageResult<()> {
         let applied_index = self.applied.entry.index;
-        if let Some((peer, request)) =
-            self.row_repair.peer_request.take_if(|(_, request)| request.min_index <= applied_index)
+        if let Some((peer, request)) = self
+            .row_repair
+            .peer_request
+            .take_if(|(_, request)| request.min_index <= applied_index || self.header.is_installing)
         {
             self.answer_row_request(environment, peer, request.span);
         }
