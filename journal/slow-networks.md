@@ -23,6 +23,8 @@ The ReadIndex of raft-rs holds its response until the follower's log is synced, 
 
 A first version requested a round at every tick while any request was in progress, 13 rounds where one was needed.
 
+The simulator finds a skipped confirmation after 3 seeds. It did not find the use of a round that started before the request in 400, because an election rarely fits into that window. A scripted scenario covers that case.
+
 ## What went wrong
 
 - **A repeated echo counted as a recovery.** A node that can only send repeats its last echo. Each repetition looked like a survived silence and doubled the timeout, so failover from such a node exceeded a second. Only an echo that advances counts now.
