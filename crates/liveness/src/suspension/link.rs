@@ -60,17 +60,14 @@ impl Link {
     }
 
     pub fn is_held(&self) -> bool {
-        self.count_verdicts(|verdict| verdict == Verdict::Held) >= self.suspension.get_confirmation_quorum()
+        let verdicts = self.suspension.arbiters.iter().filter_map(|arbiter| self.verdicts.get(arbiter));
+        verdicts.filter(|(verdict, _)| *verdict == Verdict::Held).count()
+            >= self.suspension.get_confirmation_quorum()
     }
 
     /// Whether the suspension is held, and every worker has had a tick to log its replicas under it.
     pub fn is_established(&self, now: MonotonicTime) -> bool {
         self.phase == Phase::Active && self.is_held() && now - self.activated_at >= 2 * HEARTBEAT_INTERVAL
-    }
-
-    fn count_verdicts(&self, is_counted: impl Fn(Verdict) -> bool) -> usize {
-        let verdicts = self.suspension.arbiters.iter().filter_map(|arbiter| self.verdicts.get(arbiter));
-        verdicts.filter(|(verdict, _)| is_counted(*verdict)).count()
     }
 
     pub fn build_view(&self) -> SuspendedLink {
@@ -105,7 +102,9 @@ impl Link {
         map: &ClusterMap,
         is_lost: impl Fn(NodeId) -> bool,
     ) {
-        let is_refusal = |verdict| matches!(verdict, Verdict::NotHeld { .. });
+        let cannot_confirm = |&&id: &&NodeId| {
+            self.verdicts.get(&id).map_or_else(|| is_lost(id), |&(verdict, _)| verdict != Verdict::Held)
+        };
         match self.phase {
             Phase::Probing if now - self.created_at >= PROBE_DURATION && !self.verdicts.is_empty() => {
                 let arbiters = self.choose_arbiters(now, map);
@@ -115,7 +114,10 @@ impl Link {
                 }
             }
             Phase::Restored if self.is_held() => self.phase = Phase::Active,
-            Phase::Restored if self.count_verdicts(is_refusal) >= self.suspension.get_revocation_quorum() => {
+            Phase::Restored
+                if self.suspension.arbiters.iter().filter(cannot_confirm).count()
+                    >= self.suspension.get_revocation_quorum() =>
+            {
                 self.start_revocation(now)
             }
             Phase::Active if now >= self.send_at && self.has_better_arbiters(now, map) => {
