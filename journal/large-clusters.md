@@ -164,7 +164,7 @@ run each on a busy machine.
 | P-256; X25519 listed first | 5,231. The server ranks the groups itself |
 | P-256; only X25519 offered | 2,186 |
 
-The four changes were not measured separately on 600 nodes. No later return below a machine's packet limit caused a timeout.
+The four changes were not measured separately on 600 nodes.
 
 ### Run 2: one machine at its packet limit
 
@@ -195,8 +195,7 @@ it sends a node one request in 12 s, against one in 1.4 s on the real machines.
 
 A ping for each late request doubled the load of exactly the node that was late. No client's window noticed one node among 30.
 
-The model missed run 1 entirely, because it has no keepalive and its clients have no processor cost. It showed the failure of run 2
-half an hour before that run.
+The model missed run 1 entirely, because it has no keepalive and its clients have no processor cost. It did predict the failure of run 2.
 
 ## Open problems
 

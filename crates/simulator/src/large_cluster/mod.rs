@@ -162,8 +162,11 @@ impl LargeCluster {
                     self.world.queue.schedule_after(TRAFFIC_INTERVAL, Event::SubmitOperations);
                 }
                 Event::Message { node, message: Message::Request { connection_index, mut request } } => {
-                    let is_for_controller =
-                        matches!(request.body, RequestBody::Shard(ShardId::CONTROLLER, _));
+                    let is_for_controller = matches!(
+                        request.body,
+                        RequestBody::Shard(ShardId::CONTROLLER, _)
+                            | RequestBody::Relay(ShardId::CONTROLLER, _)
+                    );
                     if self.is_controller_reachable || !is_for_controller {
                         self.adjust_report(&mut request);
                         self.world.receive_message(node, Message::Request { connection_index, request });
@@ -176,11 +179,12 @@ impl LargeCluster {
 
     /// Makes the two concessions to running every node on one thread.
     fn adjust_report(&self, request: &mut Request) {
-        let RequestBody::Shard(_, ShardRequest::Control(ControlRequest::Placement(request))) =
-            &mut request.body
-        else {
-            return;
+        let request = match &mut request.body {
+            RequestBody::Shard(_, request) => request,
+            RequestBody::Relay(_, request) => &mut **request,
+            _ => return,
         };
+        let ShardRequest::Control(ControlRequest::Placement(request)) = request else { return };
         let PlacementRequest::Report(report) = &mut **request else { return };
         // Each simulated operation stands for many, so that the controller sees a real node's rates.
         let object_shards = report.shards.iter_mut().filter(|(shard, _)| shard.id != ShardId::CONTROLLER);
