@@ -17,8 +17,6 @@ use crate::listener::AcceptedSocket;
 
 /// Beyond it, the connection's requests stay unread, and the results of its reads are refused.
 const MAX_UNSENT_BYTES: usize = 4 << 20;
-/// After this many requests the client runs, while they are still in the processor's cache.
-const MAX_BATCH_LENGTH: u64 = 64;
 /// An operation ends this long before its caller's timeout, so that the caller receives its error.
 const MAX_RESPONSE_MARGIN: Duration = Duration::from_millis(50);
 /// Sends the caller to its next proxy.
@@ -67,16 +65,11 @@ impl CallerConnection {
             self.responses.wait_for_capacity().await.map_err(|_| TransportError::Closed)?;
             reader.wait_for_frame().await?;
             let (received_at, mut request_count) = (Instant::now(), 0);
-            while request_count < MAX_BATCH_LENGTH
-                && let Some((request, _)) = reader.take_message()?
-            {
+            while let Some((request, _)) = reader.take_message()? {
                 self.handle_request(request, received_at);
                 request_count += 1;
             }
             self.proxy.native_requests.inc_by(request_count);
-            if request_count == MAX_BATCH_LENGTH {
-                tokio::task::yield_now().await;
-            }
         }
     }
 
