@@ -1,6 +1,7 @@
 //! The operations that applications call, on every interface.
 
-use serde::{Deserialize, Serialize};
+use serde::ser::SerializeStruct;
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{
     BucketId, BucketInfo, BucketOptions, ClusterStatus, Condition, ControlRequest, GarbagePage, Imported,
@@ -133,12 +134,12 @@ impl From<ControlRequest> for Operation {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 pub struct BucketSummary {
     pub name: String,
     pub stripe_count: u16,
     /// JSON omits 0.
-    #[serde(default, skip_serializing_if = "is_zero")]
+    #[serde(default)]
     pub stripe_depth: u8,
     pub versioning: bool,
     /// Every version that the bucket assigns is above this.
@@ -146,8 +147,22 @@ pub struct BucketSummary {
     pub created_at: Timestamp,
 }
 
-fn is_zero(integer: &u8) -> bool {
-    *integer == 0
+impl Serialize for BucketSummary {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let BucketSummary { name, stripe_count, stripe_depth, versioning, version_floor, created_at } = self;
+        // The binary encoding is positional, so it cannot omit a field.
+        let has_depth = *stripe_depth > 0 || !serializer.is_human_readable();
+        let mut fields = serializer.serialize_struct("BucketSummary", 5 + usize::from(has_depth))?;
+        fields.serialize_field("name", name)?;
+        fields.serialize_field("stripe_count", stripe_count)?;
+        if has_depth {
+            fields.serialize_field("stripe_depth", stripe_depth)?;
+        }
+        fields.serialize_field("versioning", versioning)?;
+        fields.serialize_field("version_floor", version_floor)?;
+        fields.serialize_field("created_at", created_at)?;
+        fields.end()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
