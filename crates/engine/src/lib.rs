@@ -196,7 +196,11 @@ impl Engine for TieredEngine {
     }
 
     fn start_missed_reads(&self) {
-        self.store.caches.missed_reads.start_reads();
+        let table_bytes = self.store.table_bytes.load(std::sync::atomic::Ordering::Relaxed);
+        self.store
+            .caches
+            .missed_reads
+            .start_reads(table_bytes > self.store.options.direct_read_threshold_bytes);
     }
 
     fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader> {
