@@ -196,11 +196,7 @@ impl Engine for TieredEngine {
     }
 
     fn start_missed_reads(&self) {
-        let table_bytes = self.store.table_bytes.load(std::sync::atomic::Ordering::Relaxed);
-        self.store
-            .caches
-            .missed_reads
-            .start_reads(table_bytes > self.store.options.direct_read_threshold_bytes);
+        self.store.caches.missed_reads.start_reads();
     }
 
     fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader> {

@@ -47,8 +47,6 @@ pub struct Store {
     retired_buffers: Mutex<Vec<Arc<WriteBuffer>>>,
     spare_buffer: Mutex<Option<WriteBuffer>>,
     next_table_id: AtomicU64,
-    /// The size of all tables after the latest flush or merge.
-    pub table_bytes: AtomicU64,
     pub hash_seed: u64,
     /// Flushes and merges keep the changes from this sequence on exportable.
     pub retained_sequence: AtomicU64,
@@ -115,7 +113,6 @@ impl Store {
             saved_layouts: Mutex::new(vec![layout]),
             retired_buffers: Mutex::default(),
             spare_buffer: Mutex::default(),
-            table_bytes: AtomicU64::default(),
             next_table_id: AtomicU64::new(next_table_id),
             hash_seed: manifest.hash_seed,
             retained_sequence: AtomicU64::new(retained_sequence),
@@ -256,8 +253,6 @@ impl Store {
         let mut tables = self.tables.lock();
         let unused_tables: Vec<_> = tables.extract_if(.., |table| Arc::strong_count(table) == 1).collect();
         let metadata_bytes: usize = tables.iter().map(|table| table.get_memory_bytes()).sum();
-        self.table_bytes
-            .store(tables.iter().map(|table| table.descriptor.data_bytes).sum(), Ordering::Relaxed);
         drop(tables);
         let retired_bytes: usize =
             self.retired_buffers.lock().iter().map(|buffer| buffer.get_size_bytes()).sum();

@@ -34,16 +34,17 @@ impl JobPool {
                     zonemeta_engine::lower_thread_priority();
                 }
                 let mut monitor = ReadMonitor::default();
+                let mut run_job = |job: Job| match is_foreground {
+                    true => monitor.time_read(&host.environment.scheduler, || job.run(&*engine)),
+                    false => job.run(&*engine),
+                };
                 loop {
                     let (worker_index, jobs) = queue.take_item();
                     if is_foreground {
-                        monitor.time_read(&host.environment.scheduler, || engine.start_missed_reads());
+                        engine.start_missed_reads();
                     }
-                    let run_job = |job: Job| match is_foreground {
-                        true => monitor.time_read(&host.environment.scheduler, || job.run(&*engine)),
-                        false => job.run(&*engine),
-                    };
-                    let completions: Vec<_> = jobs.into_iter().map(run_job).map(Input::Completion).collect();
+                    let completions: Vec<_> =
+                        jobs.into_iter().map(&mut run_job).map(Input::Completion).collect();
                     host.inboxes[worker_index].push_completions(completions);
                 }
             })?;

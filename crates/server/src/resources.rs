@@ -73,8 +73,6 @@ pub(crate) fn build_engine_options(
         cache_bytes: config.cache_mib.map_or_else(default_cache_bytes, |cache_mib| cache_mib << 20),
         buffer_bytes: buffer_bytes as usize,
         partition_bytes: EngineOptions::default().partition_bytes.min(2 * buffer_bytes),
-        // A direct read takes half the CPU time, which outweighs the page cache's hits from this size on.
-        direct_read_threshold_bytes: 2 * read_memory_limit(config) as u64,
         hash_seed,
         ..EngineOptions::default()
     }

@@ -68,7 +68,7 @@ pub trait Engine: RowReader + RowTransfer {
         visitor: &mut RowVisitor<'_>,
     ) -> StorageResult<Option<ScanEnd>>;
     /// Starts the device reads that [`Engine::get_cached`] and [`Engine::scan_cached`] have lacked since the previous
-    /// call. It may block until they end.
+    /// call. It does not wait for them, but may block while the device's queue is full.
     fn start_missed_reads(&self) {}
     /// Returns an immutable view of the current rows. Never waits for the disk.
     fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader>;

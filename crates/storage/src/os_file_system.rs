@@ -3,10 +3,9 @@
 use std::cell::Cell;
 use std::io::Read;
 use std::num::NonZeroU64;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::OnceLock;
 use std::{fs, io};
 
 use linux_raw_sys::general::{__NR_cachestat, cachestat, cachestat_range};
@@ -32,7 +31,7 @@ fn get_parent(path: &Path) -> &Path {
 }
 
 /// Returns `length` bytes of `allocation` at an address that `O_DIRECT` accepts.
-pub(crate) fn align_buffer(allocation: &mut Vec<u8>, length: usize) -> &mut [u8] {
+fn align_buffer(allocation: &mut Vec<u8>, length: usize) -> &mut [u8] {
     if allocation.len() < length + BLOCK_BYTES {
         *allocation = vec![0; length + BLOCK_BYTES];
     }
@@ -68,7 +67,11 @@ impl FileSystem for OsFileSystem {
 
     fn open_direct_reader(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
         let reader = OsReader::open(path)?;
-        Ok(if reader.try_enable_direct() { Box::new(DirectReader(reader)) } else { Box::new(reader) })
+        let flags = rustix::fs::fcntl_getfl(&reader.file)?;
+        Ok(match rustix::fs::fcntl_setfl(&reader.file, flags | OFlags::DIRECT) {
+            Ok(()) => Box::new(DirectReader(reader)),
+            Err(_) => Box::new(reader),
+        })
     }
 
     fn rename_file(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -204,8 +207,6 @@ impl File for OsFile {
 }
 
 struct OsReader {
-    /// Opened on first use.
-    direct_file: OnceLock<Option<OwnedFd>>,
     file: fs::File,
     path: Box<Path>,
 }
@@ -231,12 +232,6 @@ impl FileReader for OsReader {
             && rustix::io::preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(length);
         REMAINING_CHECK_COUNT.set(if is_read { check_count.saturating_sub(1) } else { CHECKED_READ_COUNT });
         is_read
-    }
-
-    fn open_direct_descriptor(&self) -> Option<BorrowedFd<'_>> {
-        let open_file =
-            || Some(OsReader::open(&self.path).ok().filter(OsReader::try_enable_direct)?.file.into());
-        self.direct_file.get_or_init(open_file).as_ref().map(OwnedFd::as_fd)
     }
 
     fn start_read(&self, offset: u64, length: usize) {
@@ -277,12 +272,7 @@ impl OsReader {
         let file = add_path(fs::File::open(path), "open", path)?;
         _ = rustix::fs::fcntl_setfl(&file, OFlags::NOATIME);
         _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
-        Ok(OsReader { direct_file: OnceLock::new(), file, path: path.into() })
-    }
-
-    fn try_enable_direct(&self) -> bool {
-        let flags = rustix::fs::fcntl_getfl(&self.file);
-        flags.and_then(|flags| rustix::fs::fcntl_setfl(&self.file, flags | OFlags::DIRECT)).is_ok()
+        Ok(OsReader { file, path: path.into() })
     }
 
     /// Linux reports a bad sector, or a failed checksum of the device or the file system, by these numbers.

@@ -131,9 +131,7 @@ impl<'a> TableCursor<'a> {
     fn read_bytes(&self, extent: Range<usize>) -> io::Result<SharedSlice> {
         SharedSlice::create_with(extent.len(), |buffer| {
             match self.access {
-                Access::Scan { may_block: true, caches } => {
-                    return caches.missed_reads.read_at(&self.table.reader, extent.start, buffer);
-                }
+                Access::Scan { may_block: true, .. } => {}
                 _ if self.table.reader.try_read_at(extent.start as u64, buffer) => return Ok(()),
                 Access::Scan { caches, .. } => {
                     caches.missed_reads.record_miss(&self.table.reader, extent);

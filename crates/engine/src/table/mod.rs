@@ -253,7 +253,7 @@ impl Table {
             buffer.resize(buffer.len().max(extent.len()), 0);
             let stored = &mut buffer[..extent.len()];
             if may_block {
-                let result = caches.missed_reads.read_at(&self.reader, extent.start, stored);
+                let result = self.reader.read_at(extent.start as u64, stored);
                 result.map_err(|error| self.classify_read_error(block_index, error))?;
             } else if !self.reader.try_read_at(extent.start as u64, stored) {
                 caches.missed_reads.record_miss(&self.reader, extent);
