@@ -1,7 +1,7 @@
 # Bytes per record, and data beyond memory
 
 **Problem.** A record took 275 bytes of disk against a target of 200, and `large-data.toml` lost a third of its load during
-repair ([the first runs](engine.md#data-beyond-memory)). [docs/performance.md](../docs/performance.md#state-engine) has the
+repair ([the first runs](engine.md#data-beyond-memory)). [docs/performance.md](figures-0.1.0.md#state-engine) has the
 current figures.
 
 All runs were on five cores of a 32-core virtual machine whose other cores ran builds (load average 30 to 570), with disk

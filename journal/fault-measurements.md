@@ -85,7 +85,7 @@ Elections exclude transfers here.
 
 ## Third round
 
-[docs/performance.md](../docs/performance.md#faults) has the method. Values are for seeds 900, 901 and 902. Only `retry-storm` and the
+[docs/performance.md](figures-0.1.0.md#faults) has the method. Values are for seeds 900, 901 and 902. Only `retry-storm` and the
 overloads had failed operations. The virtual CPUs waited for 2 to 47 s in each group of runs, of about 4,700 CPU seconds.
 
 | Workload | Writable, s | Window p99: write; lookup | Elections without transfers | Other |
