@@ -45,6 +45,11 @@ impl SilenceBackoff {
         }
     }
 
+    /// Whether a request that was sent well after `sent_at` has been answered.
+    pub fn is_overtaken(&self, sent_at: MonotonicTime) -> bool {
+        self.answered_sent_at > sent_at + TARGET_DELAY / 2
+    }
+
     /// Returns the earliest time to ping, suspect or disconnect a node that is silent since `silent_since`. Unless
     /// another node has answered a later request, that takes `min_silence`, and longer if the silence spans zones.
     pub fn get_escalation_time(&self, silent_since: MonotonicTime, min_silence: Duration) -> MonotonicTime {

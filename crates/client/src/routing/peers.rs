@@ -251,7 +251,15 @@ impl Peers {
             return environment.window.record_handshake();
         }
         environment.window.silence.record_answer(sent_at, latency - queueing_delay);
-        environment.window.record_answer(now, Delays { latency, round_trip, queueing_delay });
+        // Later requests have met no queue, so this one's is at its node. A smaller window would fill up with the
+        // requests for such nodes, and see only their answers.
+        let window = &mut environment.window;
+        if !(window.silence.is_overtaken(sent_at)
+            && queueing_delay > TARGET_DELAY
+            && window.estimator.shared_delay < TARGET_DELAY / 16)
+        {
+            window.record_answer(now, Delays { latency, round_trip, queueing_delay });
+        }
         let own_delay = queueing_delay.saturating_sub(environment.window.estimator.shared_delay);
         self[index].queue.record_answer(now, sent_at, own_delay);
     }

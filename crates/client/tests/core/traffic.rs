@@ -239,3 +239,26 @@ fn take_retransmissions_behind_a_short_queue_for_congestion() {
         );
     }
 }
+
+#[test]
+fn keep_the_window_of_a_light_client_open_when_many_nodes_are_slow() {
+    let mut harness = Harness::new_large();
+    harness.run_reads(&Vec::from_iter(1..=NODE_COUNT), 1200, |_| 0);
+    let get_delay_ms = |sent: &Sent| if sent.node.is_multiple_of(7) { 1500 } else { 0 };
+    for shard_id in (1..=NODE_COUNT).cycle().take(2000) {
+        harness.submit_with_options(build_shard_read(shard_id), build_options(500, 1, RetryPolicy::Backoff));
+        for _ in 0..50 {
+            while let Some(index) = harness
+                .requests
+                .iter()
+                .position(|sent| sent.sent_at_ms + get_delay_ms(sent) <= harness.now_ms)
+            {
+                let sent = harness.requests.remove(index).unwrap();
+                harness.answer(&sent, NOT_FOUND);
+            }
+            harness.advance_time(1);
+        }
+    }
+    let errors = harness.results.drain(..).filter_map(|(result, _)| result.err());
+    assert_eq!(errors.filter(|error| error.message.contains("window is full")).count(), 0);
+}
