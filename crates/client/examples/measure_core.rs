@@ -9,7 +9,8 @@ use zonemeta_client::{ClientCore, CoreSettings, Disconnect, Effect, Options};
 use zonemeta_protocol::*;
 
 const OPERATION_COUNT: u64 = 2_000_000;
-const OUTSTANDING_COUNT: usize = 64;
+/// Each request is answered after this many further submissions.
+const OUTSTANDING_COUNT: u64 = 64;
 const NODE_COUNT: u16 = 9;
 
 fn parse_argument(index: usize, default: u16) -> u16 {
@@ -87,13 +88,14 @@ fn measure_operation(name: &str, shard_reply: Reply, build_operation: impl Fn(St
         );
         while let Some(effect) = core.poll_effect() {
             match effect {
-                Effect::Send { connection, request } => requests.push_back((connection, request)),
+                Effect::Send { connection, request } => requests.push_back((index, connection, request)),
                 Effect::Finished { result, .. } => success_count += u64::from(result.is_ok()),
                 Effect::Connect { .. } | Effect::Close { .. } => {}
             }
         }
-        while requests.len() > OUTSTANDING_COUNT || success_count == 0 {
-            let Some((connection, request)) = requests.pop_front() else { break };
+        while let Some((_, connection, request)) =
+            requests.pop_front_if(|(sent_index, ..)| *sent_index + OUTSTANDING_COUNT <= index)
+        {
             let result = Ok(build_reply(request.body, &shard_reply));
             core.handle_response(now, connection, Response::new(request.id, result));
         }
