@@ -51,9 +51,12 @@ impl Replica {
         self.has_live_quorum(environment)
     }
 
+    /// Includes learners, because the tail may hold their promotion.
     pub(super) fn share_tail(&self, environment: &mut Environment) {
-        for voter in self.header.membership.iter_voters().filter(|voter| voter.id != self.header.replica_id) {
-            self.announce_tail(environment, voter.id);
+        for member in
+            self.header.membership.members.iter().filter(|member| member.id != self.header.replica_id)
+        {
+            self.announce_tail(environment, member.id);
         }
     }
 
