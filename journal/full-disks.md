@@ -34,8 +34,9 @@ and writes again. With it forced on in every seed:
 | Rewrites go first only above a quarter of the spare space | 53 of 240 | **Worse.** By ratio, the best table had 300 bytes in 57 partitions, and took 57 merges |
 | A rewrite costs a block per run. The simulator may run 100 merges per tick instead of 3 | 2 of 120 | A table from a snapshot was too large to rewrite |
 | Snapshots write bounded tables | 2 of 500 | A snapshot, and a burst of deletes, left the log too little |
+| Snapshots leave four write buffers, and unflushed bytes count twice | 0 of 600 | |
 
-All but the first and the last two causes need rows larger than a block, which no earlier test had on a small disk.
+Most causes need rows larger than a block, which no earlier test had on a small disk.
 
 ## Repair
 
