@@ -43,6 +43,18 @@ The survey is the recovery protocol of Viewstamped Replication, applied to a nod
 - **One token per arbiter is enough.** In seed 2064, revocations of other links changed it before every retry, and the
   arbiter never held the suspension. Each link now has its own.
 
+## Found by review and by the promise check
+
+A model that had not written the code read it against raft-rs, after 20,000 seeds had shown none of these:
+
+- A parent's leader campaigned for a split's child without being current there, so a forgotten child could lose writes.
+  `rule_14_elects_no_forgotten_child_when_its_parent_leads` fails without the fix.
+- A leader can replace the uncommitted entry that set a bound. A bound that stays unreached is now surveyed again after 5 s.
+
+On nine nodes, zone a failed, then zone b, and then a returned: every shard waited for b, where 0.1.0 served. The arbiters of
+b's suspensions were in b and c, so c alone can revoke its own and cannot confirm b's. Serving there needs the returning zone
+in both quorums, by durable revocations at nodes that never held the suspension. That is not built.
+
 ## Cost
 
 Sixteen scenario tests failed under the new rule. Fifteen restart a node or end a partition just as another node fails,

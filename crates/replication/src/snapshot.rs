@@ -32,6 +32,8 @@ pub(crate) struct SnapshotOffer {
     pub round_count: u32,
     /// The sender repeats the offer when no acknowledgement arrives, to learn which of these chunks are lost.
     pub sent_count: u64,
+    /// Whether every other voter is known to have its rows, so that the receiver may erase its own.
+    pub are_others_complete: bool,
 }
 
 impl SnapshotOffer {

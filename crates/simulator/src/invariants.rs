@@ -40,12 +40,12 @@ impl Invariants {
         let latest_term = self.serving_terms.entry(shard_id).or_default();
         if leader != node_id {
             return Err(format!("nodes {leader} and {node_id} both led term {term} of shard {shard_id}"));
-        } else if term < *latest_term {
+        } else if status.has_lease && term < *latest_term {
             return Err(format!(
                 "node {node_id} holds a lease on shard {shard_id} in term {term} after term {latest_term} served"
             ));
         }
-        *latest_term = term;
+        *latest_term = term.max(*latest_term);
         Ok(())
     }
 }
@@ -82,9 +82,11 @@ impl World {
         }
         let replicas = self.list_replicas();
         check_disjoint_ranges(&replicas)?;
-        let mut leases: Vec<_> = replicas.values().flatten().filter(|(_, status)| status.has_lease).collect();
+        let mut leases: Vec<_> =
+            replicas.values().flatten().filter(|(_, status)| status.is_serving).collect();
         leases.sort_by_key(|(_, status)| std::cmp::Reverse(status.term));
         leases.iter().try_for_each(|(node_id, status)| self.invariants.record_lease(*node_id, status))?;
+        leases.retain(|(_, status)| status.has_lease);
         self.update_repair_state(&leases, &inspections);
         self.update_health(&replicas);
         self.waive_retired_nodes(&replicas);

@@ -73,6 +73,28 @@ fn rule_14_trusts_no_revoked_suspension() {
 }
 
 #[test]
+fn rule_14_elects_no_forgotten_child_when_its_parent_leads() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.network.isolate_node(successor);
+    cluster.submit_split(leader);
+    cluster.wait_for_message(SHARD, Kind::AppendResponse);
+    let old_disk = cluster[third].disk.copy_image();
+    cluster.wait_for_leader(CHILD);
+    cluster.put_value(CHILD, UPPER_KEY, 1);
+    cluster[leader].cycle_power();
+    cluster[third].replace_disk(old_disk);
+    cluster.network.remove_all_rules();
+    cluster.network.hold_packets(move |header| header.kind == Kind::PreVote && header.from != third);
+    let start = cluster.time;
+    assert_eq!(cluster.wait_for_leader(SHARD), third);
+    cluster.run_for(SECOND);
+    let votes =
+        cluster.list_packets(start, |header| header.is_message(CHILD, Kind::Vote) && header.from == third);
+    assert!(votes.is_empty(), "{votes:?}");
+    cluster.assert_recovery();
+}
+
+#[test]
 fn rule_14_keeps_waiting_after_second_restart() {
     let (mut cluster, [leader, _, third]) = Cluster::start();
     cluster[leader].power_off();

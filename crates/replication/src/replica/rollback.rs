@@ -1,5 +1,7 @@
 //! A replica's part in the [rollback check](crate::rollback).
 
+use std::time::Duration;
+
 use zonemeta_liveness::Suspension;
 use zonemeta_protocol::{NodeId, codec};
 
@@ -10,6 +12,9 @@ use crate::message::{Body, Kind};
 use crate::rollback::{
     Bound, Configuration, DelegatedState, LogEnd, ReplicaKey, RollbackMessage, VoterState,
 };
+
+/// A leader may since have replaced the entry that set a bound. A new survey delays a vote, so this exceeds an election.
+const BOUND_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Replica {
     pub(crate) fn get_key(&self) -> ReplicaKey {
@@ -68,7 +73,7 @@ impl Replica {
         self.handle_liveness_change(environment);
     }
 
-    /// Discards a bound that no log may satisfy any more: its source has restarted, or is waived.
+    /// Discards a bound that no log may satisfy any more: its source has restarted or is waived, or the bound is old.
     pub fn discard_stale_bound(&self, environment: &mut Environment) {
         let (checks, key) = (&mut environment.rollback, self.get_key());
         if self.election.get_bound_leader().is_some() {
@@ -78,7 +83,9 @@ impl Replica {
             return;
         };
         let incarnation = environment.view.find_live_peer(bound.source).and_then(|peer| peer.incarnation);
-        if incarnation.is_some_and(|incarnation| incarnation.nonce != bound.source_nonce)
+        let is_old = environment.now.monotonic - bound.computed_at >= BOUND_REFRESH_INTERVAL;
+        if incarnation.is_some_and(|incarnation| is_old || incarnation.nonce != bound.source_nonce)
+            || bound.source == environment.node_id
             || checks.suspensions.waived_nodes.contains(&bound.source)
         {
             checks.discard_answer(key, bound.source);

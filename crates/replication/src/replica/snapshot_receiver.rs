@@ -12,7 +12,7 @@ use super::creation::claim_empty_range;
 use super::snapshot_staging::{SnapshotReceiver, StagingProgress};
 use super::{JobOutput, JobResult, Replica};
 use crate::change_history::ChangeHistory;
-use crate::log_record::EntryId;
+use crate::log_record::{EntryId, VoteState};
 use crate::message::{Body, Kind, RaftMessage};
 use crate::replica_rows::{self, ReplicaHeader};
 use crate::snapshot::{SnapshotChunk, SnapshotOffer};
@@ -61,8 +61,8 @@ impl Replica {
         let has_entry =
             |entry: EntryId| log.committed >= entry.index || log.match_term(entry.index, entry.term);
         if self.header.is_installing {
-            // The log no longer has the entries that would follow an older snapshot.
-            return offer.applied.entry.index >= self.get_min_snapshot_index();
+            // The log on disk no longer has the entries that would follow an older snapshot.
+            return offer.applied.entry.index >= self.get_stored_applied_state().entry.index;
         }
         !has_entry(offer.log_base) && !has_entry(offer.applied.entry)
     }
@@ -138,6 +138,7 @@ impl Replica {
         let (Some(receiver), fullness) = (receiver, environment.view.disk.fullness) else { return Ok(()) };
         if fullness >= DiskFullness::Full
             && receiver.is_full_copy == Some(true)
+            && receiver.offer.are_others_complete
             && self.find_row_state().is_some()
             && self.needs_snapshot(&receiver.offer)
         {
@@ -219,7 +220,10 @@ impl Replica {
         let (offer, shard_id) = (receiver.offer, self.get_shard_id().0);
         tracing::debug!(shard_id, log_index = offer.applied.entry.index, "installed a snapshot");
         let header = build_header(self.header.replica_id, &offer);
-        let (vote_state, log) = (self.node.raft.hard_state().into(), std::mem::take(self.node.mut_store()));
+        let mut vote_state = VoteState::from(self.node.raft.hard_state());
+        // The store still has the entries that those since the last advance replace.
+        vote_state.commit_index = vote_state.commit_index.min(self.node.raft.raft_log.unstable.offset - 1);
+        let log = std::mem::take(self.node.mut_store());
         let recovered = RecoveredReplica::new(header, offer.applied, vote_state, log);
         let election = std::mem::take(&mut self.election);
         *self = Replica { tail: self.end_tail(), election, ..Replica::new(environment, recovered) };

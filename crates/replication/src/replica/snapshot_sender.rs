@@ -133,7 +133,7 @@ impl Replica {
         tracing::debug!(shard_id = shard_id.0, to = id.get_node_id().0, log_index, "sending a snapshot");
         let (round_count, has_tail) =
             (follower.snapshot_round_count, follower.tail_grant.is_some_and(|grant| grant.is_accepted));
-        let offer = self.build_snapshot_offer(environment.rng.random(), round_count);
+        let offer = self.build_snapshot_offer(id, environment.rng.random(), round_count);
         let sender = SnapshotSender {
             to: id,
             offer,
@@ -155,7 +155,12 @@ impl Replica {
         }
     }
 
-    pub(super) fn build_snapshot_offer(&self, snapshot_id: u64, round_count: u32) -> SnapshotOffer {
+    pub(super) fn build_snapshot_offer(
+        &self,
+        to: ReplicaId,
+        snapshot_id: u64,
+        round_count: u32,
+    ) -> SnapshotOffer {
         let shard_id = self.get_shard_id();
         SnapshotOffer {
             snapshot_id,
@@ -167,6 +172,9 @@ impl Replica {
             children: self.history.splits.iter().map(|(_, child)| child.clone()).collect(),
             round_count,
             sent_count: 0,
+            are_others_complete: self.header.membership.iter_voters().all(|voter| {
+                [to, self.header.replica_id].contains(&voter.id) || self.is_known_complete(voter.id)
+            }),
         }
     }
 

@@ -53,7 +53,7 @@ impl ChildReplica {
         if replica.header.is_installing {
             replica.header_state = HeaderState::Unflushed;
         }
-        if self.is_parent_leader && replica.node.raft.promotable() {
+        if self.is_parent_leader && replica.node.raft.promotable() && replica.is_current(environment) {
             replica.node.raft.campaign(raft::CAMPAIGN_ELECTION);
             replica.delay_campaign(environment);
         }

@@ -132,6 +132,11 @@ impl Replica {
         }
     }
 
+    /// Whether `id` has no tail, provided that the remaining voter lacks the applied entry.
+    pub(super) fn is_known_complete(&self, id: ReplicaId) -> bool {
+        self.tail.complete_terms.get(&id) >= Some(&self.applied.entry.term)
+    }
+
     pub(super) fn has_granted_tail(&self) -> bool {
         self.leadership.iter().flat_map(|leadership| &leadership.followers).any(|f| f.tail_grant.is_some())
     }
@@ -153,8 +158,7 @@ impl Replica {
         };
         // Its child would have one complete replica.
         let has_pending_split = || self.build_configuration().unsplit_range != self.header.descriptor.range;
-        let is_third_complete =
-            self.tail.complete_terms.get(&third.member.id) >= Some(&self.applied.entry.term);
+        let is_third_complete = self.is_known_complete(third.member.id);
         (self.header.membership.find_role(Role::Outgoing).is_none()
             && self.get_matched_index(id) < log.last_index()
             && (follower.tail_grant.is_some()
@@ -176,7 +180,7 @@ impl Replica {
             self.send_tail_message(
                 environment,
                 id,
-                TailMessage::Grant(Box::new(self.build_snapshot_offer(0, 0))),
+                TailMessage::Grant(Box::new(self.build_snapshot_offer(id, 0, 0))),
             );
         }
         self.tail.send_at = now + RETRANSMISSION_INTERVAL;
@@ -293,14 +297,6 @@ impl Replica {
     pub(super) fn get_stored_applied_state(&self) -> &AppliedState {
         let start = self.tail.unflushed_start.as_ref();
         start.filter(|start| start.entry.index > self.applied.entry.index).unwrap_or(&self.applied)
-    }
-
-    /// Returns the lowest index at which a snapshot meets the log.
-    pub(super) fn get_min_snapshot_index(&self) -> u64 {
-        self.tail
-            .unflushed_start
-            .as_ref()
-            .map_or(self.node.store().get_base().index, |start| start.entry.index)
     }
 
     /// Whether this replica takes `message` from a leader as any follower does.

@@ -156,6 +156,10 @@ impl Replica {
             return false;
         }
         let entries = tail.build_entries(u64::MAX);
+        // A delayed tail may be from a leader whose entries were replaced since.
+        if (1..=raft.raft_log.committed).contains(&raft.raft_log.find_conflict(&entries)) {
+            return false;
+        }
         // No leader of the new term has an acknowledgement of the entries that these replace.
         raft.become_follower(raft.term.max(tail.term) + 1, raft::INVALID_ID);
         raft.raft_log.maybe_append(previous.index, previous.term, tail.commit_index, &entries).is_some()

@@ -127,7 +127,7 @@ impl Environment {
         let Some(survey) = self.rollback.surveys.get_mut(&key) else { return false };
         survey.states.extend(local_state.map(|state| (key.1, state)));
         survey.accept_delegated_states(&self.rollback.suspensions.confirmed_keys);
-        let is_complete = self.rollback.complete_survey(key);
+        let is_complete = self.rollback.complete_survey(self.now.monotonic, key);
         self.send_queries(key);
         is_complete
     }

@@ -20,7 +20,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use zonemeta_liveness::{Suspension, SuspensionKey, SuspensionView};
-use zonemeta_protocol::{NodeId, PositionRange, ShardDescriptor, ShardId};
+use zonemeta_protocol::{MonotonicTime, NodeId, PositionRange, ShardDescriptor, ShardId};
 
 pub(crate) use self::messages::RollbackMessage;
 use self::survey::Survey;
@@ -130,7 +130,7 @@ impl RollbackChecks {
     }
 
     /// Returns whether this call has completed the survey.
-    fn complete_survey(&mut self, key: ReplicaKey) -> bool {
+    fn complete_survey(&mut self, now: MonotonicTime, key: ReplicaKey) -> bool {
         if self.list_awaited_voters(key).is_none_or(|voters| !voters.is_empty()) {
             return false;
         }
@@ -138,7 +138,7 @@ impl RollbackChecks {
         if let Some(range) = survey.find_unsplit_range() {
             self.unsplit_ranges.lock_ranges().entry(key.0).or_insert_with(|| range.clone());
         }
-        self.bounds.insert(key, survey.compute_bound());
+        self.bounds.insert(key, survey.compute_bound(now));
         self.completed_surveys.insert(key, survey);
         true
     }

@@ -49,6 +49,7 @@ pub(crate) struct Bound {
     /// The node that reported `log_end`, and the nonce of its incarnation.
     pub source: NodeId,
     pub source_nonce: u64,
+    pub computed_at: MonotonicTime,
 }
 
 #[derive(Default)]
@@ -114,7 +115,7 @@ impl Survey {
         Some(awaited)
     }
 
-    pub fn compute_bound(&self) -> Bound {
+    pub fn compute_bound(&self, computed_at: MonotonicTime) -> Bound {
         let term = self.states.values().map(|state| state.term).max().unwrap_or(0);
         // A learner's log may end in entries that no voter has.
         let voters =
@@ -123,6 +124,6 @@ impl Survey {
             .filter_map(|voter| self.states.get_key_value(&voter.id))
             .map(|(id, state)| (state.log_end, id.get_node_id(), state.nonce));
         let (log_end, source, source_nonce) = log_ends.max().unwrap_or_default();
-        Bound { term, log_end, source, source_nonce }
+        Bound { term, log_end, source, source_nonce, computed_at }
     }
 }
