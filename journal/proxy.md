@@ -37,7 +37,7 @@ No roofline was computed. In profiles, allocation and copying take a quarter of 
 |---|---|
 | The readiness ping gets its own client | It had shared the load's memory limit, so an overloaded proxy could declare itself unready and refuse everything. At 108,000 offered to one core, the worst window went from 7% to 80% success. One run each, and only the second had cores of its own |
 | Yield after 64 native requests, to keep them in the cache | **Wrong guess.** 6.9 to 8.9 µs, against 6.7 to 7.6 µs without, in three alternating runs (`ea6d90d` against `3c33889`). Removed |
-| Dispatch gRPC without axum's router and tonic's server | 41 to 54 µs, against 56 to 61 µs. Both proxies ran side by side under the Go example, three times, on an overloaded machine. Kept |
+| Dispatch gRPC without axum's router and tonic's server | 41 to 54 µs, against 56 to 61 µs. Both proxies ran side by side under the Go example, three times, on an overloaded machine. Alternating runs of `pipelined-callers.toml` at 27,000 offered to one core of a shared machine gave 42 to 74 µs per success, against 60 to 101 µs. Kept |
 
 Not tried: passing records through without decoding them, letting callers delay requests to share packets as nodes do, and shedding
 gRPC load early. A saturated proxy leaves gRPC calls queued at their callers, where it cannot see their age.
