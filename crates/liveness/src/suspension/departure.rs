@@ -9,7 +9,9 @@ use zonemeta_protocol::{MonotonicTime, NodeId};
 use crate::{HEARTBEAT_INTERVAL, LivenessView};
 
 /// A peer that reaches no arbiter never acknowledges.
-pub(super) const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(1);
+const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(1);
+/// For this long after its last announcement, the frames of a departing process resume no link.
+pub(super) const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Departure {
     deadline: MonotonicTime,

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId};
 
 use self::arbiter::{Action, Arbiter, Verdict};
-use self::departure::{DEPARTURE_TIMEOUT, Departure};
+use self::departure::{Departure, EXIT_TIMEOUT};
 use self::link::{Link, Phase};
 use crate::{KEEPALIVE_INTERVAL, LivenessView};
 
@@ -241,7 +241,7 @@ impl Suspensions {
         }
         self.departing_peers.retain(|&peer_id, &mut (nonce, announced_at)| {
             let incarnation = view.find_peer(peer_id).and_then(|peer| peer.incarnation);
-            now - announced_at < DEPARTURE_TIMEOUT && incarnation.is_some_and(|known| known.nonce == nonce)
+            now - announced_at < EXIT_TIMEOUT && incarnation.is_some_and(|known| known.nonce == nonce)
         });
         self.heard_at.retain(|&peer_id, _| view.find_peer(peer_id).is_some());
         for (peer_id, heartbeat_time) in view.peers.iter().map(|peer| (peer.node_id, peer.heard_at)) {
