@@ -41,6 +41,15 @@ With one core the survivors were at 85 to 90% before the rebuild, so their budge
 
 A rebuild of 20 MiB under `--max-repair-mib-s 1`, with overwrites of 2 MiB/s, never ended. It now takes 16 s.
 
+`large-data.toml`, cut to an outage of 100 s right after the preload, copied 181 MB in 6.6 s. The write p99 exceeded 50 ms in 29
+of 98 seconds of the outage (at most 133 ms) and in 5 seconds of the repair (338 ms). The sender's growing budget is the
+likely cause of the latter; it was not traced. That run was stopped before its history was checked.
+
+Three alternating runs against 0.1.0 are in the manual. The new program shared its machine with three other cases, and the
+old one did not. Ten interruptions added 86 to 91% to the bytes sent: its shards had 12 MB, less than one staged table.
+Every run of both programs counted one "problem" per fault, which the script did not print. The same script counted none
+on the other machine, so they are probably notices of an unenforced power loss.
+
 ## What failed
 
 - **Small staged tables.** Committing every 2 MiB gave a partition more than six equal runs, so the engine merged them again:
@@ -55,7 +64,7 @@ With 50 ms added to syncs for 0.1 s of every 0.5 s, the budget fell to 2 MiB/s, 
 syncs usually missed the slow period, and one fast sync discarded the baseline. The pause, its four constants and that
 rule are gone: if stalls continue at half the throughput, their latency is the baseline. One curve around the latest stall
 replaced the plateau, the cautious steps and the acceleration. The controller has 7 named constants and a table of 8 rates,
-instead of 21 constants. In the disk model, repair gets over 80% of the spare bandwidth with throttle periods of 10 to
+instead of 22 constants. In the disk model, repair gets over 80% of the spare bandwidth with throttle periods of 10 to
 250 ms, and over 70% with the uneven syncs.
 
 Two wrong guesses: counting four decreases as proof of another cause took the scheduler's own long queue for a baseline,
