@@ -50,6 +50,10 @@ old one did not. Ten interruptions added 86 to 91% to the bytes sent: its shards
 Every run of both programs counted one "problem" per fault, which the script did not print. The same script counted none
 on the other machine, so they are probably notices of an unenforced power loss.
 
+Three further runs on the shared machine were worse. `outage-10` and `uneven-syncs` ran at the same time on five cores each:
+complete after 5 and 4 s, but with write p99 of 1,884 and 274 ms, and 99.8% success in the latter. We did not find the
+cause. `wipe-interrupted` with 6M records sent 1,669 MB, 44% more than without interruptions, at 74 ms.
+
 ## What failed
 
 - **Small staged tables.** Committing every 2 MiB gave a partition more than six equal runs, so the engine merged them again:
