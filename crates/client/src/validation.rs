@@ -1,7 +1,7 @@
 //! Checks of an operation before anything is sent.
 
 use zonemeta_protocol::limits::{self, validate_bucket_name, validate_key, validate_range};
-use zonemeta_protocol::{Condition, Error, ListObjects, Operation, RequestId};
+use zonemeta_protocol::{Condition, Error, ListObjects, Operation, RequestId, codec};
 
 use crate::listing::validate_listing;
 use crate::options::Options;
@@ -78,6 +78,8 @@ pub(crate) fn estimate_size_bytes(operation: &Operation) -> usize {
         Operation::ListObjects(request) => {
             request.max_keys.unwrap_or(limits::MAX_PAGE_ENTRIES) as usize * LIST_ENTRY_BYTES
         }
+        Operation::CallShard { request, .. } => request.estimate_size_bytes(codec::encode(request).len()),
+        Operation::CallNode { body, .. } => body.estimate_size_bytes(codec::encode(body).len()),
         _ => 0,
     };
     OPERATION_OVERHEAD_BYTES + variable_bytes
@@ -117,4 +119,48 @@ fn validate_write(
         )));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use zonemeta_protocol::*;
+
+    use super::estimate_size_bytes;
+
+    fn build_calls(request: ShardRequest) -> [Operation; 3] {
+        let build_node_call = |body| Operation::CallNode { node_id: NodeId(1), body: Box::new(body) };
+        [
+            build_node_call(RequestBody::Shard(ShardId(1), request.clone())),
+            build_node_call(RequestBody::Relay(ShardId(1), Box::new(request.clone()))),
+            Operation::CallShard { shard_id: ShardId(1), request: Box::new(request) },
+        ]
+    }
+
+    #[test]
+    fn charge_read_calls_their_encoded_size() {
+        for call in build_calls(ShardRequest::Get { position: Position(vec![1; 100_000].into()) }) {
+            assert!(call.is_read());
+            assert!(estimate_size_bytes(&call) > 100_000);
+        }
+    }
+
+    #[test]
+    fn charge_write_calls_their_decoded_size() {
+        let location = Location { volume_id: 1, blob_id: b"b"[..].into(), offset: None, length: None };
+        let write = WriteRequest {
+            position: Position::from_slot(0),
+            uuid: Uuid::nil(),
+            condition: Condition::None,
+            mutation: Mutation::Put(ObjectContent { locations: vec![location; 1000], ..Default::default() }),
+            version_base: 0,
+            is_versioned: false,
+            signature: Default::default(),
+            is_recreated: false,
+            bucket_created_at_s: 0,
+        };
+        for call in build_calls(ShardRequest::Write(write)) {
+            assert!(!call.is_read());
+            assert!(estimate_size_bytes(&call) > 1000 * size_of::<Location>());
+        }
+    }
 }

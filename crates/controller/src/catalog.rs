@@ -169,6 +169,7 @@ impl Catalog {
         name: &str,
         bucket_id: BucketId,
         horizon_ms: u64,
+        used_end_ms: u64,
         now: Timestamp,
     ) -> Option<CatalogEntry> {
         let mut entry = self.get_entry(name);
@@ -183,7 +184,8 @@ impl Catalog {
         }
         entry.purged.max_version =
             entry.purged.max_version.max(entry.deleted.remove(index).get_max_version());
-        entry.purged.horizon_ms = entry.purged.horizon_ms.max(horizon_ms);
+        // This bound never decreases, and `horizon_ms` can come from clocks that are ahead.
+        entry.purged.horizon_ms = entry.purged.horizon_ms.max(used_end_ms);
         Some(self.assign_version(entry))
     }
 

@@ -188,9 +188,19 @@ impl ControlMachine {
                 validate_range("max_version_counter", *max_version_counter, 0, MAX_INTEGER)?;
                 (name, catalog.decide_deletion(name, *bucket_id, *attempt, *is_empty, *max_version_counter))
             }
-            ControlRequest::PurgeBucket { name, bucket_id, horizon_ms } => {
+            ControlRequest::PurgeBucket { name, bucket_id, horizon_ms, used_end_ms } => {
                 validate_range("horizon_ms", *horizon_ms, 0, context.median_clock.latest_ms)?;
-                (name, catalog.purge_bucket(name, *bucket_id, *horizon_ms, context.get_timestamp()))
+                validate_range("used_end_ms", *used_end_ms, 0, *horizon_ms)?;
+                (
+                    name,
+                    catalog.purge_bucket(
+                        name,
+                        *bucket_id,
+                        *horizon_ms,
+                        *used_end_ms,
+                        context.get_timestamp(),
+                    ),
+                )
             }
             ControlRequest::FinishDeletion { name, bucket_id, attempt } => {
                 (name, catalog.finish_deletion(name, *bucket_id, *attempt))

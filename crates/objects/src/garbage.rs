@@ -111,9 +111,11 @@ impl ObjectMachine {
     ) {
         self.clock.advance_time(context.now.monotonic, context.median_clock);
         let is_deleted = self.is_deletion_applied(get_bucket_id(&scan.range.start));
-        let (horizon_ms, end) = (self.clock.time.horizon_ms, scan.range.end.min(self.range.end.clone()));
+        let (time, end) = (self.clock.time, scan.range.end.min(self.range.end.clone()));
+        let (horizon_ms, used_end_ms) = (time.horizon_ms, time.find_used_end_ms());
         start_snapshot_read(context, move |reader| {
-            let (mut has_rows, mut reached) = (!is_deleted, end);
+            // The catalog stores one bound, so only this shard can expire purged IDs above `horizon_ms`.
+            let (mut has_rows, mut reached) = (!is_deleted || time.has_purged_above_horizon(), end);
             for family in [GARBAGE_FAMILY, OUTCOME_FAMILY] {
                 let [start, end] =
                     [&scan.range.start, &reached].map(|bound| rows::encode_position_key(family, bound));
@@ -123,7 +125,8 @@ impl ObjectMachine {
                     ScanEnd::Incomplete(key) => reached = reached.min(Position(key[1..].to_vec().into())),
                 }
             }
-            Ok(ReadResult::Reply(ticket, Ok((Reply::RemainingRows { has_rows, reached, horizon_ms }, None))))
+            let reply = Reply::RemainingRows { has_rows, reached, horizon_ms, used_end_ms };
+            Ok(ReadResult::Reply(ticket, Ok((reply, None))))
         });
     }
 }

@@ -59,6 +59,7 @@ pub(crate) struct KeyWrite {
     /// Whether the signature of the request covers its bucket ID, `version_base` and `is_versioned`.
     pub is_signed: bool,
     pub is_recreated: bool,
+    pub bucket_created_at_ms: u64,
 }
 
 impl KeyWrite {

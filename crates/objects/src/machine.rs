@@ -107,6 +107,8 @@ pub struct ObjectMachine {
     /// One counter for all keys, so a key's version increases across deletion and recreation. A version
     /// is the write's `version_base` plus this; the base never changes the counter, which buckets share.
     pub(crate) version_counter: u64,
+    /// See [`MachineState::legacy_version_counter`].
+    pub(crate) legacy_version_counter: u64,
     pub(crate) clock: ShardClock,
     pub(crate) garbage_grace_period_ms: u64,
     pub(crate) pipeline: Pipeline,
@@ -138,6 +140,7 @@ impl ObjectMachine {
             memory: settings.memory,
             buckets: BucketTable::default(),
             version_counter: state.version_counter,
+            legacy_version_counter: state.legacy_version_counter,
             clock: ShardClock::new(state.time, settings.outcome_retention),
             garbage_grace_period_ms: settings.garbage_grace_period.as_millis() as u64,
             pipeline: Pipeline::new(state.time),
@@ -160,6 +163,7 @@ impl ObjectMachine {
     fn seal_proposal(&mut self) {
         self.pipeline.seal_proposal(&MachineState {
             version_counter: self.version_counter,
+            legacy_version_counter: self.legacy_version_counter,
             time: self.clock.time,
             newest_outcome_ms: self.outcome_filter.get_newest_ms(),
             oldest_outcome_ms: self.sweep.oldest_ms,
@@ -218,6 +222,7 @@ impl ObjectMachine {
                 is_versioned,
                 signature,
                 is_recreated,
+                bucket_created_at_s,
             }) => {
                 let is_signed = signature
                     == self.signing_key.sign_bucket(get_bucket_id(&position), version_base, is_versioned);
@@ -228,6 +233,7 @@ impl ObjectMachine {
                     is_versioned,
                     is_signed,
                     is_recreated,
+                    bucket_created_at_ms: u64::from(bucket_created_at_s) * 1000,
                 });
                 self.handle_key_request(context, KeyRequest { ticket, position, uuid, action })?;
             }

@@ -17,6 +17,9 @@ pub(crate) struct MachineState {
     pub time: ShardTime,
     pub newest_outcome_ms: u64,
     pub oldest_outcome_ms: Option<u64>,
+    /// The last `version_counter` under disk format 4, which stored no bounds on collected versions.
+    #[serde(skip)]
+    pub legacy_version_counter: u64,
 }
 
 impl MachineState {
@@ -28,14 +31,16 @@ impl MachineState {
         if remainder.is_empty() {
             // Disk format 4 did not record the used times.
             state.time.wall.used_times = UsedTimes::UNKNOWN;
+            state.time.wall.upgraded_at_ms = u64::MAX;
+            state.legacy_version_counter = state.version_counter;
         } else {
-            state.time.wall = codec::decode(remainder)?;
+            (state.time.wall, state.legacy_version_counter) = codec::decode(remainder)?;
         }
         Ok(state)
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(self, &self.time.wall))
+        codec::encode(&(self, &self.time.wall, self.legacy_version_counter))
     }
 }
 

@@ -41,6 +41,9 @@ pub(crate) struct WallTracking {
     pub used_times: UsedTimes,
     /// The start and the exclusive end of the used times that the horizon had passed before it moved back.
     purged_range_ms: (u64, u64),
+    /// Above the creation time of every bucket from disk format 4. 0 for a shard without such data, and `u64::MAX`
+    /// until the median clock is known.
+    pub upgraded_at_ms: u64,
 }
 
 /// The median clock has been ahead by at least `lag_ms` since the shard time `since_ms`.
@@ -55,6 +58,16 @@ impl ShardTime {
     pub fn is_expired(&self, uuid: Uuid) -> bool {
         let (time_ms, (start_ms, end_ms)) = (get_uuid_time_ms(uuid), self.wall.purged_range_ms);
         time_ms < self.horizon_ms || (start_ms..end_ms).contains(&time_ms)
+    }
+
+    /// Whether outcomes at or above `horizon_ms` may have been purged before the horizon moved back.
+    pub fn has_purged_above_horizon(&self) -> bool {
+        self.wall.purged_range_ms.1 > self.horizon_ms
+    }
+
+    /// Returns the exclusive end of the used times below `horizon_ms`.
+    pub fn find_used_end_ms(&self) -> u64 {
+        self.wall.used_times.find_unused_range(self.horizon_ms).start.min(self.horizon_ms)
     }
 
     fn get_wall_ms(&self) -> u64 {
@@ -120,9 +133,11 @@ impl ShardClock {
         }
         time.horizon_ms =
             time.horizon_ms.max(time.get_wall_ms().min(earliest_ms).saturating_sub(self.retention_ms));
-        time.wall
-            .used_times
-            .bound_unknown_times(latest_ms.max(time.now_ms).saturating_add(MAX_REQUEST_ID_SKEW_MS));
+        let max_time_ms = latest_ms.max(time.now_ms).saturating_add(MAX_REQUEST_ID_SKEW_MS);
+        time.wall.used_times.bound_unknown_times(max_time_ms);
+        if time.wall.upgraded_at_ms == u64::MAX {
+            time.wall.upgraded_at_ms = max_time_ms;
+        }
         let tolerance_ms = MAX_REQUEST_ID_SKEW_MS.min(self.retention_ms / 2);
         if time.horizon_ms > latest_ms.saturating_sub(self.retention_ms - tolerance_ms) {
             time.lower_horizon(latest_ms, self.retention_ms);

@@ -122,7 +122,11 @@ impl ObjectMachine {
         if !is_accepted {
             return Ok(self.record_failure(evaluation, WriteFailure::NotImported));
         }
+        // Disk format 4 did not record which garbage was acknowledged.
+        let is_legacy_version = evaluation.write.bucket_created_at_ms < self.clock.time.wall.upgraded_at_ms
+            && version <= evaluation.write.version_base + self.legacy_version_counter;
         let may_be_collected = related.is_released
+            || is_legacy_version
             || (evaluation.write.is_recreated && version <= evaluation.write.version_base)
             || self.buckets.collected.may_contain(evaluation.position, &import.record);
         if may_be_collected && !import.restore_deleted && !content.locations.is_empty() {

@@ -49,11 +49,16 @@ fn acknowledge_entry(shard: &mut Shard, uuid: Uuid) {
 }
 
 fn has_remaining_rows(shard: &mut Shard) -> bool {
+    find_purge_bound_ms(shard).is_none()
+}
+
+/// Returns `used_end_ms` if the bucket has no remaining rows.
+fn find_purge_bound_ms(shard: &mut Shard) -> Option<u64> {
     let answer = shard.execute_request(build_scan(ScanKind::RemainingRows));
-    let Ok(Reply::RemainingRows { has_rows, .. }) = answer else {
+    let Ok(Reply::RemainingRows { has_rows, used_end_ms, .. }) = answer else {
         panic!("answer is {answer:?}; expected remaining rows")
     };
-    has_rows
+    (!has_rows).then_some(used_end_ms)
 }
 
 #[test]
@@ -154,4 +159,31 @@ fn rule_10_starts_the_shard_time_only_from_a_known_median() {
     shard.advance_time(RETENTION_MS + 1);
     assert_eq!(list_volume_ids(&mut shard, None), [1]);
     assert_eq!(shard.execute_request(build_lookup(KEY, uuid)), build_answer(WriteOutcome::Expired));
+}
+
+#[test]
+fn rule_11_excludes_unused_future_times_from_the_purge_bound() {
+    let mut shard = Shard::new();
+    let uuid = shard.generate_uuid();
+    shard.execute_request(build_delete(KEY, uuid)).unwrap();
+    shard.execute_request(build_state_change(1, BucketState::Deleted)).unwrap();
+    shard.set_wall_clocks(START_MS + 26 * RETENTION_MS);
+    shard.run_ticks(2 * RETENTION_MS / 1000);
+    let bound_ms = find_purge_bound_ms(&mut shard).unwrap();
+    assert!((START_MS + 1..START_MS + RETENTION_MS).contains(&bound_ms), "bound_ms is {bound_ms}");
+}
+
+#[test]
+fn rule_11_delays_the_purge_until_the_horizon_covers_every_purged_outcome() {
+    let mut shard = Shard::new();
+    shard.set_wall_clocks(START_MS + 8 * RETENTION_MS);
+    let uuid = shard.generate_uuid();
+    shard.execute_request(build_delete(KEY, uuid)).unwrap();
+    shard.execute_request(build_state_change(1, BucketState::Deleted)).unwrap();
+    shard.run_ticks(3 * RETENTION_MS / 1000);
+    assert!(shard.list_rows(OUTCOME_FAMILY).is_empty());
+    shard.set_wall_clocks(START_MS + 3 * RETENTION_MS);
+    assert_eq!(find_purge_bound_ms(&mut shard), None);
+    shard.advance_time(9 * RETENTION_MS);
+    assert!(find_purge_bound_ms(&mut shard).unwrap() > get_uuid_time_ms(uuid));
 }

@@ -99,6 +99,7 @@ impl Cluster {
         let write = WriteRequest {
             signature: SigningKey::default().sign_bucket(position.split().unwrap().1, 0, false),
             is_recreated: false,
+            bucket_created_at_s: 0,
             position,
             uuid: shard.generate_uuid(),
             condition: Condition::None,

@@ -257,3 +257,32 @@ fn restore_a_version_whose_bytes_may_be_collected_only_on_request() {
         assert_eq!(get_version(import_record(&mut shard, &never_released, false)), 2);
     }
 }
+
+#[test]
+fn refuse_a_version_that_may_have_been_collected_before_the_upgrade() {
+    let mut shard = Shard::new();
+    // Advances the counter and leaves no garbage row or collected bounds, like a collection under disk format 4.
+    let (_, legacy_version) = shard.put_object("other", &[]);
+    shard.restart_from_legacy_state();
+    let (_, new_version) = shard.put_object("other", &[]);
+    shard.advance_time(RETENTION_MS);
+    shard.change_leader();
+    let mut import_version = |key, version, created_at_ms: u64, restore_deleted| {
+        let content = ObjectContent { locations: vec![build_location(1)], ..ObjectContent::default() };
+        let record = Record { version, revision: version, modified_at: Timestamp(START_MS), content };
+        let import = Box::new(ImportedVersion { record, is_delete_marker: false, restore_deleted });
+        let mut request = build_write(key, shard.generate_uuid(), Condition::None, Mutation::Import(import));
+        if let ShardRequest::Write(write) = &mut request {
+            write.bucket_created_at_s = (created_at_ms / 1000) as u32;
+        }
+        shard.execute_request(request)
+    };
+    let refusal = build_answer(WriteOutcome::Failed(WriteFailure::MayBeCollected));
+    assert_eq!(import_version("a", legacy_version, START_MS, false), refusal);
+    assert_eq!(get_version(import_version("a", legacy_version, START_MS, true)), legacy_version);
+    assert_eq!(get_version(import_version("b", new_version, START_MS, false)), new_version);
+    assert_eq!(
+        get_version(import_version("c", legacy_version, START_MS + RETENTION_MS, false)),
+        legacy_version
+    );
+}

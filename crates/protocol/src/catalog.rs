@@ -145,8 +145,9 @@ pub enum ControlRequest {
     },
     /// Returns `Entry`. Has no effect unless `attempt` of `bucket_id` is decided.
     FinishDeletion { name: String, bucket_id: BucketId, attempt: u64 },
-    /// Returns `Entry`. Removes a deleted bucket whose shards have reported no rows, and `horizon_ms` at most.
-    PurgeBucket { name: String, bucket_id: BucketId, horizon_ms: u64 },
+    /// Returns `Entry`. Removes a deleted bucket whose shards have reported no rows. `horizon_ms` and `used_end_ms`
+    /// are the maxima of their reports.
+    PurgeBucket { name: String, bucket_id: BucketId, horizon_ms: u64, used_end_ms: u64 },
     /// Returns `Placement`.
     Placement(Box<PlacementRequest>),
     /// Returns `Entry`. If that has `entry_version` and no current bucket, every later bucket of the name has

@@ -116,6 +116,7 @@ impl Operation {
             | Operation::GetStatus
             | Operation::Ping => true,
             Operation::CallShard { request, .. } => !request.is_mutation(),
+            Operation::CallNode { body, .. } => !body.is_mutation(),
             _ => false,
         }
     }

@@ -97,6 +97,7 @@ mod tests {
                 is_versioned: false,
                 signature: Default::default(),
                 is_recreated: false,
+                bucket_created_at_s: 0,
             }),
         ];
         for (request, id) in requests.into_iter().zip([0, 127, 128, u64::MAX]) {

@@ -31,6 +31,8 @@ pub struct WriteRequest {
     pub signature: BucketSignature,
     /// Whether a deleted bucket of the name can have held versions up to `version_base`.
     pub is_recreated: bool,
+    /// [`crate::BucketInfo::created_at`] in Unix seconds for an import, and 0 otherwise.
+    pub bucket_created_at_s: u32,
 }
 
 /// What happened to the write with a given request ID. Every value is final until it becomes `Expired`.
@@ -160,6 +162,14 @@ impl ShardRequest {
                         | ControlRequest::ListChanges { .. }
                 )
         )
+    }
+
+    /// Estimates the memory of the decoded request. For a write it can be a multiple of `encoded_bytes`.
+    pub fn estimate_size_bytes(&self, encoded_bytes: usize) -> usize {
+        match self {
+            ShardRequest::Write(write) => encoded_bytes.max(write.mutation.estimate_size_bytes()),
+            _ => encoded_bytes,
+        }
     }
 }
 

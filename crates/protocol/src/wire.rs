@@ -64,6 +64,34 @@ pub enum RequestBody {
     Execute(crate::EncodedOperation),
 }
 
+impl RequestBody {
+    pub fn is_mutation(&self) -> bool {
+        match self {
+            RequestBody::Shard(_, request) => request.is_mutation(),
+            RequestBody::Relay(_, request) => request.is_mutation(),
+            RequestBody::Ping
+            | RequestBody::GetMap { .. }
+            | RequestBody::GetCachedBucket { .. }
+            | RequestBody::ListCachedBuckets { .. }
+            | RequestBody::GetReplicas { .. }
+            | RequestBody::InspectReplica { .. } => false,
+            RequestBody::RecoverReplica(_)
+            | RequestBody::ExchangeRegistry(_)
+            | RequestBody::WaiveNode { .. }
+            | RequestBody::Execute(_) => true,
+        }
+    }
+
+    /// Estimates the memory of the decoded request, whose encoding has `encoded_bytes`.
+    pub fn estimate_size_bytes(&self, encoded_bytes: usize) -> usize {
+        match self {
+            RequestBody::Shard(_, request) => request.estimate_size_bytes(encoded_bytes),
+            RequestBody::Relay(_, request) => request.estimate_size_bytes(encoded_bytes),
+            _ => encoded_bytes,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Response {
     pub id: u64,
@@ -113,8 +141,10 @@ pub enum Reply {
     RemainingRows {
         has_rows: bool,
         reached: Position,
-        /// Every request ID below this time is expired, those of all purged outcomes included.
+        /// Every request ID below this time is expired.
         horizon_ms: u64,
+        /// At most `horizon_ms`. Unless `has_rows`, the ID of every purged outcome is below this time.
+        used_end_ms: u64,
     },
     Locations(Vec<Location>),
     Done,

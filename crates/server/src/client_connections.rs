@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use zonemeta_node::{ConnectionId, Gate, Input};
 use zonemeta_protocol::{
-    MAX_DELAYED_BYTES, MonotonicTime, Rejection, Request, RequestBody, RequestHeader, Response, ShardRequest,
-    WritePacer, codec,
+    MAX_DELAYED_BYTES, MonotonicTime, Rejection, Request, RequestHeader, Response, WritePacer, codec,
 };
 use zonemeta_transport::{FrameSocket, Poller, SocketEvent, TransportError, encode_frame};
 
@@ -245,13 +244,7 @@ impl Router {
                 continue;
             }
             let request: Request = codec::decode(payload)?;
-            // Decoding can multiply the size of a write.
-            let size_bytes = match &request.body {
-                RequestBody::Shard(_, ShardRequest::Write(write)) => {
-                    size_bytes.max(write.mutation.estimate_size_bytes())
-                }
-                _ => size_bytes,
-            };
+            let size_bytes = request.body.estimate_size_bytes(size_bytes);
             state.timeout_ms = request.timeout_ms;
             match role.authorize_request(&request.body) {
                 Ok(()) => self.requests[self.host.assignment.find_request_worker(&request.body)]

@@ -28,18 +28,8 @@ impl CallRequest {
 
     pub(super) fn is_mutation(&self) -> bool {
         match self {
-            CallRequest::Shard(_, request)
-            | CallRequest::Positioned(request)
-            | CallRequest::Node(_, RequestBody::Shard(_, request)) => request.is_mutation(),
-            CallRequest::AnyNode(body) | CallRequest::Node(_, body) => !matches!(
-                body,
-                RequestBody::Ping
-                    | RequestBody::GetMap { .. }
-                    | RequestBody::GetCachedBucket { .. }
-                    | RequestBody::ListCachedBuckets { .. }
-                    | RequestBody::GetReplicas { .. }
-                    | RequestBody::InspectReplica { .. }
-            ),
+            CallRequest::Shard(_, request) | CallRequest::Positioned(request) => request.is_mutation(),
+            CallRequest::AnyNode(body) | CallRequest::Node(_, body) => body.is_mutation(),
         }
     }
 

@@ -133,6 +133,10 @@ impl ObjectTask {
                 is_versioned: bucket.is_versioned,
                 signature: entry.signature,
                 is_recreated: entry.get_max_deleted_version() > 0,
+                bucket_created_at_s: match mutation {
+                    Mutation::Import(_) => u32::try_from(bucket.created_at.0 / 1000).unwrap_or(u32::MAX),
+                    _ => 0,
+                },
             }),
         }
     }

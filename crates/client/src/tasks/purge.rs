@@ -19,12 +19,13 @@ pub(crate) struct PurgeTask {
     ranges: Vec<PositionRange>,
     unfinished_count: usize,
     horizon_ms: u64,
+    used_end_ms: u64,
 }
 
 impl PurgeTask {
     pub fn new(name: String, bucket: BucketInfo) -> PurgeTask {
         let ranges: Vec<_> = bucket.layout.iter_stripe_ranges().collect();
-        PurgeTask { name, bucket, unfinished_count: ranges.len(), ranges, horizon_ms: 0 }
+        PurgeTask { name, bucket, unfinished_count: ranges.len(), ranges, horizon_ms: 0, used_end_ms: 0 }
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
@@ -35,7 +36,7 @@ impl PurgeTask {
         if tag == CONTROLLER_TAG {
             return expect_control_response(result.reply).map(|_| Some(Output::Done));
         }
-        let Reply::RemainingRows { has_rows, reached, horizon_ms } =
+        let Reply::RemainingRows { has_rows, reached, horizon_ms, used_end_ms } =
             result.reply.map_err(Failure::into_error)?
         else {
             return Err(build_protocol_error("RemainingRows"));
@@ -44,6 +45,7 @@ impl PurgeTask {
             return Ok(Some(Output::Done));
         }
         self.horizon_ms = self.horizon_ms.max(horizon_ms);
+        self.used_end_ms = self.used_end_ms.max(used_end_ms);
         let range = &mut self.ranges[tag as usize];
         if reached < range.end {
             range.start = reached;
@@ -53,7 +55,12 @@ impl PurgeTask {
         self.unfinished_count -= 1;
         if self.unfinished_count == 0 {
             let (name, bucket_id) = (self.name.clone(), self.bucket.layout.bucket_id);
-            let request = ControlRequest::PurgeBucket { name, bucket_id, horizon_ms: self.horizon_ms };
+            let request = ControlRequest::PurgeBucket {
+                name,
+                bucket_id,
+                horizon_ms: self.horizon_ms,
+                used_end_ms: self.used_end_ms,
+            };
             context.start_call(CONTROLLER_TAG, CallRequest::from_control(request));
         }
         Ok(None)

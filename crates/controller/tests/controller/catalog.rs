@@ -248,7 +248,12 @@ fn rule_11_keeps_the_versions_and_the_horizon_of_a_purged_bucket() {
     controller.change_leader(3);
     assert!(matches!(controller.run_ticks(4)[..], [Operation::PurgeBucket { .. }]));
     controller.now.wall_ms = 5000;
-    let build_purge = |horizon_ms| PurgeBucket { name: "photos".to_owned(), bucket_id, horizon_ms };
+    let build_purge = |horizon_ms| PurgeBucket {
+        name: "photos".to_owned(),
+        bucket_id,
+        horizon_ms,
+        used_end_ms: horizon_ms / 2,
+    };
     assert!(controller.execute_request(build_purge(5001)).is_err());
     assert_eq!(
         controller.fetch_entry(build_purge(1000)).deleted.len(),
@@ -256,7 +261,7 @@ fn rule_11_keeps_the_versions_and_the_horizon_of_a_purged_bucket() {
         "its creation can still be repeated"
     );
     let entry = controller.fetch_entry(build_purge(1001));
-    assert_eq!((entry.deleted.len(), entry.purged.horizon_ms), (0, 1001));
+    assert_eq!((entry.deleted.len(), entry.purged.horizon_ms), (0, 500));
     assert_eq!(controller.run_ticks(20), []);
     assert_eq!(
         controller.fetch_entry(build_create("photos", 2)).current.unwrap().version_base,
@@ -272,7 +277,8 @@ fn purge_a_bucket_whose_creation_time_is_in_the_future() {
     controller.run_deletion("photos", bucket_id, true);
     for (wall_ms, expected_count) in [(2000, 1), (3001, 0)] {
         controller.now.wall_ms = wall_ms;
-        let purge = PurgeBucket { name: "photos".to_owned(), bucket_id, horizon_ms: wall_ms - 1000 };
+        let purge =
+            PurgeBucket { name: "photos".to_owned(), bucket_id, horizon_ms: wall_ms - 1000, used_end_ms: 0 };
         assert_eq!(controller.fetch_entry(purge).deleted.len(), expected_count);
     }
 }

@@ -365,6 +365,7 @@ pub(crate) mod tests {
                 version_base: 0,
                 signature: Default::default(),
                 is_recreated: false,
+                bucket_created_at_s: 0,
                 mutation: Mutation::Delete,
                 is_versioned: false,
             };

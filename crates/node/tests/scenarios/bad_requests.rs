@@ -158,6 +158,7 @@ impl Generator {
                 is_versioned: self.random.random(),
                 signature: Default::default(),
                 is_recreated: true,
+                bucket_created_at_s: 0,
             }),
         }
     }
@@ -187,7 +188,7 @@ impl Generator {
                 max_version_counter: self.draw_integer(),
             },
             6 => ControlRequest::FinishDeletion { name, bucket_id, attempt },
-            7 => ControlRequest::PurgeBucket { name, bucket_id, horizon_ms: attempt },
+            7 => ControlRequest::PurgeBucket { name, bucket_id, horizon_ms: attempt, used_end_ms: attempt },
             _ => zonemeta_protocol::PlacementRequest::GetStatus { change: None }.into(),
         })
     }

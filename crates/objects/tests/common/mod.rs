@@ -169,6 +169,14 @@ impl Shard {
         self.read_outputs.clear();
     }
 
+    /// Restarts from the prefix of the machine state that disk format 4 stored.
+    pub fn restart_from_legacy_state(&mut self) {
+        let (_, remainder) = codec::decode_prefix::<([u64; 5], Option<u64>)>(&self.machine_state).unwrap();
+        let prefix_length = self.machine_state.len() - remainder.len();
+        self.machine_state.truncate(prefix_length);
+        self.change_leader();
+    }
+
     /// Continues as the child of a split at `start`.
     pub fn become_child(&mut self, start: Position) {
         assert!(self.call_machine(|machine, context| machine.prepare_split(context, &start)));
@@ -267,6 +275,7 @@ pub fn build_write(key: &str, uuid: Uuid, condition: Condition, mutation: Mutati
         is_versioned: false,
         signature: SigningKey::default().sign_bucket(LAYOUT.bucket_id, 0, false),
         is_recreated: false,
+        bucket_created_at_s: 0,
     })
 }
 

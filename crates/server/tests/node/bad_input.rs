@@ -176,6 +176,7 @@ async fn reject_write_whose_bucket_properties_differ_from_the_catalog() {
             is_versioned,
             signature: entry.signature,
             is_recreated: false,
+            bucket_created_at_s: 0,
         }));
         let error = client.execute(Operation::CallShard { shard_id, request }, options).await.unwrap_err();
         assert!(error.message.contains("expected the values and the signature"), "{error}");

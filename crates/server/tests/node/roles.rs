@@ -37,6 +37,7 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
         is_versioned: false,
         signature: Default::default(),
         is_recreated: false,
+        bucket_created_at_s: 0,
     };
     let record = Record { version: 1, revision: 1, ..Record::default() };
     let mutation = Mutation::Import(Box::new(ImportedVersion { record, ..Default::default() }));
@@ -68,7 +69,12 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
         (Role::ReadWrite, to_shard(ShardRequest::AcknowledgeGarbage { position: position.clone(), uuid })),
         (
             Role::Administrator,
-            to_controller(ControlRequest::PurgeBucket { name: name(), bucket_id, horizon_ms: 0 }),
+            to_controller(ControlRequest::PurgeBucket {
+                name: name(),
+                bucket_id,
+                horizon_ms: 0,
+                used_end_ms: 0,
+            }),
         ),
         (
             Role::ReadWrite,

@@ -47,6 +47,7 @@ impl Cluster {
             is_versioned: false,
             signature: self.get_signing_key().sign_bucket(BucketId(1), 0, false),
             is_recreated: false,
+            bucket_created_at_s: 0,
         }
     }
 
