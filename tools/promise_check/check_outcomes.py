@@ -56,6 +56,8 @@ def list_contradictions(write: Write) -> Iterator[str]:
         yield "one request ID has several versions"
     if commits and (failures or aborts or write.list_outcomes("not_committed")):
         yield "a write is reported both committed and not committed"
+    if commits and any(call.get_error_code() == "no_such_bucket" for call in write.lookups):
+        yield "a write committed although its lookup got no_such_bucket"
     if commits and write.get_execution_start() > get_first_end(commits):
         yield "a write committed although every attempt was reported as not executed"
     if failures and aborts:

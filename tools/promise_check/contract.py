@@ -47,13 +47,14 @@ async def probe_buckets(prober: Prober) -> None:
         unused_id = {"request_id": generate_request_id(name, "k")}
         await prober.expect_response("get_outcome", unused_id, 404, "no_such_bucket")
         await prober.expect_response("create_bucket", bucket)
+        await prober.expect_response("put_object", fenced | unused_id, 409, "request_aborted")
         await prober.expect_response("put_object", fenced, 409, "request_aborted")
         prober.expect_equal("replay", await prober.expect_response("put_object", put), written)
         prober.expect_equal("a recreated bucket's keys", await prober.list_names(bucket), [])
         rewritten = await prober.expect_response("put_object", prober.build_put("k", **bucket))
         versions = [response.get("version", 0) for response in (written, deleted, rewritten)]
         prober.expect_equal("versions across bucket recreation", versions, sorted(set(versions)))
-    for name in ("", "ab", "a" * 64, "ABC", "a_b", "-ab", "ab.", "a..b", "1.2.3.4", "a/b", "ab\0"):
+    for name in ("", "ab", "a" * 64, "ABC", "a_b", "-ab", "ab.", "a..b", "a-.b", "a.-b", "1.2.3.4", "a/b", "ab\0"):
         await prober.expect_invalid("create_bucket", {"bucket": name}, "bucket")
     for count in (0, 1025, -1, 2**32 + 1):
         request = {"bucket": "stripes", "stripe_count": count}

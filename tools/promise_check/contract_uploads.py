@@ -76,6 +76,23 @@ async def probe_imports(prober: Prober) -> None:
     await prober.expect_invalid("create_bucket", {"bucket": "floor", "version_floor": 2**52 + 1}, "version_floor")
 
 
+async def probe_deleted_imports(prober: Prober) -> None:
+    """A record whose bytes were collected is imported only with `restore_deleted`."""
+    bucket = {"bucket": "deleted-imports"}
+    target = bucket | {"key": "k"}
+    await prober.expect_response("create_bucket", bucket)
+    await prober.expect_response("put_object", prober.build_put("k", **bucket))
+    record = await prober.expect_response("get_object", target)
+    await prober.expect_response("delete_object", target)
+    await prober.expect_response("delete_bucket", bucket)
+    await prober.expect_response("create_bucket", bucket)
+    request = target | {name: record.get(name) for name in ("version", "modified_at", "size", "checksum", "locations")}
+    await prober.expect_response("import_object", request, 412, "precondition_failed")
+    await prober.expect_response("get_object", target, 404, "no_such_key")
+    response = await prober.expect_response("import_object", request | {"restore_deleted": True})
+    prober.expect_equal("import with restore_deleted", response.get("is_imported"), True)
+
+
 async def probe_shared_blobs(prober: Prober) -> None:
     """Garbage excludes the bytes that the key still references, also in a recreated bucket."""
     bucket = {"bucket": "shared-blobs"}
@@ -101,4 +118,4 @@ async def probe_shared_blobs(prober: Prober) -> None:
     await expect_garbage({0, 1, 9})
 
 
-UPLOAD_AND_IMPORT_PROBES = (probe_uploads, probe_imports, probe_shared_blobs)
+UPLOAD_AND_IMPORT_PROBES = (probe_uploads, probe_imports, probe_deleted_imports, probe_shared_blobs)

@@ -3,6 +3,8 @@
 import os
 import random
 import shutil
+import struct
+import zlib
 from pathlib import Path
 
 LOG_PATTERN = "disk-*/log/*"
@@ -76,5 +78,19 @@ def flip_recent_log_bit(directory: Path, earlier_contents: dict[int, bytes]) -> 
     if not changed_blocks:
         return None
     path, offset = changed_blocks[len(changed_blocks) // 2]
+    flip_bit(path, offset)
+    return f"{path.relative_to(directory)}@{offset}"
+
+
+def flip_last_log_batch(directory: Path) -> str:
+    """Damages the batch with the highest sequence number, which then looks like a torn tail."""
+    blocks = []
+    for path in directory.glob(LOG_PATTERN):
+        content = path.read_bytes()
+        for offset in range(0, len(content) - BLOCK_BYTES + 1, BLOCK_BYTES):
+            checksum, _, used_size, sequence = struct.unpack_from("<IHHQ", content, offset)
+            if used_size and checksum == zlib.crc32(content[offset + 4 : offset + used_size]):
+                blocks.append((sequence, path, offset))
+    _, path, offset = max(blocks)
     flip_bit(path, offset)
     return f"{path.relative_to(directory)}@{offset}"

@@ -6,7 +6,7 @@ import random
 import shutil
 import signal
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
 import disk_damage
@@ -15,9 +15,12 @@ from client import Client, RunError
 from cluster import Cluster, Node, wait_until
 from history import Json, Outage, Violation
 from shard_probes import ShardProbes
+from shard_waits import Exemption
 from workload import build_put
 
 WRITE_AVAILABILITY_LIMIT_S = 10
+PROBE_TIMEOUT_S = 20
+STATUS_INTERVAL_S = 2
 RECOVERY_TIMEOUT_S = 120
 FILE_DAMAGES = {
     "flip_log": (disk_damage.LOG_PATTERN, "flip"),
@@ -37,6 +40,8 @@ class FaultInjector:
         self.client = client
         self.random = random.Random(seed)
         self.outages: list[Outage] = []
+        # Nodes that have not been seen ready since their process started.
+        self.starting_ids: set[int] = set()
         self.probes = ShardProbes(client)
         self.events: list[Json] = []
         self.violations: list[Violation] = []
@@ -46,7 +51,6 @@ class FaultInjector:
         return {
             "kill_zone": partial(self.lose_zone, signal.SIGKILL),
             "pause_zone": partial(self.lose_zone, signal.SIGSTOP),
-            "kill_all": self.kill_all_nodes,
             "pause_repeatedly": self.pause_repeatedly,
             "restart_repeatedly": self.restart_repeatedly,
             "alternate_zones": self.alternate_zones,
@@ -100,6 +104,7 @@ class FaultInjector:
                 pause.end_s = time.monotonic()
             else:
                 self.cluster.restart_node(node)
+                self.starting_ids.add(node.id)
 
     async def wait_for_recovery(self) -> None:
         """Waits for ready nodes, three voters per shard and equal replica digests.
@@ -133,27 +138,61 @@ class FaultInjector:
             await wait_until(is_recovered, RECOVERY_TIMEOUT_S, "the cluster has recovered")
         except RunError as error:
             raise RunError(f"{error}; {last_state}") from error
+        self.starting_ids.clear()
         for outage in self.outages:
             if outage.node_id in self.client.addresses:
                 outage.end_s = min(outage.end_s, time.monotonic())
 
-    async def measure_write_availability(self, lost_nodes: list[Node]) -> None:
-        """Times one acknowledged write per shard, through the surviving nodes."""
+    async def measure_write_availability(
+        self, lost_nodes: list[Node], exempt_nodes: Sequence[Node] = (), earlier_status: Json | None = None
+    ) -> None:
+        """Times one acknowledged write per shard, through the surviving nodes.
+
+        A shard that the `Exemption` of the arguments covers may instead be reported as waiting, within the same limit.
+        """
         start_s = time.monotonic()
         node_ids = [node.id for node in self.cluster.nodes if node not in lost_nodes]
+        lost_ids = {node.id for node in lost_nodes}
+        exemption = Exemption(lost_ids, {node.id for node in exempt_nodes}, earlier_status)
+        waiting_ids: set[int] = set()
 
-        async def write_probe(bucket: str, key: str) -> None:
-            request = build_put(self.client.random, bucket, key) | {"timeout_ms": 1000}
-            call = await self.client.retry_until_definitive("put_object", request, node_ids)
-            if call.status != 200:
-                self.violations.append(Violation("availability", "a probe failed", [call]))
+        async def write_probe(shard_id: int) -> float:
+            """Returns the time at which the probe ended."""
+            request = build_put(self.client.random, *self.probes.targets[shard_id]) | {"timeout_ms": 1000}
+            while shard_id not in waiting_ids:
+                call = await self.client.send_request("put_object", request, self.client.random.choice(node_ids))
+                if call.status == 200:
+                    return call.end_s
+                if call.is_definitive() or call.end_s > start_s + PROBE_TIMEOUT_S:
+                    self.violations.append(Violation("availability", f"the probe of shard {shard_id} failed", [call]))
+                    return call.end_s
+                await asyncio.sleep(0.05)
+            self.events[-1]["waiting_probe_count"] = self.events[-1].get("waiting_probe_count", 0) + 1
+            return time.monotonic()
 
-        await asyncio.gather(*(write_probe(*target) for target in self.probes.targets.values()))
-        elapsed_s = round(time.monotonic() - start_s, 2)
+        writes = asyncio.gather(*map(write_probe, self.probes.targets))
+        status_calls = []
+        while (await asyncio.wait([writes], timeout=STATUS_INTERVAL_S))[1]:
+            call = await self.client.send_request("get_status", {}, self.client.random.choice(node_ids))
+            status_calls.append(call)
+            if call.status == 200:
+                waiting_ids = exemption.list_waiting_probes(call.response, set(self.probes.targets))
+        elapsed_s = round(max(await writes) - start_s, 2)
         self.events[-1].setdefault("all_probes_written_s", []).append(elapsed_s)
         if elapsed_s > WRITE_AVAILABILITY_LIMIT_S:
-            message = f"writes took {elapsed_s} s after the loss of zone {lost_nodes[0].zone}"
-            self.violations.append(Violation("availability", message))
+            message = f"writes took {elapsed_s} s in {self.events[-1]['name']}, without nodes {sorted(lost_ids)}"
+            self.violations.append(Violation("availability", message, status_calls[-1:]))
+
+    async def lose_zone_during_start(self, zone: list[Node]) -> None:
+        """Kills or pauses `zone`, and revives it. Only the voters of nodes that are still starting may wait for it."""
+        starting_nodes = [node for node in self.cluster.nodes if node.id in self.starting_ids]
+        readiness = await asyncio.gather(*(node.is_ready() for node in starting_nodes))
+        starting_nodes = [node for node, is_ready in zip(starting_nodes, readiness, strict=True) if not is_ready]
+        self.starting_ids = {node.id for node in starting_nodes}
+        signal_number = self.random.choice((signal.SIGKILL, signal.SIGSTOP))
+        self.stop_nodes(zone, signal_number)
+        await self.measure_write_availability(zone, [node for node in starting_nodes if node not in zone])
+        self.revive_nodes(zone, signal_number)
 
     async def lose_zone(self, signal_number: signal.Signals) -> None:
         zone = self.shuffle_zones()[0]
@@ -161,15 +200,6 @@ class FaultInjector:
         await self.measure_write_availability(zone)
         await asyncio.sleep(self.random.uniform(0.5, 3))
         self.revive_nodes(zone, signal_number)
-
-    async def kill_all_nodes(self) -> None:
-        """Restarts only two zones at first: they must hold every acknowledged write."""
-        late_zone, *early_zones = self.shuffle_zones()
-        self.stop_nodes(self.cluster.nodes, signal.SIGKILL)
-        await asyncio.sleep(0.5)
-        self.revive_nodes(early_zones[0] + early_zones[1], signal.SIGKILL)
-        await self.measure_write_availability(late_zone)
-        self.revive_nodes(late_zone, signal.SIGKILL)
 
     async def reopen_cluster(self) -> None:
         self.outages += [Outage(node.id, time.monotonic(), math.inf) for node in self.cluster.nodes]
@@ -199,10 +229,7 @@ class FaultInjector:
     async def alternate_zones(self) -> None:
         """Loses each zone at the moment that the previous one returns."""
         for zone in self.shuffle_zones():
-            signal_number = self.random.choice((signal.SIGKILL, signal.SIGSTOP))
-            self.stop_nodes(zone, signal_number)
-            await self.measure_write_availability(zone)
-            self.revive_nodes(zone, signal_number)
+            await self.lose_zone_during_start(zone)
 
     async def prepare_damage(self, name: str, node: Node) -> Callable[[], object]:
         """Returns the function that applies damage `name` once `node` has exited."""

@@ -9,13 +9,14 @@ from functools import partial
 
 from check_responses import list_shards
 from cluster import Node, wait_until
-from faults import RECOVERY_TIMEOUT_S, FaultInjector
+from faults import RECOVERY_TIMEOUT_S
 from history import Json, Outage
+from restart_faults import RestartFaultInjector
 
 DEFAULT_REPAIR_DELAYS = ("--node-repair-delay-s", "300", "--zone-repair-delay-s", "900")
 
 
-class MembershipFaultInjector(FaultInjector):
+class MembershipFaultInjector(RestartFaultInjector):
     def list_scenarios(self) -> dict[str, Callable[[], Awaitable[None]]]:
         return super().list_scenarios() | {
             "add_and_remove_nodes": self.add_and_remove_nodes,
@@ -37,10 +38,7 @@ class MembershipFaultInjector(FaultInjector):
             await asyncio.sleep(self.random.uniform(0.5, 2))
             if is_finished():
                 return
-            signal_number = self.random.choice((signal.SIGKILL, signal.SIGSTOP))
-            self.stop_nodes(zone, signal_number)
-            await self.measure_write_availability(zone)
-            self.revive_nodes(zone, signal_number)
+            await self.lose_zone_during_start(zone)
 
     async def decommission_nodes(self, nodes: list[Node]) -> None:
         """Kills `nodes` for good as soon as the command says that they can be stopped."""
@@ -105,8 +103,9 @@ class MembershipFaultInjector(FaultInjector):
         self.stop_nodes(second_zone, signal.SIGKILL)
         await asyncio.sleep(1)
         self.revive_nodes(lost_zone, signal.SIGKILL)
-        await self.cluster.run_admin_command("configure", *DEFAULT_REPAIR_DELAYS)
+        await self.measure_write_availability(second_zone, lost_zone)
         self.revive_nodes(second_zone, signal.SIGKILL)
+        await self.cluster.run_admin_command("configure", *DEFAULT_REPAIR_DELAYS)
 
     async def drain_zone(self) -> None:
         """A drained zone must still take part in the failover of another."""

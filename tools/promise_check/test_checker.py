@@ -7,6 +7,7 @@ from check_garbage import Blob, check_garbage
 from checker import check_history
 from history import Call, Json, Outage
 from object_model import KeyState, Result, list_next_states
+from shard_waits import Exemption
 
 OBJECT = {"bucket": "b", "key": "d/k"}
 
@@ -107,6 +108,27 @@ class CheckerTest(unittest.TestCase):
         self.assert_rejected("linearizability", build_call("delete_bucket", {"bucket": "b"}, 7, {}))
         self.assert_rejected("buckets", build_call("create_bucket", {"bucket": "b"}, 7, {}))
         self.assert_rejected("buckets", build_call("get_object", OBJECT, 7, "no_such_bucket"))
+
+    def test_reject_commit_after_lookup_without_bucket(self) -> None:
+        lookup = build_call("get_outcome", {"request_id": "id-2"}, -1, "no_such_bucket")
+        self.assert_rejected("outcomes", lookup)
+
+    def test_exempt_only_shards_that_wait_for_lost_nodes(self) -> None:
+        waiting = {"leader": None, "voters": [1, 2, 3], "awaited_nodes": [3]}
+        changes: list[Json] = [
+            {},
+            {"awaited_nodes": []},
+            {"awaited_nodes": [2, 3]},
+            {"voters": [4, 2, 3]},
+            {"leader": 2},
+            {"leader": 2},
+            {},
+        ]
+        status = {"shards": [waiting | change | {"id": index} for index, change in enumerate(changes)]}
+        self.assertEqual(Exemption({3}, {1}).list_waiting_probes(status, set(range(6))), {0, 5})
+        self.assertEqual(Exemption({3}, set()).list_waiting_probes(status, set(range(6))), set())
+        before_split = {"shards": status["shards"][:6]}
+        self.assertEqual(Exemption({3}, {1}, before_split).list_waiting_probes(status, set(range(6))), {5})
 
     def test_reject_wrong_responses(self) -> None:
         self.assert_rejected("explicit_answer", Call("get_object", OBJECT, 1, 7, 8, 0))
