@@ -60,3 +60,10 @@ in both quorums, by durable revocations at nodes that never held the suspension.
 Sixteen scenario tests failed under the new rule. Fifteen restart a node or end a partition just as another node fails,
 which now waits. They keep their assertions and run with an operator's waiver, and `rollbacks.rs` asserts the waits. The
 sixteenth counted pre-votes sent to a dead node, and now counts those to the live one.
+
+The simulator no longer finds the deliberate bug `vote-after-restart` (2 seeds before; none in 1,200, also with the leader isolated
+up to 400 ms later). A restarted voter now needs the leader's answer first. The patch is removed, and
+`start_only_after_support_from_before_restart_has_expired` still covers the wait.
+
+The promise check twice saw a wait after a graceful stop. A node with 139 replicas ran out of its 8 s at ten transfers per second,
+and never announced its departure. It now transfers 100 per second.

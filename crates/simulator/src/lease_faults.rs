@@ -14,17 +14,15 @@ const MAX_RESTART_DELAY: Nanos = 100 * MILLISECOND;
 
 impl World {
     /// Isolates a random node, and returns it with the nodes of the other zones, which hold its followers.
-    fn isolate_random_node(&mut self, delay: Nanos) -> (usize, Vec<usize>) {
-        let (node, time) = (self.random.draw_index(self.machines.len()), self.get_time() + delay);
+    fn isolate_random_node(&mut self) -> (usize, Vec<usize>) {
+        let (node, time) = (self.random.draw_index(self.machines.len()), self.get_time());
         self.isolate_node(node, time, time + ISOLATION_DURATION);
         (node, (0..self.machines.len()).filter(|&other| get_zone(other) != get_zone(node)).collect())
     }
 
     /// The restarted followers have forgotten the support on which the isolated node's leases rest.
     pub fn isolate_node_and_restart_followers(&mut self) -> bool {
-        // They vote only after the node has answered their surveys.
-        let delay = self.random.draw_uniform(0..=4 * MAX_RESTART_DELAY);
-        let (_, followers) = self.isolate_random_node(delay);
+        let (_, followers) = self.isolate_random_node();
         for node in followers {
             let delay = self.random.draw_log_uniform(MILLISECOND..=MAX_RESTART_DELAY);
             self.kill_process(node, StopKind::Crash, self.faults_end_time.min(self.get_time() + delay));
@@ -49,7 +47,7 @@ impl World {
 
     /// The isolated node's leases expire as late, and its followers' support as early, as the drift bound allows.
     pub fn isolate_node_with_slow_clock(&mut self) -> bool {
-        let ((node, followers), time) = (self.isolate_random_node(0), self.get_time());
+        let ((node, followers), time) = (self.isolate_random_node(), self.get_time());
         self.machines[node].clock.set_rate(time, Clock::TRUE_RATE - MAX_RATE_ERROR);
         for follower in followers {
             self.machines[follower].clock.set_rate(time, Clock::TRUE_RATE + MAX_RATE_ERROR);

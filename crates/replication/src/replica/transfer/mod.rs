@@ -20,8 +20,8 @@ use crate::{Environment, ReplicaId};
 const PHASE_TIMEOUT: Duration = Duration::from_millis(200);
 /// The interval between two transfers from one worker.
 const TRANSFER_INTERVAL: Duration = Duration::from_millis(100);
-/// Every write to a leader with a slow disk is slow until its transfer, so these follow each other sooner.
-const SLOW_DISK_TRANSFER_INTERVAL: Duration = Duration::from_millis(10);
+/// For a slow disk, which delays every write until the transfer, and for a stop, which has a timeout.
+const URGENT_TRANSFER_INTERVAL: Duration = Duration::from_millis(10);
 /// A transfer pauses its shard for about four commits. Optional transfers are this many commits apart, so that under
 /// 1% of a worker's requests wait for one however slow the network is.
 const COMMITS_PER_OPTIONAL_TRANSFER: u32 = 16;
@@ -75,8 +75,11 @@ impl Replica {
         if environment.transfer_pacer.is_available(now)
             && let Some(target) = targets.iter().find(|target| self.can_transfer_to(environment, target.id))
         {
-            let interval =
-                if environment.view.disk.is_slow { SLOW_DISK_TRANSFER_INTERVAL } else { TRANSFER_INTERVAL };
+            let interval = if environment.view.disk.is_slow || environment.view.is_draining {
+                URGENT_TRANSFER_INTERVAL
+            } else {
+                TRANSFER_INTERVAL
+            };
             environment.transfer_pacer.reserve_time(now, interval);
             let deadline = self.compute_phase_deadline(environment);
             self.enter_transfer_phase(TransferPhase::Draining {
