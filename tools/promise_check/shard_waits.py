@@ -8,7 +8,8 @@ from history import Json
 
 def list_configurations(status: Json) -> list[tuple[int, int | None, list[int]]]:
     """Returns each shard's ID, the ID of the next shard in key order, which a split changes, and its voters."""
-    pairs = itertools.pairwise([*status["shards"], {"id": None}])
+    shards: list[Json] = [*status["shards"], {"id": None}]
+    pairs = itertools.pairwise(shards)
     return [(shard["id"], next_shard["id"], sorted(shard["voters"])) for shard, next_shard in pairs]
 
 
