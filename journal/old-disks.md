@@ -61,6 +61,8 @@ Sixteen scenario tests failed under the new rule. Fifteen restart a node or end 
 which now waits. They keep their assertions and run with an operator's waiver, and `rollbacks.rs` asserts the waits. The
 sixteenth counted pre-votes sent to a dead node, and now counts those to the live one.
 
+With the old rule as a deliberate bug, 12 of 600 seeds fail, five of them with a wrong answer to a client.
+
 The simulator no longer finds the deliberate bug `vote-after-restart` (2 seeds before; none in 1,200, also with the leader isolated
 up to 400 ms later). A restarted voter now needs the leader's answer first. The patch is removed, and
 `start_only_after_support_from_before_restart_has_expired` still covers the wait.

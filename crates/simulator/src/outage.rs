@@ -10,6 +10,8 @@ use crate::world::{CheckResult, World, get_node_index};
 
 /// The guaranteed time from the loss of a zone until every shard accepts writes.
 const FAILOVER_TIMEOUT: Nanos = 10 * SECOND;
+/// A cluster looks healthy as soon as a partition ends, but its suspended links resume a keepalive and a sync later.
+const LINK_RESUMPTION_TIME: Nanos = 500 * MILLISECOND;
 const MAX_MESSAGE_DELAY: Nanos = 4 * SECOND;
 /// Survivors may restart once the lost zone has been silent for this long.
 const RESTART_DELAY: Nanos = 5 * SECOND;
@@ -28,6 +30,7 @@ impl World {
         // Otherwise the outage may overlap a survivor's restart, or the end of its partition.
         let mut stable_shards = Vec::new();
         if is_recovered {
+            self.run_until(self.get_time() + LINK_RESUMPTION_TIME, |_| false)?;
             self.wait_for_recovery()?;
             stable_shards = self.list_stable_shards();
             self.stop_survivor_before_outage(&survivors)?;

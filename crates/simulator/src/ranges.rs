@@ -34,10 +34,14 @@ pub fn check_disjoint_ranges(replicas: &Replicas) -> CheckResult {
 impl World {
     /// Call while the cluster is healthy, so that every descriptor lists exactly the nodes of its replicas.
     pub fn check_orphaned_rows(&self) -> CheckResult {
+        let replicas = self.list_replicas();
         for (node, machine) in self.machines.iter().enumerate() {
             let (Some(member), node_id) = (machine.get_member(), get_node_id(node)) else { continue };
             let shards = self.invariants.map.iter().flat_map(|map| &map.shards);
-            for shard in shards.filter(|shard| !shard.has_replica_on(node_id)) {
+            // A move may have completed since the cluster was last healthy.
+            let has_replica =
+                |id| replicas.get(&id).is_some_and(|replicas| replicas.iter().any(|(id, _)| *id == node_id));
+            for shard in shards.filter(|shard| !shard.has_replica_on(node_id) && !has_replica(shard.id)) {
                 let has_row = |(start, end): (Vec<u8>, Vec<u8>)| {
                     member
                         .engine

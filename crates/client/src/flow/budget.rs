@@ -13,7 +13,7 @@ use super::window::Window;
 /// The capacity is this plus the window, so that every request in flight can be repeated once.
 const RESERVE_TOKEN_COUNT: f64 = 16.0;
 const TOKENS_PER_SUCCESS: f64 = 0.1;
-/// Without successes, the window's share of the capacity is refilled in this time.
+/// Without successes, the window's share of the capacity is refilled in this time, and at least one token.
 const REFILL_TIME: Duration = Duration::from_secs(2);
 /// A handshake takes about as many packets as this many requests.
 pub(crate) const TOKENS_PER_DIAL: u32 = 4;
@@ -49,7 +49,7 @@ impl Budget {
     fn count_tokens(&mut self, now: MonotonicTime, window: &Window) -> f64 {
         let capacity = window.get_size() + if window.is_congested() { 1.0 } else { RESERVE_TOKEN_COUNT };
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
-        let refill_count = window.get_size() * elapsed.div_duration_f64(REFILL_TIME);
+        let refill_count = window.get_size().max(1.0) * elapsed.div_duration_f64(REFILL_TIME);
         self.spent_count = (self.spent_count.min(capacity) - refill_count).max(0.0);
         if now < window.silence.get_send_time() { 0.0 } else { capacity - self.spent_count }
     }

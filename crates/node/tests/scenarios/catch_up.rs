@@ -59,7 +59,7 @@ fn serve_again_when_leader_dies_and_only_other_follower_needs_snapshot() {
     for kind in [None, Some(Kind::SnapshotOffer), Some(Kind::SnapshotChunk), Some(Kind::SnapshotEnd)] {
         for lagging_index in [1, 2] {
             let (mut cluster, nodes) = Cluster::start_with(0, force_snapshots);
-            cluster.is_waiving_nodes = true;
+            cluster.is_waiving_nodes = kind.is_none();
             restart_after_missed_writes(&mut cluster, nodes[lagging_index]);
             kind.into_iter().for_each(|kind| cluster.wait_for_message(SHARD, kind));
             cluster[nodes[0]].power_off();
