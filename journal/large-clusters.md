@@ -137,6 +137,12 @@ after the cut until 30 s after the return. Packets are those of all machines. No
 | 4 | `69db736` | 120 of 4 cores | 1,200 | 504,000 | a | 99.9998% | 2.4 s | 1.11; 4.8 |
 | 4 | | | 1,200 | 756,000 | b | 99.987% | 2.5 s | 1.09; 4.3 |
 | 4 | | | 1,200 | 1,008,000 | c | 99.2%; 99.5% | 7.9 s | 1.09; 3.9 |
+| 5 to 7 | `7b9aefe` | 120 of 4 cores | | | | Abandoned | | |
+| 8 | The same machines but two | | 1,298 | 531,000 | a | 99.97%; 99.98% | 1.9 s | 1.11; 4.6 |
+| 8 | | | 1,298 | 531,000 | b | 99.6%; 99.7% | 3.1 s | 1.12; 4.7 |
+| 8 | | | 1,298 | 531,000 | c | 98.4%; 99.3% | 31.2 s | 1.15; 4.7 |
+| 9 | The same cluster | | 28 | 238,000 | b | 97.9%; 99.6% | 15.1 s | 1.06; 5.2 |
+| 10 | The same cluster | | 1,298 | 1,487,000 | c | 81.7%; 83.6% | 33.9 s | 0.91; 3.2 |
 
 In runs 1 and 2, eight load processes and one broke in their preparation, because the client rejected calls that had two minutes left.
 The figures of run 4 lack one process, whose report was not fetched.
@@ -179,6 +185,22 @@ leader whose last link is that slow stays.
 Run 4 has those changes, but also five nodes per machine instead of eight, and so 60% more packet capacity on 7% more cores. It does not
 isolate their gain. The machine that came closest to its limit there, at 1M operations/s, drained in 5 s.
 
+### Runs 5 to 10: unreliable machines
+
+Six load processes missed the start of run 5, and thirteen that of run 6, which left too few clients, so both were stopped within 45 s and
+their histories were not checked. Two server machines had lost links, and run 7 never reached its schedule. One was replaced, and a load
+machine took the place of the other, so 59 of 60 shares ran from then on.
+
+In run 8, one load machine lost 1.8 of its 4 cores to the host. It had 68% of all failures, and the only outage above 10 s, which began
+3 s before the third cut. The others saw up to 7.0 s at that cut, which is not explained. After it, the links of two server machines and several load machines
+stayed down for over a minute. Run 9 was meant to have 120 clients at 1M operations/s, but 45 processes missed its start, and its cut
+began while those links were down. It does not test that target.
+
+These results are worse than those of run 4. Both the machines and the code differed, and no run isolates either.
+
+The probes are ordinary clients, so an outage includes the time in which their own window refuses them. In run 10, 37 of 59 processes saw an
+outage above 10 s. A report cannot yet tell that from a shard that accepts no write.
+
 ### The simulator's model
 
 Packets reserve their time in both machines' queues when they are sent, so a queue needs no events of its own. At the real rate, one simulated
@@ -195,10 +217,18 @@ it sends a node one request in 12 s, against one in 1.4 s on the real machines.
 
 A ping for each late request doubled the load of exactly the node that was late. No client's window noticed one node among 30.
 
+At 600 nodes with 30 slow machines, the opposite happened. A client has only a few answers per round, so one late answer shrank its window. The
+requests for slow nodes then filled it, and theirs were the only answers left. An answer that later requests have overtaken, while those meet
+no queue, now stays out of the window. That raised success from 71% to 87%, and the worst second from 32% to 81%, but the slow machines drain
+later: 96% instead of 99.98% succeeded 15 s after the return. `congestion-backoff.toml` completed 1 to 2% fewer operations, in one run each with
+queues of 250,000 and 300 packets.
+
 The model missed run 1 entirely, because it has no keepalive and its clients have no processor cost. It did predict the failure of run 2.
 
 ## Open problems
 
+- A few shards take 2 to 7 s to fail over on 600 real nodes, while the median load process usually sees about 1.3 s. The cause is unknown.
+- The benchmark's preparation pings every node, so one unreachable machine makes load processes miss their start.
 - The planner assumes that cores are equally fast, so a machine that loses a core to its host rejects requests while others idle.
 - A client is one task, and saturates at 20,000 to 50,000 operations/s on these machines. It does not batch more when it runs short of
   processor time.
