@@ -10,8 +10,9 @@ use crate::{HEARTBEAT_INTERVAL, LivenessView};
 
 /// A peer that reaches no arbiter never acknowledges.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(1);
-/// For this long after its last announcement, the frames of a departing process resume no link.
-pub(super) const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// For this long after its last announcement, the frames of a departing process resume no link. One that
+/// keeps running counts toward no quorum meanwhile.
+pub(super) const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct Departure {
     deadline: MonotonicTime,
