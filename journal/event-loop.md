@@ -55,10 +55,23 @@ where nothing measures or rejects it, so a round reads an eighth of the readable
 | Version | 18,000 | 20,000 |
 |---|---|---|
 | `2b101ad` | | 84, 51, 79 |
-| Twenty minutes of other changes later, with a longest cycle of 8 ms in place of 5 | 35, 40, 32 | 97, 73, 44 |
+| A later commit, with a longest cycle of 8 ms in place of 5 | 35, 40, 32 | 97, 73, 44 |
+| `4859864`, with disk images on a disk | 39, 42, 29 | |
 
 **Wrong guesses.**
 
 - We took the short runs for proof that 20,000 passes. They had half the objects, and ended 9 s after the fault. The full runs are worst
   from 10 s after it, presumably because merges then take part of the core; we did not confirm that.
 - We expected the longer cycle to free 4% of the core and close the gap. Its gain is within the spread, so it was not kept.
+
+## Cost elsewhere
+
+`zone-loss.toml` at 36,000, in three alternating runs. p99 is in ms.
+
+| Version | Write p99, first 5 s | Write p99, worst later window | Lookup p99 before the fault |
+|---|---|---|---|
+| 0.1.0 | 42.5, 49.4, 47.6 | 38, 31, 28 | 12 |
+| `4859864` | 51.5, 52.7, 54.8 | 27, 25, 23 | 15 |
+
+The first window, which holds [the flush after the preload](capacity.md#the-stalls), now exceeds 50 ms. Both the delay rule and the I/O
+scheduler's budget changed between these versions, and we did not separate them.
