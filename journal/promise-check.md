@@ -255,3 +255,66 @@ The README's commands worked unchanged from a fresh clone with an empty cargo ca
 ### Separate machines
 
 One run of `2db94b6`, with 115 faults in 30 minutes, had no wrong answer in 3.0 million calls, and **three `recovery` violations, which are open**: see [slow rebuilds](soak.md#slow-rebuilds-on-separate-machines). Two zones were faulty or not yet ready for 213 s in all, which the availability check exempts. The limit of 120 s is the tool's own, taken from the local runs, where no further fault follows; the documents promise only that repair finishes. It was left as it is, and the run was not repeated.
+
+## The fourth check
+
+A restarted voter can now [wait](../docs/guarantees.md#when-a-shard-waits) for a node that is down. The author of this check wrote no product code.
+
+| Added promise | How it is checked |
+|---|---|
+| A rollback that only a dead zone witnessed loses nothing | A restored disk, and a flipped last log batch. The shards must answer no read, name the dead nodes, and accept writes within 10 s of their return |
+| Survivors may restart from 5 s into an outage, and at once after a graceful stop | One surviving zone is killed and restarted, and then both |
+| Nothing waits after a rolling restart, a survivor's pause, or a second zone's loss 5 s after the first returns | Probes with no exemption |
+| A node that was down for 3 s can return after another zone fails | On 9 nodes, only reconfigured shards may wait |
+| `admin waive` ends a wait, and needs `--accept-data-loss` | All nodes are killed, and two zones restart |
+| `no_such_bucket` from a lookup is final | No such request ID commits in the history; a contract probe recreates the bucket |
+| `restore_deleted`, and the rule for bucket names | Contract probes |
+
+Not checked: the proxy, `stripe_depth`, upgrades, memory limits, corrected clocks, relays, changed addresses, congestion and partitions.
+A returning zone catches up here in under 5 s, so no scenario is known to reach [a commit on an incomplete replica](../docs/tail.md).
+
+**Exemptions.** Skipping the probes wherever a shard may wait would hide every other stall. Each scenario instead names the nodes that
+are in a listed case. A probe is excused only if its shard has a voter on one, and `get_status` names only lost nodes for it within the 10 s.
+Of the earlier scenarios, that applies to `kill_all`, `repair_zone` and a zone lost while a restarted node is not ready, as in `alternate_zones`.
+
+### Findings of the fourth check
+
+No run had a wrong answer or a lost write.
+
+| Finding | Resolution |
+|---|---|
+| Zone a fails, zone b fails 40 s later, and a returns: every shard waits for b, on 9 nodes too. The documents said that this needs one node per zone | The behavior remains, and is now a listed case |
+| After a zone's graceful stop and a restart of the survivors, one stopped node's 56 shards waited for it | Probably its last frames revoked the suspension, whose announcement expired after 1 s. Changed in `b5172ba` and `1a03b1a` |
+| The same for 139 shards: a node with 100 leaders on one worker transferred ten per second, and exited after 8 s without announcing its departure | Fixed in `4b1644a` |
+| A digest stops at the first damaged block and is not computed again. Each `admin verify` triggers the repair of one block per shard, and reports `incomplete` after 60 s | **Open**, and documented. Three in a row exceeded the limit of 120 s. The last run passed without a fix |
+
+One report was a fault of the check. It suspended its own splits so that it needed no exemption, but the planner split five shards
+around the node's stop, which is a listed case. It now keeps splitting, and exempts the shards that have changed since a status taken 1 s before the stop.
+
+| Commit | Scenarios | Nodes | Calls | Violations |
+|---|---|---|---|---|
+| `5d6d61d` | Nine, mostly new | 3, 9 | 1.1 million | None. An earlier run was stopped at the first finding |
+| `3df6895` | Graceful stops and returning nodes | 3, 9 | 0.8 million | 52 `availability`: the second finding |
+| `3df6895` | All | 3, 9 | 3.3 million | 210 `availability`: the third |
+| `015be84` | Graceful stops and returning nodes | 9 | 0.9 million | 3 `availability`: the fault of the check |
+| `b16c8da` | All; on 3 nodes, 19 of 33 | 3, 9 | 1.7 million | 1 `recovery`: the fourth |
+| `b16c8da` | Eight graceful stops and eight returning nodes | 9 | 0.6 million | None |
+| `015be84`, `b16c8da` | Eight and nine, while `nft` dropped 3% of the packets to and from the native ports | 3, 9 | 0.7 million | None |
+| `1a03b1a` | All | 3, 9 | 1,726,979 | None |
+
+A run of `9b02f6e` was stopped before its history was checked, because the code had changed.
+
+### Review of tests changed since `7f1faa3`
+
+| Test | Change | Assessment |
+|---|---|---|
+| The simulator's lease invariant | Ignored leaders that serve without a lease | Weaker; corrected |
+| `serve_again_when_leader_dies_and_only_other_follower_needs_snapshot` | Waived nodes in all four cases, of which one needs it | Weaker; corrected |
+| `keep_promise_of_voter_that_restarts_during_campaign` | Waives nodes | **Weaker.** Without the wait at startup, it fails on `7f1faa3` and passes now. The simulator no longer finds that bug either; one liveness test is left |
+| `react_to_stalls_that_are_shorter_than_an_outdated_baseline` | 15 stalls instead of 5 | **Weaker**: the scheduler may react three times later |
+| The simulator's zone outage | Directly after the random faults, any shard may wait if it names a lost node | **Wider than the listed cases**, in 70% of the outages without a damaged disk |
+| Two client tests of a slow node and of a paused client | Three requests instead of one | They no longer cover a single request, which sends no ping now |
+| The client's failover | 350 ms of silence instead of 250 | A change of behavior, asserted as exactly |
+| `slow_networks.rs` | 750 ms instead of 610 for a round trip of 600 | It still excludes a second round trip and the sync of 500 ms |
+| Other scenarios that waive nodes | | Needed: all 13 waiving tests that were tried fail without it |
+| The simulator's damage rules, final reads, garbage comparison and orphan check; the engine's corruption tests; `large_cluster.rs` | | Stricter, only added to, or changed for a stated reason |
