@@ -37,7 +37,7 @@ trait signatures and protobuf messages.
 | The controller's unpaged `GetMap` | Removed. Any read-only client could make the controller's worker copy the whole map. Paging it would have kept two requests for one job. The benchmark now pages a node's copy, which can be one report older |
 | `controller/machine.rs`, `objects/machine.rs` | Each also held a second job: the schedule of deletion resumptions, and the stored counters. Both moved out |
 | The loading queue that both state machines have | Kept. Sharing 12 lines needs a generic type and two callbacks |
-| `Environment` in `client`, `replication` and `server` | Kept. No file uses two of them under one name |
+| `Environment` in `client`, `replication` and `server` | Kept at first, because no file uses two of them. Now `CoreContext`, `ReplicaContext` and `ProcessState` |
 | Node and cluster settings | All kept; each has a documented use |
 
 ## The stored-data fixture

@@ -4,7 +4,7 @@ use std::net::Ipv6Addr;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use zonemeta_server::{GeneratedCluster, HostSpec, generate_cluster};
+use zonemeta_provisioning::{GeneratedCluster, HostSpec, generate_cluster};
 
 use crate::dev::DEFAULT_PORT;
 use crate::output::{format_table_with_header, print_json, print_line, quote_shell_word};
@@ -51,7 +51,7 @@ pub fn initialize_cluster(arguments: &InitArguments, is_json: bool) -> Result<()
 }
 
 pub fn renew_certificates(arguments: &RenewArguments, is_json: bool) -> Result<()> {
-    let certificate_count = zonemeta_server::renew_certificates(&arguments.directory)?;
+    let certificate_count = zonemeta_provisioning::renew_certificates(&arguments.directory)?;
     if is_json {
         return print_json(&serde_json::json!({ "certificate_count": certificate_count }));
     }

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use zonemeta_protocol::{
     BlockerCause, ClusterChange, Error, NodeId, NodeInfo, NodeMode, NodePlacement, PlacementStatus,
 };
-use zonemeta_server::{HostSpec, NodeGenerator};
+use zonemeta_provisioning::{HostSpec, NodeGenerator};
 
 use crate::init::parse_host;
 use crate::output::{format_table_with_header, print_json, print_line, print_notice};

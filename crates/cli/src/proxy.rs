@@ -4,7 +4,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use zonemeta_server::{NodeGenerator, ProxyConfig};
+use zonemeta_provisioning::NodeGenerator;
+use zonemeta_server::ProxyConfig;
 use zonemeta_transport::{Identity, Role};
 
 use crate::node::LogArguments;

@@ -79,7 +79,7 @@ impl ClientCore {
     /// Reports how long an input waited for the host's processor. Such delay does not count as congestion, because
     /// rejecting operations would hardly shorten it.
     pub fn record_scheduling_delay(&mut self, delay: Duration) {
-        let recent_delay = &mut self.router.environment.scheduling_delay;
+        let recent_delay = &mut self.router.core_context.scheduling_delay;
         *recent_delay = delay.max(*recent_delay - *recent_delay / 8);
     }
 
@@ -98,7 +98,7 @@ impl ClientCore {
     /// Runs the timers that have expired at `now`, if any.
     pub fn handle_timers(&mut self, now: Now) {
         self.router.set_time(now);
-        while let Some(timer) = self.router.environment.timers.pop_expired(now.monotonic) {
+        while let Some(timer) = self.router.core_context.timers.pop_expired(now.monotonic) {
             match timer {
                 Timer::Call(key) => self.router.handle_call_timer(key),
                 Timer::Peer(peer) => self.router.handle_peer_timer(peer),
@@ -111,11 +111,11 @@ impl ClientCore {
 
     /// Returns when [`ClientCore::handle_timers`] is due, never before the `now` of the latest input.
     pub fn get_deadline(&self) -> Option<MonotonicTime> {
-        self.router.environment.timers.get_deadline().map(|deadline| deadline.max(self.router.get_time()))
+        self.router.core_context.timers.get_deadline().map(|deadline| deadline.max(self.router.get_time()))
     }
 
     pub fn poll_effect(&mut self) -> Option<Effect> {
-        self.router.environment.effects.pop_front()
+        self.router.core_context.effects.pop_front()
     }
 
     pub fn get_map(&self) -> Option<&Arc<ClusterMap>> {
@@ -151,7 +151,7 @@ impl ClientCore {
         progress.end_wait(&mut self.router);
         progress.cancel_calls(&mut self.router);
         let (operation, attempts) = (OperationId(key.data().as_ffi()), progress.attempts);
-        self.router.environment.effects.push_back(Effect::Finished { operation, result, attempts });
+        self.router.core_context.effects.push_back(Effect::Finished { operation, result, attempts });
     }
 
     /// No task waits for the map or the catalog while a write of its own can still commit, so such a
@@ -164,7 +164,7 @@ impl ClientCore {
             Wait::Catalog => "timed out reading the bucket catalog".to_owned(),
         };
         // Under congestion, the shared call was most likely waiting for the window.
-        progress.attempts.record_failure(!self.router.environment.window.is_congested());
+        progress.attempts.record_failure(!self.router.core_context.window.is_congested());
         self.finish_operation(key, Err(build_retry_later(message, None)));
     }
 

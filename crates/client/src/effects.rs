@@ -66,7 +66,7 @@ pub(crate) enum Timer {
 }
 
 /// Time, randomness, flow control and output, shared by all parts of the core.
-pub(crate) struct Environment {
+pub(crate) struct CoreContext {
     pub now: Now,
     pub random: Xoshiro256PlusPlus,
     pub timers: TimerWheel<Timer>,
@@ -78,9 +78,9 @@ pub(crate) struct Environment {
     has_retry_budget: bool,
 }
 
-impl Environment {
-    pub fn new(seed: u64, has_retry_budget: bool) -> Environment {
-        Environment {
+impl CoreContext {
+    pub fn new(seed: u64, has_retry_budget: bool) -> CoreContext {
+        CoreContext {
             now: Now::default(),
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             timers: TimerWheel::new(),

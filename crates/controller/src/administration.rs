@@ -10,7 +10,7 @@ use zonemeta_protocol::{
     ClusterChange, ClusterSettings, Error, MAX_NODE_COUNT, MapDelta, MonotonicTime, NodeId, NodeInfo,
     NodeMode, NodePlacement, PlacementStatus, ShardId, Traffic,
 };
-use zonemeta_replication::{MachineContext, Ticket};
+use zonemeta_replication::{MachineContext, ReplyId};
 
 use crate::machine::{ControlMachine, ReadResult, start_read};
 use crate::planning::{build_planner_settings, get_default_settings};
@@ -20,11 +20,11 @@ use crate::topology::MapChange;
 const MAX_NAMED_SHARDS: usize = 8;
 
 impl ControlMachine {
-    /// Answers `ticket` from a job, because the status takes time in proportion to the map.
+    /// Answers `reply_id` from a job, because the status takes time in proportion to the map.
     pub(crate) fn administer_cluster(
         &mut self,
         context: &mut MachineContext<'_>,
-        ticket: Ticket,
+        reply_id: ReplyId,
         change: Option<ClusterChange>,
         is_dry_run: bool,
     ) -> Result<(), Error> {
@@ -69,7 +69,7 @@ impl ControlMachine {
             summarize_placement(&input, &leaders, &mut status);
             status.nodes.iter_mut().for_each(|node| node.max_version = max_versions.get(&node.id).copied());
             summarize_traffic(&traffic, &mut status);
-            Ok(ReadResult::Status(ticket, status))
+            Ok(ReadResult::Status(reply_id, status))
         });
         Ok(())
     }

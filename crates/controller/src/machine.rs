@@ -14,7 +14,7 @@ use zonemeta_protocol::{
     MIN_WIRE_VERSION, MonotonicTime, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange,
     Rejection, Reply, ShardId, ShardRequest, SigningKey, codec,
 };
-use zonemeta_replication::{MachineContext, Proposal, ReadOutput, StateMachine, Ticket};
+use zonemeta_replication::{MachineContext, Proposal, ReadOutput, ReplyId, StateMachine};
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
 
 use crate::catalog::Catalog;
@@ -27,19 +27,19 @@ use crate::topology::{MapChange, Topology};
 
 const MAX_PROPOSAL_BYTES: usize = 512 << 10;
 
-type Response = (Ticket, Result<Reply, Rejection>);
+type Response = (ReplyId, Result<Reply, Rejection>);
 
 enum LoadState {
     NotStarted,
     /// Holds the requests that have arrived meanwhile.
-    Loading(Vec<(Ticket, ControlRequest)>),
+    Loading(Vec<(ReplyId, ControlRequest)>),
     Loaded,
 }
 
 pub(crate) enum ReadResult {
     State(StoredState),
     Plan(Vec<PlannedChange>),
-    Status(Ticket, PlacementStatus),
+    Status(ReplyId, PlacementStatus),
 }
 
 pub(crate) fn start_read(
@@ -103,33 +103,38 @@ impl ControlMachine {
         }
     }
 
-    fn serve_request(&mut self, context: &mut MachineContext<'_>, ticket: Ticket, request: ControlRequest) {
+    fn serve_request(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        reply_id: ReplyId,
+        request: ControlRequest,
+    ) {
         let result = match request {
             ControlRequest::Placement(request) => {
-                let result = self.evaluate_placement_request(context, ticket, *request).transpose();
+                let result = self.evaluate_placement_request(context, reply_id, *request).transpose();
                 result.map(|result| result.map(ControlResponse::Placement))
             }
             request => Some(self.evaluate_request(context, request)),
         };
         if let Some(result) = result {
-            self.respond_when_applied(context, ticket, result);
+            self.respond_when_applied(context, reply_id, result);
         }
     }
 
-    /// Returns `None` if a job answers `ticket`.
+    /// Returns `None` if a job answers `reply_id`.
     fn evaluate_placement_request(
         &mut self,
         context: &mut MachineContext<'_>,
-        ticket: Ticket,
+        reply_id: ReplyId,
         request: PlacementRequest,
     ) -> Result<Option<PlacementResponse>, Error> {
         let now = context.now.monotonic;
         match request {
             PlacementRequest::GetStatus { change } => {
-                self.administer_cluster(context, ticket, change, true)?
+                self.administer_cluster(context, reply_id, change, true)?
             }
             PlacementRequest::ChangeCluster(change) => {
-                self.administer_cluster(context, ticket, Some(change), false)?
+                self.administer_cluster(context, reply_id, Some(change), false)?
             }
             PlacementRequest::SplitShard { bucket, key } => {
                 return Ok(Some(PlacementResponse::Split(self.request_split(now, &bucket, &key)?)));
@@ -144,14 +149,14 @@ impl ControlMachine {
     fn respond_when_applied(
         &mut self,
         context: &mut MachineContext<'_>,
-        ticket: Ticket,
+        reply_id: ReplyId,
         result: Result<ControlResponse, Error>,
     ) {
         let result = match result {
             Ok(response) => Ok(Reply::Control(Box::new(response))),
             Err(error) => Err(Rejection::InvalidArgument(error.message)),
         };
-        self.waiting_responses.back_mut().unwrap_or(&mut context.effects.responses).push((ticket, result));
+        self.waiting_responses.back_mut().unwrap_or(&mut context.effects.responses).push((reply_id, result));
     }
 
     fn evaluate_request(
@@ -266,8 +271,8 @@ impl ControlMachine {
             self.insert_entry(context.now.monotonic, entry);
         }
         if let LoadState::Loading(requests) = std::mem::replace(&mut self.load_state, LoadState::Loaded) {
-            for (ticket, request) in requests {
-                self.serve_request(context, ticket, request);
+            for (reply_id, request) in requests {
+                self.serve_request(context, reply_id, request);
             }
         }
     }
@@ -277,18 +282,18 @@ impl StateMachine for ControlMachine {
     fn handle_request(
         &mut self,
         context: &mut MachineContext<'_>,
-        ticket: Ticket,
+        reply_id: ReplyId,
         request: ShardRequest,
     ) -> StorageResult<()> {
         let ShardRequest::Control(request) = request else {
             let message = "shard_id is 0, the controller; expected an object shard".to_owned();
-            context.effects.responses.push((ticket, Err(Rejection::InvalidArgument(message))));
+            context.effects.responses.push((reply_id, Err(Rejection::InvalidArgument(message))));
             return Ok(());
         };
         self.start_loading(context);
         match &mut self.load_state {
-            LoadState::Loading(requests) => requests.push((ticket, request)),
-            _ => self.serve_request(context, ticket, request),
+            LoadState::Loading(requests) => requests.push((reply_id, request)),
+            _ => self.serve_request(context, reply_id, request),
         }
         Ok(())
     }
@@ -301,9 +306,9 @@ impl StateMachine for ControlMachine {
         match *output.downcast().expect("start_read starts every job") {
             ReadResult::State(stored) => self.finish_loading(context, stored),
             ReadResult::Plan(plan) => self.handle_plan(context.now.monotonic, plan),
-            ReadResult::Status(ticket, status) => {
+            ReadResult::Status(reply_id, status) => {
                 let response = ControlResponse::Placement(PlacementResponse::Status(status));
-                self.respond_when_applied(context, ticket, Ok(response));
+                self.respond_when_applied(context, reply_id, Ok(response));
             }
         }
         Ok(())

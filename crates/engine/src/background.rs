@@ -163,7 +163,7 @@ impl Store {
             state.busy_bytes -= size_bytes;
             state.unsaved_count += usize::from(has_progressed);
             if state.unsaved_count
-                >= if has_progressed && !space.is_scarce { MAX_UNSAVED_MERGE_COUNT } else { 1 }
+                >= if has_progressed && !space.is_low { MAX_UNSAVED_MERGE_COUNT } else { 1 }
             {
                 state.unsaved_count = 0;
                 drop(state);

@@ -37,7 +37,7 @@ impl Default for EngineOptions {
 
 impl EngineOptions {
     /// Returns sizes at which a few hundred rows cause flushes, splits and merges, for tests.
-    pub fn create_miniature(hash_seed: u64) -> EngineOptions {
+    pub fn create_for_tests(hash_seed: u64) -> EngineOptions {
         EngineOptions {
             cache_bytes: 16 << 10,
             buffer_bytes: 16 << 10,

@@ -16,7 +16,7 @@ pub struct SpaceBudget {
     /// What new tables may take.
     pub spare_bytes: u64,
     /// Whether free space is below the node's target, so that it matters more than write amplification.
-    pub is_scarce: bool,
+    pub is_low: bool,
     /// Whether it is below half of that target. The rest belongs to the writes that the node has admitted.
     pub is_critical: bool,
 }
@@ -32,13 +32,13 @@ impl Store {
         Ok(SpaceBudget {
             spare_bytes: available_bytes
                 .saturating_sub((self.options.buffer_bytes / LOG_RESERVE_DIVISOR) as u64),
-            is_scarce: available_bytes < target_bytes,
+            is_low: available_bytes < target_bytes,
             is_critical: available_bytes < target_bytes / 2,
         })
     }
 
     /// Requests a flush if the first buffer's tombstones would soon cost scans more than a flush, or if its
-    /// deletions may free scarce space.
+    /// deletions may free space while it is low.
     pub fn request_early_flush(&self) -> StorageResult<()> {
         let buffer = self.version.load().buffers[0].clone();
         let (key_count, tombstone_count) = buffer.count_rows();
@@ -46,7 +46,7 @@ impl Store {
             && (tombstone_count * 4 >= key_count
                 || buffer.skipped_count.load(Ordering::Relaxed) >= key_count * 4);
         let has_deletions = tombstone_count > 0 || !buffer.list_deleted_ranges().is_empty();
-        if has_many_tombstones || has_deletions && self.measure_space()?.is_scarce {
+        if has_many_tombstones || has_deletions && self.measure_space()?.is_low {
             self.request_flush();
         }
         Ok(())

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// A node starts after this many heartbeat intervals, which exceeds [`SUPPORT_DURATION`] by more than the
-/// drift margin. Counting rounds instead of time keeps a pause from consuming the wait for objections.
+/// drift margin. Counting rounds instead of time keeps a pause from consuming the wait for rollback evidence.
 const STARTUP_ROUND_COUNT: u64 = (SUPPORT_DURATION.as_millis() / HEARTBEAT_INTERVAL.as_millis()) as u64 + 3;
 
 #[derive(Debug, Default)]
@@ -25,7 +25,7 @@ pub struct LivenessOutput {
     /// Whether workers must see `view` at once. Otherwise it can wait for their next input.
     pub is_urgent: bool,
     /// Set once a peer has proved that the disk lost synced writes. The node must abandon the disk.
-    pub objection: Option<String>,
+    pub rollback_evidence: Option<String>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -50,7 +50,7 @@ pub struct Liveness {
     network: NetworkHealth,
     round_count: u64,
     next_round_at: MonotonicTime,
-    objection: Option<String>,
+    rollback_evidence: Option<String>,
     view: Arc<LivenessView>,
 }
 
@@ -78,7 +78,7 @@ impl Liveness {
             network: NetworkHealth::default(),
             round_count: 0,
             next_round_at: MonotonicTime::default(),
-            objection: None,
+            rollback_evidence: None,
             view: Arc::default(),
         };
         liveness.view = Arc::new(liveness.build_view());
@@ -98,8 +98,10 @@ impl Liveness {
         if heartbeat.cluster_id != self.cluster_id || heartbeat.to != self.node_id {
             return;
         }
-        match self.history.find_objection(&heartbeat.witnesses) {
-            Some(reason) => self.objection = Some(format!("node {} has seen {reason}", heartbeat.from)),
+        match self.history.find_rollback_evidence(&heartbeat.witnesses) {
+            Some(reason) => {
+                self.rollback_evidence = Some(format!("node {} has seen {reason}", heartbeat.from))
+            }
             None => self.accept_heartbeat(now.monotonic, &heartbeat),
         }
     }
@@ -135,8 +137,11 @@ impl Liveness {
 
     /// Call after each group of inputs, and at [`Liveness::get_deadline`].
     pub fn poll(&mut self, now: Now) -> LivenessOutput {
-        if self.objection.is_some() {
-            return LivenessOutput { objection: self.objection.clone(), ..LivenessOutput::default() };
+        if self.rollback_evidence.is_some() {
+            return LivenessOutput {
+                rollback_evidence: self.rollback_evidence.clone(),
+                ..LivenessOutput::default()
+            };
         }
         let mut output = LivenessOutput::default();
         self.exclude_pause(now.monotonic);

@@ -75,7 +75,7 @@ impl DiskHistory {
     }
 
     /// Describes a witness that proves that this disk has lost synced writes, if `witnesses` has one.
-    pub(crate) fn find_objection(&self, witnesses: &WitnessList) -> Option<String> {
+    pub(crate) fn find_rollback_evidence(&self, witnesses: &WitnessList) -> Option<String> {
         let oldest = self.0.first()?.incarnation;
         witnesses.0.iter().find_map(|&Witness { incarnation, log_sequence }| {
             if incarnation.disk_id != oldest.disk_id || incarnation.number < oldest.number {

@@ -24,7 +24,7 @@ struct Node {
     log_sequence: u64,
     clock_rate: f64,
     needed_peers: BTreeSet<NodeId>,
-    objection: Option<String>,
+    rollback_evidence: Option<String>,
 }
 
 impl Node {
@@ -38,7 +38,7 @@ impl Node {
         history.record_start(DiskId(index as u64), nonce, log_sequence);
         let needed_peers = BTreeSet::from([get_node_id(1 - index)]);
         let liveness = Liveness::new(cluster_id, get_node_id(index), history.clone(), BTreeMap::new(), 1);
-        Node { liveness, history, log_sequence, clock_rate: 1.0, needed_peers, objection: None }
+        Node { liveness, history, log_sequence, clock_rate: 1.0, needed_peers, rollback_evidence: None }
     }
 
     fn read_clocks(&self, time_ms: u64) -> Now {
@@ -126,7 +126,7 @@ impl Pair {
             node.liveness.handle_heartbeat(now, heartbeat);
         }
         let output = node.liveness.poll(now);
-        node.objection = output.objection;
+        node.rollback_evidence = output.rollback_evidence;
         output.heartbeats
     }
 }
@@ -256,15 +256,19 @@ fn count_no_pause_toward_startup() {
 
 #[test]
 fn object_only_to_log_that_lost_witnessed_position() {
-    for (recovered_sequence, is_objected) in [(9, true), (10, false), (11, false)] {
+    for (recovered_sequence, is_rolled_back) in [(9, true), (10, false), (11, false)] {
         let mut pair = Pair::start();
         pair.nodes[HOLDER].log_sequence = 10;
         pair.run_connected(100);
         let incarnation = pair.get_peer_view(GRANTOR).incarnation;
         pair.restart_node(HOLDER, pair.nodes[HOLDER].history.clone(), recovered_sequence);
         pair.run_connected(1000);
-        assert_eq!(pair.nodes[HOLDER].objection.is_some(), is_objected, "sequence {recovered_sequence}");
-        assert_eq!(pair.get_peer_view(GRANTOR).incarnation == incarnation, is_objected);
+        assert_eq!(
+            pair.nodes[HOLDER].rollback_evidence.is_some(),
+            is_rolled_back,
+            "sequence {recovered_sequence}"
+        );
+        assert_eq!(pair.get_peer_view(GRANTOR).incarnation == incarnation, is_rolled_back);
     }
 }
 
@@ -272,10 +276,10 @@ fn object_only_to_log_that_lost_witnessed_position() {
 fn object_to_disk_that_lacks_witnessed_incarnation() {
     let mut pair = Pair::start();
     let old_history = pair.nodes[HOLDER].history.clone();
-    for is_objected in [false, true] {
+    for is_rolled_back in [false, true] {
         pair.restart_node(HOLDER, old_history.clone(), 0);
         pair.run_connected(1000);
-        assert_eq!(pair.nodes[HOLDER].objection.is_some(), is_objected);
+        assert_eq!(pair.nodes[HOLDER].rollback_evidence.is_some(), is_rolled_back);
     }
 }
 

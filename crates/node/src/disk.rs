@@ -26,7 +26,7 @@ const DISK_DIRECTORY_PREFIX: &str = "disk-";
 
 /// The outcome of the cluster's one bootstrap.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Genesis {
+pub(crate) struct InitialCluster {
     pub map: ClusterMap,
     /// The disk with which each node consented. Only that disk creates the node's initial voters.
     pub disk_ids: BTreeMap<NodeId, DiskId>,
@@ -36,7 +36,7 @@ pub(crate) struct Genesis {
 pub(crate) struct Identity {
     pub node_id: NodeId,
     pub disk_id: DiskId,
-    pub genesis: Option<Arc<Genesis>>,
+    pub initial_cluster: Option<Arc<InitialCluster>>,
     pub history: DiskHistory,
 }
 
@@ -77,7 +77,7 @@ impl Disk {
     ) -> StorageResult<Disk> {
         fs.create_directory(&directory)?;
         let [disk_id, spare_disk_id] = random_ids.map(DiskId);
-        let identity = Identity { node_id, disk_id, genesis: None, history: DiskHistory::default() };
+        let identity = Identity { node_id, disk_id, initial_cluster: None, history: DiskHistory::default() };
         let mut disk = Disk { fs, directory, identity, spare_disk_id };
         disk.read_cluster_version()?;
         match disk.read_file::<Identity>(IDENTITY_FILE_NAME) {
@@ -128,16 +128,16 @@ impl Disk {
         self.write_file(IDENTITY_FILE_NAME, &self.identity)
     }
 
-    /// Returns the stored map, or that of `genesis` if there is none. The controller supplies what it lacks.
-    pub(crate) fn read_map(&self, genesis: &Genesis) -> StorageResult<ClusterMap> {
+    /// Returns the stored map, or that of `initial_cluster` if there is none. The controller supplies what it lacks.
+    pub(crate) fn read_map(&self, initial_cluster: &InitialCluster) -> StorageResult<ClusterMap> {
         match self.read_file::<ClusterMap>(MAP_FILE_NAME) {
-            Ok(map) if map.cluster_id == genesis.map.cluster_id => return Ok(map),
+            Ok(map) if map.cluster_id == initial_cluster.map.cluster_id => return Ok(map),
             Ok(_) => {}
             Err(StorageError::Corruption(reason)) => tracing::error!(reason, "ignoring the stored map"),
             Err(StorageError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => return Err(error),
         }
-        Ok(genesis.map.clone())
+        Ok(initial_cluster.map.clone())
     }
 
     pub(crate) fn write_map(&self, map: &ClusterMap) -> StorageResult<()> {

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{ClusterId, ClusterMap, DiskId, NodeId, NodeInfo, ShardDescriptor};
 use zonemeta_storage::StorageResult;
 
-use crate::disk::{Disk, Genesis};
+use crate::disk::{Disk, InitialCluster};
 use crate::peer_frame::FrameBody;
 use crate::{NodeSettings, PeerFrame};
 
@@ -38,7 +38,7 @@ pub(crate) enum JoinMessage {
     /// From a member of the cluster. `nonce` is the request's.
     Response {
         nonce: u64,
-        genesis: Arc<Genesis>,
+        initial_cluster: Arc<InitialCluster>,
         /// The member's registry and controller, with which the node can fetch the rest of the map.
         nodes: Vec<NodeInfo>,
         controller: Box<ShardDescriptor>,
@@ -46,9 +46,9 @@ pub(crate) enum JoinMessage {
 }
 
 impl JoinMessage {
-    pub fn build_response(nonce: u64, genesis: Arc<Genesis>, map: &ClusterMap) -> JoinMessage {
+    pub fn build_response(nonce: u64, initial_cluster: Arc<InitialCluster>, map: &ClusterMap) -> JoinMessage {
         let (nodes, controller) = (map.nodes.clone(), Box::new(map.controller.clone()));
-        JoinMessage::Response { nonce, genesis, nodes, controller }
+        JoinMessage::Response { nonce, initial_cluster, nodes, controller }
     }
 
     pub fn into_frame(self) -> PeerFrame {
@@ -88,7 +88,7 @@ impl Joiner {
 
     /// Once this is true, [`crate::open_node`] returns a member.
     pub fn is_joined(&self) -> bool {
-        self.disk.identity.genesis.is_some()
+        self.disk.identity.initial_cluster.is_some()
     }
 
     fn find_coordinator(&self) -> Option<NodeId> {
@@ -143,9 +143,9 @@ impl Joiner {
                     self.bootstrap_cluster()?;
                 }
             }
-            JoinMessage::Response { nonce, genesis, nodes, controller } if nonce == self.nonce => {
-                let map = ClusterMap { nodes, controller: *controller, ..genesis.map.clone() };
-                self.join_cluster(genesis, &map)?;
+            JoinMessage::Response { nonce, initial_cluster, nodes, controller } if nonce == self.nonce => {
+                let map = ClusterMap { nodes, controller: *controller, ..initial_cluster.map.clone() };
+                self.join_cluster(initial_cluster, &map)?;
             }
             _ => {}
         }
@@ -160,20 +160,24 @@ impl Joiner {
             None => zonemeta_placement::plan_initial_map(cluster_id, initial_nodes, *shards_per_node)
                 .map_err(|error| io::Error::new(io::ErrorKind::InvalidInput, error.message))?,
         };
-        self.join_cluster(Arc::new(Genesis { map: map.clone(), disk_ids: self.consents.clone() }), &map)
+        self.join_cluster(
+            Arc::new(InitialCluster { map: map.clone(), disk_ids: self.consents.clone() }),
+            &map,
+        )
     }
 
-    fn join_cluster(&mut self, genesis: Arc<Genesis>, map: &ClusterMap) -> StorageResult<()> {
+    fn join_cluster(&mut self, initial_cluster: Arc<InitialCluster>, map: &ClusterMap) -> StorageResult<()> {
         let node_id = self.settings.node_id;
         if map.find_node(node_id).is_none() {
-            let message = format!("id is {node_id}, but cluster {} has no such node", genesis.map.cluster_id);
+            let message =
+                format!("id is {node_id}, but cluster {} has no such node", initial_cluster.map.cluster_id);
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message).into());
         }
-        tracing::info!(cluster_id = genesis.map.cluster_id.0, "joined the cluster");
-        if *map != genesis.map {
+        tracing::info!(cluster_id = initial_cluster.map.cluster_id.0, "joined the cluster");
+        if *map != initial_cluster.map {
             self.disk.write_map(map)?;
         }
-        self.disk.identity.genesis = Some(genesis);
+        self.disk.identity.initial_cluster = Some(initial_cluster);
         self.disk.write_identity()
     }
 }

@@ -22,7 +22,7 @@ mod sync_monitor;
 mod worker;
 mod worker_assignment;
 
-pub use admission::{AdmissionLimit, Gate};
+pub use admission::{AdmissionFilter, AdmissionLimit};
 pub use disk::Disk;
 pub use effect::*;
 pub use join::{JOIN_INTERVAL, Joiner};

@@ -9,12 +9,12 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zonemeta_liveness::{Liveness, Suspensions};
 use zonemeta_replication::{
-    Environment, LogReplay, RangeClaims, RollbackChecks, Tombstones, UnsplitRanges, create_initial_replicas,
-    has_replicas,
+    LogReplay, RangeClaims, ReplicaContext, RollbackChecks, Tombstones, UnsplitRanges,
+    create_initial_replicas, has_replicas,
 };
 use zonemeta_storage::{Engine, FileSystem, SharedLog, StorageError, StorageResult};
 
-use crate::disk::Genesis;
+use crate::disk::InitialCluster;
 use crate::worker::NodeContext;
 use crate::{Disk, Joiner, LogWriter, NodeSettings, SharedMap, Worker, WorkerAssignment};
 
@@ -50,12 +50,12 @@ pub fn open_node(
     let mut rng = SmallRng::seed_from_u64(seed);
     loop {
         let disk = Disk::open(fs.clone(), settings.data_directory.clone(), settings.node_id, rng.random())?;
-        let Some(genesis) = disk.identity.genesis.clone() else {
+        let Some(initial_cluster) = disk.identity.initial_cluster.clone() else {
             return Joiner::new(settings.clone(), disk, rng).map(Opened::Joining);
         };
         let is_new_disk = disk.identity.history.get_latest_start().is_none()
-            && genesis.disk_ids.get(&settings.node_id) != Some(&disk.get_disk_id());
-        match recover_node(settings, disk.clone(), genesis, open_engine, &mut rng) {
+            && initial_cluster.disk_ids.get(&settings.node_id) != Some(&disk.get_disk_id());
+        match recover_node(settings, disk.clone(), initial_cluster, open_engine, &mut rng) {
             Err(StorageError::Corruption(reason)) if !is_new_disk => {
                 tracing::error!(reason, "the disk is corrupt; rebuilding its replicas from their peers");
                 disk.abandon()?;
@@ -68,7 +68,7 @@ pub fn open_node(
 fn recover_node(
     settings: &NodeSettings,
     mut disk: Disk,
-    genesis: Arc<Genesis>,
+    initial_cluster: Arc<InitialCluster>,
     open_engine: OpenEngine,
     rng: &mut SmallRng,
 ) -> StorageResult<Node> {
@@ -91,21 +91,21 @@ fn recover_node(
                 "the log ends at {sequence}; it had reached {expected}"
             )));
         }
-        None if genesis.disk_ids.get(&node_id) == Some(&disk_id) && !has_replicas(&*engine)? => {
-            create_initial_replicas(&*engine, node_id, genesis.map.iter_groups(), |id| {
-                genesis.disk_ids[&id]
+        None if initial_cluster.disk_ids.get(&node_id) == Some(&disk_id) && !has_replicas(&*engine)? => {
+            create_initial_replicas(&*engine, node_id, initial_cluster.map.iter_groups(), |id| {
+                initial_cluster.disk_ids[&id]
             })?;
         }
         _ => {}
     }
 
-    let map = Arc::new(SharedMap::new(disk.read_map(&genesis)?, settings.initial_nodes.clone()));
+    let map = Arc::new(SharedMap::new(disk.read_map(&initial_cluster)?, settings.initial_nodes.clone()));
     map.raise_cluster_version(disk.load_cluster_version()?);
-    let create_environment = |view, seed| {
+    let create_context = |view, seed| {
         let settings = settings.replication.clone();
-        Environment::new(node_id, disk_id, settings, engine.clone(), view, map.get_map(), seed)
+        ReplicaContext::new(node_id, disk_id, settings, engine.clone(), view, map.get_map(), seed)
     };
-    replay.replay_splits(create_environment(Arc::default(), 0))?;
+    replay.replay_splits(create_context(Arc::default(), 0))?;
     let claims = Arc::new(RangeClaims::load(&*engine)?);
     let (peers, tombstones) = (replay.take_witnesses(), Arc::new(Tombstones::load(&*engine)?));
     let stored_suspensions = std::mem::take(&mut replay.suspensions);
@@ -118,13 +118,18 @@ fn recover_node(
 
     let incarnation = disk.identity.history.record_start(disk_id, rng.random(), position.sequence);
     disk.write_identity()?;
-    let liveness =
-        Liveness::new(genesis.map.cluster_id, node_id, disk.identity.history.clone(), peers, worker_count);
+    let liveness = Liveness::new(
+        initial_cluster.map.cluster_id,
+        node_id,
+        disk.identity.history.clone(),
+        peers,
+        worker_count,
+    );
     let suspensions = Suspensions::new(node_id, incarnation.nonce, stored_suspensions);
     let (suspension_view, unsplit_ranges) = (suspensions.build_view(), Arc::<UnsplitRanges>::default());
-    let context = Arc::new(NodeContext {
+    let node = Arc::new(NodeContext {
         settings: settings.clone(),
-        genesis,
+        initial_cluster,
         map: map.clone(),
         assignment: assignment.clone(),
         recovery_fence: Default::default(),
@@ -137,16 +142,16 @@ fn recover_node(
         request_memory: Default::default(),
     });
     let create_worker = |(index, replicas)| {
-        let mut environment = create_environment(liveness.get_view(), rng.random());
-        environment.claims = claims.clone();
-        environment.tombstones = tombstones.clone();
-        environment.rollback = RollbackChecks::new(
+        let mut context = create_context(liveness.get_view(), rng.random());
+        context.claims = claims.clone();
+        context.tombstones = tombstones.clone();
+        context.rollback = RollbackChecks::new(
             incarnation.nonce,
             suspension_view.clone(),
             unsplit_ranges.clone(),
             coverage.clone(),
         );
-        Worker::new(index, context.clone(), environment, position, replicas)
+        Worker::new(index, node.clone(), context, position, replicas)
     };
     let workers = replicas.into_iter().enumerate().map(create_worker).collect();
     Ok(Node { map, liveness, workers, assignment, log: LogWriter::new(log, worker_count), engine, disk })

@@ -1,7 +1,7 @@
 //! Corrects the map of a client, from the node's own descriptors and its copy of the map.
 
 use zonemeta_protocol::{ClusterMap, Position, Rejection, ShardDescriptor, ShardId, ShardRequest};
-use zonemeta_replication::Environment;
+use zonemeta_replication::ReplicaContext;
 
 /// Bounds the size of a page of the map, apart from the registry.
 const MAX_PAGE_BYTES: usize = 512 << 10;
@@ -24,11 +24,11 @@ pub(crate) fn check_range(
 
 /// Returns the rejection of a request for a shard of which the worker has no replica.
 pub(crate) fn reject_missing_shard(
-    environment: &Environment,
+    context: &ReplicaContext,
     shard_id: ShardId,
     request: &ShardRequest,
 ) -> Rejection {
-    let map = &environment.map;
+    let map = &context.map;
     let descriptor = match request.get_position() {
         Some(position) => Some(&map.shards[map.find_shard_index(position)]),
         None => map.iter_groups().find(|group| group.id == shard_id),

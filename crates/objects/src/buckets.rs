@@ -6,7 +6,7 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{BucketId, BucketLayout, BucketState, Position, PositionRange, Reply, codec};
-use zonemeta_replication::{MachineContext, Ticket};
+use zonemeta_replication::{MachineContext, ReplyId};
 use zonemeta_storage::{RowReader, ScanStep, StorageResult};
 
 use crate::collected::CollectedTable;
@@ -58,7 +58,7 @@ impl BucketTable {
 }
 
 pub(crate) struct EmptinessCheck {
-    ticket: Ticket,
+    reply_id: ReplyId,
     layout: BucketLayout,
     /// The status that was applied when the check started.
     status: BucketStatus,
@@ -106,19 +106,19 @@ impl ObjectMachine {
     pub(crate) fn report_bucket(
         &mut self,
         context: &mut MachineContext<'_>,
-        ticket: Ticket,
+        reply_id: ReplyId,
         layout: BucketLayout,
     ) {
         let Sequenced { value: status, sequence } = self.buckets.get_status(layout.bucket_id);
         if let Some(waiters) = self.pipeline.find_waiters(sequence) {
-            waiters.push(Waiter::BucketReport(ticket, layout));
+            waiters.push(Waiter::BucketReport(reply_id, layout));
         } else if status.state == BucketState::Open {
-            context.effects.responses.push((ticket, Ok(self.build_bucket_reply(status, false))));
+            context.effects.responses.push((reply_id, Ok(self.build_bucket_reply(status, false))));
         } else {
             let range = self.range.clone();
             start_read(context, move |reader| {
                 let is_empty = is_bucket_empty(reader, layout, &range)?;
-                Ok(ReadResult::Emptiness(EmptinessCheck { ticket, layout, status, is_empty }))
+                Ok(ReadResult::Emptiness(EmptinessCheck { reply_id, layout, status, is_empty }))
             });
         }
     }
@@ -126,10 +126,10 @@ impl ObjectMachine {
     pub(crate) fn handle_emptiness(&mut self, context: &mut MachineContext<'_>, check: EmptinessCheck) {
         if self.buckets.get_status(check.layout.bucket_id).value == check.status {
             let reply = self.build_bucket_reply(check.status, check.is_empty);
-            context.effects.responses.push((check.ticket, Ok(reply)));
+            context.effects.responses.push((check.reply_id, Ok(reply)));
         } else {
             // The bucket may have accepted writes during the check.
-            self.report_bucket(context, check.ticket, check.layout);
+            self.report_bucket(context, check.reply_id, check.layout);
         }
     }
 }

@@ -8,7 +8,7 @@ use zonemeta_protocol::{
     ListEntry, Location, Operation, Position, Reply, ScanRequest, ScanResponse, ShardRequest, Uuid,
     WriteOutcome, encode_key,
 };
-use zonemeta_replication::{MachineContext, Ticket};
+use zonemeta_replication::{MachineContext, ReplyId};
 use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageResult};
 
 use crate::extents::ExtentSet;
@@ -26,7 +26,7 @@ use crate::validation::get_bucket_id;
 const MAX_EXCLUDED_EXTENT_COUNT: usize = 2 * zonemeta_protocol::limits::MAX_LOCATION_COUNT;
 
 pub(crate) struct GarbageScan {
-    ticket: Ticket,
+    reply_id: ReplyId,
     reply: Reserved<Reply>,
     /// The rows of which nothing remains after the subtraction.
     empty_rows: Vec<(Position, Uuid)>,
@@ -59,7 +59,7 @@ impl ObjectMachine {
     pub(crate) fn start_garbage_scan(
         &mut self,
         context: &mut MachineContext<'_>,
-        ticket: Ticket,
+        reply_id: ReplyId,
         scan: ScanRequest,
         min_age_ms: Option<u64>,
     ) {
@@ -68,7 +68,7 @@ impl ObjectMachine {
         start_snapshot_read(context, move |reader| {
             let (response, empty_rows) = scan_garbage(reader, &scan, &shard_end, filter)?;
             Ok(ReadResult::Garbage(GarbageScan {
-                ticket,
+                reply_id,
                 reply: memory.reserve_reply(Reply::Scan(response)),
                 empty_rows,
             }))
@@ -77,7 +77,7 @@ impl ObjectMachine {
 
     /// No collector sees an empty row, so the node acknowledges it.
     pub(crate) fn handle_garbage_scan(&mut self, context: &mut MachineContext<'_>, scan: GarbageScan) {
-        context.effects.responses.push((scan.ticket, scan.reply.map(|(reply, _)| reply)));
+        context.effects.responses.push((scan.reply_id, scan.reply.map(|(reply, _)| reply)));
         context.effects.operations.extend(scan.empty_rows.into_iter().map(|(position, uuid)| {
             let request = Box::new(ShardRequest::AcknowledgeGarbage { position, uuid });
             Operation::CallShard { shard_id: self.shard_id, request }
@@ -106,7 +106,7 @@ impl ObjectMachine {
     pub(crate) fn start_remaining_row_scan(
         &mut self,
         context: &mut MachineContext<'_>,
-        ticket: Ticket,
+        reply_id: ReplyId,
         scan: ScanRequest,
     ) {
         self.clock.advance_time(context.now.monotonic, context.median_clock);
@@ -126,7 +126,7 @@ impl ObjectMachine {
                 }
             }
             let reply = Reply::RemainingRows { has_rows, reached, horizon_ms, used_end_ms };
-            Ok(ReadResult::Reply(ticket, Ok((reply, None))))
+            Ok(ReadResult::Reply(reply_id, Ok((reply, None))))
         });
     }
 }

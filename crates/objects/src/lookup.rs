@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use zonemeta_protocol::{Condition, Mutation, Position, Rejection, Uuid};
-use zonemeta_replication::{MachineContext, Ticket};
+use zonemeta_replication::{MachineContext, ReplyId};
 use zonemeta_storage::{CachedRead, StorageResult};
 
 use crate::digest::{RequestDigest, hash_write};
@@ -25,7 +25,7 @@ use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY, RECORD_FAMILY, StoredOut
 
 /// A request that may change a key's rows.
 pub(crate) struct KeyRequest {
-    pub ticket: Ticket,
+    pub reply_id: ReplyId,
     pub position: Position,
     pub uuid: Uuid,
     pub action: KeyAction,
@@ -198,7 +198,7 @@ impl ObjectMachine {
                     waiters.push(Waiter::Memory(reservation));
                 }
             }
-            Err(rejection) => context.effects.responses.push((request.ticket, Err(rejection))),
+            Err(rejection) => context.effects.responses.push((request.reply_id, Err(rejection))),
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use zonemeta_protocol::{
     KeyQuery, Position, PositionRange, Rejection, Reply, ScanKind, ScanRequest, ShardDescriptor, ShardId,
     ShardRequest, SigningKey, Uuid, WriteRequest,
 };
-use zonemeta_replication::{MachineContext, Proposal, ReadOutput, StateMachine, Ticket};
+use zonemeta_replication::{MachineContext, Proposal, ReadOutput, ReplyId, StateMachine};
 use zonemeta_storage::{CachedRead, RowReader, StorageResult};
 
 use crate::buckets::{BucketStatus, BucketTable, EmptinessCheck};
@@ -45,9 +45,9 @@ pub struct ObjectSettings {
 #[expect(clippy::large_enum_variant, reason = "each result is boxed as a ReadOutput")]
 pub(crate) enum ReadResult {
     Buckets(BucketTable),
-    Reply(Ticket, Reserved<Reply>),
+    Reply(ReplyId, Reserved<Reply>),
     /// The range of the watch has no record below the position.
-    ObjectScan(Ticket, Reserved<Reply>, WatchId, Position),
+    ObjectScan(ReplyId, Reserved<Reply>, WatchId, Position),
     Lookup(Lookup),
     Emptiness(EmptinessCheck),
     Sweep(SweepStep),
@@ -62,14 +62,14 @@ impl RequestMemory {
         self.read_results.reserve_bytes(reply.estimate_read_bytes()).map(|reservation| (reply, reservation))
     }
 
-    /// Returns a read job that answers `ticket` with the result of `read_reply`.
+    /// Returns a read job that answers `reply_id` with the result of `read_reply`.
     pub(crate) fn build_reply_job<F: FnOnce(&dyn RowReader) -> StorageResult<Reply>>(
         &self,
-        ticket: Ticket,
+        reply_id: ReplyId,
         read_reply: F,
     ) -> impl FnOnce(&dyn RowReader) -> StorageResult<ReadResult> + use<F> {
         let memory = self.clone();
-        move |reader| Ok(ReadResult::Reply(ticket, memory.reserve_reply(read_reply(reader)?)))
+        move |reader| Ok(ReadResult::Reply(reply_id, memory.reserve_reply(read_reply(reader)?)))
     }
 }
 
@@ -92,7 +92,7 @@ pub(crate) fn start_snapshot_read(
 /// The progress of loading the bucket table, which every request needs.
 enum LoadState {
     NotStarted,
-    Loading(Vec<(Ticket, ShardRequest)>),
+    Loading(Vec<(ReplyId, ShardRequest)>),
     Loaded,
 }
 
@@ -187,8 +187,8 @@ impl ObjectMachine {
     ) -> StorageResult<()> {
         self.buckets = buckets;
         if let LoadState::Loading(requests) = std::mem::replace(&mut self.load_state, LoadState::Loaded) {
-            for (ticket, request) in requests {
-                self.dispatch_request(context, ticket, request)?;
+            for (reply_id, request) in requests {
+                self.dispatch_request(context, reply_id, request)?;
             }
         }
         Ok(())
@@ -197,7 +197,7 @@ impl ObjectMachine {
     fn dispatch_request(
         &mut self,
         context: &mut MachineContext<'_>,
-        ticket: Ticket,
+        reply_id: ReplyId,
         request: ShardRequest,
     ) -> StorageResult<()> {
         match request {
@@ -208,11 +208,11 @@ impl ObjectMachine {
                 kind: ScanKind::Objects | ScanKind::Versions { .. } | ScanKind::Uploads,
                 ..
             }) if self.is_deletion_applied(get_bucket_id(&position)) => {
-                context.effects.responses.push((ticket, Err(Rejection::BucketDeleted)));
+                context.effects.responses.push((reply_id, Err(Rejection::BucketDeleted)));
             }
-            ShardRequest::Get { position } => serve_get(context, &self.memory, ticket, &position)?,
-            ShardRequest::Query { position, query } => self.start_query(context, ticket, position, query),
-            ShardRequest::Scan(scan) => self.start_scan(context, ticket, scan),
+            ShardRequest::Get { position } => serve_get(context, &self.memory, reply_id, &position)?,
+            ShardRequest::Query { position, query } => self.start_query(context, reply_id, position, query),
+            ShardRequest::Scan(scan) => self.start_scan(context, reply_id, scan),
             ShardRequest::Write(WriteRequest {
                 position,
                 uuid,
@@ -235,19 +235,19 @@ impl ObjectMachine {
                     is_recreated,
                     bucket_created_at_ms: u64::from(bucket_created_at_s) * 1000,
                 });
-                self.handle_key_request(context, KeyRequest { ticket, position, uuid, action })?;
+                self.handle_key_request(context, KeyRequest { reply_id, position, uuid, action })?;
             }
             ShardRequest::GetOutcome { position, uuid } => {
                 let action = KeyAction::GetOutcome;
-                self.handle_key_request(context, KeyRequest { ticket, position, uuid, action })?;
+                self.handle_key_request(context, KeyRequest { reply_id, position, uuid, action })?;
             }
             ShardRequest::AcknowledgeGarbage { position, uuid } => {
                 let action = KeyAction::AcknowledgeGarbage;
-                self.handle_key_request(context, KeyRequest { ticket, position, uuid, action })?;
+                self.handle_key_request(context, KeyRequest { reply_id, position, uuid, action })?;
             }
             ShardRequest::SetBucketState { layout, attempt, state, .. } => {
                 self.set_bucket_status(layout, BucketStatus { attempt, state });
-                self.report_bucket(context, ticket, layout);
+                self.report_bucket(context, reply_id, layout);
             }
             ShardRequest::Control(_) | ShardRequest::StartVerification | ShardRequest::Reconfigure(_) => {
                 unreachable!("validation rejects {request:?}")
@@ -261,15 +261,18 @@ impl ObjectMachine {
 fn serve_get(
     context: &mut MachineContext<'_>,
     memory: &RequestMemory,
-    ticket: Ticket,
+    reply_id: ReplyId,
     position: &Position,
 ) -> StorageResult<()> {
     let build_reply = |value: Option<Bytes>| value.map(slice_record).transpose().map(Reply::Record);
     let key = rows::encode_position_key(RECORD_FAMILY, position);
     match context.engine.get_cached(&key)? {
-        CachedRead::Ready(value) => context.effects.responses.push((ticket, Ok(build_reply(value)?))),
+        CachedRead::Ready(value) => context.effects.responses.push((reply_id, Ok(build_reply(value)?))),
         CachedRead::WouldBlock => {
-            start_read(context, memory.build_reply_job(ticket, move |reader| build_reply(reader.get(&key)?)));
+            start_read(
+                context,
+                memory.build_reply_job(reply_id, move |reader| build_reply(reader.get(&key)?)),
+            );
         }
     }
     Ok(())
@@ -279,17 +282,17 @@ impl StateMachine for ObjectMachine {
     fn handle_request(
         &mut self,
         context: &mut MachineContext<'_>,
-        ticket: Ticket,
+        reply_id: ReplyId,
         request: ShardRequest,
     ) -> StorageResult<()> {
         if let Err(rejection) = validate_request(&request) {
-            context.effects.responses.push((ticket, Err(rejection)));
+            context.effects.responses.push((reply_id, Err(rejection)));
             return Ok(());
         }
         self.start_loading(context);
         match &mut self.load_state {
-            LoadState::Loading(requests) => requests.push((ticket, request)),
-            _ => self.dispatch_request(context, ticket, request)?,
+            LoadState::Loading(requests) => requests.push((reply_id, request)),
+            _ => self.dispatch_request(context, reply_id, request)?,
         }
         Ok(())
     }
@@ -301,12 +304,12 @@ impl StateMachine for ObjectMachine {
     ) -> StorageResult<()> {
         match *output.downcast().expect("every read job returns a ReadResult") {
             ReadResult::Buckets(buckets) => self.handle_buckets(context, buckets)?,
-            ReadResult::Reply(ticket, reply) => {
-                context.effects.responses.push((ticket, reply.map(|(reply, _)| reply)))
+            ReadResult::Reply(reply_id, reply) => {
+                context.effects.responses.push((reply_id, reply.map(|(reply, _)| reply)))
             }
-            ReadResult::ObjectScan(ticket, reply, watch_id, empty_end) => {
+            ReadResult::ObjectScan(reply_id, reply, watch_id, empty_end) => {
                 self.empty_ranges.finish_watch(watch_id, empty_end);
-                context.effects.responses.push((ticket, reply.map(|(reply, _)| reply)));
+                context.effects.responses.push((reply_id, reply.map(|(reply, _)| reply)));
             }
             ReadResult::Lookup(lookup) => self.handle_lookup(context, lookup)?,
             ReadResult::Emptiness(check) => self.handle_emptiness(context, check),
@@ -326,8 +329,8 @@ impl StateMachine for ObjectMachine {
     fn handle_applied(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
         for waiter in self.pipeline.advance_applied() {
             match waiter {
-                Waiter::Response(ticket, result) => context.effects.responses.push((ticket, result)),
-                Waiter::BucketReport(ticket, layout) => self.report_bucket(context, ticket, layout),
+                Waiter::Response(reply_id, result) => context.effects.responses.push((reply_id, result)),
+                Waiter::BucketReport(reply_id, layout) => self.report_bucket(context, reply_id, layout),
                 Waiter::Lookup(lookup) => lookup.start_job(context, self.memory.clone()),
                 Waiter::Memory(reservation) => drop(reservation),
             }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use zonemeta_protocol::{BucketLayout, Rejection, Reply};
-use zonemeta_replication::{MachineEffects, Proposal, Ticket};
+use zonemeta_replication::{MachineEffects, Proposal, ReplyId};
 use zonemeta_storage::WriteBatchBuilder;
 
 use crate::lookup::Lookup;
@@ -41,8 +41,8 @@ impl<T> Sequenced<T> {
 }
 
 pub(crate) enum Waiter {
-    Response(Ticket, Result<Reply, Rejection>),
-    BucketReport(Ticket, BucketLayout),
+    Response(ReplyId, Result<Reply, Rejection>),
+    BucketReport(ReplyId, BucketLayout),
     /// Its read job starts once the earlier writes of its key are applied.
     Lookup(Box<Lookup>),
     Memory(Reservation),
@@ -126,12 +126,12 @@ impl Pipeline {
     pub fn respond_when_applied(
         &mut self,
         effects: &mut MachineEffects,
-        ticket: Ticket,
+        reply_id: ReplyId,
         answer: Sequenced<Result<Reply, Rejection>>,
     ) {
         match self.find_waiters(answer.sequence) {
-            Some(waiters) => waiters.push(Waiter::Response(ticket, answer.value)),
-            None => effects.responses.push((ticket, answer.value)),
+            Some(waiters) => waiters.push(Waiter::Response(reply_id, answer.value)),
+            None => effects.responses.push((reply_id, answer.value)),
         }
     }
 

@@ -8,7 +8,7 @@ use zonemeta_protocol::limits::{MAX_PAGE_ENTRIES, MAX_SCAN_CONTENT_BYTES};
 use zonemeta_protocol::{
     KeyQuery, ListEntry, ObjectSummary, Position, Reply, ScanKind, ScanRequest, ScanResponse,
 };
-use zonemeta_replication::{MachineContext, Ticket};
+use zonemeta_replication::{MachineContext, ReplyId};
 use zonemeta_storage::{Engine, RowReader, RowVisitor, ScanEnd, ScanStep, StorageError, StorageResult};
 
 use crate::empty_ranges::find_empty_end;
@@ -44,41 +44,51 @@ impl RowReader for CachedReader<'_> {
 }
 
 impl ObjectMachine {
-    pub(crate) fn start_scan(&mut self, context: &mut MachineContext<'_>, ticket: Ticket, scan: ScanRequest) {
+    pub(crate) fn start_scan(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        reply_id: ReplyId,
+        scan: ScanRequest,
+    ) {
         let shard_end = self.range.end.clone();
         match scan.kind {
-            ScanKind::Objects => self.start_object_scan(context, ticket, scan),
+            ScanKind::Objects => self.start_object_scan(context, reply_id, scan),
             ScanKind::Uploads => {
                 start_read(
                     context,
-                    self.memory.build_reply_job(ticket, move |reader| {
+                    self.memory.build_reply_job(reply_id, move |reader| {
                         scan_uploads(reader, &scan, &shard_end).map(Reply::Scan)
                     }),
                 );
             }
             ScanKind::Versions { include_content } => start_snapshot_read(
                 context,
-                self.memory.build_reply_job(ticket, move |reader| {
+                self.memory.build_reply_job(reply_id, move |reader| {
                     scan_versions(reader, &scan, &shard_end, include_content).map(Reply::Scan)
                 }),
             ),
-            ScanKind::Garbage { min_age_ms } => self.start_garbage_scan(context, ticket, scan, min_age_ms),
-            ScanKind::RemainingRows => self.start_remaining_row_scan(context, ticket, scan),
+            ScanKind::Garbage { min_age_ms } => self.start_garbage_scan(context, reply_id, scan, min_age_ms),
+            ScanKind::RemainingRows => self.start_remaining_row_scan(context, reply_id, scan),
         }
     }
 
-    fn start_object_scan(&mut self, context: &mut MachineContext<'_>, ticket: Ticket, mut scan: ScanRequest) {
+    fn start_object_scan(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        reply_id: ReplyId,
+        mut scan: ScanRequest,
+    ) {
         let (start, shard_end) = (scan.range.start.clone(), self.range.end.clone());
         let is_short = scan.max_entries <= MAX_INLINE_ENTRY_COUNT;
         if is_short && let Some(response) = self.directories.answer_scan(&scan, &shard_end) {
-            return context.effects.responses.push((ticket, Ok(Reply::Scan(response))));
+            return context.effects.responses.push((reply_id, Ok(Reply::Scan(response))));
         }
         self.empty_ranges.skip_empty_start(&mut scan.range);
         // An error other than a cache miss recurs on the read pool, which reports it.
         if is_short && let Ok(response) = scan_objects(&CachedReader(&**context.engine), &scan, &shard_end) {
             scan.range.start = start;
             self.directories.store_scan(&self.memory, &scan, &response, self.in_flight_records.iter_keys());
-            return context.effects.responses.push((ticket, Ok(Reply::Scan(response))));
+            return context.effects.responses.push((reply_id, Ok(Reply::Scan(response))));
         }
         let watch_id =
             self.empty_ranges.start_watch(&start, &scan.range.end, self.in_flight_records.iter_keys());
@@ -87,7 +97,7 @@ impl ObjectMachine {
             let response = scan_objects(reader, &scan, &shard_end)?;
             let empty_end = find_empty_end(&response).min(shard_end);
             Ok(ReadResult::ObjectScan(
-                ticket,
+                reply_id,
                 memory.reserve_reply(Reply::Scan(response)),
                 watch_id,
                 empty_end,
@@ -98,14 +108,14 @@ impl ObjectMachine {
     pub(crate) fn start_query(
         &mut self,
         context: &mut MachineContext<'_>,
-        ticket: Ticket,
+        reply_id: ReplyId,
         position: Position,
         query: KeyQuery,
     ) {
         let age_filter = self.build_age_filter(context);
         start_snapshot_read(
             context,
-            self.memory.build_reply_job(ticket, move |reader| {
+            self.memory.build_reply_job(reply_id, move |reader| {
                 Ok(match query {
                     KeyQuery::Version(version) => Reply::Record(read_version(reader, &position, version)?),
                     KeyQuery::Parts { upload_id, start_after_part_number, max_parts } => {

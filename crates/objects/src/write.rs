@@ -41,7 +41,7 @@ impl ObjectMachine {
         } else {
             self.evaluate_request(context, request, rows)?.map(|answer| answer.map(Reply::Outcome))
         };
-        self.pipeline.respond_when_applied(context.effects, request.ticket, answer);
+        self.pipeline.respond_when_applied(context.effects, request.reply_id, answer);
         self.seal_full_proposal();
         Ok(())
     }

@@ -61,10 +61,10 @@ fn rule_10_answers_expired_only_from_a_committed_horizon() {
     let mut shard = Shard::new();
     let (uuid, _) = shard.put_object("key", &[]);
     shard.advance_time(2 * RETENTION_MS);
-    let ticket = shard.submit_request(build_lookup("key", uuid));
+    let reply_id = shard.submit_request(build_lookup("key", uuid));
     assert!(shard.responses.is_empty());
     shard.commit_proposals();
-    assert_eq!(shard.take_answer(ticket), build_answer(Expired));
+    assert_eq!(shard.take_answer(reply_id), build_answer(Expired));
 
     shard.settings.outcome_retention = Duration::from_millis(100 * RETENTION_MS);
     shard.set_wall_clocks(START_MS);
@@ -80,14 +80,14 @@ fn rule_10_expires_a_write_whose_outcome_is_purged_during_its_lookup() {
     let uuid = shard.generate_uuid();
     assert_eq!(shard.execute_request(build_lookup("key", uuid)), build_answer(Aborted));
     shard.set_miss_probability(1.0);
-    let ticket = shard.submit_request(build_put("key", uuid, &[]));
+    let reply_id = shard.submit_request(build_put("key", uuid, &[]));
     let delayed_job = shard.read_jobs.remove(0);
     shard.advance_time(2 * RETENTION_MS);
     shard.run_ticks(2);
     assert!(shard.list_rows(OUTCOME_FAMILY).is_empty());
     shard.read_jobs.push(delayed_job);
     shard.run_until_idle();
-    assert_eq!(shard.take_answer(ticket), build_answer(Expired));
+    assert_eq!(shard.take_answer(reply_id), build_answer(Expired));
 }
 
 #[test]

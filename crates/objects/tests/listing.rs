@@ -291,10 +291,10 @@ fn scan_omits_uncommitted_objects() {
         max_content_bytes: u32::MAX,
         kind: Default::default(),
     };
-    let ticket = shard.submit_request(ShardRequest::Scan(scan.clone()));
+    let reply_id = shard.submit_request(ShardRequest::Scan(scan.clone()));
     shard.finish_reads();
     assert_eq!(
-        shard.take_answer(ticket),
+        shard.take_answer(reply_id),
         Ok(Reply::Scan(ScanResponse { is_size_limited: false, entries: Vec::new(), reached: range.end }))
     );
     shard.commit_proposals();
@@ -352,7 +352,7 @@ fn list_exactly_the_applied_records_while_writes_race_with_cached_scans() {
                 let start = [prefix, prefix, "d/a/2", "d/b/"][random.random_range(0..4)];
                 let end = Position([&layout.locate_key(prefix).0[..], &[0xFF]].concat().into());
                 let max_entries = [1, 2, 100, 1000][random.random_range(0..4)];
-                let ticket = shard.submit_request(ShardRequest::Scan(ScanRequest {
+                let reply_id = shard.submit_request(ShardRequest::Scan(ScanRequest {
                     range: PositionRange { start: layout.locate_key(start), end },
                     prefix_length: prefix.len() as u16,
                     delimiter: delimiter.into(),
@@ -375,7 +375,9 @@ fn list_exactly_the_applied_records_while_writes_race_with_cached_scans() {
                     .collect();
                 expected.dedup();
                 expected.truncate(max_entries as usize);
-                let Ok(Reply::Scan(response)) = shard.take_answer(ticket) else { panic!("the scan failed") };
+                let Ok(Reply::Scan(response)) = shard.take_answer(reply_id) else {
+                    panic!("the scan failed")
+                };
                 assert_eq!(response.entries.iter().map(ListEntry::get_key).collect::<Vec<_>>(), expected);
             }
         }

@@ -25,10 +25,10 @@ fn reject_large_read_results_beyond_the_budget_and_serve_small_ones() {
     shard.put_object("small", &[]);
     shard.set_miss_probability(1.0);
     (0..REQUEST_COUNT).for_each(|_| _ = shard.submit_request(build_get("large")));
-    let ticket = shard.submit_request(build_get("small"));
+    let reply_id = shard.submit_request(build_get("small"));
     (0..=REQUEST_COUNT).for_each(|_| shard.run_read_job(0));
     shard.finish_reads();
-    assert!(decode_record(shard.take_answer(ticket)).is_some());
+    assert!(decode_record(shard.take_answer(reply_id)).is_some());
     assert!((REQUEST_COUNT / 2..REQUEST_COUNT).contains(&count_rejections(&shard)));
     assert!(shard.get_record("large").is_some());
 }

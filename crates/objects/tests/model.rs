@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use zonemeta_objects::RecordRow;
 use zonemeta_objects::rows::{OUTCOME_FAMILY, RECORD_FAMILY, StoredOutcome};
 use zonemeta_protocol::*;
-use zonemeta_replication::Ticket;
+use zonemeta_replication::ReplyId;
 use zonemeta_storage::RowChange;
 use zonemeta_storage::memory::EngineFaults;
 
@@ -51,7 +51,7 @@ struct Simulation {
     states: [Vec<KeyState>; KEYS.len()],
     last_versions: [u64; KEYS.len()],
     garbage: Vec<Location>,
-    expectations: BTreeMap<Ticket, Expectation>,
+    expectations: BTreeMap<ReplyId, Expectation>,
     /// The proposals that are in the engine and not yet reported to the machine.
     unreported_count: usize,
     /// The latest attempt and state that were requested, and whether the shard has confirmed that fence.
@@ -108,8 +108,8 @@ impl Simulation {
             }
             _ => self.advance_pending_work(),
         }
-        for (ticket, answer) in std::mem::take(&mut self.shard.responses) {
-            let expectation = self.expectations.remove(&ticket).expect("each ticket is answered once");
+        for (reply_id, answer) in std::mem::take(&mut self.shard.responses) {
+            let expectation = self.expectations.remove(&reply_id).expect("each request is answered once");
             self.check_answer(expectation, answer);
         }
     }

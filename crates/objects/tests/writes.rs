@@ -55,7 +55,7 @@ fn rule_7_withholds_answers_that_derive_from_an_in_flight_write() {
     assert!(shard.responses.is_empty());
     assert_eq!(shard.proposals.len(), 1, "the retry joins the original");
     shard.commit_proposals();
-    let answers = [original, retry, lookup].map(|ticket| get_version(shard.take_answer(ticket)));
+    let answers = [original, retry, lookup].map(|reply_id| get_version(shard.take_answer(reply_id)));
     assert_eq!(answers, [shard.get_record("key").unwrap().version; 3]);
 }
 
@@ -169,11 +169,11 @@ fn create_writes_one_row_and_overwrite_two() {
 #[test]
 fn hot_key_pipelines_without_reads() {
     let mut shard = Shard::new();
-    let mut tickets = Vec::new();
+    let mut reply_ids = Vec::new();
     for index in 0..3000 {
         shard.advance_time(1);
         let uuid = shard.generate_uuid();
-        tickets.push(shard.submit_request(build_put("key", uuid, &[build_location(index)])));
+        reply_ids.push(shard.submit_request(build_put("key", uuid, &[build_location(index)])));
         shard.set_miss_probability(1.0);
         if index % 1000 == 999 {
             shard.take_proposals();
@@ -182,7 +182,7 @@ fn hot_key_pipelines_without_reads() {
     assert_eq!((shard.proposals.len(), shard.read_jobs.len(), shard.responses.len()), (3, 0, 0));
     shard.commit_proposals();
     let versions: Vec<u64> =
-        tickets.into_iter().map(|ticket| get_version(shard.take_answer(ticket))).collect();
+        reply_ids.into_iter().map(|reply_id| get_version(shard.take_answer(reply_id))).collect();
     assert!(versions.is_sorted_by(|earlier, later| earlier < later));
     assert_eq!(shard.list_garbage().len(), 2999);
 }

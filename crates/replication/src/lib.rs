@@ -1,7 +1,7 @@
 //! Multi-Raft: replicas, elections, leases, snapshots and replica replacement.
 //!
 //! A [`Replica`] wraps one raft-rs node. It performs no I/O: it reads and appends to its worker's
-//! [`Environment`]. Deviations from the Raft paper and from the usual way to host raft-rs:
+//! [`ReplicaContext`]. Deviations from the Raft paper and from the usual way to host raft-rs:
 //!
 //! - Raft never ticks. Node-level support from `zonemeta-liveness` replaces heartbeats and election timeouts.
 //! - Reads use a lease built from that support. ReadIndex and the lease of raft-rs are unused, because the
@@ -11,7 +11,7 @@
 
 mod change_history;
 mod command;
-mod environment;
+mod context;
 mod log_record;
 mod log_store;
 mod membership;
@@ -29,7 +29,7 @@ mod snapshot;
 mod state_machine;
 mod tombstones;
 
-pub use environment::*;
+pub use context::*;
 pub use log_record::LogRecord;
 pub use membership::ReplicaId;
 pub use message::ShardMessage;

@@ -12,7 +12,7 @@ use crate::command::Command;
 use crate::log_record::{LogChange, LogRecord, ReplicaRecord, VoteState};
 use crate::log_store::LogStore;
 use crate::replica_rows::{self, AppliedState, ReplicaHeader};
-use crate::{CoveredReplicas, Environment, RangeClaims, Replica, ReplicaId, Tombstones};
+use crate::{CoveredReplicas, RangeClaims, Replica, ReplicaContext, ReplicaId, Tombstones};
 
 /// No log gets this long, and index arithmetic below it cannot overflow.
 const MAX_LOG_INDEX: u64 = 1 << 62;
@@ -130,24 +130,24 @@ impl LogReplay {
     }
 
     /// Applies the committed splits that the engine has lost, because their children may already have voted and
-    /// acknowledged entries. Only the engine is changed; the effects in `environment` are discarded. Blocks.
-    pub fn replay_splits(&self, mut environment: Environment) -> StorageResult<()> {
-        environment.claims = Arc::new(RangeClaims::load(&*environment.engine)?);
-        environment.tombstones = Arc::new(Tombstones::load(&*environment.engine)?);
+    /// acknowledged entries. Only the engine is changed; the effects in `context` are discarded. Blocks.
+    pub fn replay_splits(&self, mut context: ReplicaContext) -> StorageResult<()> {
+        context.claims = Arc::new(RangeClaims::load(&*context.engine)?);
+        context.tombstones = Arc::new(Tombstones::load(&*context.engine)?);
         loop {
-            for (header, applied) in replica_rows::load_replicas(&*environment.engine)? {
+            for (header, applied) in replica_rows::load_replicas(&*context.engine)? {
                 let Some((vote_state, log)) = self.replicas.get(&(header.descriptor.id, header.replica_id))
                 else {
                     continue;
                 };
                 let recovered = RecoveredReplica::new(header, applied, *vote_state, log.clone())
-                    .load_history(&*environment.engine)?;
+                    .load_history(&*context.engine)?;
                 if recovered.has_unapplied_split() {
-                    Replica::new(&mut environment, recovered).advance(&mut environment)?;
+                    Replica::new(&mut context, recovered).advance(&mut context)?;
                 }
             }
             // A child may have split too.
-            if std::mem::take(&mut environment.children).is_empty() {
+            if std::mem::take(&mut context.children).is_empty() {
                 return Ok(());
             }
         }

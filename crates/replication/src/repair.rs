@@ -34,7 +34,7 @@ pub(crate) struct RepairMessage {
 pub(crate) struct RepairQueue {
     messages: VecDeque<RepairMessage>,
     /// The bytes of the last released message that are not paid for yet. Negative for credit.
-    debt_bytes: f64,
+    deficit_bytes: f64,
     updated_at: MonotonicTime,
     release_at: Option<MonotonicTime>,
 }
@@ -55,17 +55,19 @@ impl RepairQueue {
         bytes_per_second: f64,
         send_message: &mut impl FnMut(ShardMessage),
     ) -> u64 {
-        let paid_bytes =
+        let refill_bytes =
             bytes_per_second * (now - std::mem::replace(&mut self.updated_at, now)).as_secs_f64();
-        self.debt_bytes = (self.debt_bytes - paid_bytes).max(-bytes_per_second * MAX_CREDIT.as_secs_f64());
+        self.deficit_bytes =
+            (self.deficit_bytes - refill_bytes).max(-bytes_per_second * MAX_CREDIT.as_secs_f64());
         let mut released_bytes = 0;
-        while let Some(queued) = self.messages.pop_front_if(|_| self.debt_bytes <= 0.0) {
-            self.debt_bytes += queued.size_bytes as f64;
+        while let Some(queued) = self.messages.pop_front_if(|_| self.deficit_bytes <= 0.0) {
+            self.deficit_bytes += queued.size_bytes as f64;
             released_bytes += queued.size_bytes as u64;
             send_message(queued.message);
         }
-        self.release_at = (!self.messages.is_empty() && bytes_per_second > 0.0)
-            .then(|| now + Duration::from_secs_f64(self.debt_bytes / bytes_per_second).max(MAX_CREDIT / 4));
+        self.release_at = (!self.messages.is_empty() && bytes_per_second > 0.0).then(|| {
+            now + Duration::from_secs_f64(self.deficit_bytes / bytes_per_second).max(MAX_CREDIT / 4)
+        });
         released_bytes
     }
 }

@@ -13,7 +13,7 @@ use zonemeta_storage::{Engine, RowReader, StorageResult, WriteBatch};
 
 /// Names one request until it is answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
+pub struct ReplyId(pub u64);
 
 pub type ReadOutput = Box<dyn Any + Send>;
 /// Runs on the read pool, at any later time, against the rows applied by then.
@@ -40,8 +40,8 @@ pub struct MedianClock {
 /// What a state machine asks of its node.
 #[derive(Default)]
 pub struct MachineEffects {
-    /// Exactly one per ticket. The node answers the remaining tickets when it drops the machine.
-    pub responses: Vec<(Ticket, Result<Reply, Rejection>)>,
+    /// Exactly one per reply ID. The node answers the remaining reply IDs when it drops the machine.
+    pub responses: Vec<(ReplyId, Result<Reply, Rejection>)>,
     /// Each output is passed to [`StateMachine::handle_read_output`], in any order.
     pub reads: Vec<ReadJob>,
     /// Operations for the node's own client. Their results are discarded.
@@ -73,7 +73,7 @@ pub trait StateMachine: Send {
     fn handle_request(
         &mut self,
         context: &mut MachineContext<'_>,
-        ticket: Ticket,
+        reply_id: ReplyId,
         request: ShardRequest,
     ) -> StorageResult<()>;
 

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustix::time::{ClockId, clock_gettime};
 use zonemeta_protocol::{Hello, MonotonicTime, codec};
-use zonemeta_server::{HostSpec, generate_cluster};
+use zonemeta_provisioning::{HostSpec, generate_cluster};
 use zonemeta_transport::{
     DialOptions, FrameSocket, Poller, Received, SocketBuffers, TlsContext, TlsFiles, Waker,
     accept_frame_socket, dial_frame_socket, encode_frame, read_monotonic_clock,

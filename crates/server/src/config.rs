@@ -136,7 +136,7 @@ impl NodeConfig {
         self.testing.as_ref().and_then(|testing| testing.zone_rtt_ms).unwrap_or(0.0)
     }
 
-    pub(crate) fn find_node(&self, id: NodeId) -> Option<&NodeInfo> {
+    pub fn find_node(&self, id: NodeId) -> Option<&NodeInfo> {
         self.nodes.iter().find(|node| node.id == id)
     }
 
@@ -151,7 +151,7 @@ impl NodeConfig {
     }
 }
 
-pub(crate) fn validate_node_count(node_count: usize) -> anyhow::Result<()> {
+pub fn validate_node_count(node_count: usize) -> anyhow::Result<()> {
     validate_option("the number of nodes", Some(node_count), ZONE_COUNT, MAX_NODE_COUNT)
 }
 
@@ -187,7 +187,7 @@ fn validate_option<T: PartialOrd + std::fmt::Display>(
     limits::validate_range(parameter, value, minimum, maximum).map_err(remove_error_code)
 }
 
-pub(crate) fn split_address<'a>(parameter: &str, address: &'a str) -> anyhow::Result<(&'a str, u16)> {
+pub fn split_address<'a>(parameter: &str, address: &'a str) -> anyhow::Result<(&'a str, u16)> {
     zonemeta_protocol::split_address(parameter, address).map_err(remove_error_code)
 }
 

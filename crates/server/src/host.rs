@@ -9,12 +9,12 @@ use zonemeta_protocol::{ClusterId, Hello, NodeId, NodeInfo};
 use zonemeta_transport::TlsContext;
 
 use crate::NodeConfig;
-use crate::inbox::Inbox;
-use crate::log_limiter::LogLimiter;
-use crate::metrics::Metrics;
+use crate::monitoring::log_limiter::LogLimiter;
+use crate::monitoring::metrics::Metrics;
+use crate::threads::inbox::Inbox;
 
 /// Lasts as long as the process.
-pub(crate) struct Environment {
+pub(crate) struct ProcessState {
     pub config: NodeConfig,
     pub tls: Option<TlsContext>,
     pub metrics: Metrics,
@@ -27,7 +27,7 @@ pub(crate) struct Environment {
     pub map: OnceLock<Arc<SharedMap>>,
 }
 
-impl Environment {
+impl ProcessState {
     /// Consults the registry, or the configuration until the node has joined.
     pub fn find_node(&self, node_id: NodeId) -> Option<NodeInfo> {
         match self.map.get() {
@@ -40,7 +40,7 @@ impl Environment {
 /// Lasts for one phase: joining, or membership. Connections do not outlive it, so a member's peer frames
 /// always travel on a connection whose `Hello` named its cluster.
 pub(crate) struct Host {
-    pub environment: Arc<Environment>,
+    pub process: Arc<ProcessState>,
     cluster_id: Option<ClusterId>,
     pub assignment: Arc<WorkerAssignment>,
     /// By worker index.
@@ -49,7 +49,7 @@ pub(crate) struct Host {
 
 impl Host {
     pub fn new(
-        environment: Arc<Environment>,
+        process: Arc<ProcessState>,
         cluster_id: Option<ClusterId>,
         assignment: Arc<WorkerAssignment>,
     ) -> std::io::Result<Host> {
@@ -58,18 +58,18 @@ impl Host {
             cluster_id,
             assignment,
             inboxes: (0..worker_count).map(|_| Inbox::new()).collect::<Result<_, _>>()?,
-            environment,
+            process,
         })
     }
 
     pub fn build_hello(&self) -> Hello {
-        let hello = Hello::new(self.cluster_id, Some(self.environment.config.id));
+        let hello = Hello::new(self.cluster_id, Some(self.process.config.id));
         let cluster_version =
-            self.environment.map.get().map_or(hello.cluster_version, |map| map.get_cluster_version());
+            self.process.map.get().map_or(hello.cluster_version, |map| map.get_cluster_version());
         Hello { cluster_version, ..hello }
     }
 
     pub fn get_metrics(&self) -> &Metrics {
-        &self.environment.metrics
+        &self.process.metrics
     }
 }

@@ -10,41 +10,17 @@
 //! | `handshake` | Accepts and dials native connections |
 //! | main | Recovery and joining |
 
-mod certificates;
-mod client_connections;
-mod clock_error;
 mod config;
-mod event_loop;
 mod frontend;
-mod generate;
-mod handshakes;
-mod heartbeat_codec;
-mod heartbeat_socket;
 mod host;
-mod inbox;
-mod job_pool;
-mod join;
-mod listener;
-mod liveness_thread;
-mod log_limiter;
-mod log_thread;
-mod member;
-mod metrics;
-mod peer_connections;
-mod process;
+mod lifecycle;
+mod liveness;
+mod monitoring;
+mod network;
 mod proxy;
-mod read_monitor;
-mod resources;
-mod response_batch;
-mod runnable_clock;
-mod socket_set;
-mod startup;
-mod termination;
-mod time_slice;
-mod work_queue;
-mod worker_thread;
+mod system;
+mod threads;
 
-pub use config::{NodeConfig, TestingConfig, TlsConfig};
-pub use generate::{GeneratedCluster, HostSpec, NodeGenerator, generate_cluster, renew_certificates};
+pub use config::{NodeConfig, TestingConfig, TlsConfig, split_address, validate_node_count};
+pub use lifecycle::startup::run_node;
 pub use proxy::{ProxyConfig, run_proxy};
-pub use startup::run_node;

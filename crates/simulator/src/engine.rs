@@ -1,4 +1,4 @@
-//! The server's state engine at miniature sizes, with injected faults and seeded background work.
+//! The server's state engine at very small sizes, with injected faults and seeded background work.
 
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};

@@ -132,7 +132,7 @@ impl Scenario {
             };
         }
         if !self.has_default_tunables {
-            return EngineOptions::create_miniature(hash_seed);
+            return EngineOptions::create_for_tests(hash_seed);
         }
         // A thousand engines must fit in memory.
         EngineOptions { cache_bytes: 1 << 20, buffer_bytes: 2 << 20, hash_seed, ..EngineOptions::default() }

@@ -204,8 +204,8 @@ impl World {
         thread.heartbeats.drain(..).for_each(|heartbeat| thread.liveness.handle_heartbeat(now, heartbeat));
         let output = thread.liveness.poll(now);
         let deadline = clock.convert_deadline(thread.liveness.get_deadline());
-        if let Some(objection) = output.objection {
-            return Err(StorageError::Corruption(objection));
+        if let Some(rollback_evidence) = output.rollback_evidence {
+            return Err(StorageError::Corruption(rollback_evidence));
         }
         if let Some(view) = output.view {
             member.workers.iter_mut().for_each(|thread| thread.view = Some(view.clone()));

@@ -14,7 +14,7 @@ const MAX_IGNORED_DELAY: Duration = TARGET_DELAY.saturating_mul(2);
 /// TCP repeats what is delayed that long, so the queue drains only at well under half of the node's capacity.
 const PAUSE_PER_DELAY: u32 = 5;
 const MAX_PAUSE: Duration = Duration::from_secs(3);
-const MIN_DETOUR_AGE: Duration = Duration::from_millis(500);
+const MIN_AGE_FOR_RELAY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct NodeQueue {
@@ -33,9 +33,9 @@ impl NodeQueue {
 
     /// Whether the node was congested when this client last heard from it, a while ago. A follower knows more: it
     /// relays a request only if its own path to the node is not congested.
-    pub fn needs_detour(&self, now: MonotonicTime) -> bool {
+    pub fn needs_relay(&self, now: MonotonicTime) -> bool {
         self.delayed_since.is_some()
-            && now - self.latest.measured_at > MIN_DETOUR_AGE
+            && now - self.latest.measured_at > MIN_AGE_FOR_RELAY
             && self.latest.get_duration(now) > MAX_IGNORED_DELAY
             && !self.is_paused(now)
     }

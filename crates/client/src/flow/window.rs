@@ -1,7 +1,7 @@
 //! The congestion window: the mean number of requests that a client may have in flight.
 //!
 //! Thousands of clients can overload a network with one request each, so the size may be a fraction. Time in
-//! flight beyond it is a debt, which idle time repays.
+//! flight beyond it is a deficit, which idle time offsets.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ const HEADROOM_FACTOR: f64 = 2.0;
 const ADDITIVE_INCREASE: f64 = 1.0 / 32.0;
 /// An open window extrapolates a rising delay by this many rounds.
 const RISE_GAIN: u32 = 3;
-/// How long the window remembers congestion, debt and earlier use.
+/// How long the window remembers congestion, deficit and earlier use.
 const MEMORY_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq)]
@@ -39,7 +39,7 @@ pub(crate) struct Window {
     /// The highest `in_flight_count` of the current round.
     peak_count: u32,
     /// In request-seconds, as of `updated_at`.
-    debt: f64,
+    deficit: f64,
     updated_at: MonotonicTime,
     released_at: MonotonicTime,
     state: State,
@@ -53,7 +53,7 @@ impl Window {
             size: INITIAL_SIZE,
             in_flight_count: 0,
             peak_count: 0,
-            debt: 0.0,
+            deficit: 0.0,
             updated_at: MonotonicTime::default(),
             released_at: MonotonicTime::default(),
             state: State::Open,
@@ -71,15 +71,15 @@ impl Window {
     /// Returns when the next request fits, or `None` if an answer must arrive first.
     pub fn find_send_time(&mut self, now: MonotonicTime) -> Option<MonotonicTime> {
         if self.in_flight_count == 0 && now - self.released_at > MEMORY_TIME + self.get_max_pause() {
-            (self.state, self.size, self.debt) = (State::Open, self.size.max(1.0), 0.0);
+            (self.state, self.size, self.deficit) = (State::Open, self.size.max(1.0), 0.0);
         }
         let spare_size = self.size - f64::from(self.in_flight_count);
         let earliest_time = now.max(self.silence.get_send_time());
         if spare_size >= 1.0 {
             return Some(earliest_time);
         }
-        self.update_debt(now);
-        let delay_s = (self.debt / spare_size).min(MEMORY_TIME.as_secs_f64());
+        self.update_deficit(now);
+        let delay_s = (self.deficit / spare_size).min(MEMORY_TIME.as_secs_f64());
         (spare_size > 0.0).then(|| earliest_time.max(now + Duration::from_secs_f64(delay_s)))
     }
 
@@ -94,27 +94,27 @@ impl Window {
     }
 
     pub fn add_request(&mut self, now: MonotonicTime) {
-        self.update_debt(now);
+        self.update_deficit(now);
         self.in_flight_count += 1;
         self.peak_count = self.peak_count.max(self.in_flight_count);
     }
 
     pub fn remove_request(&mut self, now: MonotonicTime) {
-        self.update_debt(now);
+        self.update_deficit(now);
         self.in_flight_count -= 1;
         self.released_at = now;
     }
 
-    /// Returns the longest time for which debt can block requests.
+    /// Returns the longest time for which the deficit can block requests.
     fn get_max_pause(&self) -> Duration {
         MEMORY_TIME + 2 * self.estimator.mean.round_trip.min(MAX_ROUND_TRIP)
     }
 
-    fn update_debt(&mut self, now: MonotonicTime) {
+    fn update_deficit(&mut self, now: MonotonicTime) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         if self.state != State::Open {
             let change = (f64::from(self.in_flight_count) - self.size) * elapsed.as_secs_f64();
-            self.debt = (self.debt + change).clamp(0.0, self.size * self.get_max_pause().as_secs_f64());
+            self.deficit = (self.deficit + change).clamp(0.0, self.size * self.get_max_pause().as_secs_f64());
         }
     }
 
@@ -126,7 +126,7 @@ impl Window {
         match self.state {
             State::Decreased { decreased_at, .. } if now - decreased_at < sample.latency => {}
             State::Decreased { previous_size, .. } if is_timely => {
-                (self.state, self.size, self.debt) = (State::Open, previous_size, 0.0);
+                (self.state, self.size, self.deficit) = (State::Open, previous_size, 0.0);
                 self.estimator.reset_estimate(now, sample);
             }
             State::Decreased { .. } => self.state = State::Congested,
@@ -144,7 +144,7 @@ impl Window {
             if self.estimator.shared_delay > 2 * TARGET_DELAY
                 && is_steady(previous.round_trip, sample.round_trip)
             {
-                self.debt = 0.0;
+                self.deficit = 0.0;
             }
         }
     }
@@ -157,7 +157,7 @@ impl Window {
     }
 
     fn adjust_size(&mut self, now: MonotonicTime, round_duration: Duration, previous_delay: Duration) {
-        self.update_debt(now);
+        self.update_deficit(now);
         let peak_count = f64::from(std::mem::take(&mut self.peak_count).max(self.in_flight_count).max(1));
         let mut delay = self.estimator.mean.queueing_delay;
         if self.state == State::Open {
@@ -170,7 +170,7 @@ impl Window {
             let max_size = decayed_size.max(HEADROOM_FACTOR * peak_count);
             self.size = max_size.min(self.size * factor + ADDITIVE_INCREASE);
             if self.size >= HEADROOM_FACTOR * peak_count {
-                (self.state, self.debt) = (State::Open, 0.0);
+                (self.state, self.deficit) = (State::Open, 0.0);
             }
             return;
         }

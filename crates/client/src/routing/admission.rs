@@ -36,7 +36,7 @@ impl Router {
 
     /// Returns whether the call was queued or rejected.
     pub(super) fn wait_for_window(&mut self, key: CallKey) -> bool {
-        let (now, window) = (self.environment.now.monotonic, &mut self.environment.window);
+        let (now, window) = (self.core_context.now.monotonic, &mut self.core_context.window);
         let call = &self.calls[key];
         if !call.needs_admission
             || (self.window_waiters.is_empty()
@@ -63,20 +63,20 @@ impl Router {
         while self.finished_calls.is_empty()
             && let Some(&(key, latest_start_at)) = self.window_waiters.front()
         {
-            let environment = &mut self.environment;
+            let core_context = &mut self.core_context;
             let Some(call) = self.calls.get_mut(key) else {
                 self.window_waiters.pop_front();
                 continue;
             };
-            match environment.window.find_send_time(now) {
+            match core_context.window.find_send_time(now) {
                 _ if call.is_continuation() => {}
-                _ if environment.window.is_congested() && now > latest_start_at => {
+                _ if core_context.window.is_congested() && now > latest_start_at => {
                     return self.reject_call(key);
                 }
                 None => return,
                 Some(time) if time > now => {
-                    environment.timers.remove_timer(self.window_timer);
-                    self.window_timer = environment.timers.insert_timer(time, Timer::Window);
+                    core_context.timers.remove_timer(self.window_timer);
+                    self.window_timer = core_context.timers.insert_timer(time, Timer::Window);
                     return;
                 }
                 Some(_) => {}
@@ -88,7 +88,7 @@ impl Router {
     }
 
     pub(super) fn reject_call(&mut self, key: CallKey) {
-        let round_trip_ms = self.environment.window.estimator.mean.round_trip.as_millis();
+        let round_trip_ms = self.core_context.window.estimator.mean.round_trip.as_millis();
         self.shed_call(
             key,
             format!("the client's congestion window is full; the round trip is {round_trip_ms} ms"),
@@ -96,7 +96,7 @@ impl Router {
     }
 
     fn shed_call(&mut self, key: CallKey, message: String) {
-        let retry_after = self.environment.window.estimate_wait(self.window_waiters.len() + 1);
+        let retry_after = self.core_context.window.estimate_wait(self.window_waiters.len() + 1);
         let retry_after_ms = retry_after.clamp(TARGET_DELAY, MAX_PREDICTED_WAIT).as_millis() as u32;
         self.calls[key].attempts.record_failure(false);
         self.finish_call(key, Err(Failure::Error(build_retry_later(message, Some(retry_after_ms)))));

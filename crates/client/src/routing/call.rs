@@ -104,7 +104,7 @@ pub(super) struct Call {
     /// include those that diagnose and repair an overloaded cluster.
     pub needs_admission: bool,
     /// Whether the next copy needs no token from the budget.
-    pub is_prepaid: bool,
+    pub has_retry_token: bool,
     /// Whether a copy that is no longer in `copies` may have been proposed.
     pub has_lost_copy: bool,
     /// Why the latest attempt failed.
@@ -138,7 +138,7 @@ impl Call {
             copies: SmallVec::new(),
             last_peer: None,
             next_peer: None,
-            is_prepaid: true,
+            has_retry_token: true,
             has_lost_copy: false,
             last_error: None,
         }
@@ -169,8 +169,8 @@ impl Call {
         self.phase == Phase::Parked && self.route_key == route_key
     }
 
-    pub fn prepay_copy(&mut self, budget: &mut Budget) {
-        if !std::mem::replace(&mut self.is_prepaid, true) {
+    pub fn reserve_retry_token(&mut self, budget: &mut Budget) {
+        if !std::mem::replace(&mut self.has_retry_token, true) {
             budget.charge_tokens(1);
         }
     }

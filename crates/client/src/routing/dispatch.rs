@@ -17,7 +17,7 @@ use crate::options::{Options, RetryPolicy};
 /// A shard's voters. The route of a shard without known nodes lists the whole cluster.
 const MAX_PROBED_MEMBER_COUNT: usize = 3;
 /// The hops of a call that an empty budget does not delay: to the successor, then to the winner of the election.
-const PREPAID_HOP_COUNT: u32 = 2;
+const RESERVED_HOP_COUNT: u32 = 2;
 /// A copy that a suspect leader has not answered for this long is presumed lost.
 const RELAY_DELAY: Duration = Duration::from_millis(750);
 /// Beyond this, a call abandons its oldest unanswered copy.
@@ -37,7 +37,7 @@ impl Router {
 
     /// Starts a call of the client's own, which serves any number of operations.
     pub fn start_shared_call(&mut self, request: CallRequest, owner: Owner) -> CallKey {
-        self.environment.budget.charge_tokens(1);
+        self.core_context.budget.charge_tokens(1);
         self.start_call(request, SHARED_CALL_OPTIONS, owner)
     }
 
@@ -60,7 +60,7 @@ impl Router {
         self.calls.contains_key(key).then(|| self.abandon_copies(key))?;
         self.leave_search(key);
         let call = self.calls.remove(key)?;
-        self.environment.timers.remove_timer(call.timer);
+        self.core_context.timers.remove_timer(call.timer);
         Some(call)
     }
 
@@ -97,7 +97,7 @@ impl Router {
         match call.options.retry {
             RetryPolicy::Immediate => self.start_attempt(key),
             RetryPolicy::Backoff => {
-                let delay = draw_backoff(&mut self.environment.random, failure_count).max(min_delay);
+                let delay = draw_backoff(&mut self.core_context.random, failure_count).max(min_delay);
                 self.set_timer(key, Phase::Backoff, now + delay);
             }
         }
@@ -108,8 +108,8 @@ impl Router {
         let call = &mut self.calls[key];
         call.next_peer = next_peer;
         call.hop_count = call.hop_count.saturating_add(1);
-        if call.hop_count <= PREPAID_HOP_COUNT {
-            call.prepay_copy(&mut self.environment.budget);
+        if call.hop_count <= RESERVED_HOP_COUNT {
+            call.reserve_retry_token(&mut self.core_context.budget);
         }
         self.dispatch_call(key);
     }
@@ -136,11 +136,11 @@ impl Router {
         if self.needs_copy(key, peer) {
             let call = &mut self.calls[key];
             let is_exempt =
-                std::mem::take(&mut call.is_prepaid) || call.options.retry == RetryPolicy::Immediate;
-            if is_exempt || self.environment.withdraw_token() {
+                std::mem::take(&mut call.has_retry_token) || call.options.retry == RetryPolicy::Immediate;
+            if is_exempt || self.core_context.withdraw_token() {
                 self.send_copy(key, peer);
             } else if self.find_latest_copy(key, peer).is_none() {
-                let delay = draw_backoff(&mut self.environment.random, 3);
+                let delay = draw_backoff(&mut self.core_context.random, 3);
                 return self.set_timer(key, Phase::Delayed, now + delay);
             }
         }
@@ -156,7 +156,7 @@ impl Router {
         let route = self.routes.find_effective_route(call.route_key)?;
         if matches!(call.route_key, RouteKey::Shard(_)) {
             for &member in route.members.iter().take(MAX_PROBED_MEMBER_COUNT) {
-                self.peers.probe_in_background(&mut self.environment, member, call.last_peer.is_none());
+                self.peers.probe_in_background(&mut self.core_context, member, call.last_peer.is_none());
             }
         }
         Some(route.find_responsive_peer(&self.peers).unwrap_or_else(|| {
@@ -173,7 +173,7 @@ impl Router {
             return false;
         }
         if !matches!(route_key, RouteKey::Shard(_)) {
-            self.peers.allow_reconnect(&mut self.environment, peer);
+            self.peers.allow_reconnect(&mut self.core_context, peer);
             if now < self.peers[peer].next_dial_at {
                 self.start_search(key, self.peers[peer].next_dial_at);
             }
@@ -201,8 +201,8 @@ impl Router {
                 .copies
                 .iter_peer_copies(peer)
                 .any(|(_, copy)| copy.call == key || !self.calls[copy.call].request.is_mutation());
-            self.peers.request_answer(&mut self.environment, peer, route_key, is_answer_due);
-            let late_at = now + self.peers.get_answer_timeout(&self.environment, peer);
+            self.peers.request_answer(&mut self.core_context, peer, route_key, is_answer_due);
+            let late_at = now + self.peers.get_answer_timeout(&self.core_context, peer);
             Some(self.peers[peer].next_dial_at)
                 .filter(|&time| now < time)
                 .map_or(late_at, |time| time.min(late_at))
@@ -238,14 +238,14 @@ impl Router {
                         && now < state.confirmed_until
                 };
                 peer != leader
-                    && (state.queue.needs_detour(now) || is_unreachable())
+                    && (state.queue.needs_relay(now) || is_unreachable())
                     && self.find_latest_copy(key, leader).is_none_or(|copy| now - copy.sent_at >= RELAY_DELAY)
             })
     }
 
     fn send_copy(&mut self, key: CallKey, peer: PeerIndex) {
         let is_relayed = self.needs_relay(key, peer);
-        let (now, call) = (self.environment.now.monotonic, &mut self.calls[key]);
+        let (now, call) = (self.core_context.now.monotonic, &mut self.calls[key]);
         let attempt_index = call.attempts.get_total();
         let copy = RequestCopy { call: key, peer, sent_at: now, attempt_index, is_relayed };
         let copy_key = self.copies.insert_copy(copy);
@@ -255,8 +255,8 @@ impl Router {
             timeout_ms: u32::try_from((call.attempt_deadline - now).as_millis()).unwrap_or(u32::MAX).max(1),
             body: call.request.build_body(call.route_key, is_relayed),
         };
-        self.environment.window.add_request(now);
-        self.peers.send_request(&mut self.environment, peer, request);
+        self.core_context.window.add_request(now);
+        self.peers.send_request(&mut self.core_context, peer, request);
         if let Some(search) = self.searches.get_mut(&call.route_key) {
             search.record_probe(now);
         }

@@ -28,12 +28,12 @@ impl Router {
         let copy = self.copies.find_copy(copy_key).filter(|copy| copy.peer == peer);
         let timed_request = self.peers[peer].timed_request.take_if(|(id, _)| *id == response.id);
         if let Some(sent_at) = copy.map(|copy| copy.sent_at).or(timed_request.map(|(_, sent_at)| sent_at)) {
-            self.peers.measure_delays(&mut self.environment, peer, sent_at, &response);
+            self.peers.measure_delays(&mut self.core_context, peer, sent_at, &response);
         }
         if copy.is_some() {
             self.remove_copy(copy_key, matches!(response.result, Err(Rejection::Indeterminate)));
         }
-        self.peers.record_answer(&mut self.environment, peer);
+        self.peers.record_answer(&mut self.core_context, peer);
         for (shard_id, leader) in response.leader_hints {
             self.record_leader(RouteKey::Shard(shard_id), peer, leader);
         }
@@ -48,7 +48,7 @@ impl Router {
     pub fn handle_disconnect(&mut self, connection: ConnectionId, disconnect: Disconnect) {
         if let Some(peer) = self.peers.find_peer(connection) {
             // A refusal or a reset is an answer to the latest request on the connection.
-            self.environment.window.silence.record_answer(self.peers[peer].last_sent_at, Duration::ZERO);
+            self.core_context.window.silence.record_answer(self.peers[peer].last_sent_at, Duration::ZERO);
             self.disconnect_peer(peer, disconnect);
         }
     }
@@ -69,7 +69,7 @@ impl Router {
     }
 
     pub fn handle_peer_timer(&mut self, peer: PeerIndex) {
-        match self.peers.check_health(&mut self.environment, peer) {
+        match self.peers.check_health(&mut self.core_context, peer) {
             None | Some(Escalation::Ping) => {}
             Some(Escalation::Suspect) => {
                 // The copies stay outstanding, because the node may only be paused.
@@ -81,7 +81,7 @@ impl Router {
     }
 
     pub(super) fn close_peer(&mut self, peer: PeerIndex) {
-        self.environment
+        self.core_context
             .effects
             .extend(self.peers[peer].connection.map(|connection| Effect::Close { connection }));
         self.disconnect_peer(peer, Disconnect::Lost);
@@ -90,7 +90,7 @@ impl Router {
     fn disconnect_peer(&mut self, peer: PeerIndex, disconnect: Disconnect) {
         let is_lost = disconnect == Disconnect::Lost;
         let is_redial = self.peers[peer].suspect_since.is_some() && self.peers[peer].established_at.is_none();
-        self.peers.record_disconnect(&mut self.environment, peer, disconnect);
+        self.peers.record_disconnect(&mut self.core_context, peer, disconnect);
         let copies = self.copies.list_peer_copies(peer);
         copies.iter().for_each(|&(copy_key, _)| self.remove_copy(copy_key, is_lost));
         for (_, copy) in copies {
@@ -141,11 +141,11 @@ impl Router {
             Some(route) if copy.is_relayed => self.peers[route.leader].queue = NodeQueue::default(),
             Some(route) => {
                 route.leader = copy.peer;
-                route.last_success = Some((self.environment.now.monotonic, copy.peer));
+                route.last_success = Some((self.core_context.now.monotonic, copy.peer));
             }
             None => {}
         }
-        self.environment.budget.record_success();
+        self.core_context.budget.record_success();
         self.finish_search(route_key);
         self.finish_call(copy.call, Ok(reply));
     }
@@ -198,8 +198,8 @@ impl Router {
         let hint = Duration::from_millis(retry_after_ms.into());
         if call.can_fail_at_once() {
             let has_time = now + hint < call.deadline;
-            call.is_prepaid = has_time && !copy.is_relayed && self.environment.withdraw_token();
-            if !has_time || (!call.is_prepaid && call.options.get_request_timeout() < LONG_TIMEOUT) {
+            call.has_retry_token = has_time && !copy.is_relayed && self.core_context.withdraw_token();
+            if !has_time || (!call.has_retry_token && call.options.get_request_timeout() < LONG_TIMEOUT) {
                 call.options.max_attempts = 0;
             }
         }
@@ -237,7 +237,7 @@ impl Router {
 
     /// Directs the call's next copy to a peer other than `previous`, unless that has just served the shard.
     fn rotate_peer(&mut self, key: CallKey, previous: PeerIndex) {
-        let (now, call) = (self.environment.now.monotonic, &mut self.calls[key]);
+        let (now, call) = (self.core_context.now.monotonic, &mut self.calls[key]);
         let Some(route) = self.routes.find_route(call.route_key) else { return };
         let is_confirmed = call.route_key != RouteKey::AnyNode
             && route

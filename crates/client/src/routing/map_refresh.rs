@@ -43,7 +43,7 @@ impl Router {
             self.map_fetch
                 .schedule_refresh(now, REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_NODE * node_count));
             // The previous node's copy may stay stale.
-            self.routes.draw_any_node(&mut self.environment);
+            self.routes.draw_any_node(&mut self.core_context);
             let route = self.routes.find_route(RouteKey::AnyNode);
             if route.and_then(|route| route.find_responsive_peer(&self.peers)).is_none() {
                 return self.probe_fallbacks();
@@ -63,8 +63,8 @@ impl Router {
             return;
         }
         let node = self.routes.find_route(RouteKey::AnyNode).map(|route| route.leader);
-        for peer in node.into_iter().chain(self.routes.draw_unregistered_seed(&mut self.environment)) {
-            self.peers.probe_peer(&mut self.environment, peer);
+        for peer in node.into_iter().chain(self.routes.draw_unregistered_seed(&mut self.core_context)) {
+            self.peers.probe_peer(&mut self.core_context, peer);
         }
     }
 
@@ -89,7 +89,7 @@ impl Router {
         let Some(page) = page else { return Ok(()) };
         let unreachable_routes: Vec<_> =
             self.searches.keys().copied().filter(|&key| !self.is_route_reachable(key)).collect();
-        for peer in self.routes.merge_page(&mut self.environment, &mut self.peers, page) {
+        for peer in self.routes.merge_page(&mut self.core_context, &mut self.peers, page) {
             self.close_peer(peer);
         }
         for route_key in unreachable_routes {

@@ -11,7 +11,7 @@ use zonemeta_protocol::{MonotonicTime, NodeInfo, Request, RequestBody, Response}
 
 use super::peer::Peer;
 use super::zone::Zone;
-use crate::effects::{ConnectionId, Disconnect, Effect, Environment, Timer};
+use crate::effects::{ConnectionId, CoreContext, Disconnect, Effect, Timer};
 use crate::flow::budget::TOKENS_PER_DIAL;
 use crate::flow::delay::{Delays, MAX_ROUND_TRIP, RecentDelay, TARGET_DELAY};
 use crate::keys::{PING_REQUEST_ID, PeerIndex, RouteKey};
@@ -109,30 +109,30 @@ impl Peers {
         let peer = &self[index];
         peer.suspect_since.is_some()
             || peer.queue.is_paused(self.now)
-            || peer.queue.needs_detour(self.now)
+            || peer.queue.needs_relay(self.now)
             || self.zones[peer.zone_index].is_suspect()
     }
 
-    fn get_round_trip(&self, environment: &Environment, index: PeerIndex) -> Duration {
-        let (now, peer) = (environment.now.monotonic, &self[index]);
-        let shared = environment.window.estimator.get_round_trip().get_duration(now);
+    fn get_round_trip(&self, core_context: &CoreContext, index: PeerIndex) -> Duration {
+        let (now, peer) = (core_context.now.monotonic, &self[index]);
+        let shared = core_context.window.estimator.get_round_trip().get_duration(now);
         let distance = self.zones[peer.zone_index].distance.get_min_round_trip();
         shared.max(peer.round_trip.get_duration(now)).max(distance).min(MAX_ROUND_TRIP)
     }
 
     /// Returns the time after which an answer of the peer is late.
-    pub fn get_answer_timeout(&self, environment: &Environment, index: PeerIndex) -> Duration {
-        self.ping_after + 2 * self.get_round_trip(environment, index)
+    pub fn get_answer_timeout(&self, core_context: &CoreContext, index: PeerIndex) -> Duration {
+        self.ping_after + 2 * self.get_round_trip(core_context, index)
     }
 
     /// Each call needs a later call of [`Peers::release_request`].
-    pub fn send_request(&mut self, environment: &mut Environment, index: PeerIndex, request: Request) {
+    pub fn send_request(&mut self, core_context: &mut CoreContext, index: PeerIndex, request: Request) {
         self[index].outstanding_count += 1;
         if matches!(request.body, RequestBody::Relay(..)) {
             let timeout = Duration::from_millis(request.timeout_ms.into());
-            self[index].relay_deadline = environment.now.monotonic + timeout.min(MAX_RELAY_WAIT);
+            self[index].relay_deadline = core_context.now.monotonic + timeout.min(MAX_RELAY_WAIT);
         }
-        self.transmit_request(environment, index, request);
+        self.transmit_request(core_context, index, request);
     }
 
     pub fn release_request(&mut self, index: PeerIndex) {
@@ -140,14 +140,14 @@ impl Peers {
     }
 
     /// Pings the peer, unless a ping is unanswered or it is too early.
-    pub fn probe_peer(&mut self, environment: &mut Environment, index: PeerIndex) {
-        self.allow_reconnect(environment, index);
-        let earliest_time = self[index].next_dial_at.max(environment.window.silence.get_send_time());
+    pub fn probe_peer(&mut self, core_context: &mut CoreContext, index: PeerIndex) {
+        self.allow_reconnect(core_context, index);
+        let earliest_time = self[index].next_dial_at.max(core_context.window.silence.get_send_time());
         if self[index].ping_sent_at.is_none()
             && !self[index].queue.is_paused(self.now)
-            && environment.now.monotonic >= earliest_time
+            && core_context.now.monotonic >= earliest_time
         {
-            self.send_ping(environment, index);
+            self.send_ping(core_context, index);
         }
     }
 
@@ -155,17 +155,17 @@ impl Peers {
     /// With `is_answer_due`, an unanswered copy is the probe.
     pub fn request_answer(
         &mut self,
-        environment: &mut Environment,
+        core_context: &mut CoreContext,
         index: PeerIndex,
         route_key: RouteKey,
         is_answer_due: bool,
     ) {
-        if self.needs_dial_capacity(environment.now.monotonic, index) {
+        if self.needs_dial_capacity(core_context.now.monotonic, index) {
             return self.get_zone(index).dial_waiters.push_back(route_key);
         }
-        self.allow_reconnect(environment, index);
+        self.allow_reconnect(core_context, index);
         if !is_answer_due {
-            self.probe_peer(environment, index);
+            self.probe_peer(core_context, index);
         }
         if !self[index].waiters.contains(&route_key) {
             self[index].waiters.push(route_key);
@@ -177,10 +177,10 @@ impl Peers {
     }
 
     /// Lets the peer's connection be replaced once it has been silent for long enough.
-    pub fn allow_reconnect(&mut self, environment: &mut Environment, index: PeerIndex) {
-        self[index].needed_until = environment.now.monotonic + MAX_REDIAL_INTERVAL;
+    pub fn allow_reconnect(&mut self, core_context: &mut CoreContext, index: PeerIndex) {
+        self[index].needed_until = core_context.now.monotonic + MAX_REDIAL_INTERVAL;
         if self[index].timer.is_none() && self[index].silent_since.is_some() {
-            self.set_timer(environment, index, environment.now.monotonic);
+            self.set_timer(core_context, index, core_context.now.monotonic);
         }
     }
 
@@ -188,12 +188,12 @@ impl Peers {
     /// zone would each make calls wait for a handshake, all at once.
     pub fn probe_in_background(
         &mut self,
-        environment: &mut Environment,
+        core_context: &mut CoreContext,
         index: PeerIndex,
         is_new_call: bool,
     ) {
         self[index].call_count = self[index].call_count.saturating_add(is_new_call.into());
-        let (now, peer) = (environment.now.monotonic, &self[index]);
+        let (now, peer) = (core_context.now.monotonic, &self[index]);
         let zone = &self.zones[peer.zone_index];
         let is_due = match peer.suspect_since {
             Some(since) => {
@@ -212,25 +212,25 @@ impl Peers {
             }
         };
         if is_due
-            && environment.budget.has_surplus(now, &environment.window)
+            && core_context.budget.has_surplus(now, &core_context.window)
             && self.get_zone(index).take_background_dial(now)
         {
             // The silence of this peer says nothing about the network.
-            let silence = environment.window.silence;
-            self.probe_peer(environment, index);
-            environment.window.silence = silence;
+            let silence = core_context.window.silence;
+            self.probe_peer(core_context, index);
+            core_context.window.silence = silence;
         }
     }
 
     /// Passes the delays of an answer to the window.
     pub fn measure_delays(
         &mut self,
-        environment: &mut Environment,
+        core_context: &mut CoreContext,
         index: PeerIndex,
         sent_at: MonotonicTime,
         response: &Response,
     ) {
-        let now = environment.now.monotonic;
+        let now = core_context.now.monotonic;
         let latency = now - sent_at;
         let round_trip = latency.saturating_sub(Duration::from_millis(response.service_time_ms.into()));
         let peer = &mut self[index];
@@ -244,29 +244,29 @@ impl Peers {
         // On a busy connection, the request and the response each wait about half of the node's interval.
         let interval = Duration::from_millis(response.request_interval_ms.into());
         let expected_delay = distance + interval.saturating_sub(answer_gap / 4);
-        let queueing_delay = round_trip.saturating_sub(expected_delay + environment.get_local_delay());
+        let queueing_delay = round_trip.saturating_sub(expected_delay + core_context.get_local_delay());
         // A handshake mostly waits for processors, and has its own limit. Only a very slow one shows a queue.
         if has_handshake && queueing_delay < HANDSHAKE_ROUND_TRIP_COUNT * (distance + 2 * TARGET_DELAY) {
-            environment.window.silence.record_answer(sent_at, latency);
-            return environment.window.record_handshake();
+            core_context.window.silence.record_answer(sent_at, latency);
+            return core_context.window.record_handshake();
         }
-        environment.window.silence.record_answer(sent_at, latency - queueing_delay);
+        core_context.window.silence.record_answer(sent_at, latency - queueing_delay);
         // Later requests have met no queue, so this one's is at its node. A smaller window would fill up with the
         // requests for such nodes, and see only their answers.
-        let window = &mut environment.window;
+        let window = &mut core_context.window;
         if !(window.silence.is_overtaken(sent_at)
             && queueing_delay > TARGET_DELAY
             && window.estimator.shared_delay < TARGET_DELAY / 16)
         {
             window.record_answer(now, Delays { latency, round_trip, queueing_delay });
         }
-        let own_delay = queueing_delay.saturating_sub(environment.window.estimator.shared_delay);
+        let own_delay = queueing_delay.saturating_sub(core_context.window.estimator.shared_delay);
         self[index].queue.record_answer(now, sent_at, own_delay);
     }
 
     /// Records any message from the peer. Call it after releasing the answered request.
-    pub fn record_answer(&mut self, environment: &mut Environment, index: PeerIndex) {
-        let (now, peer) = (environment.now.monotonic, &mut self.peers[index.0 as usize]);
+    pub fn record_answer(&mut self, core_context: &mut CoreContext, index: PeerIndex) {
+        let (now, peer) = (core_context.now.monotonic, &mut self.peers[index.0 as usize]);
         let zone = &mut self.zones[peer.zone_index];
         zone.failure_count = 0;
         if peer.established_at.is_none() {
@@ -276,16 +276,16 @@ impl Peers {
         peer.suspect_since = None;
         (peer.disconnect, peer.ping_sent_at, peer.call_count) = (None, None, 0);
         if peer.outstanding_count == 0 {
-            return self.end_silence(environment, index);
+            return self.end_silence(core_context, index);
         }
         peer.silent_since = Some(now);
-        self.set_timer(environment, index, now + self.ping_after);
+        self.set_timer(core_context, index, now + self.ping_after);
     }
 
-    pub fn record_disconnect(&mut self, environment: &mut Environment, index: PeerIndex, cause: Disconnect) {
-        let now = environment.now.monotonic;
+    pub fn record_disconnect(&mut self, core_context: &mut CoreContext, index: PeerIndex, cause: Disconnect) {
+        let now = core_context.now.monotonic;
         let outage = now - self.suspect_peer(now, index);
-        self.end_silence(environment, index);
+        self.end_silence(core_context, index);
         self.get_zone(index).finish_dial(index);
         let peer = &mut self[index];
         if peer.established_at.take().is_none() {
@@ -293,7 +293,7 @@ impl Peers {
         }
         // The jitter keeps the clients that lost the node together from returning together.
         peer.next_background_dial_at =
-            now + environment.random.random_range(MAX_REDIAL_INTERVAL..2 * MAX_REDIAL_INTERVAL);
+            now + core_context.random.random_range(MAX_REDIAL_INTERVAL..2 * MAX_REDIAL_INTERVAL);
         (peer.connection, peer.timed_request, peer.disconnect) = (None, None, Some(Box::new(cause)));
     }
 
@@ -305,29 +305,29 @@ impl Peers {
         *self[index].suspect_since.get_or_insert(now)
     }
 
-    fn end_silence(&mut self, environment: &mut Environment, index: PeerIndex) {
+    fn end_silence(&mut self, core_context: &mut CoreContext, index: PeerIndex) {
         let peer = &mut self[index];
         (peer.silent_since, peer.ping_sent_at) = (None, None);
         if let Some((timer, _)) = peer.timer.take() {
-            environment.timers.remove_timer(timer);
+            core_context.timers.remove_timer(timer);
         }
     }
 
     /// Handles the peer's timer. Returns what the caller must do about its silence, except for a ping.
-    pub fn check_health(&mut self, environment: &mut Environment, index: PeerIndex) -> Option<Escalation> {
-        let now = environment.now.monotonic;
+    pub fn check_health(&mut self, core_context: &mut CoreContext, index: PeerIndex) -> Option<Escalation> {
+        let now = core_context.now.monotonic;
         self[index].expire_timer(now);
-        let (time, escalation) = self.find_escalation(environment, index)?;
+        let (time, escalation) = self.find_escalation(core_context, index)?;
         let due_escalation = (time <= now).then_some(escalation);
         match due_escalation {
-            Some(Escalation::Ping) => self.send_ping(environment, index),
+            Some(Escalation::Ping) => self.send_ping(core_context, index),
             Some(Escalation::Suspect) => drop(self.suspect_peer(now, index)),
             Some(Escalation::Close) => return due_escalation,
             None => {}
         }
         // An answer from another peer may shorten the timeouts at any time.
-        if let Some((time, _)) = self.find_escalation(environment, index) {
-            self.set_timer(environment, index, time.min(now + self.ping_after));
+        if let Some((time, _)) = self.find_escalation(core_context, index) {
+            self.set_timer(core_context, index, time.min(now + self.ping_after));
         }
         due_escalation
     }
@@ -335,13 +335,13 @@ impl Peers {
     /// Returns the next step that the peer's silence causes, and its time.
     fn find_escalation(
         &self,
-        environment: &Environment,
+        core_context: &CoreContext,
         index: PeerIndex,
     ) -> Option<(MonotonicTime, Escalation)> {
-        let (peer, round_trip) = (&self[index], self.get_round_trip(environment, index));
+        let (peer, round_trip) = (&self[index], self.get_round_trip(core_context, index));
         let silent_since = peer.silent_since?;
         let (timeout, escalation) = match peer.ping_sent_at {
-            _ if peer.suspect_since.is_some() && environment.now.monotonic >= peer.needed_until => {
+            _ if peer.suspect_since.is_some() && core_context.now.monotonic >= peer.needed_until => {
                 return None;
             }
             _ if peer.suspect_since.is_some() => {
@@ -371,51 +371,54 @@ impl Peers {
                 Escalation::Suspect,
             ),
         };
-        Some(((silent_since + timeout).max(environment.window.get_escalation_time(silent_since)), escalation))
+        Some((
+            (silent_since + timeout).max(core_context.window.get_escalation_time(silent_since)),
+            escalation,
+        ))
     }
 
-    fn send_ping(&mut self, environment: &mut Environment, index: PeerIndex) {
-        let now = environment.now.monotonic;
-        environment.budget.charge_tokens(1);
+    fn send_ping(&mut self, core_context: &mut CoreContext, index: PeerIndex) {
+        let now = core_context.now.monotonic;
+        core_context.budget.charge_tokens(1);
         self[index].ping_sent_at = Some(now);
         self[index].timed_request = Some((PING_REQUEST_ID, now));
         let timeout_ms = self.reconnect_after.as_millis() as u32;
         let request = Request { id: PING_REQUEST_ID, timeout_ms, body: RequestBody::Ping };
-        self.transmit_request(environment, index, request);
+        self.transmit_request(core_context, index, request);
     }
 
-    fn transmit_request(&mut self, environment: &mut Environment, index: PeerIndex, request: Request) {
-        let now = environment.now.monotonic;
-        let connection = self[index].connection.unwrap_or_else(|| self.dial_peer(environment, index));
-        environment.window.silence.record_request(now, self[index].zone_index);
+    fn transmit_request(&mut self, core_context: &mut CoreContext, index: PeerIndex, request: Request) {
+        let now = core_context.now.monotonic;
+        let connection = self[index].connection.unwrap_or_else(|| self.dial_peer(core_context, index));
+        core_context.window.silence.record_request(now, self[index].zone_index);
         self[index].last_sent_at = now;
         self[index].queue.record_request(now);
-        environment.effects.push_back(Effect::Send { connection, request });
+        core_context.effects.push_back(Effect::Send { connection, request });
         if self[index].silent_since.is_none() {
             self[index].silent_since = Some(now);
-            self.set_timer(environment, index, now + self.ping_after);
+            self.set_timer(core_context, index, now + self.ping_after);
         }
     }
 
-    fn dial_peer(&mut self, environment: &mut Environment, index: PeerIndex) -> ConnectionId {
+    fn dial_peer(&mut self, core_context: &mut CoreContext, index: PeerIndex) -> ConnectionId {
         self.dial_count += 1;
         self[index].call_count = 0;
-        environment.budget.charge_tokens(TOKENS_PER_DIAL);
-        let timeout = self.suspect_after + 2 * self.get_round_trip(environment, index);
-        self.get_zone(index).start_dial(index, environment.now.monotonic + timeout);
+        core_context.budget.charge_tokens(TOKENS_PER_DIAL);
+        let timeout = self.suspect_after + 2 * self.get_round_trip(core_context, index);
+        self.get_zone(index).start_dial(index, core_context.now.monotonic + timeout);
         let connection = ConnectionId(self.dial_count << 32 | u64::from(index.0));
         let (address, node) = (self[index].address.clone(), self[index].node.clone());
-        environment.effects.push_back(Effect::Connect { connection, address, node });
+        core_context.effects.push_back(Effect::Connect { connection, address, node });
         *self[index].connection.insert(connection)
     }
 
     /// Keeps a timer that expires earlier.
-    fn set_timer(&mut self, environment: &mut Environment, index: PeerIndex, deadline: MonotonicTime) {
+    fn set_timer(&mut self, core_context: &mut CoreContext, index: PeerIndex, deadline: MonotonicTime) {
         match self[index].timer {
             Some((_, current_deadline)) if current_deadline <= deadline => return,
-            Some((timer, _)) => drop(environment.timers.remove_timer(timer)),
+            Some((timer, _)) => drop(core_context.timers.remove_timer(timer)),
             None => {}
         }
-        self[index].timer = Some((environment.timers.insert_timer(deadline, Timer::Peer(index)), deadline));
+        self[index].timer = Some((core_context.timers.insert_timer(deadline, Timer::Peer(index)), deadline));
     }
 }

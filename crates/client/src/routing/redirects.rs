@@ -89,7 +89,7 @@ impl Router {
         };
         // The node's map may only be stale.
         call.options.max_attempts = call.options.max_attempts.min(UNKNOWN_SHARD_ATTEMPT_COUNT);
-        self.routes.draw_any_node(&mut self.environment);
+        self.routes.draw_any_node(&mut self.core_context);
         self.fail_attempt(key, error, false, Duration::ZERO);
     }
 }

@@ -15,13 +15,13 @@ use super::peers::Peers;
 use super::routes::Routes;
 use super::search::Search;
 use super::slot_index::SlotIndex;
-use crate::effects::{Environment, Timer};
+use crate::effects::{CoreContext, Timer};
 use crate::keys::{CallKey, CopyKey, RouteKey};
 use crate::options::CoreSettings;
 use crate::timer_wheel::TimerKey;
 
 pub(crate) struct Router {
-    pub environment: Environment,
+    pub core_context: CoreContext,
     pub finished_calls: VecDeque<(Owner, CallResult)>,
     pub(super) peers: Peers,
     pub(super) routes: Routes,
@@ -41,7 +41,7 @@ impl Router {
     pub fn new(settings: &CoreSettings, seed: u64) -> Router {
         let mut peers = Peers::new(settings);
         Router {
-            environment: Environment::new(seed, settings.has_retry_budget),
+            core_context: CoreContext::new(seed, settings.has_retry_budget),
             finished_calls: VecDeque::new(),
             routes: Routes::new(&mut peers, &settings.endpoints),
             slot_index: SlotIndex::default(),
@@ -61,12 +61,12 @@ impl Router {
     }
 
     pub fn set_time(&mut self, now: Now) {
-        self.environment.set_time(now);
+        self.core_context.set_time(now);
         self.peers.now = now.monotonic;
     }
 
     pub fn get_time(&self) -> MonotonicTime {
-        self.environment.now.monotonic
+        self.core_context.now.monotonic
     }
 
     pub fn record_attempt_timeout(&mut self, attempt_timeout: Duration) {
@@ -87,8 +87,8 @@ impl Router {
             Phase::Backoff => time.min(call.deadline),
         };
         call.phase = phase;
-        self.environment.timers.remove_timer(call.timer);
-        call.timer = self.environment.timers.insert_timer(time, Timer::Call(key));
+        self.core_context.timers.remove_timer(call.timer);
+        call.timer = self.core_context.timers.insert_timer(time, Timer::Call(key));
     }
 
     /// Stops waiting for the call's unanswered copies, each of which may still be executed.
@@ -101,7 +101,7 @@ impl Router {
     }
 
     pub(super) fn remove_copy(&mut self, copy_key: CopyKey, is_lost: bool) {
-        self.environment.window.remove_request(self.environment.now.monotonic);
+        self.core_context.window.remove_request(self.core_context.now.monotonic);
         let copy = self.copies.remove_copy(copy_key);
         self.peers.release_request(copy.peer);
         let call = &mut self.calls[copy.call];

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, Position, ShardDescriptor, ShardId};
 
 use super::peers::Peers;
-use crate::effects::Environment;
+use crate::effects::CoreContext;
 use crate::keys::{PeerIndex, RouteKey};
 
 /// From this many descriptors, one pass over the map is faster than an insertion for each.
@@ -88,13 +88,13 @@ impl Routes {
     /// map. Returns the peers that no route names any longer.
     pub fn merge_page(
         &mut self,
-        environment: &mut Environment,
+        core_context: &mut CoreContext,
         peers: &mut Peers,
         page: ClusterMap,
     ) -> Vec<PeerIndex> {
         let Some(map) = &mut self.map else {
             self.map = Some(Arc::new(page));
-            return self.rebuild_routes(environment, peers);
+            return self.rebuild_routes(core_context, peers);
         };
         let has_new_nodes = page.version > map.version && page.nodes != map.nodes && !page.nodes.is_empty();
         if page.version > map.version {
@@ -104,7 +104,7 @@ impl Routes {
             Arc::make_mut(map).nodes = page.nodes;
         }
         self.merge_descriptors(page.shards.into_iter().chain([page.controller]).collect());
-        if has_new_nodes { self.rebuild_routes(environment, peers) } else { Vec::new() }
+        if has_new_nodes { self.rebuild_routes(core_context, peers) } else { Vec::new() }
     }
 
     /// Returns whether the map has changed.
@@ -149,7 +149,7 @@ impl Routes {
         Some(self.routes.entry(key).or_insert(route))
     }
 
-    fn rebuild_routes(&mut self, environment: &mut Environment, peers: &mut Peers) -> Vec<PeerIndex> {
+    fn rebuild_routes(&mut self, core_context: &mut CoreContext, peers: &mut Peers) -> Vec<PeerIndex> {
         let Some(map) = self.map.clone() else { return Vec::new() };
         self.routes
             .retain(|key, _| !matches!(key, RouteKey::Node(node_id) if map.find_node(*node_id).is_none()));
@@ -168,14 +168,14 @@ impl Routes {
             |&seed: &PeerIndex| map.nodes.iter().all(|node| node.address != peers[seed].address);
         members.extend(self.seeds.iter().copied().filter(is_unregistered));
         self.routes.extend(Route::new(members).map(|route| (RouteKey::AnyNode, route)));
-        self.draw_any_node(environment);
+        self.draw_any_node(core_context);
         unused
     }
 
     /// Sends later requests for any node to a random one.
-    pub fn draw_any_node(&mut self, environment: &mut Environment) {
+    pub fn draw_any_node(&mut self, core_context: &mut CoreContext) {
         let node_count = self.map.as_ref().map(|map| map.nodes.len());
-        let random = &mut environment.random;
+        let random = &mut core_context.random;
         let draw_number = self.draw_number.get_or_insert_with(|| random.random::<u16>().into());
         *draw_number += 1;
         let window_start = *draw_number / DRAWS_PER_WINDOW;
@@ -186,9 +186,9 @@ impl Routes {
         }
     }
 
-    pub fn draw_unregistered_seed(&self, environment: &mut Environment) -> Option<PeerIndex> {
+    pub fn draw_unregistered_seed(&self, core_context: &mut CoreContext) -> Option<PeerIndex> {
         let seeds = self.routes.get(&RouteKey::AnyNode)?.members.get(self.map.as_ref()?.nodes.len()..)?;
-        seeds.choose(&mut environment.random).copied()
+        seeds.choose(&mut core_context.random).copied()
     }
 
     pub fn request_refresh(&mut self, start: Position) {

@@ -31,7 +31,7 @@ impl Router {
             return now < next_probe_at;
         }
         // A first copy needs no token, so it replaces a prober that waits for one.
-        let replaces_prober = self.calls[key].is_prepaid
+        let replaces_prober = self.calls[key].has_retry_token
             && now >= next_probe_at
             && self.calls[search.prober].phase == Phase::Delayed;
         let waiter = if replaces_prober { std::mem::replace(&mut search.prober, key) } else { key };
@@ -73,7 +73,7 @@ impl Router {
         for key in std::iter::once(search.prober).chain(search.waiters) {
             if let Some(call) = self.calls.get_mut(key).filter(|call| call.is_waiting()) {
                 call.next_peer = None;
-                call.prepay_copy(&mut self.environment.budget);
+                call.reserve_retry_token(&mut self.core_context.budget);
                 self.resumed_calls.push_back(key);
             }
         }

@@ -59,11 +59,11 @@ impl Progress {
             }
         });
         self.wait = wait;
-        self.timer = router.environment.timers.insert_timer(deadline, Timer::Operation(key));
+        self.timer = router.core_context.timers.insert_timer(deadline, Timer::Operation(key));
     }
 
     pub fn end_wait(&mut self, router: &mut Router) {
-        router.environment.timers.remove_timer(self.timer);
+        router.core_context.timers.remove_timer(self.timer);
     }
 
     pub fn cancel_calls(&mut self, router: &mut Router) {

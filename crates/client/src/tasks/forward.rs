@@ -7,7 +7,7 @@ use zonemeta_protocol::{
 
 use super::context::Context;
 use super::event::{Event, Step};
-use crate::effects::Environment;
+use crate::effects::CoreContext;
 use crate::errors::{build_outcome_unknown, build_protocol_error};
 use crate::options::Options;
 use crate::routing::call::{CallRequest, CallResult};
@@ -16,7 +16,7 @@ pub(super) fn forward_operation(operation: &mut Operation, context: &mut Context
     if let Event::CallFinished { result, .. } = event {
         return convert_result(operation, result).map(Some);
     }
-    assign_request_id(operation, &mut context.router.environment);
+    assign_request_id(operation, &mut context.router.core_context);
     // The proxy makes the attempts at the nodes. Pings detect a proxy that hangs.
     let options = context.progress.options;
     let options = Options { attempt_timeout: options.get_request_timeout(), ..options };
@@ -36,9 +36,9 @@ fn find_write_target(operation: &mut Operation) -> Option<(&str, &str, &mut Opti
 }
 
 /// Every proxy that receives a write must execute it under the same ID.
-fn assign_request_id(operation: &mut Operation, environment: &mut Environment) {
+fn assign_request_id(operation: &mut Operation, core_context: &mut CoreContext) {
     if let Some((bucket, key, request_id @ None)) = find_write_target(operation) {
-        let uuid = build_uuid(environment.now.wall_ms, environment.random.random());
+        let uuid = build_uuid(core_context.now.wall_ms, core_context.random.random());
         *request_id = Some(RequestId { uuid, bucket: bucket.to_owned(), key: key.to_owned() });
     }
 }

@@ -11,7 +11,7 @@ use super::event::{Event, Step};
 use super::replies::expect_entry;
 use super::resolver::{BucketResolver, History};
 use super::write_result::{build_no_such_upload, convert_outcome};
-use crate::effects::Environment;
+use crate::effects::CoreContext;
 use crate::errors::{build_no_such_bucket, build_outcome_unknown, build_protocol_error};
 use crate::keys::Source;
 use crate::routing::call::{CallRequest, Failure};
@@ -58,12 +58,12 @@ impl ObjectTask {
         request_id: Option<RequestId>,
         condition: Condition,
         mutation: Mutation,
-        environment: &mut Environment,
+        core_context: &mut CoreContext,
     ) -> ObjectTask {
         let (uuid, history) = match request_id {
             Some(request_id) => (request_id.uuid, History::All),
             None => (
-                build_uuid(environment.now.wall_ms, environment.random.random()),
+                build_uuid(core_context.now.wall_ms, core_context.random.random()),
                 History::SinceFirstResolution,
             ),
         };

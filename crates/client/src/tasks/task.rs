@@ -21,7 +21,7 @@ use super::purge::PurgeTask;
 use super::split::SplitTask;
 use super::status::StatusTask;
 use super::verification::VerificationTask;
-use crate::effects::Environment;
+use crate::effects::CoreContext;
 use crate::routing::router::Router;
 
 pub(crate) enum Task {
@@ -46,20 +46,34 @@ impl Task {
         if router.get_map().is_none() || router.is_proxied() {
             return Task::Forward(Box::new(operation));
         }
-        Task::new_direct(operation, &mut router.environment)
+        Task::new_direct(operation, &mut router.core_context)
     }
 
-    fn new_direct(operation: Operation, environment: &mut Environment) -> Task {
+    fn new_direct(operation: Operation, core_context: &mut CoreContext) -> Task {
         match operation {
             Operation::Ping => Task::Call(CallTask::new_ping()),
             Operation::GetObject { bucket, key } => Task::Object(ObjectTask::new_get(bucket, key)),
             Operation::PutObject(PutObject { bucket, key, content, condition, request_id }) => {
                 let mutation = Mutation::Put(content);
-                Task::Object(ObjectTask::new_write(bucket, key, request_id, condition, mutation, environment))
+                Task::Object(ObjectTask::new_write(
+                    bucket,
+                    key,
+                    request_id,
+                    condition,
+                    mutation,
+                    core_context,
+                ))
             }
             Operation::DeleteObject(DeleteObject { bucket, key, condition, request_id }) => {
                 let mutation = Mutation::Delete;
-                Task::Object(ObjectTask::new_write(bucket, key, request_id, condition, mutation, environment))
+                Task::Object(ObjectTask::new_write(
+                    bucket,
+                    key,
+                    request_id,
+                    condition,
+                    mutation,
+                    core_context,
+                ))
             }
             Operation::GetOutcome { request_id } => Task::Object(ObjectTask::new_outcome_lookup(request_id)),
             Operation::ListObjects(request) => {
@@ -72,7 +86,7 @@ impl Task {
                     request_id,
                     condition,
                     *mutation,
-                    environment,
+                    core_context,
                 ))
             }
             Operation::GetVersion { bucket, key, version } => {
@@ -108,7 +122,7 @@ impl Task {
             }
             Operation::GetBucket { bucket } => Task::Catalog(CatalogTask::GetBucket { bucket }),
             Operation::CreateBucket { bucket, stripe_count, options } => {
-                let creation_token = environment.random.random();
+                let creation_token = core_context.random.random();
                 Task::Catalog(CatalogTask::CreateBucket { bucket, stripe_count, creation_token, options })
             }
             Operation::ListBuckets => Task::Catalog(CatalogTask::ListBuckets(Vec::new())),
@@ -132,7 +146,7 @@ impl Task {
             }
             Task::Forward(operation) => {
                 let operation = std::mem::replace(&mut **operation, Operation::Ping);
-                *self = Task::new_direct(operation, &mut context.router.environment);
+                *self = Task::new_direct(operation, &mut context.router.core_context);
                 self.handle_event(context, event)
             }
             Task::Object(task) => task.handle_event(context, event),

@@ -76,7 +76,7 @@ impl Controller {
 
     pub fn submit_request(&mut self, request: ControlRequest) {
         let request = ShardRequest::Control(request);
-        self.call_machine(|machine, context| machine.handle_request(context, Ticket(0), request)).unwrap();
+        self.call_machine(|machine, context| machine.handle_request(context, ReplyId(0), request)).unwrap();
         self.finish_reads();
     }
 

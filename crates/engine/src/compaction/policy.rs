@@ -22,8 +22,8 @@ const GARBAGE_DIVISOR: u64 = 5;
 const UNUSED_DIVISOR: u64 = 16;
 /// Either may also take this many write buffers, because a small engine's space matters less than its writes.
 const MIN_WASTE_BUFFER_COUNT: u64 = 4;
-/// While space is scarce, each may take only this fraction.
-const SCARCE_WASTE_DIVISOR: u64 = 100;
+/// While space is low, each may take only this fraction.
+const LOW_SPACE_WASTE_DIVISOR: u64 = 100;
 /// Range deletions and merges of tombstones add partitions. Above this multiple, small ones are merged.
 const MAX_PARTITION_COUNT_FACTOR: usize = 4;
 
@@ -69,7 +69,7 @@ pub fn plan_merge(
     };
     // The reverse must not happen either, because write pressure would stop the deletes that free space.
     Some(2)
-        .filter(|_| !space.is_scarce || compute_merge_pressure(layout) == 0.0)
+        .filter(|_| !space.is_low || compute_merge_pressure(layout) == 0.0)
         .and_then(plan_space_merge)
         .or_else(|| planner.plan_tier_merge().filter(has_room))
         .or_else(|| plan_space_merge(1))
@@ -167,8 +167,8 @@ impl Planner<'_> {
     }
 
     fn compute_allowance(&self, divisor: u64) -> u64 {
-        if self.space.is_scarce {
-            return self.layout.get_size_bytes() / SCARCE_WASTE_DIVISOR;
+        if self.space.is_low {
+            return self.layout.get_size_bytes() / LOW_SPACE_WASTE_DIVISOR;
         }
         (self.layout.get_size_bytes() / divisor)
             .max(MIN_WASTE_BUFFER_COUNT * self.options.buffer_bytes as u64)
@@ -194,7 +194,7 @@ impl Planner<'_> {
             (partitions[index].garbage_bytes * 1000 / sum_run_bytes(runs).max(1), index)
         };
         let (permille, index) = self.iter_available().map(compute_permille).max()?;
-        let divisor = if self.space.is_scarce { SCARCE_WASTE_DIVISOR } else { GARBAGE_DIVISOR };
+        let divisor = if self.space.is_low { LOW_SPACE_WASTE_DIVISOR } else { GARBAGE_DIVISOR };
         (permille * divisor >= 1000).then(|| Merge::Parts(vec![self.create_full_part(index)]))
     }
 

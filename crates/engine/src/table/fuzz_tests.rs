@@ -75,7 +75,7 @@ fn read_table(table: &Table, random: &mut SmallRng) -> StorageResult<()> {
 #[test]
 fn survive_mutated_tables_with_valid_checksums() {
     let (fs, directory) = (MemoryFileSystem::default(), Path::new("/engine"));
-    let store = Store::open(Arc::new(fs.clone()), directory, EngineOptions::create_miniature(0)).unwrap();
+    let store = Store::open(Arc::new(fs.clone()), directory, EngineOptions::create_for_tests(0)).unwrap();
     let random = &mut SmallRng::seed_from_u64(1);
     let table = write_table(&store, random);
     let mut error_count = 0;

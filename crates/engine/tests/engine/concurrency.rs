@@ -41,7 +41,7 @@ fn write_number(engine: &TieredEngine, writer: u8, number: u32) {
 #[test]
 fn show_whole_writes_to_concurrent_readers() {
     let directory = tempfile::tempdir().unwrap();
-    let options = EngineOptions { buffer_bytes: 64 << 10, ..EngineOptions::create_miniature(1) };
+    let options = EngineOptions { buffer_bytes: 64 << 10, ..EngineOptions::create_for_tests(1) };
     let open_engine =
         || TieredEngine::open(Arc::new(OsFileSystem), directory.path(), options.clone()).unwrap();
     let engine = open_engine().start_threads(&Arc::default(), 2).unwrap();

@@ -15,7 +15,7 @@ pub const ENCODED_SLASH: u8 = b'/' + 1;
 pub type Rows = Vec<[Vec<u8>; 2]>;
 
 pub fn open_engine(fs: &MemoryFileSystem) -> StorageResult<TieredEngine> {
-    TieredEngine::open(Arc::new(fs.clone()), Path::new(DIRECTORY), EngineOptions::create_miniature(7))
+    TieredEngine::open(Arc::new(fs.clone()), Path::new(DIRECTORY), EngineOptions::create_for_tests(7))
 }
 
 pub fn finish_background_work(engine: &TieredEngine) -> StorageResult<()> {

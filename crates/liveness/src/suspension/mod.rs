@@ -106,7 +106,7 @@ impl SuspensionView {
 
 /// The question whether another node's suspension is in force.
 #[derive(Default)]
-struct Inquiry {
+struct SuspensionQuery {
     holders: BTreeSet<NodeId>,
     send_at: MonotonicTime,
 }
@@ -123,7 +123,7 @@ pub struct Suspensions {
     /// The nonce of each peer that is about to stop, and the time of its latest announcement.
     departing_peers: BTreeMap<NodeId, (u64, MonotonicTime)>,
     arbiter: Arbiter,
-    inquiries: BTreeMap<SuspensionKey, Inquiry>,
+    queries: BTreeMap<SuspensionKey, SuspensionQuery>,
     confirmed_keys: BTreeSet<SuspensionKey>,
     waived_nodes: BTreeSet<NodeId>,
     messages: Vec<(NodeId, ArbitrationMessage)>,
@@ -145,7 +145,7 @@ impl Suspensions {
             departure: None,
             departing_peers: BTreeMap::new(),
             arbiter: Arbiter::new(stored.held_keys, nonce),
-            inquiries: BTreeMap::new(),
+            queries: BTreeMap::new(),
             confirmed_keys: BTreeSet::new(),
             waived_nodes: BTreeSet::new(),
             messages: Vec::new(),
@@ -187,11 +187,11 @@ impl Suspensions {
 
     /// Call repeatedly, until the key is among [`SuspensionView::confirmed_keys`] or no longer needed.
     pub fn request_confirmation(&mut self, now: MonotonicTime, suspension: &Suspension) {
-        let inquiry = self.inquiries.entry(suspension.key).or_default();
-        if inquiry.holders.len() >= suspension.get_confirmation_quorum() {
+        let query = self.queries.entry(suspension.key).or_default();
+        if query.holders.len() >= suspension.get_confirmation_quorum() {
             self.confirmed_keys.insert(suspension.key);
-        } else if now >= inquiry.send_at {
-            inquiry.send_at = now + RETRY_INTERVAL;
+        } else if now >= query.send_at {
+            query.send_at = now + RETRY_INTERVAL;
             for &arbiter in &suspension.arbiters {
                 self.send_message(arbiter, suspension.key, self.nonce, Body::Request(Action::Query));
             }
@@ -212,10 +212,8 @@ impl Suspensions {
                     if link.phase == Phase::Restored && link.is_held() {
                         self.confirmed_keys.insert(key);
                     }
-                } else if let Some(inquiry) =
-                    self.inquiries.get_mut(&key).filter(|_| verdict == Verdict::Held)
-                {
-                    inquiry.holders.insert(from);
+                } else if let Some(query) = self.queries.get_mut(&key).filter(|_| verdict == Verdict::Held) {
+                    query.holders.insert(from);
                 }
             }
             Body::Departure => {

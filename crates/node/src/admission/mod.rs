@@ -1,11 +1,11 @@
 //! Admission control. A request is rejected before it is evaluated, or not at all.
 //!
-//! A request passes the host's [`Gate`], gets its turn from the [`RequestQueue`], and then holds a share of
-//! the budgets in the [`Outbox`] until it is answered. Each stage is fair among buckets and shards.
+//! A request passes the host's [`AdmissionFilter`], is scheduled by the [`RequestQueue`], and then holds a share of
+//! the budgets in the [`EffectBuffer`] until it is answered. Each stage is fair among buckets and shards.
 
 mod budget;
 mod fair_queue;
-mod gate;
+mod filter;
 mod request_queue;
 mod window;
 
@@ -19,8 +19,8 @@ use zonemeta_protocol::{BucketId, Flow, MonotonicTime, Rejection, Reply, Respons
 use zonemeta_storage::PACING_PRESSURE;
 
 use self::budget::{Budget, Charge};
-pub use self::gate::Gate;
-pub(crate) use self::request_queue::{RequestQueue, Turn};
+pub use self::filter::AdmissionFilter;
+pub(crate) use self::request_queue::{QueueDecision, RequestQueue};
 pub(crate) use self::window::Sample;
 use self::window::Window;
 use crate::{ConnectionId, Effect};
@@ -84,7 +84,7 @@ pub(crate) struct Caller {
     received_at: MonotonicTime,
     /// Whether the charge is in the mutation budget, and not in the read budget.
     is_new_mutation: bool,
-    /// The caller's entry in [`Outbox::write_hashes`].
+    /// The caller's entry in [`EffectBuffer::write_hashes`].
     write_hash: Option<u64>,
 }
 
@@ -92,7 +92,7 @@ pub(crate) struct Caller {
 pub(crate) struct ReadPermit(Charge, Sample);
 
 /// Collects a worker's effects, and returns a request's budget with its response.
-pub(crate) struct Outbox {
+pub(crate) struct EffectBuffer {
     pub effects: Vec<Effect>,
     /// The time of the worker's current input.
     pub now: MonotonicTime,
@@ -122,9 +122,9 @@ pub(crate) struct Outbox {
     record_bytes: usize,
 }
 
-impl Outbox {
-    pub fn new() -> Outbox {
-        Outbox {
+impl EffectBuffer {
+    pub fn new() -> EffectBuffer {
+        EffectBuffer {
             effects: Vec::new(),
             now: MonotonicTime::default(),
             request_interval_ms: 0,
@@ -211,7 +211,7 @@ impl Outbox {
         self.send_timed_response(arrival.connection, arrival.request_id, arrival.received_at, Err(rejection));
     }
 
-    /// Returns whether compaction debt allows the mutation. The allowed rate falls geometrically as the
+    /// Returns whether the compaction backlog allows the mutation. The allowed rate falls geometrically as the
     /// pressure rises, so the pressure settles where writes match compaction, whatever the disk's speed.
     fn pace_mutation(&mut self, now: MonotonicTime, write_pressure: f64, charge: Charge) -> bool {
         while let Some((_, expired)) = self.paced_charges.pop_front_if(|(release_at, _)| *release_at <= now) {
@@ -335,18 +335,18 @@ pub(crate) mod tests {
     /// Offers mutations that commit at once for one second, and returns how many are admitted from a bucket
     /// that sends 100 per millisecond and from one that sends 0.1.
     fn count_admitted_mutations(write_pressure: f64) -> [usize; 2] {
-        let (mut outbox, mut counts) = (Outbox::new(), [0; 2]);
+        let (mut effect_buffer, mut counts) = (EffectBuffer::new(), [0; 2]);
         for index in 0..100_000 {
             let (now, bucket_index) = (convert_ms(index / 100), usize::from(index % 1000 == 999));
             let request = ShardRequest::GetOutcome { position: Position::default(), uuid: Uuid::nil() };
             let arrival = Arrival { request, ..build_get(build_flow(bucket_index as u32, 1), now) };
-            if let Some(caller) = outbox.admit_request(now, || write_pressure, &arrival) {
+            if let Some(caller) = effect_buffer.admit_request(now, || write_pressure, &arrival) {
                 counts[bucket_index] += 1;
-                outbox.answer_caller(caller, Ok(Reply::Pong));
+                effect_buffer.answer_caller(caller, Ok(Reply::Pong));
             }
         }
         assert!(
-            outbox
+            effect_buffer
                 .admit_request(convert_ms(1000), || 2.0, &build_get(build_flow(0, 1), convert_ms(0)))
                 .is_some()
         );
@@ -355,7 +355,7 @@ pub(crate) mod tests {
 
     #[test]
     fn admit_a_retry_only_while_its_write_is_in_progress_when_writes_are_stopped() {
-        let (mut outbox, now) = (Outbox::new(), convert_ms(0));
+        let (mut effect_buffer, now) = (EffectBuffer::new(), convert_ms(0));
         let build_write = |key: &[u8]| {
             let position = Position::new(0, BucketId(1), key);
             let write = WriteRequest {
@@ -371,12 +371,15 @@ pub(crate) mod tests {
             };
             Arrival { request: ShardRequest::Write(write), ..build_get(build_flow(1, 1), now) }
         };
-        let original = outbox.admit_request(now, || 0.0, &build_write(b"a")).unwrap();
-        let retry = outbox.admit_request(now, || 1.0, &build_write(b"a")).unwrap();
-        assert!(retry.is_mutation && outbox.admit_request(now, || 1.0, &build_write(b"b")).is_none());
-        [original, retry].into_iter().for_each(|caller| outbox.answer_caller(caller, Ok(Reply::Pong)));
-        assert!(outbox.admit_request(now, || 1.0, &build_write(b"a")).is_none());
-        assert_eq!((outbox.mutation_bytes.budget.get_total(), outbox.read_bytes.get_total()), (0, 0));
+        let original = effect_buffer.admit_request(now, || 0.0, &build_write(b"a")).unwrap();
+        let retry = effect_buffer.admit_request(now, || 1.0, &build_write(b"a")).unwrap();
+        assert!(retry.is_mutation && effect_buffer.admit_request(now, || 1.0, &build_write(b"b")).is_none());
+        [original, retry].into_iter().for_each(|caller| effect_buffer.answer_caller(caller, Ok(Reply::Pong)));
+        assert!(effect_buffer.admit_request(now, || 1.0, &build_write(b"a")).is_none());
+        assert_eq!(
+            (effect_buffer.mutation_bytes.budget.get_total(), effect_buffer.read_bytes.get_total()),
+            (0, 0)
+        );
     }
 
     #[test]

@@ -9,12 +9,12 @@ use zonemeta_protocol::{Flow, MonotonicTime, Now, ShardRequest};
 
 use super::budget::{Budget, Charge};
 use super::fair_queue::FairQueue;
-use super::{Arrival, Gate, REQUEST_OVERHEAD_BYTES};
+use super::{AdmissionFilter, Arrival, REQUEST_OVERHEAD_BYTES};
 
 const MAX_QUEUE_BYTES: usize = 8 << 20;
 /// A request that has waited this long, or for its whole timeout, is rejected.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
-/// A shorter delay is a burst, which the queue absorbs. A longer one makes the gate limit the flow.
+/// A shorter delay is a burst, which the queue absorbs. A longer one makes the admission filter limit the flow.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(50);
 /// A flow's limit ends when no round has left it a backlog for this long.
 const LIMIT_HOLD_TIME: Duration = Duration::from_millis(100);
@@ -25,7 +25,7 @@ const QUEUED_ROUND_COUNT: usize = 2;
 /// The weight that the served ratio gives to all earlier rounds.
 const RATIO_DECAY_FACTOR: f64 = 0.9;
 
-/// A flow that the gate limits.
+/// A flow that the admission filter limits.
 #[derive(Default)]
 struct LimitedFlow {
     served_count: usize,
@@ -33,8 +33,8 @@ struct LimitedFlow {
     limited_until: MonotonicTime,
 }
 
-/// A request's turn.
-pub(crate) enum Turn {
+/// What happens to a request that leaves the queue.
+pub(crate) enum QueueDecision {
     Evaluate(Arrival),
     Reject(Arrival),
 }
@@ -46,8 +46,8 @@ pub(crate) struct RequestQueue {
     requests: FairQueue<Arrival>,
     queued_bytes: Budget,
     limited_flows: FxHashMap<Flow, LimitedFlow>,
-    gate: Option<Arc<Gate>>,
-    /// The requests of limited flows that reached the gate and that were served, with exponential decay.
+    admission_filter: Option<Arc<AdmissionFilter>>,
+    /// The requests of limited flows that reached the admission filter and that were served, with exponential decay.
     offered_count: f64,
     served_count: f64,
 }
@@ -60,7 +60,7 @@ impl RequestQueue {
             requests: FairQueue::new(),
             queued_bytes: Budget::default(),
             limited_flows: FxHashMap::default(),
-            gate: None,
+            admission_filter: None,
             offered_count: 0.0,
             served_count: 0.0,
         }
@@ -70,21 +70,21 @@ impl RequestQueue {
         self.requests.is_empty()
     }
 
-    pub fn get_gate(&self) -> Option<Arc<Gate>> {
-        self.gate.clone()
+    pub fn get_admission_filter(&self) -> Option<Arc<AdmissionFilter>> {
+        self.admission_filter.clone()
     }
 
     /// Returns `None` if the request was queued.
-    pub fn push_request(&mut self, now: MonotonicTime, arrival: Arrival) -> Option<Turn> {
+    pub fn push_request(&mut self, now: MonotonicTime, arrival: Arrival) -> Option<QueueDecision> {
         if is_expired(now, &arrival) {
-            return Some(Turn::Reject(arrival));
+            return Some(QueueDecision::Reject(arrival));
         }
-        if self.requests.is_empty() && self.gate.is_none() && self.used_cost < self.round_cost {
+        if self.requests.is_empty() && self.admission_filter.is_none() && self.used_cost < self.round_cost {
             self.used_cost += estimate_cost(&arrival);
-            return Some(Turn::Evaluate(arrival));
+            return Some(QueueDecision::Evaluate(arrival));
         }
         if !self.queued_bytes.has_capacity(arrival.flow, MAX_QUEUE_BYTES) {
-            return Some(Turn::Reject(arrival));
+            return Some(QueueDecision::Reject(arrival));
         }
         self.queued_bytes.add_charge(get_queue_charge(&arrival));
         self.requests.push_item(arrival.flow, arrival);
@@ -92,7 +92,7 @@ impl RequestQueue {
     }
 
     /// Returns `None` once the queue is empty or the round has used its cost.
-    pub fn pop_request(&mut self, now: MonotonicTime) -> Option<Turn> {
+    pub fn pop_request(&mut self, now: MonotonicTime) -> Option<QueueDecision> {
         if self.used_cost >= self.round_cost {
             return None;
         }
@@ -101,10 +101,10 @@ impl RequestQueue {
         self.used_cost += cost;
         self.queued_bytes.release_charge(get_queue_charge(&arrival));
         if cost == 0 {
-            return Some(Turn::Reject(arrival));
+            return Some(QueueDecision::Reject(arrival));
         }
         self.limited_flows.entry(arrival.flow).and_modify(|limited| limited.served_count += 1);
-        Some(Turn::Evaluate(arrival))
+        Some(QueueDecision::Evaluate(arrival))
     }
 
     pub fn finish_round(&mut self, Now { monotonic: now, wall_ms }: Now) {
@@ -117,21 +117,22 @@ impl RequestQueue {
             }
         }
         self.limited_flows.retain(|_, limited| now < limited.limited_until);
-        self.gate = (!self.limited_flows.is_empty()).then(|| {
+        self.admission_filter = (!self.limited_flows.is_empty()).then(|| {
             let credits = self.limited_flows.iter_mut().map(|(&flow, limited)| {
                 let max_count = QUEUED_ROUND_COUNT * std::mem::take(&mut limited.served_count) + 1;
                 (flow, max_count.saturating_sub(std::mem::take(&mut limited.queued_count)))
             });
-            Arc::new(Gate::new(credits, served_ratio, wall_ms))
+            Arc::new(AdmissionFilter::new(credits, served_ratio, wall_ms))
         });
     }
 
     /// Returns the recent fraction of the limited flows' requests that were served.
     fn update_served_ratio(&mut self) -> f64 {
-        let Some(gate) = &self.gate else { return 1.0 };
+        let Some(admission_filter) = &self.admission_filter else { return 1.0 };
         let served_count: usize = self.limited_flows.values().map(|limited| limited.served_count).sum();
         self.served_count = self.served_count * RATIO_DECAY_FACTOR + served_count as f64;
-        self.offered_count = self.offered_count * RATIO_DECAY_FACTOR + gate.count_requests() as f64;
+        self.offered_count =
+            self.offered_count * RATIO_DECAY_FACTOR + admission_filter.count_requests() as f64;
         (self.served_count + 1.0) / (self.offered_count + 1.0)
     }
 }
@@ -168,7 +169,7 @@ mod tests {
         evaluated: usize,
         /// By the queue, after decoding.
         rejected: usize,
-        gated: usize,
+        filtered: usize,
         max_delay: Duration,
     }
 
@@ -184,22 +185,24 @@ mod tests {
     ) -> [Counts; N] {
         let mut counts = std::array::from_fn(|_| Counts::default());
         for now in round_indexes.map(|index| convert_ms(index * ROUND_MS)) {
-            let (gate, mut turns) = (queue.get_gate(), Vec::new());
+            let (admission_filter, mut decisions) = (queue.get_admission_filter(), Vec::new());
             for (bucket_index, request_count) in request_counts.into_iter().enumerate() {
                 let flow = build_flow(bucket_index as u32, 1);
                 for _ in 0..request_count {
-                    match gate.as_ref().is_none_or(|gate| gate.take_credit(&build_header(flow, None))) {
-                        true => turns.extend(queue.push_request(now, build_get(flow, now))),
-                        false => counts[bucket_index].gated += 1,
+                    match admission_filter.as_ref().is_none_or(|admission_filter| {
+                        admission_filter.take_credit(&build_header(flow, None))
+                    }) {
+                        true => decisions.extend(queue.push_request(now, build_get(flow, now))),
+                        false => counts[bucket_index].filtered += 1,
                     }
                 }
             }
-            turns.extend(std::iter::from_fn(|| queue.pop_request(now)));
+            decisions.extend(std::iter::from_fn(|| queue.pop_request(now)));
             queue.finish_round(Now { monotonic: now, wall_ms: now.0 / 1_000_000 });
-            for turn in turns {
-                let (Turn::Evaluate(arrival) | Turn::Reject(arrival)) = &turn;
+            for decision in decisions {
+                let (QueueDecision::Evaluate(arrival) | QueueDecision::Reject(arrival)) = &decision;
                 let counts = &mut counts[arrival.flow.bucket_id.0 as usize];
-                if let Turn::Evaluate(_) = turn {
+                if let QueueDecision::Evaluate(_) = decision {
                     counts.evaluated += 1;
                     counts.max_delay = counts.max_delay.max(now - arrival.received_at);
                 } else {
@@ -216,22 +219,22 @@ mod tests {
         let [burst] = run_rounds(&mut queue, 0..1, [5 * ROUND_COST]);
         let [later] = run_rounds(&mut queue, 1..20, [ROUND_COST / 2]);
         assert_eq!(burst.evaluated, ROUND_COST);
-        assert_eq!((later.rejected, later.gated), (0, 0));
+        assert_eq!((later.rejected, later.filtered), (0, 0));
         assert!(queue.is_empty());
     }
 
     #[test]
-    fn reject_only_the_flooded_bucket_and_only_at_the_gate() {
+    fn reject_only_the_flooded_bucket_and_only_at_the_admission_filter() {
         let mut queue = RequestQueue::new(ROUND_COST);
         let [_, onset] = run_rounds(&mut queue, 0..30, [800, 30]);
-        assert_eq!((onset.rejected, onset.gated), (0, 0));
+        assert_eq!((onset.rejected, onset.filtered), (0, 0));
         let [flooded, other] = run_rounds(&mut queue, 30..130, [800, 30]);
         assert_eq!(other, Counts { evaluated: 3000, ..Counts::default() });
         assert_eq!((flooded.evaluated, flooded.rejected), (7000, 0));
         assert!(flooded.max_delay < OVERLOAD_DELAY, "{flooded:?}");
 
         run_rounds(&mut queue, 130..145, [30, 30]);
-        assert!(queue.is_empty() && queue.get_gate().is_none());
+        assert!(queue.is_empty() && queue.get_admission_filter().is_none());
     }
 
     #[test]
@@ -239,9 +242,10 @@ mod tests {
         let list_admitted = |request_count, round_count| {
             let mut queue = RequestQueue::new(ROUND_COST);
             run_rounds(&mut queue, 0..round_count, [request_count]);
-            let gate = queue.get_gate().unwrap();
-            let is_admitted =
-                |index: &u32| gate.take_credit(&build_header(build_flow(0, 1), Some(index << 24)));
+            let admission_filter = queue.get_admission_filter().unwrap();
+            let is_admitted = |index: &u32| {
+                admission_filter.take_credit(&build_header(build_flow(0, 1), Some(index << 24)))
+            };
             (0..256).filter(is_admitted).collect::<Vec<u32>>()
         };
         let (half, quarter) = (list_admitted(2 * ROUND_COST, 90), list_admitted(4 * ROUND_COST, 80));
@@ -251,23 +255,26 @@ mod tests {
     }
 
     #[test]
-    fn reject_a_request_that_outwaits_its_timeout() {
+    fn reject_a_request_that_is_queued_beyond_its_timeout() {
         let (mut queue, flow) = (RequestQueue::new(1), build_flow(1, 1));
         let build_arrival =
             || Arrival { timeout: Duration::from_millis(5), ..build_get(flow, convert_ms(0)) };
-        assert!(matches!(queue.push_request(convert_ms(5), build_arrival()), Some(Turn::Evaluate(_))));
+        assert!(matches!(
+            queue.push_request(convert_ms(5), build_arrival()),
+            Some(QueueDecision::Evaluate(_))
+        ));
         assert!(queue.push_request(convert_ms(5), build_arrival()).is_none());
         queue.finish_round(Now { monotonic: convert_ms(5), wall_ms: 0 });
-        assert!(matches!(queue.pop_request(convert_ms(6)), Some(Turn::Reject(_))));
-        assert!(matches!(queue.push_request(convert_ms(6), build_arrival()), Some(Turn::Reject(_))));
+        assert!(matches!(queue.pop_request(convert_ms(6)), Some(QueueDecision::Reject(_))));
+        assert!(matches!(queue.push_request(convert_ms(6), build_arrival()), Some(QueueDecision::Reject(_))));
     }
 
     #[test]
-    fn bound_the_queued_bytes_without_a_gate() {
+    fn bound_the_queued_bytes_without_an_admission_filter() {
         let (mut queue, now) = (RequestQueue::new(1), convert_ms(0));
         let build_arrival = |flow| Arrival { size_bytes: 1 << 20, ..build_get(flow, now) };
-        let turns = (0..100).map(|_| queue.push_request(now, build_arrival(build_flow(1, 1))));
-        assert_eq!(turns.filter(Option::is_none).count(), MAX_QUEUE_BYTES >> 20);
+        let decisions = (0..100).map(|_| queue.push_request(now, build_arrival(build_flow(1, 1))));
+        assert_eq!(decisions.filter(Option::is_none).count(), MAX_QUEUE_BYTES >> 20);
         assert!(queue.push_request(now, build_arrival(build_flow(2, 1))).is_none());
     }
 }

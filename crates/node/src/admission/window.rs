@@ -71,17 +71,17 @@ impl Window {
     pub fn adjust_limit(&mut self, now: MonotonicTime) {
         let Some((delay, total)) = self.shortest.take() else { return };
         let peak_total = std::mem::take(&mut self.peak_total).max(self.budget.get_total());
-        let ample_limit = peak_total + peak_total / 4;
-        let was_congested =
-            std::mem::replace(&mut self.is_delayed, delay > self.target_delay) || ample_limit > self.limit;
+        let peak_with_headroom = peak_total + peak_total / 4;
+        let was_congested = std::mem::replace(&mut self.is_delayed, delay > self.target_delay)
+            || peak_with_headroom > self.limit;
         let limit = if delay <= self.target_delay / 4 {
             2 * self.limit
         } else if delay <= self.target_delay {
             // An unused limit is no evidence that the disk allows it.
-            ample_limit.clamp(self.limit, self.limit + self.limit / 8)
+            peak_with_headroom.clamp(self.limit, self.limit + self.limit / 8)
         } else if !was_congested {
-            // This stops a queue from growing, and leaves ample room once a stall has ended.
-            ample_limit
+            // This stops a queue from growing, and leaves headroom once a stall has ended.
+            peak_with_headroom
         } else {
             // By Little's law, the delay of a saturated disk is proportional to the total.
             (self.limit.min(total) as f64 * self.target_delay.div_duration_f64(delay).min(0.8)) as usize

@@ -14,14 +14,14 @@ use zonemeta_protocol::{
     ShardRequest,
 };
 use zonemeta_replication::{
-    ConfirmationRound, Environment, MachineContext, MachineEffects, MedianClock, ReadOutput, Replica,
-    StateMachine, Ticket,
+    ConfirmationRound, MachineContext, MachineEffects, MedianClock, ReadOutput, Replica, ReplicaContext,
+    ReplyId, StateMachine,
 };
 use zonemeta_storage::StorageResult;
 
 use self::split::{ProposedSplit, SplitRequest};
 use self::unconfirmed::{UnconfirmedWrite, UnconfirmedWrites};
-use crate::admission::{Caller, Outbox, Sample};
+use crate::admission::{Caller, EffectBuffer, Sample};
 use crate::effect::{JobResult, catch_damage};
 use crate::load::LoadMeter;
 use crate::worker::NodeContext;
@@ -41,15 +41,15 @@ pub(crate) struct Service {
     pub load: LoadMeter,
     machine: Box<dyn StateMachine>,
     machine_effects: MachineEffects,
-    callers: FxHashMap<Ticket, Caller>,
+    callers: FxHashMap<ReplyId, Caller>,
     unconfirmed_writes: UnconfirmedWrites,
-    next_ticket: u64,
+    next_reply_id: u64,
     /// One for each proposal that is not applied yet, in order.
     pub proposal_samples: VecDeque<Sample>,
     /// The flow of the request that the machine is evaluating, which pays for the reads that it starts.
     current_flow: Option<Flow>,
     /// The requests that the replica serves without the machine, each with the log index that it waits for.
-    replica_requests: Vec<(u64, Ticket, BuildReply)>,
+    replica_requests: Vec<(u64, ReplyId, BuildReply)>,
     split_requests: VecDeque<SplitRequest>,
     proposed_split: Option<ProposedSplit>,
     /// The median clock, and the fullest disk of a voter. A round's requests share one time, and one lookup
@@ -67,7 +67,7 @@ impl Service {
         let (descriptor, state) = (replica.get_descriptor(), replica.get_machine_state());
         let machine: Box<dyn StateMachine> = if descriptor.id == ShardId::CONTROLLER {
             Box::new(ControlMachine::new(
-                Arc::new(node.genesis.map.clone()),
+                Arc::new(node.initial_cluster.map.clone()),
                 node.derive_signing_key(),
                 state,
             )?)
@@ -88,7 +88,7 @@ impl Service {
             machine_effects: MachineEffects::default(),
             callers: FxHashMap::default(),
             unconfirmed_writes: UnconfirmedWrites::new(),
-            next_ticket: 0,
+            next_reply_id: 0,
             proposal_samples: VecDeque::new(),
             current_flow: None,
             replica_requests: Vec::new(),
@@ -109,19 +109,19 @@ impl Service {
     /// Leadership must have been confirmed since the request arrived, or the answer must wait for `pending_round`.
     pub fn handle_request(
         &mut self,
-        environment: &Environment,
+        context: &ReplicaContext,
         replica: &mut Replica,
-        outbox: &mut Outbox,
+        effect_buffer: &mut EffectBuffer,
         caller: Caller,
         request: ShardRequest,
         pending_round: Option<ConfirmationRound>,
     ) -> StorageResult<()> {
-        let ticket = Ticket(self.next_ticket);
-        self.next_ticket += 1;
+        let reply_id = ReplyId(self.next_reply_id);
+        self.next_reply_id += 1;
         let flow = caller.charge.flow;
-        self.callers.insert(ticket, caller);
+        self.callers.insert(reply_id, caller);
         if let Some(round) = pending_round {
-            self.unconfirmed_writes.insert(ticket, UnconfirmedWrite { round, response: None });
+            self.unconfirmed_writes.insert(reply_id, UnconfirmedWrite { round, response: None });
         }
         let (log_index, build_reply): (_, BuildReply) = match request {
             ShardRequest::StartVerification => (Ok(replica.propose_verification()), |replica, log_index| {
@@ -131,24 +131,24 @@ impl Service {
                 generation,
                 change: ShardChange::Split { child_id, point },
             }) => {
-                self.request_split(environment, replica, outbox, (ticket, generation), child_id, point);
+                self.request_split(context, replica, effect_buffer, (reply_id, generation), child_id, point);
                 return Ok(());
             }
             ShardRequest::Reconfigure(reconfiguration) => {
-                (replica.propose_reconfiguration(environment, reconfiguration), build_descriptor_reply)
+                (replica.propose_reconfiguration(context, reconfiguration), build_descriptor_reply)
             }
             request => {
-                self.load.record_request(environment.now.monotonic, &request);
+                self.load.record_request(context.now.monotonic, &request);
                 self.current_flow = Some(flow);
-                return self.call_machine(environment, replica, outbox, |machine, context| {
-                    machine.handle_request(context, ticket, request)
+                return self.call_machine(context, replica, effect_buffer, |machine, machine_context| {
+                    machine.handle_request(machine_context, reply_id, request)
                 });
             }
         };
         match log_index {
-            Ok(log_index) => self.replica_requests.push((log_index, ticket, build_reply)),
+            Ok(log_index) => self.replica_requests.push((log_index, reply_id, build_reply)),
             Err(reason) => {
-                self.machine_effects.responses.push((ticket, Err(Rejection::InvalidArgument(reason))))
+                self.machine_effects.responses.push((reply_id, Err(Rejection::InvalidArgument(reason))))
             }
         }
         Ok(())
@@ -156,83 +156,97 @@ impl Service {
 
     pub fn handle_read_output(
         &mut self,
-        environment: &Environment,
+        context: &ReplicaContext,
         replica: &Replica,
-        outbox: &mut Outbox,
+        effect_buffer: &mut EffectBuffer,
         output: ReadOutput,
     ) -> StorageResult<()> {
         match output.downcast() {
             Ok(request) => self.split_requests.push_back(*request),
-            Err(output) => self.call_machine(environment, replica, outbox, |machine, context| {
-                machine.handle_read_output(context, output)
-            })?,
+            Err(output) => {
+                self.call_machine(context, replica, effect_buffer, |machine, machine_context| {
+                    machine.handle_read_output(machine_context, output)
+                })?
+            }
         }
         Ok(())
     }
 
     /// Proposes what has been requested or evaluated, and passes on the answers that are due.
-    pub fn propose_entries(&mut self, environment: &Environment, replica: &mut Replica, outbox: &mut Outbox) {
-        self.propose_splits(environment, replica, outbox);
-        self.propose_changes(environment, replica, outbox);
+    pub fn propose_entries(
+        &mut self,
+        context: &ReplicaContext,
+        replica: &mut Replica,
+        effect_buffer: &mut EffectBuffer,
+    ) {
+        self.propose_splits(context, replica, effect_buffer);
+        self.propose_changes(context, replica, effect_buffer);
     }
 
-    fn propose_changes(&mut self, environment: &Environment, replica: &mut Replica, outbox: &mut Outbox) {
+    fn propose_changes(
+        &mut self,
+        context: &ReplicaContext,
+        replica: &mut Replica,
+        effect_buffer: &mut EffectBuffer,
+    ) {
         // After a split, a row change might belong to the child.
         let may_propose = self.proposed_split.is_none();
-        while let Some(proposal) = self.call_machine(environment, replica, outbox, |machine, context| {
-            if may_propose { machine.take_proposal(context) } else { None }
-        }) {
+        while let Some(proposal) =
+            self.call_machine(context, replica, effect_buffer, |machine, machine_context| {
+                if may_propose { machine.take_proposal(machine_context) } else { None }
+            })
+        {
             replica.propose_changes(&proposal);
-            self.proposal_samples.push_back(outbox.mutation_bytes.start_sample(environment.now.monotonic));
+            self.proposal_samples.push_back(effect_buffer.mutation_bytes.start_sample(context.now.monotonic));
         }
     }
 
     /// Runs `call` and passes on the machine's effects.
     pub fn call_machine<T>(
         &mut self,
-        environment: &Environment,
+        context: &ReplicaContext,
         replica: &Replica,
-        outbox: &mut Outbox,
+        effect_buffer: &mut EffectBuffer,
         call: impl FnOnce(&mut dyn StateMachine, &mut MachineContext<'_>) -> T,
     ) -> T {
-        self.voter_summary.take_if(|(time, ..)| *time != environment.now);
+        self.voter_summary.take_if(|(time, ..)| *time != context.now);
         let &mut (now, median_clock, disk_fullness) = self.voter_summary.get_or_insert_with(|| {
-            (environment.now, replica.get_median_clock(environment), replica.find_disk_fullness(environment))
+            (context.now, replica.get_median_clock(context), replica.find_disk_fullness(context))
         });
-        let mut context = MachineContext {
+        let mut machine_context = MachineContext {
             now,
             median_clock,
             disk_fullness,
-            engine: &environment.engine,
+            engine: &context.engine,
             effects: &mut self.machine_effects,
         };
-        let result = call(&mut *self.machine, &mut context);
+        let result = call(&mut *self.machine, &mut machine_context);
         let mut responses = std::mem::take(&mut self.machine_effects.responses);
-        for (log_index, ticket, build_reply) in
+        for (log_index, reply_id, build_reply) in
             self.replica_requests.extract_if(.., |(index, ..)| *index <= replica.get_applied_index())
         {
-            responses.push((ticket, Ok(build_reply(replica, log_index))));
+            responses.push((reply_id, Ok(build_reply(replica, log_index))));
         }
-        for (ticket, response) in responses.drain(..) {
-            self.answer_ticket(outbox, ticket, response);
+        for (reply_id, response) in responses.drain(..) {
+            self.answer_request(effect_buffer, reply_id, response);
         }
         self.machine_effects.responses = responses;
         let MachineEffects { reads, operations, .. } = &mut self.machine_effects;
         let (shard_id, service_id) = (replica.get_descriptor().id, self.id);
         let flow = self.current_flow.take();
         for read in reads.drain(..) {
-            let permit = flow.map(|flow| outbox.start_read_job(environment.now.monotonic, flow));
+            let permit = flow.map(|flow| effect_buffer.start_read_job(context.now.monotonic, flow));
             let job = Job::new(true, move |engine| {
                 Ok(JobResult::Read { shard_id, service_id, output: catch_damage(read(engine))?, permit })
             });
-            outbox.effects.push(Effect::Run(job));
+            effect_buffer.effects.push(Effect::Run(job));
         }
-        outbox.effects.extend(operations.drain(..).map(Effect::RunOperation));
+        effect_buffer.effects.extend(operations.drain(..).map(Effect::RunOperation));
         result
     }
 
     /// Rejects every unanswered request. A mutation may have been proposed, so its outcome is unknown.
-    pub fn reject_callers(&mut self, outbox: &mut Outbox) {
+    pub fn reject_callers(&mut self, effect_buffer: &mut EffectBuffer) {
         self.unconfirmed_writes.clear();
         for (_, caller) in self.callers.drain() {
             let rejection = if caller.is_mutation {
@@ -240,7 +254,7 @@ impl Service {
             } else {
                 Rejection::NotLeader { leader: None }
             };
-            outbox.answer_caller(caller, Err(rejection));
+            effect_buffer.answer_caller(caller, Err(rejection));
         }
     }
 }

@@ -6,15 +6,15 @@
 
 use zonemeta_protocol::{Position, Rejection, ShardId, ShardRequest, SplitPoint};
 use zonemeta_replication::row_sizes::find_size_median;
-use zonemeta_replication::{Environment, Replica, Ticket};
+use zonemeta_replication::{Replica, ReplicaContext, ReplyId};
 
 use super::{Service, build_descriptor_reply};
-use crate::admission::Outbox;
+use crate::admission::EffectBuffer;
 use crate::effect::JobResult;
 use crate::{Effect, Job};
 
 pub(super) struct SplitRequest {
-    ticket: Ticket,
+    reply_id: ReplyId,
     generation: u64,
     child_id: ShardId,
     /// `None` if no position divides the shard.
@@ -29,25 +29,25 @@ pub(super) struct ProposedSplit {
 impl Service {
     pub(super) fn request_split(
         &mut self,
-        environment: &Environment,
+        context: &ReplicaContext,
         replica: &Replica,
-        outbox: &mut Outbox,
-        (ticket, generation): (Ticket, u64),
+        effect_buffer: &mut EffectBuffer,
+        (reply_id, generation): (ReplyId, u64),
         child_id: ShardId,
         point: SplitPoint,
     ) {
-        let build_request = move |start| SplitRequest { ticket, generation, child_id, start };
+        let build_request = move |start| SplitRequest { reply_id, generation, child_id, start };
         let start = match point {
             SplitPoint::At(start) => Some(start),
             SplitPoint::MedianLoad => self.load.find_median(),
             SplitPoint::MedianSize
-                if replica.check_split(environment, generation, child_id, None) != Ok(true) =>
+                if replica.check_split(context, generation, child_id, None) != Ok(true) =>
             {
                 None
             }
             SplitPoint::MedianSize => {
                 let (descriptor, service_id) = (replica.get_descriptor().clone(), self.id);
-                return outbox.effects.push(Effect::Run(Job::new(false, move |engine| {
+                return effect_buffer.effects.push(Effect::Run(Job::new(false, move |engine| {
                     let output = Box::new(build_request(find_size_median(engine, &descriptor.range)));
                     Ok(JobResult::Read {
                         shard_id: descriptor.id,
@@ -64,34 +64,32 @@ impl Service {
     /// Proposes the first requested split that is possible, once the machine is ready, and answers the others.
     pub(super) fn propose_splits(
         &mut self,
-        environment: &Environment,
+        context: &ReplicaContext,
         replica: &mut Replica,
-        outbox: &mut Outbox,
+        effect_buffer: &mut EffectBuffer,
     ) {
         while let Some(request) = self.split_requests.pop_front() {
-            let SplitRequest { ticket, generation, child_id, .. } = request;
-            match (
-                replica.check_split(environment, generation, child_id, request.start.as_ref()),
-                &request.start,
-            ) {
+            let SplitRequest { reply_id, generation, child_id, .. } = request;
+            match (replica.check_split(context, generation, child_id, request.start.as_ref()), &request.start)
+            {
                 (Err(reason), _) => {
-                    self.machine_effects.responses.push((ticket, Err(Rejection::InvalidArgument(reason))));
+                    self.machine_effects.responses.push((reply_id, Err(Rejection::InvalidArgument(reason))));
                     continue;
                 }
                 (Ok(true), Some(start)) => {
-                    if !self.call_machine(environment, replica, outbox, |machine, context| {
-                        machine.prepare_split(context, start)
+                    if !self.call_machine(context, replica, effect_buffer, |machine, machine_context| {
+                        machine.prepare_split(machine_context, start)
                     }) {
                         return self.split_requests.push_front(request);
                     }
-                    self.propose_changes(environment, replica, outbox);
+                    self.propose_changes(context, replica, effect_buffer);
                     let log_index = replica.propose_split(child_id, start.clone());
                     self.proposed_split = Some(ProposedSplit { log_index, start: start.clone() });
                 }
                 (Ok(_), _) => {}
             }
             let log_index = self.proposed_split.as_ref().map_or(0, |split| split.log_index);
-            self.replica_requests.push((log_index, ticket, build_descriptor_reply));
+            self.replica_requests.push((log_index, reply_id, build_descriptor_reply));
         }
     }
 

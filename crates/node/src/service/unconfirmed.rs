@@ -6,45 +6,45 @@
 use std::collections::BTreeMap;
 
 use zonemeta_protocol::{Rejection, Reply};
-use zonemeta_replication::{ConfirmationRound, Environment, Replica, RoundStatus, Ticket};
+use zonemeta_replication::{ConfirmationRound, Replica, ReplicaContext, ReplyId, RoundStatus};
 
 use super::Service;
-use crate::admission::Outbox;
+use crate::admission::EffectBuffer;
 
 pub(super) struct UnconfirmedWrite {
     pub round: ConfirmationRound,
     pub response: Option<Result<Reply, Rejection>>,
 }
 
-/// Tickets and rounds have the same order.
-pub(super) type UnconfirmedWrites = BTreeMap<Ticket, UnconfirmedWrite>;
+/// Reply IDs and rounds have the same order.
+pub(super) type UnconfirmedWrites = BTreeMap<ReplyId, UnconfirmedWrite>;
 
 impl Service {
-    pub(super) fn answer_ticket(
+    pub(super) fn answer_request(
         &mut self,
-        outbox: &mut Outbox,
-        ticket: Ticket,
+        effect_buffer: &mut EffectBuffer,
+        reply_id: ReplyId,
         response: Result<Reply, Rejection>,
     ) {
-        if let Some(write) = self.unconfirmed_writes.get_mut(&ticket) {
+        if let Some(write) = self.unconfirmed_writes.get_mut(&reply_id) {
             write.response = Some(response);
-        } else if let Some(caller) = self.callers.remove(&ticket) {
+        } else if let Some(caller) = self.callers.remove(&reply_id) {
             // The caller is gone if it was rejected while no quorum answered.
-            outbox.answer_caller(caller, response);
+            effect_buffer.answer_caller(caller, response);
         }
     }
 
     pub fn release_confirmed_writes(
         &mut self,
-        environment: &Environment,
+        context: &ReplicaContext,
         replica: &mut Replica,
-        outbox: &mut Outbox,
+        effect_buffer: &mut EffectBuffer,
     ) {
         while let Some(entry) = self.unconfirmed_writes.first_entry()
-            && replica.get_round_status(environment, entry.get().round) == RoundStatus::Confirmed
+            && replica.get_round_status(context, entry.get().round) == RoundStatus::Confirmed
         {
-            if let (ticket, UnconfirmedWrite { response: Some(response), .. }) = entry.remove_entry() {
-                self.answer_ticket(outbox, ticket, response);
+            if let (reply_id, UnconfirmedWrite { response: Some(response), .. }) = entry.remove_entry() {
+                self.answer_request(effect_buffer, reply_id, response);
             }
         }
     }

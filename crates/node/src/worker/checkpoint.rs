@@ -16,36 +16,34 @@ impl Worker {
     /// Call only directly after the shards have advanced.
     pub(super) fn drive_checkpoint(&mut self) {
         if let Some(sequence) = self.log.finish_checkpoint() {
-            self.outbox.effects.push(Effect::ReleaseLog { sequence });
+            self.effect_buffer.effects.push(Effect::ReleaseLog { sequence });
         }
-        if self.log.needs_position(self.environment.log_write_number)
-            && self.environment.log_buffer.is_empty()
-        {
+        if self.log.needs_position(self.context.log_write_number) && self.context.log_buffer.is_empty() {
             self.write_witnesses();
         }
         // A replica that is created later states itself.
         let is_first_part = self.log.begin_checkpoint(self.shards.keys().copied());
-        let Some(shard_ids) = self.log.begin_checkpoint_part(self.environment.log_write_number) else {
+        let Some(shard_ids) = self.log.begin_checkpoint_part(self.context.log_write_number) else {
             return;
         };
         let part_bytes = (self.node.settings.checkpoint_bytes / PART_SIZE_DIVISOR) as usize;
-        let start_offset = self.environment.log_buffer.len();
+        let start_offset = self.context.log_buffer.len();
         let end_offset = start_offset + part_bytes;
         let max_remaining_count = shard_ids.len().saturating_sub(self.shards.len().div_ceil(MAX_PART_COUNT));
-        while (shard_ids.len() > max_remaining_count || self.environment.log_buffer.len() <= end_offset)
+        while (shard_ids.len() > max_remaining_count || self.context.log_buffer.len() <= end_offset)
             && let Some(shard_id) = shard_ids.pop()
         {
-            self.shards.get(&shard_id).inspect(|shard| shard.replica.write_checkpoint(&mut self.environment));
+            self.shards.get(&shard_id).inspect(|shard| shard.replica.write_checkpoint(&mut self.context));
         }
         if shard_ids.is_empty() {
             let job = Job::new(false, |engine| engine.flush().map(|()| JobResult::CheckpointFlushed));
-            self.outbox.effects.push(Effect::Run(job));
+            self.effect_buffer.effects.push(Effect::Run(job));
         } else if is_first_part {
             // Otherwise the log would grow at the disk's full rate until the last part, and reach the replay limit.
             let job = Job::new(false, |engine| engine.flush().map(|()| JobResult::Done));
-            self.outbox.effects.push(Effect::Run(job));
+            self.effect_buffer.effects.push(Effect::Run(job));
         }
-        self.log.record_restatement(self.environment.log_buffer.len() - start_offset);
+        self.log.record_restatement(self.context.log_buffer.len() - start_offset);
         if is_first_part {
             self.restate_suspensions();
         }

@@ -14,7 +14,7 @@ impl Worker {
     /// The log writes up to `synced_number` are durable.
     pub(super) fn release_children(&mut self, synced_number: u64) {
         while let Some(child) =
-            self.environment.children.pop_front_if(|child| child.write_number <= synced_number)
+            self.context.children.pop_front_if(|child| child.write_number <= synced_number)
         {
             self.forward_child(child);
         }
@@ -22,11 +22,13 @@ impl Worker {
 
     pub(super) fn forward_child(&mut self, child: ChildReplica) {
         let worker_index = self.node.assignment.find_shard_worker(child.get_shard_id());
-        self.outbox.effects.push(Effect::Forward { worker_index, input: Input::Child(Box::new(child)) });
+        self.effect_buffer
+            .effects
+            .push(Effect::Forward { worker_index, input: Input::Child(Box::new(child)) });
     }
 
     pub(super) fn start_child(&mut self, child: ChildReplica) -> StorageResult<()> {
-        let replica = child.start_replica(&mut self.environment);
+        let replica = child.start_replica(&mut self.context);
         self.insert_replica(replica)
     }
 
@@ -36,11 +38,11 @@ impl Worker {
         // The previous replica may have to apply a split before it is replaced.
         self.update_shard(shard_id, |_, _, _| ());
         let previous = self.shards.get_mut(&shard_id).map(|shard| &mut shard.replica);
-        if previous.is_none() && self.environment.claims.has_claim(shard_id) {
+        if previous.is_none() && self.context.claims.has_claim(shard_id) {
             // A split has created the replica, and it arrives after the next log sync.
             return Ok(());
         }
-        let replica = Replica::handle_message_for_missing_replica(&mut self.environment, previous, message)?;
+        let replica = Replica::handle_message_for_missing_replica(&mut self.context, previous, message)?;
         replica.map_or(Ok(()), |replica| self.insert_replica(replica))
     }
 
@@ -58,13 +60,13 @@ impl Worker {
     fn insert_replica(&mut self, replica: Replica) -> StorageResult<()> {
         let (shard_id, replica_id) = (replica.get_descriptor().id, replica.get_replica_id());
         if let Some(replaced) = self.shards.insert(shard_id, Shard::new(replica)) {
-            replaced.close(&mut self.outbox);
+            replaced.close(&mut self.effect_buffer);
         }
         let votes;
         (votes, self.early_votes) =
             self.early_votes.drain(..).partition(|vote| (vote.shard_id, vote.to) == (shard_id, replica_id));
-        let result = self.update_shard(shard_id, |shard, environment, _| {
-            votes.into_iter().try_for_each(|vote| shard.replica.handle_message(environment, vote))
+        let result = self.update_shard(shard_id, |shard, context, _| {
+            votes.into_iter().try_for_each(|vote| shard.replica.handle_message(context, vote))
         });
         result.expect("the shard was inserted")
     }

@@ -49,22 +49,22 @@ impl Worker {
     }
 
     fn measure_traffic(&mut self) -> Traffic {
-        let (now, total) = (self.environment.now.monotonic, self.control.traffic);
+        let (now, total) = (self.context.now.monotonic, self.control.traffic);
         let (measured_at, previous) = std::mem::replace(&mut self.control.measured_traffic, (now, total));
         total.combine_counts(previous, u64::saturating_sub).scale_to_second(now - measured_at)
     }
 
     /// Reports at each interval, and in between when the planner is waiting for the news.
     pub(super) fn tick_control(&mut self) {
-        let now = self.environment.now.monotonic;
-        self.control.is_overloaded |= self.get_gate().is_some();
+        let now = self.context.now.monotonic;
+        self.control.is_overloaded |= self.get_admission_filter().is_some();
         let leaders = self.shards.values().filter(|shard| shard.is_leader());
         let generations =
             leaders.map(|shard| shard.replica.get_descriptor().generation).fold(0, u64::wrapping_add);
         let control = &mut self.control;
         let is_measuring = now >= control.report_at + control.report_delay;
         let has_news = generations != control.reported_generations
-            || control.next_page_after.is_some_and(|version| version <= self.environment.map.version);
+            || control.next_page_after.is_some_and(|version| version <= self.context.map.version);
         if !is_measuring && (!has_news || control.is_awaiting_directives) {
             return;
         }
@@ -74,25 +74,25 @@ impl Worker {
         (control.reported_generations, control.next_page_after) = (generations, None);
         control.is_awaiting_directives = true;
         let request = PlacementRequest::Report(self.build_load_report(is_measuring));
-        self.outbox.effects.push(Effect::RunOperation(request.into()));
+        self.effect_buffer.effects.push(Effect::RunOperation(request.into()));
     }
 
     fn build_load_report(&mut self, is_measuring: bool) -> LoadReport {
         let traffic = is_measuring.then(|| self.measure_traffic());
-        let leaders = self.shards.values_mut().filter(|shard| shard.is_serving(&self.environment));
+        let leaders = self.shards.values_mut().filter(|shard| shard.is_serving(&self.context));
         let shards = leaders.map(|shard| {
-            let load = is_measuring.then(|| shard.take_load(&self.environment)).flatten();
+            let load = is_measuring.then(|| shard.take_load(&self.context)).flatten();
             (shard.replica.get_descriptor().clone(), load)
         });
         let node = NodeReport {
-            map_version: self.environment.map.version,
+            map_version: self.context.map.version,
             max_version: WIRE_VERSION,
             worker_count: self.node.settings.worker_count as u16,
             disk_total_bytes: self.space.measured.map_or(0, |space| space.total_bytes),
             disk_available_bytes: self.space.usable_bytes,
             traffic,
         };
-        let (node_id, peers) = (self.environment.node_id, &self.environment.view.peers);
+        let (node_id, peers) = (self.context.node_id, &self.context.view.peers);
         let configured =
             self.node.settings.initial_nodes.iter().find(|node| node.id == node_id && self.index == 0);
         LoadReport {
@@ -120,7 +120,7 @@ impl Worker {
                 self.handle_directives(directives)?
             }
             ControlResponse::Entries(changes) => {
-                self.control.catalog_request_at = self.environment.now.monotonic;
+                self.control.catalog_request_at = self.context.now.monotonic;
                 if !changes.is_empty() {
                     self.catalog.apply_changes(changes);
                     self.request_catalog_changes();
@@ -132,13 +132,13 @@ impl Worker {
     }
 
     fn handle_directives(&mut self, directives: Directives) -> StorageResult<()> {
-        let now = self.environment.now.monotonic;
+        let now = self.context.now.monotonic;
         self.control.is_awaiting_directives = false;
         let report_delay = Duration::from_millis(directives.report_delay_ms.into());
         self.control.report_delay = report_delay;
         self.discovery.controller_silent_since = now + report_delay;
         self.adopt_cluster_version(directives.cluster_version);
-        self.environment.is_drained = directives.is_drained;
+        self.context.is_drained = directives.is_drained;
         self.limit_repair_rate(directives.max_repair_bytes_per_second);
         if self.index == 0
             && directives.catalog_version > self.catalog.get_version()
@@ -148,7 +148,7 @@ impl Worker {
         }
         if let Some(delta) = directives.map_delta {
             self.control.next_page_after = (delta.version < directives.map_version).then_some(delta.version);
-            if delta.removed_nodes.contains(&self.environment.node_id) {
+            if delta.removed_nodes.contains(&self.context.node_id) {
                 tracing::info!("this node is decommissioned, and can be stopped");
             }
             self.update_map(move |map| map.apply_delta(delta));
@@ -168,7 +168,7 @@ impl Worker {
         }
         self.control.cluster_version = version;
         let node = self.node.clone();
-        self.outbox.effects.push(Effect::Run(Job::new(false, move |_| {
+        self.effect_buffer.effects.push(Effect::Run(Job::new(false, move |_| {
             node.map.raise_cluster_version(node.disk.write_cluster_version(version)?);
             tracing::info!(version, "the cluster version has been raised");
             Ok(JobResult::Done)
@@ -176,9 +176,9 @@ impl Worker {
     }
 
     fn request_catalog_changes(&mut self) {
-        self.control.catalog_request_at = self.environment.now.monotonic + CATALOG_RETRY_INTERVAL;
+        self.control.catalog_request_at = self.context.now.monotonic + CATALOG_RETRY_INTERVAL;
         let request = ControlRequest::ListChanges { after_version: self.catalog.get_version() };
-        self.outbox.effects.push(Effect::RunOperation(request.into()));
+        self.effect_buffer.effects.push(Effect::RunOperation(request.into()));
     }
 
     /// Drops `update` while another is being applied. The next report or exchange repeats it.
@@ -187,7 +187,7 @@ impl Worker {
         if is_updating.swap(true, Ordering::AcqRel) {
             return;
         }
-        let (now, node) = (self.environment.now.monotonic, self.node.clone());
+        let (now, node) = (self.context.now.monotonic, self.node.clone());
         let is_write_due = now >= self.control.map_write_at;
         if is_write_due {
             self.control.map_write_at = now + MAP_WRITE_INTERVAL;
@@ -202,6 +202,6 @@ impl Worker {
             is_updating.store(false, Ordering::Release);
             Ok(JobResult::Done)
         });
-        self.outbox.effects.push(Effect::Run(job));
+        self.effect_buffer.effects.push(Effect::Run(job));
     }
 }

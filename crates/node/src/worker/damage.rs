@@ -21,22 +21,22 @@ pub(super) struct DamageState {
 
 impl Worker {
     pub(super) fn tick_damage(&mut self) -> StorageResult<()> {
-        let is_due = self.damage.span_count > 0 || self.damage.check_at <= self.environment.now.monotonic;
+        let is_due = self.damage.span_count > 0 || self.damage.check_at <= self.context.now.monotonic;
         if is_due { self.repair_damaged_spans() } else { Ok(()) }
     }
 
     fn repair_damaged_spans(&mut self) -> StorageResult<()> {
-        self.damage.check_at = self.environment.now.monotonic + CHECK_INTERVAL;
-        let spans = self.environment.engine.list_damaged_spans();
+        self.damage.check_at = self.context.now.monotonic + CHECK_INTERVAL;
+        let spans = self.context.engine.list_damaged_spans();
         if spans.is_empty() && self.damage.span_count == 0 {
             return Ok(());
         }
         let mut span_count = 0;
         for shard in self.shards.values_mut() {
-            span_count += shard.replica.repair_rows(&mut self.environment, &spans)?;
+            span_count += shard.replica.repair_rows(&mut self.context, &spans)?;
         }
         if self.index == 0 {
-            span_count += self.environment.erase_unclaimed_spans(spans)?;
+            span_count += self.context.erase_unclaimed_spans(spans)?;
         }
         match (std::mem::replace(&mut self.damage.span_count, span_count), span_count) {
             (0, 1..) => {
@@ -55,9 +55,9 @@ impl Worker {
         shard_id: ShardId,
         service_id: Option<u64>,
     ) -> StorageResult<()> {
-        self.update_shard(shard_id, |shard, environment, outbox| match service_id {
-            Some(service_id) => shard.restart_service(outbox, service_id),
-            None => shard.replica.abort_snapshots(environment),
+        self.update_shard(shard_id, |shard, context, effect_buffer| match service_id {
+            Some(service_id) => shard.restart_service(effect_buffer, service_id),
+            None => shard.replica.abort_snapshots(context),
         });
         self.repair_damaged_spans()
     }

@@ -36,15 +36,15 @@ impl Worker {
         let registry = self.build_registry();
         if let Some(node_id) = self.choose_exchange_target() {
             let body = Box::new(RequestBody::ExchangeRegistry(registry.clone()));
-            self.outbox.effects.push(Effect::RunOperation(Operation::CallNode { node_id, body }));
+            self.effect_buffer.effects.push(Effect::RunOperation(Operation::CallNode { node_id, body }));
         }
         self.merge_registry(registry);
     }
 
     fn warn_of_duplicates(&mut self) {
-        let now = self.environment.now.monotonic;
+        let now = self.context.now.monotonic;
         let is_due = now >= self.discovery.duplicate_warning_at;
-        for peer in self.environment.view.peers.iter().filter(|peer| is_due && peer.is_duplicated) {
+        for peer in self.context.view.peers.iter().filter(|peer| is_due && peer.is_duplicated) {
             self.discovery.duplicate_warning_at = now + DUPLICATE_WARNING_INTERVAL;
             tracing::warn!(
                 node_id = peer.node_id.0,
@@ -55,13 +55,13 @@ impl Worker {
 
     /// Returns any node while the controller is silent, and otherwise a silent peer, which may not know this node.
     fn choose_exchange_target(&mut self) -> Option<NodeId> {
-        let (map, local_id) = (&self.environment.map, self.environment.node_id);
+        let (map, local_id) = (&self.context.map, self.context.node_id);
         let is_controller_silent =
-            self.environment.now.monotonic - self.discovery.controller_silent_since >= CONTROLLER_TIMEOUT;
+            self.context.now.monotonic - self.discovery.controller_silent_since >= CONTROLLER_TIMEOUT;
         let node_ids: Vec<NodeId> = if is_controller_silent {
             map.nodes.iter().map(|node| node.id).filter(|&node_id| node_id != local_id).collect()
         } else {
-            let silent_peers = self.environment.view.peers.iter().filter(|peer| peer.granted_epoch.is_none());
+            let silent_peers = self.context.view.peers.iter().filter(|peer| peer.granted_epoch.is_none());
             silent_peers.map(|peer| peer.node_id).collect()
         };
         self.discovery.exchange_count += 1;
@@ -75,7 +75,7 @@ impl Worker {
 
     /// A local replica of the controller may be ahead of the map.
     fn build_registry(&self) -> Arc<ClusterMap> {
-        let mut registry = build_map_page(&self.environment.map, &Position::default(), 0);
+        let mut registry = build_map_page(&self.context.map, &Position::default(), 0);
         if let Some(shard) = self.shards.get(&ShardId::CONTROLLER) {
             registry.merge_descriptor(shard.replica.get_descriptor().clone());
         }
@@ -84,11 +84,11 @@ impl Worker {
 
     pub(super) fn exchange_registry(&mut self, registry: Arc<ClusterMap>) -> Result<Reply, Rejection> {
         let (nodes, controller) = (&registry.nodes, &registry.controller);
-        let is_valid = registry.cluster_id == self.environment.map.cluster_id
+        let is_valid = registry.cluster_id == self.context.map.cluster_id
             && nodes.len() <= MAX_NODE_COUNT
             && nodes.iter().try_for_each(NodeInfo::validate).is_ok()
             && (controller.id, controller.nodes.len())
-                == (ShardId::CONTROLLER, self.environment.map.controller.nodes.len());
+                == (ShardId::CONTROLLER, self.context.map.controller.nodes.len());
         if !is_valid {
             return Err(Rejection::InvalidArgument(format!(
                 "the registry is malformed; expected this cluster's ID and controller, and at most {MAX_NODE_COUNT} valid nodes"
@@ -99,7 +99,7 @@ impl Worker {
     }
 
     pub(super) fn merge_registry(&mut self, registry: Arc<ClusterMap>) {
-        if self.environment.map.lacks_part_of(&registry) {
+        if self.context.map.lacks_part_of(&registry) {
             self.update_map(move |map| map.merge_registry(&registry));
         }
     }

@@ -13,7 +13,7 @@ const MAX_HINT_COUNT: usize = 192;
 
 impl Worker {
     pub(super) fn attach_leader_hints(&mut self) {
-        let mut effects = std::mem::take(&mut self.outbox.effects);
+        let mut effects = std::mem::take(&mut self.effect_buffer.effects);
         let mut hints = None;
         for effect in &mut effects {
             if let Effect::Respond { response, .. } = effect
@@ -22,11 +22,11 @@ impl Worker {
                 response.leader_hints.clone_from(hints.get_or_insert_with(|| self.list_leaders()));
             }
         }
-        self.outbox.effects = effects;
+        self.effect_buffer.effects = effects;
     }
 
     pub(super) fn observe_peers(&self) -> PeerObservations {
-        let (view, local_id) = (&self.environment.view, self.environment.node_id);
+        let (view, local_id) = (&self.context.view, self.context.node_id);
         // A node that hears no peer is starting, or may be the one that is cut off.
         let peers = view.peers.iter().filter(|_| !view.is_isolated());
         PeerObservations {
@@ -41,9 +41,9 @@ impl Worker {
 
     fn list_leaders(&self) -> Box<[(ShardId, Option<NodeId>)]> {
         let leaders = self.shards.iter().filter_map(|(&shard_id, shard)| {
-            match shard.replica.get_leader_hint(&self.environment) {
+            match shard.replica.get_leader_hint(&self.context) {
                 LeaderHint::Known(node_id) => Some((shard_id, Some(node_id))),
-                LeaderHint::Pending if shard.is_leader() => Some((shard_id, Some(self.environment.node_id))),
+                LeaderHint::Pending if shard.is_leader() => Some((shard_id, Some(self.context.node_id))),
                 LeaderHint::Pending => None,
                 LeaderHint::Unknown => Some((shard_id, None)),
             }

@@ -27,30 +27,29 @@ pub(super) struct Maintenance {
 
 impl Worker {
     pub fn get_deadline(&self) -> MonotonicTime {
-        let release_at =
-            self.environment.repair.get_deadline().into_iter().chain(self.pacing.release_at).min();
+        let release_at = self.context.repair.get_deadline().into_iter().chain(self.pacing.release_at).min();
         let has_work = !self.dirty_shards.is_empty()
-            || release_at.is_some_and(|time| time <= self.environment.now.monotonic);
-        let release_at = release_at.filter(|&time| time > self.environment.now.monotonic);
+            || release_at.is_some_and(|time| time <= self.context.now.monotonic);
+        let release_at = release_at.filter(|&time| time > self.context.now.monotonic);
         self.batching
-            .find_deadline(has_work, !self.environment.log_buffer.is_empty())
+            .find_deadline(has_work, !self.context.log_buffer.is_empty())
             .into_iter()
             .chain(release_at)
             .fold(self.maintenance.tick_at, MonotonicTime::min)
     }
 
     pub(super) fn handle_tick(&mut self) -> StorageResult<()> {
-        let now = self.environment.now.monotonic;
+        let now = self.context.now.monotonic;
         self.maintenance.tick_at = now + HEARTBEAT_INTERVAL;
-        self.environment.map = self.node.map.get_map();
+        self.context.map = self.node.map.get_map();
         self.tick_recovery_fence()?;
         self.update_write_pressure()?;
         self.batching.handle_tick(self.node.settings.busy_message_count);
-        self.outbox.adjust_limits(now);
+        self.effect_buffer.adjust_limits(now);
         self.tick_rollback_checks();
         self.update_disk_fullness();
         self.send_report();
-        if self.environment.view.is_started {
+        if self.context.view.is_started {
             self.tick_damage()?;
             self.tick_shards()?;
             self.tick_control();
@@ -74,9 +73,9 @@ impl Worker {
     fn tick_shards(&mut self) -> StorageResult<()> {
         for shard_id in std::mem::take(&mut self.active_shards) {
             let shard = self.shards.get_mut(&shard_id).expect("a removed shard is not active");
-            let has_timer = shard.handle_tick(&mut self.environment, &mut self.outbox);
+            let has_timer = shard.handle_tick(&mut self.context, &mut self.effect_buffer);
             // Advancing through `dirty_shards` would make the shard active again.
-            shard.advance(&self.node, &mut self.environment, &mut self.outbox)?;
+            shard.advance(&self.node, &mut self.context, &mut self.effect_buffer)?;
             if has_timer {
                 self.update_shard(shard_id, |_, _, _| ());
             } else if shard.replica.has_unsynced_writes() {
@@ -90,8 +89,10 @@ impl Worker {
         let leaders: Vec<ShardId> =
             self.shards.iter().filter(|(_, shard)| shard.is_leader()).map(|(&id, _)| id).collect();
         for shard_id in leaders {
-            self.update_shard(shard_id, |shard, environment, outbox| shard.tick_machine(environment, outbox))
-                .transpose()?;
+            self.update_shard(shard_id, |shard, context, effect_buffer| {
+                shard.tick_machine(context, effect_buffer)
+            })
+            .transpose()?;
         }
         self.check_memberships();
         self.tick_repair()?;
@@ -100,7 +101,7 @@ impl Worker {
         if self.index != 0 {
             return Ok(());
         }
-        if self.environment.view.is_started {
+        if self.context.view.is_started {
             self.tick_discovery();
         }
         self.measure_disk_space();
@@ -108,19 +109,19 @@ impl Worker {
     }
 
     fn send_report(&mut self) {
-        let now = self.environment.now.monotonic;
+        let now = self.context.now.monotonic;
         let (sync_latency, is_slow) = (self.syncs.estimate_sync_latency(now), self.syncs.is_disk_slow(now));
         let peers = self.take_peer_update();
-        self.outbox.effects.push(Effect::Report(WorkerReport {
+        self.effect_buffer.effects.push(Effect::Report(WorkerReport {
             worker_index: self.index,
             log_sequence: self.log.get_sequence(),
             unsynced_since: self.syncs.find_oldest_unsynced_time(),
             disk: DiskCondition {
                 sync_latency,
                 base_latency: self.syncs.estimate_base_latency(now),
-                write_pressure_percent: (self.environment.write_pressure * 100.0) as u8,
+                write_pressure_percent: (self.context.write_pressure * 100.0) as u8,
                 is_slow,
-                is_repairing: self.environment.repair.is_receiving(now),
+                is_repairing: self.context.repair.is_receiving(now),
                 fullness: self.space.fullness,
             },
             senders: std::mem::take(&mut self.senders),
@@ -131,27 +132,22 @@ impl Worker {
     /// Worker 0 persists the witnesses. Other workers write a probe, so that each notices a hung disk and a
     /// due checkpoint even when it is idle.
     pub(super) fn write_witnesses(&mut self) {
-        self.maintenance.witnesses_written_at = self.environment.now.monotonic;
+        self.maintenance.witnesses_written_at = self.context.now.monotonic;
         let record = if self.index == 0 {
             LogRecord::Witnesses(
-                self.environment
-                    .view
-                    .peers
-                    .iter()
-                    .map(|peer| (peer.node_id, peer.witnesses.clone()))
-                    .collect(),
+                self.context.view.peers.iter().map(|peer| (peer.node_id, peer.witnesses.clone())).collect(),
             )
         } else {
             LogRecord::Probe
         };
-        self.environment.append_log_record(&record);
+        self.context.append_log_record(&record);
     }
 
     /// Truncates the largest logs first, so that the fewest followers need a snapshot.
     fn limit_retained_log(&mut self) {
         let max_bytes = self.node.settings.retained_log_bytes / self.node.settings.worker_count;
         let tail_bytes: usize = self.shards.values().map(|shard| shard.replica.get_tail_size_bytes()).sum();
-        self.environment.are_tails_full = tail_bytes > max_bytes.max(16 << 20);
+        self.context.are_tails_full = tail_bytes > max_bytes.max(16 << 20);
         let mut size_bytes: usize =
             self.shards.values().map(|shard| shard.replica.get_log_size_bytes()).sum();
         if size_bytes <= max_bytes {

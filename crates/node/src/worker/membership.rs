@@ -18,24 +18,23 @@ impl Worker {
     }
 
     pub fn inspect_replicas(&self) -> impl Iterator<Item = ReplicaInspection> {
-        self.iter_replicas().map(|replica| replica.inspect_replica(&self.environment))
+        self.iter_replicas().map(|replica| replica.inspect_replica(&self.context))
     }
 
     /// Returns the nodes that the replicas need as peers, if they may have changed since the last call.
     pub(super) fn take_peer_update(&mut self) -> Option<BTreeSet<NodeId>> {
-        std::mem::take(&mut self.environment.are_peers_stale).then(|| {
-            let node_ids =
-                self.iter_replicas().flat_map(|replica| replica.iter_peer_nodes(&self.environment));
-            node_ids.filter(|&node_id| node_id != self.environment.node_id).collect()
+        std::mem::take(&mut self.context.are_peers_stale).then(|| {
+            let node_ids = self.iter_replicas().flat_map(|replica| replica.iter_peer_nodes(&self.context));
+            node_ids.filter(|&node_id| node_id != self.context.node_id).collect()
         })
     }
 
     /// Lets replicas that the map no longer lists ask whether they are removed.
     pub(super) fn check_memberships(&mut self) {
-        self.environment.are_peers_stale = true;
-        self.frame_sent_at.retain(|&node_id, _| self.environment.view.find_peer(node_id).is_some());
-        if self.environment.view.is_started {
-            self.shards.values().for_each(|shard| shard.replica.check_membership(&mut self.environment));
+        self.context.are_peers_stale = true;
+        self.frame_sent_at.retain(|&node_id, _| self.context.view.find_peer(node_id).is_some());
+        if self.context.view.is_started {
+            self.shards.values().for_each(|shard| shard.replica.check_membership(&mut self.context));
         }
     }
 
@@ -48,8 +47,8 @@ impl Worker {
 
     pub(super) fn remove_shard(&mut self, shard_id: ShardId) -> StorageResult<()> {
         let Some(shard) = self.take_shard(shard_id) else { return Ok(()) };
-        shard.replica.erase_rows(&mut self.environment)?;
-        shard.close(&mut self.outbox);
+        shard.replica.erase_rows(&mut self.context)?;
+        shard.close(&mut self.effect_buffer);
         Ok(())
     }
 
@@ -63,33 +62,33 @@ impl Worker {
             let node = self.node.clone();
             let job =
                 Job::new(false, move |_| node.disk.remove_abandoned_directories().map(|()| JobResult::Done));
-            self.outbox.effects.push(Effect::Run(job));
+            self.effect_buffer.effects.push(Effect::Run(job));
         }
     }
 
     /// Replicas of a rolled-back disk look complete until a peer objects. A node that was added to the cluster
     /// joins with the initial shards, which say nothing about its replicas.
     fn is_accepted(&self) -> bool {
-        let (view, genesis) = (&self.environment.view, &self.node.genesis);
-        let is_map_usable = genesis.disk_ids.contains_key(&self.environment.node_id)
-            || self.environment.map.version > genesis.map.version;
+        let (view, initial_cluster) = (&self.context.view, &self.node.initial_cluster);
+        let is_map_usable = initial_cluster.disk_ids.contains_key(&self.context.node_id)
+            || self.context.map.version > initial_cluster.map.version;
         let is_supported = view.peers.iter().any(|peer| peer.received_support.is_some());
         view.is_started && is_map_usable && (is_supported || self.shards.is_empty())
     }
 
     /// A replica's own descriptor decides whether it should vote, because the map may be older.
     fn is_voter_missing(&self) -> bool {
-        let node_id = self.environment.node_id;
+        let node_id = self.context.node_id;
         let is_incomplete = |replica: &Replica| {
             replica.get_descriptor().nodes.contains(&node_id)
-                && !(replica.is_voter() && replica.is_current(&self.environment))
+                && !(replica.is_voter() && replica.is_current(&self.context))
         };
         self.iter_replicas().any(is_incomplete)
-            || self.environment.map.iter_groups().any(|group| {
+            || self.context.map.iter_groups().any(|group| {
                 group.nodes.contains(&node_id)
                     && self.node.assignment.find_shard_worker(group.id) == self.index
                     && !self.shards.contains_key(&group.id)
-                    && self.environment.tombstones.find_removed_id(group.id).is_none()
+                    && self.context.tombstones.find_removed_id(group.id).is_none()
             })
     }
 }

@@ -29,7 +29,7 @@ use rustc_hash::FxHashMap;
 use zonemeta_controller::CatalogCache;
 use zonemeta_liveness::{Incarnation, LivenessView, Suspensions, Witness};
 use zonemeta_protocol::{MonotonicTime, NodeId, Now, ReplicaStatus, ShardId};
-use zonemeta_replication::{Environment, RecoveredReplica, Replica, ShardMessage};
+use zonemeta_replication::{RecoveredReplica, Replica, ReplicaContext, ShardMessage};
 use zonemeta_storage::{LogPosition, StorageResult};
 
 use self::control::ControlLink;
@@ -43,9 +43,9 @@ pub(crate) use self::relay::{RelayId, RelayMessage};
 use self::rollback::SuspensionLog;
 use self::space::SpaceState;
 pub use self::statistics::WorkerStatistics;
-use crate::admission::{Outbox, RequestQueue};
+use crate::admission::{EffectBuffer, RequestQueue};
 use crate::checkpoint::{CheckpointCounters, LogProgress};
-use crate::disk::Genesis;
+use crate::disk::InitialCluster;
 use crate::effect::{JobResult, catch_damage};
 use crate::flow_control::Batching;
 use crate::shard::Shard;
@@ -55,7 +55,7 @@ use crate::{Disk, Effect, Input, Job, NodeSettings, SharedMap, WorkerAssignment}
 /// What the workers of a node share.
 pub(crate) struct NodeContext {
     pub settings: NodeSettings,
-    pub genesis: Arc<Genesis>,
+    pub initial_cluster: Arc<InitialCluster>,
     pub map: Arc<SharedMap>,
     pub assignment: Arc<WorkerAssignment>,
     pub recovery_fence: Mutex<RecoveryFence>,
@@ -73,9 +73,9 @@ pub(crate) struct NodeContext {
 pub struct Worker {
     index: usize,
     node: Arc<NodeContext>,
-    environment: Environment,
+    context: ReplicaContext,
     requests: RequestQueue,
-    outbox: Outbox,
+    effect_buffer: EffectBuffer,
     relay: Relay,
     shards: FxHashMap<ShardId, Shard>,
     /// Shards that have had an input since they last advanced.
@@ -109,15 +109,13 @@ impl Worker {
     pub(crate) fn new(
         index: usize,
         node: Arc<NodeContext>,
-        mut environment: Environment,
+        mut context: ReplicaContext,
         position: LogPosition,
         replicas: Vec<RecoveredReplica>,
     ) -> Worker {
         let shards = replicas
             .into_iter()
-            .map(|recovered| {
-                (recovered.get_shard_id(), Shard::new(Replica::new(&mut environment, recovered)))
-            })
+            .map(|recovered| (recovered.get_shard_id(), Shard::new(Replica::new(&mut context, recovered))))
             .collect();
         let mut worker = Worker {
             index,
@@ -133,8 +131,8 @@ impl Worker {
             maintenance: Maintenance::default(),
             requests: RequestQueue::new(node.settings.round_cost),
             node,
-            environment,
-            outbox: Outbox::new(),
+            context,
+            effect_buffer: EffectBuffer::new(),
             shards,
             dirty_shards: Vec::new(),
             messaged_shards: Vec::new(),
@@ -153,7 +151,7 @@ impl Worker {
     /// `now` must be read after `input` arrived, because the lease is checked at `now`. After an error the
     /// node stops; after [`zonemeta_storage::StorageError::Corruption`] it also abandons its disk.
     pub fn handle_input(&mut self, now: Now, input: Input) -> StorageResult<()> {
-        (self.environment.now, self.outbox.now) = (now, now.monotonic);
+        (self.context.now, self.effect_buffer.now) = (now, now.monotonic);
         match input {
             Input::Request { connection, request, size_bytes, received_at } => {
                 self.handle_request(connection, request, size_bytes, received_at)?;
@@ -173,7 +171,7 @@ impl Worker {
     /// Call after each group of inputs, and at [`Worker::get_deadline`]. The larger the group, the fewer
     /// entries, frames and log writes its requests need.
     pub fn collect_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> StorageResult<()> {
-        (self.environment.now, self.outbox.now) = (now, now.monotonic);
+        (self.context.now, self.effect_buffer.now) = (now, now.monotonic);
         self.serve_queued_requests()?;
         let is_tick_due = now.monotonic >= self.maintenance.tick_at;
         if self.batching.take_frame_slot(now.monotonic) || is_tick_due {
@@ -184,7 +182,7 @@ impl Worker {
                 self.advance_shards()?;
             }
             self.drive_checkpoint();
-            self.environment.release_repair_messages();
+            self.context.release_repair_messages();
             self.send_due_frames();
         } else {
             self.apply_messaged_shards()?;
@@ -193,36 +191,36 @@ impl Worker {
         self.submit_log_write();
         self.return_relayed_responses();
         self.attach_leader_hints();
-        self.outbox.take_effects(effects);
+        self.effect_buffer.take_effects(effects);
         Ok(())
     }
 
     pub fn list_replicas(&self, now: Now) -> Vec<ReplicaStatus> {
-        self.shards.values().map(|shard| shard.replica.get_status(&self.environment, now.monotonic)).collect()
+        self.shards.values().map(|shard| shard.replica.get_status(&self.context, now.monotonic)).collect()
     }
 
     /// Runs `update` on the shard if this worker has it, and schedules the shard to advance.
     fn update_shard<T>(
         &mut self,
         shard_id: ShardId,
-        update: impl FnOnce(&mut Shard, &mut Environment, &mut Outbox) -> T,
+        update: impl FnOnce(&mut Shard, &mut ReplicaContext, &mut EffectBuffer) -> T,
     ) -> Option<T> {
         let shard = self.shards.get_mut(&shard_id)?;
         if !std::mem::replace(&mut shard.is_dirty, true) {
             self.dirty_shards.push(shard_id);
         }
-        Some(update(shard, &mut self.environment, &mut self.outbox))
+        Some(update(shard, &mut self.context, &mut self.effect_buffer))
     }
 
-    fn update_all_shards(&mut self, update: impl Fn(&mut Replica, &mut Environment)) {
+    fn update_all_shards(&mut self, update: impl Fn(&mut Replica, &mut ReplicaContext)) {
         for shard_id in self.shards.keys().copied().collect::<Vec<_>>() {
-            self.update_shard(shard_id, |shard, environment, _| update(&mut shard.replica, environment));
+            self.update_shard(shard_id, |shard, context, _| update(&mut shard.replica, context));
         }
     }
 
     fn handle_view(&mut self, view: Arc<LivenessView>) {
-        let has_changed = view.generation != self.environment.view.generation && view.is_started;
-        self.environment.view = view;
+        let has_changed = view.generation != self.context.view.generation && view.is_started;
+        self.context.view = view;
         if has_changed {
             self.update_all_shards(Replica::handle_liveness_change);
         }
@@ -230,13 +228,13 @@ impl Worker {
 
     fn handle_log_synced(&mut self, number: u64, position: LogPosition, latency: Duration) {
         self.log.record_sync(number, position);
-        self.syncs.record_sync(self.environment.now.monotonic, number, latency);
+        self.syncs.record_sync(self.context.now.monotonic, number, latency);
         self.batching.handle_log_synced();
         self.release_children(number);
         self.release_arbitration_messages(number);
         for shard_id in std::mem::take(&mut self.unsynced_shards) {
-            let is_unsynced = self.update_shard(shard_id, |shard, environment, _| {
-                shard.replica.handle_log_synced(environment, number);
+            let is_unsynced = self.update_shard(shard_id, |shard, context, _| {
+                shard.replica.handle_log_synced(context, number);
                 shard.replica.has_unsynced_writes()
             });
             // The next sync may be reported before the shard advances.
@@ -250,21 +248,21 @@ impl Worker {
         match result {
             JobResult::Read { shard_id, service_id, output, permit } => {
                 if let Some(permit) = permit {
-                    self.outbox.finish_read_job(self.environment.now.monotonic, permit);
+                    self.effect_buffer.finish_read_job(self.context.now.monotonic, permit);
                 }
                 let Some(output) = output else {
                     return self.handle_damaged_read(shard_id, Some(service_id));
                 };
-                self.update_shard(shard_id, |shard, environment, outbox| {
-                    shard.handle_read_output(environment, outbox, service_id, output)
+                self.update_shard(shard_id, |shard, context, effect_buffer| {
+                    shard.handle_read_output(context, effect_buffer, service_id, output)
                 })
                 .transpose()?;
             }
             JobResult::Replica { shard_id, output: None, .. } => self.handle_damaged_read(shard_id, None)?,
             JobResult::Replica { shard_id, replica_id, output: Some(output) } => {
-                self.update_shard(shard_id, |shard, environment, _| {
+                self.update_shard(shard_id, |shard, context, _| {
                     if shard.replica.get_replica_id() == replica_id {
-                        shard.replica.handle_job_output(environment, output);
+                        shard.replica.handle_job_output(context, output);
                     }
                 });
             }
@@ -281,17 +279,17 @@ impl Worker {
     fn advance_shards(&mut self) -> StorageResult<()> {
         for shard_id in self.dirty_shards.drain(..) {
             let shard = self.shards.get_mut(&shard_id).expect("a removed shard is not dirty");
-            shard.advance(&self.node, &mut self.environment, &mut self.outbox)?;
+            shard.advance(&self.node, &mut self.context, &mut self.effect_buffer)?;
             self.active_shards.insert(shard_id);
             if shard.replica.has_unsynced_writes() {
                 self.unsynced_shards.insert(shard_id);
             }
         }
-        for (shard_id, replica_id, job) in self.environment.jobs.drain(..) {
+        for (shard_id, replica_id, job) in self.context.jobs.drain(..) {
             let job = Job::new(false, move |engine| {
                 Ok(JobResult::Replica { shard_id, replica_id, output: catch_damage(job(engine))? })
             });
-            self.outbox.effects.push(Effect::Run(job));
+            self.effect_buffer.effects.push(Effect::Run(job));
         }
         Ok(())
     }
@@ -301,30 +299,24 @@ impl Worker {
     fn apply_messaged_shards(&mut self) -> StorageResult<()> {
         for shard_id in &self.messaged_shards {
             if let Some(shard) = self.shards.get_mut(shard_id) {
-                shard.apply_entries(&self.node, &mut self.environment, &mut self.outbox)?;
+                shard.apply_entries(&self.node, &mut self.context, &mut self.effect_buffer)?;
             }
         }
         Ok(())
     }
 
     fn submit_log_write(&mut self) {
-        if self.environment.log_buffer.is_empty()
-            || !self.batching.take_log_slot(self.environment.now.monotonic)
-        {
+        if self.context.log_buffer.is_empty() || !self.batching.take_log_slot(self.context.now.monotonic) {
             return;
         }
         let has_writes =
             |id: &&ShardId| self.shards.get(id).is_some_and(|shard| shard.replica.has_unsynced_writes());
         self.unsynced_shards.extend(self.dirty_shards.iter().filter(has_writes));
-        let number = self.environment.log_write_number;
-        self.environment.log_write_number += 1;
-        self.syncs.record_submission(
-            self.environment.now.monotonic,
-            number,
-            self.environment.log_buffer.len(),
-        );
-        let record = bytes::Bytes::copy_from_slice(&self.environment.log_buffer);
-        self.environment.log_buffer.clear();
-        self.outbox.effects.push(Effect::AppendLog { number, record });
+        let number = self.context.log_write_number;
+        self.context.log_write_number += 1;
+        self.syncs.record_submission(self.context.now.monotonic, number, self.context.log_buffer.len());
+        let record = bytes::Bytes::copy_from_slice(&self.context.log_buffer);
+        self.context.log_buffer.clear();
+        self.effect_buffer.effects.push(Effect::AppendLog { number, record });
     }
 }

@@ -27,26 +27,26 @@ impl Worker {
             .loads
             .publish_load(self.index, self.pacing.load.record_sample(now, runnable_time));
         // Longer cycles can no longer make room for repair.
-        self.environment.repair.usage.is_processor_busy =
+        self.context.repair.usage.is_processor_busy =
             compute_cycle_interval(load) == compute_cycle_interval(1.0);
         self.batching.requested_interval = compute_cycle_interval(load);
-        self.outbox.request_interval_ms = compute_request_interval_ms(load, &self.environment.view);
+        self.effect_buffer.request_interval_ms = compute_request_interval_ms(load, &self.context.view);
     }
 
     /// Returns the [`zonemeta_protocol::Response::request_interval_ms`] of this worker's responses.
     pub fn get_request_interval_ms(&self) -> u8 {
-        self.outbox.request_interval_ms
+        self.effect_buffer.request_interval_ms
     }
 
     /// Messages stay queued while their path is congested, their peer has just had a frame, and they are few.
     pub(super) fn send_due_frames(&mut self) {
-        let now = self.environment.now.monotonic;
+        let now = self.context.now.monotonic;
         let mut delayed = Vec::new();
         self.pacing.release_at = None;
-        for peer in self.environment.view.peers.iter().filter(|peer| !peer.queueing_delay.is_zero()) {
+        for peer in self.context.view.peers.iter().filter(|peer| !peer.queueing_delay.is_zero()) {
             let Some(&sent_at) = self.frame_sent_at.get(&peer.node_id) else { continue };
             let release_at = sent_at + compute_network_interval(peer.queueing_delay);
-            let messages = &mut self.environment.messages;
+            let messages = &mut self.context.messages;
             if now < release_at && (1..MAX_DELAYED_BYTES).contains(&sum_message_bytes(messages, peer.node_id))
             {
                 delayed.extend(messages.extract_if(.., |(to, _)| *to == peer.node_id));
@@ -55,7 +55,7 @@ impl Worker {
             }
         }
         self.send_frames();
-        self.environment.messages.append(&mut delayed);
+        self.context.messages.append(&mut delayed);
     }
 }
 

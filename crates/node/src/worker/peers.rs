@@ -15,23 +15,24 @@ impl Worker {
         match frame.0 {
             FrameBody::Replication { sender, messages } => {
                 // Any other incarnation is dead, or has not passed the witness check in both directions.
-                let peer = self.environment.view.find_peer(from);
+                let peer = self.context.view.find_peer(from);
                 if peer.and_then(|peer| peer.incarnation) != Some(sender.incarnation) {
                     return Ok(());
                 }
                 self.record_sender(from, sender);
                 self.batching.count_messages(messages.len());
-                if self.environment.view.is_started && !self.is_fenced() {
+                if self.context.view.is_started && !self.is_fenced() {
                     messages.into_iter().try_for_each(|message| self.handle_message(from, message))?;
                 }
             }
             FrameBody::Fence(message) => self.handle_fence_message(from, message),
             FrameBody::Join(JoinMessage::Request { nonce, .. })
-                if self.environment.map.find_node(from).is_some() =>
+                if self.context.map.find_node(from).is_some() =>
             {
-                let genesis = self.node.genesis.clone();
-                let frame = JoinMessage::build_response(nonce, genesis, &self.environment.map).into_frame();
-                self.outbox.effects.push(Effect::Send { to: from, frame });
+                let initial_cluster = self.node.initial_cluster.clone();
+                let frame =
+                    JoinMessage::build_response(nonce, initial_cluster, &self.context.map).into_frame();
+                self.effect_buffer.effects.push(Effect::Send { to: from, frame });
             }
             FrameBody::Join(_) => {}
             FrameBody::Relay(message, id) => self.handle_relay_message(from, id, *message)?,
@@ -52,15 +53,15 @@ impl Worker {
     }
 
     fn handle_message(&mut self, from: NodeId, message: ShardMessage) -> StorageResult<()> {
-        if message.from.get_node_id() != from || message.to.get_node_id() != self.environment.node_id {
+        if message.from.get_node_id() != from || message.to.get_node_id() != self.context.node_id {
             return Ok(());
         }
         let shard_id = message.shard_id;
         let replica = self.shards.get(&shard_id).map(|shard| &shard.replica);
-        if replica.is_some_and(|replica| replica.reject_removed_sender(&mut self.environment, &message)) {
+        if replica.is_some_and(|replica| replica.reject_removed_sender(&mut self.context, &message)) {
             return Ok(());
         }
-        let Some(message) = self.environment.handle_survey_message(replica, message) else {
+        let Some(message) = self.context.handle_survey_message(replica, message) else {
             self.advance_survey(shard_id);
             return Ok(());
         };
@@ -72,13 +73,10 @@ impl Worker {
                 return if is_accepted == Some(true) { self.remove_shard(shard_id) } else { Ok(()) };
             }
             self.messaged_shards.push(shard_id);
-            self.update_shard(shard_id, |shard, environment, _| {
-                shard.replica.handle_message(environment, message)
-            })
-            .transpose()?;
-        } else if local_id > Some(message.to) || self.environment.tombstones.is_removed(shard_id, message.to)
-        {
-            Replica::handle_message_for_removed_replica(&mut self.environment, message);
+            self.update_shard(shard_id, |shard, context, _| shard.replica.handle_message(context, message))
+                .transpose()?;
+        } else if local_id > Some(message.to) || self.context.tombstones.is_removed(shard_id, message.to) {
+            Replica::handle_message_for_removed_replica(&mut self.context, message);
         } else {
             self.handle_message_for_missing_replica(message)?;
         }
@@ -87,7 +85,7 @@ impl Worker {
 
     /// Sends the replicas' messages, in one frame per peer unless they are large.
     pub(super) fn send_frames(&mut self) {
-        let mut messages = std::mem::take(&mut self.environment.messages);
+        let mut messages = std::mem::take(&mut self.context.messages);
         messages.sort_by_key(|&(to, _)| to);
         let mut pending = messages.drain(..).peekable();
         while let Some(&(to, _)) = pending.peek() {
@@ -98,17 +96,17 @@ impl Worker {
                 size_bytes += message.estimate_size_bytes();
                 batch.push(message);
             }
-            if self.environment.rollback.suspensions.find_link(to).is_none() {
+            if self.context.rollback.suspensions.find_link(to).is_none() {
                 self.send_frame(to, batch);
             }
         }
         drop(pending);
-        self.environment.messages = messages;
+        self.context.messages = messages;
     }
 
     pub(super) fn send_keepalives(&mut self) {
-        let now = self.environment.now.monotonic;
-        for peer in &self.environment.view.clone().peers {
+        let now = self.context.now.monotonic;
+        for peer in &self.context.view.clone().peers {
             if self
                 .frame_sent_at
                 .get(&peer.node_id)
@@ -121,8 +119,8 @@ impl Worker {
 
     fn send_frame(&mut self, to: NodeId, messages: Vec<ShardMessage>) {
         let sender = Witness { incarnation: self.node.incarnation, log_sequence: self.log.get_sequence() };
-        self.frame_sent_at.insert(to, self.environment.now.monotonic);
-        self.outbox
+        self.frame_sent_at.insert(to, self.context.now.monotonic);
+        self.effect_buffer
             .effects
             .push(Effect::Send { to, frame: PeerFrame(FrameBody::Replication { sender, messages }) });
     }

@@ -11,7 +11,7 @@ use crate::{Effect, Job};
 impl Worker {
     pub(super) fn inspect_replica(&self, shard_id: ShardId) -> Reply {
         let replica = self.shards.get(&shard_id).map(|shard| &shard.replica);
-        Reply::Inspection(Box::new(Replica::inspect_node(&self.environment, shard_id, replica)))
+        Reply::Inspection(Box::new(Replica::inspect_node(&self.context, shard_id, replica)))
     }
 
     /// The shard's claim stays, so no message creates a replica until the recovered one starts.
@@ -26,17 +26,17 @@ impl Worker {
         tracing::warn!(shard_id = order.shard_id.0, ?order.last_entry, "recovering a shard without its quorum");
         let mut shard = self.take_shard(order.shard_id).expect("the check has found the shard");
         let replica = &mut shard.replica;
-        replica.apply_whole_log(&mut self.environment)?;
+        replica.apply_whole_log(&mut self.context)?;
         let skip_lost_values = match order.shard_id {
             ShardId::CONTROLLER => zonemeta_controller::skip_lost_values,
             _ => zonemeta_objects::skip_lost_values,
         };
         let machine_state = skip_lost_values(replica.get_machine_state(), replica.count_skipped_eras(order))?;
-        let replicas = replica.write_recovered_replicas(&self.environment, order, machine_state.into())?;
-        shard.close(&mut self.outbox);
+        let replicas = replica.write_recovered_replicas(&self.context, order, machine_state.into())?;
+        shard.close(&mut self.effect_buffer);
         let job =
             Job::new(false, move |engine| engine.flush().map(|()| JobResult::RecoveryFlushed(replicas)));
-        self.outbox.effects.push(Effect::Run(job));
+        self.effect_buffer.effects.push(Effect::Run(job));
         Ok(Ok(Reply::RecoveryStarted))
     }
 
@@ -46,9 +46,9 @@ impl Worker {
             return Err(Rejection::InvalidArgument(message));
         };
         // A node that has just started does not know yet which peers are live.
-        if !self.environment.view.is_started || shard.replica.has_unsynced_writes() {
+        if !self.context.view.is_started || shard.replica.has_unsynced_writes() {
             return Err(Rejection::Overloaded { retry_after_ms: 100 });
         }
-        shard.replica.check_recovery(&self.environment, order).map_err(Rejection::InvalidArgument)
+        shard.replica.check_recovery(&self.context, order).map_err(Rejection::InvalidArgument)
     }
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
     ClusterMap, MIN_RECOVERY_SILENCE, MonotonicTime, NodeId, Position, ShardDescriptor, ShardId,
 };
-use zonemeta_replication::Environment;
+use zonemeta_replication::ReplicaContext;
 use zonemeta_storage::StorageResult;
 
 use super::{NodeContext, Worker};
@@ -82,8 +82,8 @@ impl RecoveryFence {
     }
 
     /// Returns the nodes to ask now. `nonce` is the incarnation's.
-    fn advance_check(&mut self, environment: &Environment, nonce: u64) -> BTreeSet<NodeId> {
-        let (now, view) = (environment.now.monotonic, &environment.view);
+    fn advance_check(&mut self, context: &ReplicaContext, nonce: u64) -> BTreeSet<NodeId> {
+        let (now, view) = (context.now.monotonic, &context.view);
         let live_peers = view.peers.iter().filter(|peer| peer.is_live);
         let has_contact = live_peers.clone().any(|peer| now - peer.heard_at < ANSWER_TIMEOUT);
         if now < self.open_until {
@@ -107,7 +107,7 @@ impl RecoveryFence {
         if has_contact || !check.answered_nodes.is_empty() {
             check.deadline.get_or_insert(now + ANSWER_TIMEOUT);
         }
-        let targets = &list_targets(environment) - &check.answered_nodes;
+        let targets = &list_targets(context) - &check.answered_nodes;
         if check.deadline.is_some_and(|deadline| now >= deadline || targets.is_empty()) {
             (self.check, self.open_until) = (None, now + MAX_UNCHECKED_ABSENCE);
         } else if now - self.queried_at >= RETRY_INTERVAL {
@@ -119,12 +119,12 @@ impl RecoveryFence {
 }
 
 /// Returns the peers, and the nodes of each zone that follow the local one in the order of IDs.
-fn list_targets(environment: &Environment) -> BTreeSet<NodeId> {
-    let nodes = &environment.map.nodes;
-    let (lower, higher) = nodes.split_at(nodes.partition_point(|node| node.id < environment.node_id));
-    let mut targets: BTreeSet<_> = environment.view.peers.iter().map(|peer| peer.node_id).collect();
+fn list_targets(context: &ReplicaContext) -> BTreeSet<NodeId> {
+    let nodes = &context.map.nodes;
+    let (lower, higher) = nodes.split_at(nodes.partition_point(|node| node.id < context.node_id));
+    let mut targets: BTreeSet<_> = context.view.peers.iter().map(|peer| peer.node_id).collect();
     let mut counts = BTreeMap::new();
-    for node in higher.iter().chain(lower).filter(|node| node.id != environment.node_id) {
+    for node in higher.iter().chain(lower).filter(|node| node.id != context.node_id) {
         let count = counts.entry(&node.zone).or_insert(0);
         *count += 1;
         targets.extend((*count <= EXTRA_TARGETS_PER_ZONE).then_some(node.id));
@@ -141,22 +141,22 @@ impl NodeContext {
 impl Worker {
     /// Whether shard messages must be dropped. Without them no replica wins an election or gets a lease.
     pub(super) fn is_fenced(&self) -> bool {
-        self.environment.now.monotonic >= self.maintenance.unfenced_until
+        self.context.now.monotonic >= self.maintenance.unfenced_until
     }
 
     pub(super) fn tick_recovery_fence(&mut self) -> StorageResult<()> {
         let node = self.node.clone();
         let mut fence = node.lock_fence();
         if self.index == 0 {
-            for to in fence.advance_check(&self.environment, node.incarnation.nonce) {
+            for to in fence.advance_check(&self.context, node.incarnation.nonce) {
                 let check_id = fence.check.as_ref().map_or(0, |check| check.id);
-                let shards = self.environment.claims.list_starts();
+                let shards = self.context.claims.list_starts();
                 self.send_fence_message(to, FenceMessage::Query { check_id, shards });
             }
         }
         let mut superseded_ids = Vec::new();
         for local in self.shards.values().map(|shard| shard.replica.get_descriptor()) {
-            let recovery = fence.find_recovery(&self.environment.map, local.id, &local.range.start);
+            let recovery = fence.find_recovery(&self.context.map, local.id, &local.range.start);
             if recovery.is_some_and(|recovery| recovery.get_era() > local.get_era()) {
                 superseded_ids.push(local.id);
             } else if local.get_era() > 0 {
@@ -177,7 +177,7 @@ impl Worker {
         let mut fence = node.lock_fence();
         match message {
             FenceMessage::Query { check_id, shards } => {
-                let map = &self.environment.map;
+                let map = &self.context.map;
                 let recovered = shards
                     .iter()
                     .filter_map(|(id, start)| fence.find_recovery(map, *id, start))
@@ -195,6 +195,6 @@ impl Worker {
     }
 
     fn send_fence_message(&mut self, to: NodeId, message: FenceMessage) {
-        self.outbox.effects.push(Effect::Send { to, frame: PeerFrame(FrameBody::Fence(message)) });
+        self.effect_buffer.effects.push(Effect::Send { to, frame: PeerFrame(FrameBody::Fence(message)) });
     }
 }

@@ -68,24 +68,24 @@ fn build_effect(to: NodeId, id: RelayId, message: RelayMessage) -> Effect {
 
 impl Worker {
     fn find_live_nonce(&self, node_id: NodeId) -> Option<u64> {
-        Some(self.environment.view.find_live_peer(node_id)?.incarnation?.nonce)
+        Some(self.context.view.find_live_peer(node_id)?.incarnation?.nonce)
     }
 
     /// Returns the node and the nonce of the shard's leader, if this worker has a replica that follows one.
     pub(super) fn find_relay_target(&self, shard_id: ShardId) -> Option<(NodeId, u64)> {
-        match self.shards.get(&shard_id)?.replica.get_leader_hint(&self.environment) {
+        match self.shards.get(&shard_id)?.replica.get_leader_hint(&self.context) {
             LeaderHint::Known(leader) => Some((leader, self.find_live_nonce(leader)?)),
             LeaderHint::Pending | LeaderHint::Unknown => None,
         }
     }
 
     pub(super) fn relay_request(&mut self, (leader, leader_nonce): (NodeId, u64), arrival: Arrival) {
-        let now = self.environment.now.monotonic;
+        let now = self.context.now.monotonic;
         // Its clients take a congested leader for unreachable. Their requests would keep its queue from draining.
-        if self.environment.view.find_peer(leader).is_some_and(|peer| peer.is_congested) {
-            return self.outbox.reject_request(&arrival, AdmissionLimit::Queue);
+        if self.context.view.find_peer(leader).is_some_and(|peer| peer.is_congested) {
+            return self.effect_buffer.reject_request(&arrival, AdmissionLimit::Queue);
         }
-        let Some(caller) = self.outbox.admit_request(now, || 0.0, &arrival) else { return };
+        let Some(caller) = self.effect_buffer.admit_request(now, || 0.0, &arrival) else { return };
         self.relay.last_sequence += 1;
         let id = RelayId {
             shard_id: arrival.flow.shard_id,
@@ -100,7 +100,7 @@ impl Worker {
             size_bytes: arrival.size_bytes as u32,
             timeout_ms: (deadline - now).as_millis() as u32,
         };
-        self.outbox.effects.push(build_effect(leader, id, message));
+        self.effect_buffer.effects.push(build_effect(leader, id, message));
     }
 
     pub(super) fn handle_relay_message(
@@ -119,7 +119,7 @@ impl Worker {
                     ConnectionId::RELAY,
                     request,
                     size_bytes as usize,
-                    self.environment.now.monotonic,
+                    self.context.now.monotonic,
                 )?;
             }
             RelayMessage::Request { .. } => {}
@@ -127,7 +127,7 @@ impl Worker {
                 for (_, sent) in
                     self.relay.sent.extract_if(id.sequence..=id.sequence, |_, sent| sent.id == id)
                 {
-                    self.outbox.answer_caller(sent.caller, result.clone());
+                    self.effect_buffer.answer_caller(sent.caller, result.clone());
                 }
             }
         }
@@ -153,7 +153,7 @@ impl Worker {
         if self.relay.received.is_empty() {
             return;
         }
-        for effect in &mut self.outbox.effects {
+        for effect in &mut self.effect_buffer.effects {
             if let Effect::Respond { connection: ConnectionId::RELAY, response } = effect {
                 let (follower, id) =
                     self.relay.received.remove(&response.id).expect("a request has one response");
@@ -165,7 +165,7 @@ impl Worker {
 
     /// Ends the requests that have timed out, or whose leader has failed.
     pub(super) fn expire_relayed_requests(&mut self) {
-        let (view, now) = (&self.environment.view, self.environment.now.monotonic);
+        let (view, now) = (&self.context.view, self.context.now.monotonic);
         self.relay.received_sequences.retain(|&(node_id, nonce, _), _| {
             let incarnation = view.find_peer(node_id).and_then(|peer| peer.incarnation);
             incarnation.is_none_or(|incarnation| incarnation.nonce == nonce)
@@ -179,7 +179,7 @@ impl Worker {
             } else {
                 Rejection::NotLeader { leader: None }
             };
-            self.outbox.answer_caller(sent.caller, Err(rejection));
+            self.effect_buffer.answer_caller(sent.caller, Err(rejection));
         }
     }
 }

@@ -11,55 +11,54 @@ impl Worker {
     /// Reports this worker's demand since the previous call, and takes its share of the budgets. Call with each
     /// [`crate::Effect::Report`]. `now` is the scheduler's time.
     pub fn update_scheduler(&mut self, scheduler: &mut IoScheduler, now: MonotonicTime) {
-        let urgency = match std::mem::take(&mut self.outbox.has_paced_writes) {
-            _ if self.environment.write_pressure <= 0.0 => Urgency::None,
+        let urgency = match std::mem::take(&mut self.effect_buffer.has_paced_writes) {
+            _ if self.context.write_pressure <= 0.0 => Urgency::None,
             false => Urgency::Behind,
             true => Urgency::RejectingWrites,
         };
-        let usage = std::mem::take(&mut self.environment.repair.usage);
+        let usage = std::mem::take(&mut self.context.repair.usage);
         scheduler.record_demand(now, usage, urgency);
-        self.environment.repair.disk_share = scheduler.assign_repair_share(now, self.index, usage);
+        self.context.repair.disk_share = scheduler.assign_repair_share(now, self.index, usage);
         self.maintenance.flush_pressure = scheduler.get_flush_pressure();
     }
 
     pub(super) fn update_write_pressure(&mut self) -> StorageResult<()> {
         let log_pressure = self.log.compute_replay_pressure().max(self.maintenance.flush_pressure);
-        self.environment.write_pressure = self.environment.engine.get_write_pressure()?.max(log_pressure);
-        self.environment.update_congestion();
+        self.context.write_pressure = self.context.engine.get_write_pressure()?.max(log_pressure);
+        self.context.update_congestion();
         Ok(())
     }
 
     /// Returns the size of the snapshot chunks and missed entries received since the previous call.
     pub fn take_received_repair_bytes(&mut self) -> u64 {
-        std::mem::take(&mut self.environment.repair.received_bytes)
+        std::mem::take(&mut self.context.repair.received_bytes)
     }
 
     /// Applies the operator's limit, which is for all workers of the node.
     pub(super) fn limit_repair_rate(&mut self, bytes_per_second: Option<u64>) {
         let share = bytes_per_second.unwrap_or(u64::MAX) / self.node.settings.worker_count as u64;
-        self.environment.repair.max_bytes_per_second =
-            share.min(self.environment.settings.repair_bytes_per_second);
+        self.context.repair.max_bytes_per_second = share.min(self.context.settings.repair_bytes_per_second);
     }
 
     /// Call once per second. Leaders must advance afterwards.
     pub(super) fn tick_repair(&mut self) -> StorageResult<()> {
-        let sizes = self.shards.values().map(|shard| shard.replica.estimate_repair_bytes(&self.environment));
+        let sizes = self.shards.values().map(|shard| shard.replica.estimate_repair_bytes(&self.context));
         let remaining_bytes = sizes.sum();
-        self.environment.repair.estimate_remaining_time(self.environment.now.monotonic, remaining_bytes);
+        self.context.repair.estimate_remaining_time(self.context.now.monotonic, remaining_bytes);
         self.update_histories()
     }
 
     /// Lets the engine drop the changes that no replica of the node needs to export.
     fn update_histories(&mut self) -> StorageResult<()> {
-        let mut first_sequence = self.environment.engine.get_change_sequence();
+        let mut first_sequence = self.context.engine.get_change_sequence();
         for shard in self.shards.values_mut() {
             first_sequence =
-                first_sequence.min(shard.replica.update_history(&self.environment)?.unwrap_or(u64::MAX));
+                first_sequence.min(shard.replica.update_history(&self.context)?.unwrap_or(u64::MAX));
         }
         let sequences = &self.node.retained_sequences;
         sequences[self.index].store(first_sequence, Ordering::Relaxed);
         let sequences = sequences.iter().map(|sequence| sequence.load(Ordering::Relaxed));
-        self.environment.engine.retain_changes(sequences.fold(first_sequence, u64::min));
+        self.context.engine.retain_changes(sequences.fold(first_sequence, u64::min));
         Ok(())
     }
 }

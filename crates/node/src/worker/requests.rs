@@ -9,7 +9,7 @@ use zonemeta_storage::StorageResult;
 
 use super::Worker;
 use crate::ConnectionId;
-use crate::admission::{AdmissionLimit, Arrival, Gate, Turn};
+use crate::admission::{AdmissionFilter, AdmissionLimit, Arrival, QueueDecision};
 use crate::redirect::{build_map_page, reject_missing_shard};
 use crate::shard::{AdmittedRequest, MAX_HOLD_TIME, Shard};
 
@@ -19,9 +19,9 @@ impl Worker {
         !self.requests.is_empty()
     }
 
-    /// Returns the gate that applies until the next [`Worker::collect_effects`], during overload only.
-    pub fn get_gate(&self) -> Option<Arc<Gate>> {
-        self.requests.get_gate()
+    /// Returns the admission filter that applies until the next [`Worker::collect_effects`], during overload only.
+    pub fn get_admission_filter(&self) -> Option<Arc<AdmissionFilter>> {
+        self.requests.get_admission_filter()
     }
 
     pub(super) fn handle_request(
@@ -38,8 +38,8 @@ impl Worker {
                 | RequestBody::ListCachedBuckets { .. }
                 | RequestBody::GetReplicas { .. }
         );
-        if is_large_read && let Err(rejection) = self.outbox.admit_worker_read() {
-            self.outbox.send_response(connection, request.id, Err(rejection));
+        if is_large_read && let Err(rejection) = self.effect_buffer.admit_worker_read() {
+            self.effect_buffer.send_response(connection, request.id, Err(rejection));
             return Ok(());
         }
         let (body, may_relay) = match request.body {
@@ -68,8 +68,8 @@ impl Worker {
                 if !self.shards.get(&shard_id).is_some_and(Shard::is_leader) {
                     return self.evaluate_request(arrival);
                 }
-                let turn = self.requests.push_request(self.environment.now.monotonic, arrival);
-                return turn.map_or(Ok(()), |turn| self.handle_turn(turn));
+                let decision = self.requests.push_request(self.context.now.monotonic, arrival);
+                return decision.map_or(Ok(()), |decision| self.handle_decision(decision));
             }
             RequestBody::Execute(_) => Err(zonemeta_protocol::Rejection::InvalidArgument(
                 "the endpoint is a node; expected only proxies or only nodes".into(),
@@ -80,7 +80,7 @@ impl Worker {
             RequestBody::InspectReplica { shard_id } => Ok(self.inspect_replica(shard_id)),
             RequestBody::Ping => Ok(Reply::Pong),
             RequestBody::GetMap { start, max_shard_count } => {
-                Ok(Reply::Map(Arc::new(build_map_page(&self.environment.map, &start, max_shard_count))))
+                Ok(Reply::Map(Arc::new(build_map_page(&self.context.map, &start, max_shard_count))))
             }
             RequestBody::GetCachedBucket { name } => {
                 Ok(Reply::CachedBucket(self.catalog.get_entry(&name).cloned().map(Box::new)))
@@ -90,25 +90,28 @@ impl Worker {
             }
             RequestBody::GetReplicas { .. } => Ok(Reply::Replicas {
                 worker_count: self.node.settings.worker_count as u32,
-                replicas: self.list_replicas(self.environment.now),
+                replicas: self.list_replicas(self.context.now),
                 peers: Box::new(self.observe_peers()),
             }),
         };
-        self.outbox.send_response(connection, request.id, result);
+        self.effect_buffer.send_response(connection, request.id, result);
         Ok(())
     }
 
     pub(super) fn serve_queued_requests(&mut self) -> StorageResult<()> {
-        let now = self.environment.now.monotonic;
-        while let Some(turn) = self.requests.pop_request(now) {
-            self.handle_turn(turn)?;
+        let now = self.context.now.monotonic;
+        while let Some(decision) = self.requests.pop_request(now) {
+            self.handle_decision(decision)?;
         }
-        for (flow, refused_count) in
-            self.requests.get_gate().iter().flat_map(|gate| gate.iter_refused_counts())
+        for (flow, refused_count) in self
+            .requests
+            .get_admission_filter()
+            .iter()
+            .flat_map(|admission_filter| admission_filter.iter_refused_counts())
         {
             self.record_rejections(flow, refused_count);
         }
-        self.requests.finish_round(self.environment.now);
+        self.requests.finish_round(self.context.now);
         Ok(())
     }
 
@@ -118,11 +121,11 @@ impl Worker {
         }
     }
 
-    fn handle_turn(&mut self, turn: Turn) -> StorageResult<()> {
-        match turn {
-            Turn::Evaluate(arrival) => self.evaluate_request(arrival),
-            Turn::Reject(arrival) => {
-                self.outbox.reject_request(&arrival, AdmissionLimit::Queue);
+    fn handle_decision(&mut self, decision: QueueDecision) -> StorageResult<()> {
+        match decision {
+            QueueDecision::Evaluate(arrival) => self.evaluate_request(arrival),
+            QueueDecision::Reject(arrival) => {
+                self.effect_buffer.reject_request(&arrival, AdmissionLimit::Queue);
                 self.record_rejections(arrival.flow, 1);
                 Ok(())
             }
@@ -133,19 +136,19 @@ impl Worker {
         let Arrival { connection, request_id, .. } = arrival;
         let shard_id = arrival.flow.shard_id;
         if !self.shards.contains_key(&shard_id) {
-            let rejection = reject_missing_shard(&self.environment, shard_id, &arrival.request);
-            self.outbox.send_response(connection, request_id, Err(rejection));
+            let rejection = reject_missing_shard(&self.context, shard_id, &arrival.request);
+            self.effect_buffer.send_response(connection, request_id, Err(rejection));
             return Ok(());
         }
-        let result = self.update_shard(shard_id, |shard, environment, outbox| {
-            let now = environment.now.monotonic;
-            let get_write_pressure = || shard.replica.compute_write_pressure(environment);
-            let Some(caller) = outbox.admit_request(now, get_write_pressure, &arrival) else {
+        let result = self.update_shard(shard_id, |shard, context, effect_buffer| {
+            let now = context.now.monotonic;
+            let get_write_pressure = || shard.replica.compute_write_pressure(context);
+            let Some(caller) = effect_buffer.admit_request(now, get_write_pressure, &arrival) else {
                 return Ok(());
             };
             let hold_until = arrival.received_at + arrival.timeout.min(MAX_HOLD_TIME);
             let admitted = AdmittedRequest { caller, request: arrival.request, hold_until };
-            shard.handle_request(environment, outbox, admitted)
+            shard.handle_request(context, effect_buffer, admitted)
         });
         result.expect("the worker has the shard")
     }

@@ -27,70 +27,65 @@ impl NodeContext {
 impl Worker {
     /// Call before the report to liveness takes `senders`, directly after the shards have advanced.
     pub(super) fn tick_rollback_checks(&mut self) {
-        let now = self.environment.now.monotonic;
+        let now = self.context.now.monotonic;
         let mut suspensions = self.node.lock_suspensions();
         self.senders
             .iter()
             .for_each(|(id, sender)| suspensions.record_contact(now, *id, sender.incarnation.nonce));
         if self.has_transferred_leaders() {
-            suspensions.record_drain(
-                now,
-                &self.environment.view,
-                self.index,
-                self.node.settings.worker_count,
-            );
+            suspensions.record_drain(now, &self.context.view, self.index, self.node.settings.worker_count);
         }
-        for suspension in self.environment.rollback.iter_unconfirmed_suspensions() {
-            if self.environment.view.find_live_peer(suspension.key.node_id).is_none() {
+        for suspension in self.context.rollback.iter_unconfirmed_suspensions() {
+            if self.context.view.find_live_peer(suspension.key.node_id).is_none() {
                 suspensions.request_confirmation(now, suspension);
             }
         }
         drop(suspensions);
         self.update_suspensions();
-        self.environment.record_coverage(self.shards.values().map(|shard| &shard.replica));
-        self.shards.values().for_each(|shard| shard.replica.discard_stale_bound(&mut self.environment));
-        if self.environment.view.is_started {
-            for shard_id in self.environment.rollback.list_surveyed_shards() {
+        self.context.record_coverage(self.shards.values().map(|shard| &shard.replica));
+        self.shards.values().for_each(|shard| shard.replica.discard_stale_bound(&mut self.context));
+        if self.context.view.is_started {
+            for shard_id in self.context.rollback.list_surveyed_shards() {
                 self.advance_survey(shard_id);
             }
         }
     }
 
     fn has_transferred_leaders(&self) -> bool {
-        self.environment.view.is_draining
-            && !self.shards.values().any(|shard| shard.replica.has_transfer_target(&self.environment))
+        self.context.view.is_draining
+            && !self.shards.values().any(|shard| shard.replica.has_transfer_target(&self.context))
     }
 
     pub(super) fn is_drained(&self) -> bool {
-        self.environment.rollback.suspensions.has_departed && self.has_transferred_leaders()
+        self.context.rollback.suspensions.has_departed && self.has_transferred_leaders()
     }
 
     pub(super) fn advance_survey(&mut self, shard_id: ShardId) {
-        self.update_shard(shard_id, |shard, environment, _| shard.replica.advance_survey(environment));
+        self.update_shard(shard_id, |shard, context, _| shard.replica.advance_survey(context));
     }
 
     /// Repeats the delegations, which may be lost, and forgets the surveys of replicas that have left.
     pub(super) fn refresh_rollback_checks(&mut self) {
         self.delegate_states();
-        let mut checks = std::mem::take(&mut self.environment.rollback);
+        let mut checks = std::mem::take(&mut self.context.rollback);
         checks.retain_replicas(|shard_id, replica_id| match self.shards.get(&shard_id) {
             Some(shard) => shard.replica.get_replica_id() <= replica_id,
             None => {
-                let mapped = self.environment.find_mapped_shard(shard_id);
-                mapped.is_none_or(|shard| shard.has_replica_on(self.environment.node_id))
+                let mapped = self.context.find_mapped_shard(shard_id);
+                mapped.is_none_or(|shard| shard.has_replica_on(self.context.node_id))
             }
         });
-        self.environment.rollback = checks;
+        self.context.rollback = checks;
     }
 
     pub(super) fn handle_arbitration_message(&mut self, from: NodeId, message: ArbitrationMessage) {
-        self.node.lock_suspensions().handle_message(self.environment.now.monotonic, from, message);
+        self.node.lock_suspensions().handle_message(self.context.now.monotonic, from, message);
         self.update_suspensions();
     }
 
     pub(super) fn waive_node(&mut self, node_id: NodeId) -> Result<Reply, Rejection> {
-        if node_id == self.environment.node_id
-            || !self.node.lock_suspensions().waive_node(self.environment.now.monotonic, node_id)
+        if node_id == self.context.node_id
+            || !self.node.lock_suspensions().waive_node(self.context.now.monotonic, node_id)
         {
             let message = format!("node_id is {node_id}, which is live; expected a node that is down");
             return Err(Rejection::InvalidArgument(message));
@@ -101,9 +96,9 @@ impl Worker {
 
     fn update_suspensions(&mut self) {
         if self.index == 0 {
-            let environment = &self.environment;
+            let context = &self.context;
             let mut suspensions = self.node.lock_suspensions();
-            suspensions.update_links(environment.now.monotonic, &environment.view, &environment.map);
+            suspensions.update_links(context.now.monotonic, &context.view, &context.map);
             let has_changed = self.suspension_log.state != Some(suspensions.build_stored_state());
             drop(suspensions);
             if has_changed {
@@ -112,8 +107,8 @@ impl Worker {
             self.send_arbitration_messages();
         }
         let view = self.node.lock_suspensions().build_view();
-        let previous = std::mem::replace(&mut self.environment.rollback.suspensions, view);
-        if previous.links.len() < self.environment.rollback.suspensions.links.len() {
+        let previous = std::mem::replace(&mut self.context.rollback.suspensions, view);
+        if previous.links.len() < self.context.rollback.suspensions.links.len() {
             self.delegate_states();
         }
     }
@@ -122,14 +117,14 @@ impl Worker {
         let state = self.node.lock_suspensions().build_stored_state();
         // A suspension ends with its peer, so the peers must be stored no later.
         self.write_witnesses();
-        self.environment.append_log_record(&LogRecord::Suspensions(state.clone()));
-        let unsynced_write_number = Some(self.environment.log_write_number);
+        self.context.append_log_record(&LogRecord::Suspensions(state.clone()));
+        let unsynced_write_number = Some(self.context.log_write_number);
         self.suspension_log = SuspensionLog { state: Some(state), unsynced_write_number };
     }
 
     /// Call once per checkpoint.
     pub(super) fn restate_suspensions(&mut self) {
-        self.environment.restate_coverage();
+        self.context.restate_coverage();
         if self.index == 0 {
             self.write_suspensions();
         }
@@ -144,7 +139,7 @@ impl Worker {
     fn send_arbitration_messages(&mut self) {
         if self.suspension_log.unsynced_write_number.is_none() {
             for (to, message) in self.node.lock_suspensions().take_messages() {
-                self.outbox
+                self.effect_buffer
                     .effects
                     .push(Effect::Send { to, frame: PeerFrame(FrameBody::Arbitration(message)) });
             }
@@ -152,9 +147,9 @@ impl Worker {
     }
 
     fn delegate_states(&mut self) {
-        for link in self.environment.rollback.suspensions.links.clone() {
+        for link in self.context.rollback.suspensions.links.clone() {
             for shard in self.shards.values() {
-                shard.replica.delegate_state(&mut self.environment, &link.suspension);
+                shard.replica.delegate_state(&mut self.context, &link.suspension);
             }
         }
     }

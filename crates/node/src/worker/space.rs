@@ -47,7 +47,7 @@ impl Worker {
             self.space.measured_log_bytes = self.log.get_new_bytes();
             let node = self.node.clone();
             let job = Job::new(false, move |_| node.disk.get_space().map(JobResult::DiskSpace));
-            self.outbox.effects.push(Effect::Run(job));
+            self.effect_buffer.effects.push(Effect::Run(job));
         }
     }
 
@@ -60,7 +60,7 @@ impl Worker {
     /// Call at each tick.
     pub(super) fn update_disk_fullness(&mut self) {
         let Some(DiskSpace { total_bytes, available_bytes }) = self.space.measured else { return };
-        let engine = &self.environment.engine;
+        let engine = &self.context.engine;
         let (exhausted_bytes, min_free_bytes) =
             compute_thresholds(&self.node.settings, total_bytes, engine.estimate_merge_reserve_bytes());
         engine.set_free_space_target(min_free_bytes + min_free_bytes / 2);

@@ -43,28 +43,27 @@ impl Worker {
             self.shards.values().filter(|shard| is_counted(shard)).count() as u64
         };
         WorkerStatistics {
-            is_ready: self.environment.view.is_started
-                && !self.environment.view.is_isolated()
-                && !self.environment.view.is_draining
-                && self.environment.map.find_node(self.environment.node_id).is_some()
+            is_ready: self.context.view.is_started
+                && !self.context.view.is_isolated()
+                && !self.context.view.is_draining
+                && self.context.map.find_node(self.context.node_id).is_some()
                 && self.maintenance.has_all_voters,
             is_drained: self.is_drained(),
-            election_count: self.environment.election_count,
-            tail_count: self.environment.tail_count,
-            transfer_count: self.environment.transfer_count,
-            leader_count: count_shards(&|shard| shard.is_serving(&self.environment)),
+            election_count: self.context.election_count,
+            tail_count: self.context.tail_count,
+            transfer_count: self.context.transfer_count,
+            leader_count: count_shards(&|shard| shard.is_serving(&self.context)),
             replica_count: self.shards.len() as u64,
             leaderless_count: count_shards(&|shard| {
-                !(shard.is_leader()
-                    && shard.replica.is_serving(&self.environment, self.environment.now.monotonic))
+                !(shard.is_leader() && shard.replica.is_serving(&self.context, self.context.now.monotonic))
                     && shard.replica.is_voter()
-                    && !matches!(shard.replica.get_leader_hint(&self.environment), LeaderHint::Known(_))
+                    && !matches!(shard.replica.get_leader_hint(&self.context), LeaderHint::Known(_))
             }),
             under_replicated_count: count_shards(&|shard| {
                 shard.is_leader() && !shard.replica.are_voters_caught_up()
             }),
-            traffic: self.outbox.traffic,
-            rejection_counts: self.outbox.rejection_counts,
+            traffic: self.effect_buffer.traffic,
+            rejection_counts: self.effect_buffer.rejection_counts,
             damaged_span_count: self.damage.span_count as u64,
             damage_incident_count: self.damage.incident_count,
             disk_space: self.space.measured,

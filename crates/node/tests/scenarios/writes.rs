@@ -90,7 +90,7 @@ fn rule_6_discards_evaluation_from_earlier_term() {
     assert_eq!(cluster.wait_for_response(request_id), Err(Rejection::Indeterminate));
     cluster.network.remove_rule(isolation);
     cluster.wait_until("the first leader leads again", |cluster| cluster.find_leader(SHARD) == Some(leader));
-    // The reads of the earlier term complete now, while requests of this term have the same tickets.
+    // The reads of the earlier term complete now, while requests of this term have the same reply IDs.
     let reads = [(); 3].map(|()| cluster.submit_request(leader, SHARD, cluster.build_get(SHARD, "other")));
     let other = WriteRequest { condition: Condition::IfAbsent, ..cluster.build_put(SHARD, "other", 2) };
     let other_id = cluster.submit_request(leader, SHARD, ShardRequest::Write(other));

@@ -33,12 +33,12 @@ pub struct Shard {
     /// The outputs of jobs that have run and whose machine has not received them.
     pub read_outputs: Vec<ReadOutput>,
     pub proposals: VecDeque<Proposal>,
-    pub responses: BTreeMap<Ticket, Answer>,
+    pub responses: BTreeMap<ReplyId, Answer>,
     pub operations: Vec<Operation>,
     pub commit_count: usize,
     machine: ObjectMachine,
     machine_state: Bytes,
-    last_ticket: u64,
+    last_reply_id: u64,
     uuid_count: u64,
 }
 
@@ -74,7 +74,7 @@ impl Shard {
             operations: Vec::new(),
             commit_count: 0,
             machine_state: Bytes::new(),
-            last_ticket: 0,
+            last_reply_id: 0,
             uuid_count: 0,
         }
     }
@@ -92,17 +92,17 @@ impl Shard {
         let result = call(&mut self.machine, &mut context);
         self.read_jobs.extend(effects.reads);
         self.operations.extend(effects.operations);
-        for (ticket, answer) in effects.responses {
-            assert!(self.responses.insert(ticket, answer).is_none(), "{ticket:?} was answered twice");
+        for (reply_id, answer) in effects.responses {
+            assert!(self.responses.insert(reply_id, answer).is_none(), "{reply_id:?} was answered twice");
         }
         result
     }
 
-    pub fn submit_request(&mut self, request: ShardRequest) -> Ticket {
-        self.last_ticket += 1;
-        let ticket = Ticket(self.last_ticket);
-        self.call_machine(|machine, context| machine.handle_request(context, ticket, request)).unwrap();
-        ticket
+    pub fn submit_request(&mut self, request: ShardRequest) -> ReplyId {
+        self.last_reply_id += 1;
+        let reply_id = ReplyId(self.last_reply_id);
+        self.call_machine(|machine, context| machine.handle_request(context, reply_id, request)).unwrap();
+        reply_id
     }
 
     pub fn take_proposals(&mut self) {
@@ -220,14 +220,14 @@ impl Shard {
         build_uuid(time_ms, u128::from(self.uuid_count).to_be_bytes()[6..].try_into().unwrap())
     }
 
-    pub fn take_answer(&mut self, ticket: Ticket) -> Answer {
-        self.responses.remove(&ticket).unwrap_or_else(|| panic!("{ticket:?} is unanswered"))
+    pub fn take_answer(&mut self, reply_id: ReplyId) -> Answer {
+        self.responses.remove(&reply_id).unwrap_or_else(|| panic!("{reply_id:?} is unanswered"))
     }
 
     pub fn execute_request(&mut self, request: ShardRequest) -> Answer {
-        let ticket = self.submit_request(request);
+        let reply_id = self.submit_request(request);
         self.run_until_idle();
-        self.take_answer(ticket)
+        self.take_answer(reply_id)
     }
 
     pub fn get_record(&mut self, key: &str) -> Option<Record> {

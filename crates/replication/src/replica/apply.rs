@@ -6,7 +6,7 @@ use zonemeta_protocol::codec;
 use zonemeta_storage::{StorageResult, WriteBatch, WriteBatchBuilder};
 
 use super::Replica;
-use crate::Environment;
+use crate::ReplicaContext;
 use crate::command::Command;
 use crate::log_record::EntryId;
 use crate::membership::MembershipChange;
@@ -15,7 +15,7 @@ impl Replica {
     /// Returns how many of `entries` are proposals of the current term.
     pub(super) fn apply_entries(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         entries: Vec<Entry>,
     ) -> StorageResult<usize> {
         if entries.is_empty() || self.header.is_installing {
@@ -37,41 +37,41 @@ impl Replica {
                     proposal_count += usize::from(entry.term == self.node.raft.term);
                 }
                 Command::ChangeMembership(change) => {
-                    batches.push(self.apply_membership_change(environment, change))
+                    batches.push(self.apply_membership_change(context, change))
                 }
                 Command::SetDescriptor(descriptor) => {
-                    batches.push(self.apply_descriptor(environment, descriptor))
+                    batches.push(self.apply_descriptor(context, descriptor))
                 }
                 Command::Split { child_id, start } => {
-                    self.apply_split(environment, &mut batches, child_id, start)?
+                    self.apply_split(context, &mut batches, child_id, start)?
                 }
                 Command::Verify => {
-                    self.write_applied_rows(environment, &mut batches)?;
-                    self.start_digest(environment);
+                    self.write_applied_rows(context, &mut batches)?;
+                    self.start_digest(context);
                 }
             }
         }
-        self.write_applied_rows(environment, &mut batches)?;
+        self.write_applied_rows(context, &mut batches)?;
         self.node.advance_apply_to(self.applied.entry.index);
         Ok(proposal_count)
     }
 
     pub(super) fn write_applied_rows(
         &self,
-        environment: &Environment,
+        context: &ReplicaContext,
         batches: &mut Vec<WriteBatch>,
     ) -> StorageResult<()> {
         let mut builder = WriteBatchBuilder::default();
         self.applied.put_row(self.get_shard_id(), &mut builder);
         batches.push(builder.take_batch());
-        environment.engine.write(batches)?;
+        context.engine.write(batches)?;
         batches.clear();
         Ok(())
     }
 
     fn apply_membership_change(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         change: MembershipChange,
     ) -> WriteBatch {
         tracing::debug!(shard_id = self.get_shard_id().0, ?change, "applying a membership change");
@@ -89,17 +89,17 @@ impl Replica {
             panic!("shard {} cannot apply {change:?}: {error}", self.get_shard_id());
         }
         if let Some(id) = removed_id.filter(|_| self.leadership.is_some()) {
-            self.announce_removal(environment, id);
+            self.announce_removal(context, id);
         }
-        self.step_down_if_removed(environment);
-        self.update_followers(environment);
-        self.persist_commit_index(environment);
-        self.publish_header(environment)
+        self.step_down_if_removed(context);
+        self.update_followers(context);
+        self.persist_commit_index(context);
+        self.publish_header(context)
     }
 
     /// Call after a change to the descriptor or the membership. Returns the write of the header's row.
-    pub(super) fn publish_header(&self, environment: &mut Environment) -> WriteBatch {
-        environment.are_peers_stale = true;
+    pub(super) fn publish_header(&self, context: &mut ReplicaContext) -> WriteBatch {
+        context.are_peers_stale = true;
         let mut builder = WriteBatchBuilder::default();
         self.header.put_row(&mut builder);
         builder.take_batch()

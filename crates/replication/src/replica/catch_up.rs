@@ -5,7 +5,7 @@ use raft::ProgressState;
 use super::{MAX_APPEND_BYTES, MAX_INFLIGHT_APPEND_COUNT, Replica};
 use crate::message::{Body, Kind, RaftMessage};
 use crate::repair::RepairMessage;
-use crate::{Environment, ReplicaId, ShardMessage};
+use crate::{ReplicaContext, ReplicaId, ShardMessage};
 
 const CATCH_UP_INFLIGHT_APPEND_COUNT: usize = 2;
 /// For a lagging follower that is not paced. Its appends are full, so this is 1 MiB.
@@ -18,7 +18,7 @@ const MAX_LIVE_LAG_BYTES: usize = 2 << 20;
 impl Replica {
     /// Decides which followers are paced. None is if a commit would wait for it, or once it has the entries that it
     /// missed: it could never catch up if the later ones were written faster than its pace.
-    pub(super) fn classify_followers(&mut self, environment: &Environment) {
+    pub(super) fn classify_followers(&mut self, context: &ReplicaContext) {
         let Some(leadership) = &mut self.leadership else { return };
         let raft = &mut self.node.raft;
         for follower in &mut leadership.followers {
@@ -26,7 +26,7 @@ impl Replica {
             let is_streaming = !follower.is_lagging && progress.state == ProgressState::Replicate;
             let max_lag_bytes = if is_streaming { MAX_LIVE_LAG_BYTES } else { CAUGHT_UP_LAG_BYTES };
             let unsent_indexes = progress.next_idx..raft.raft_log.committed + 1;
-            let is_live = Self::find_live_member(environment, &follower.member).is_some();
+            let is_live = Self::find_live_member(context, &follower.member).is_some();
             follower.is_lagging = !is_live || raft.store().exceeds_size(unsent_indexes, max_lag_bytes);
             let is_catching_up =
                 is_live && (follower.is_lagging || progress.state != ProgressState::Replicate);
@@ -63,7 +63,7 @@ impl Replica {
 
     pub(super) fn send_raft_message(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         to: ReplicaId,
         mut message: RaftMessage,
     ) {
@@ -72,7 +72,7 @@ impl Replica {
         }
         let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(to));
         message.is_paced = follower.is_some_and(|follower| follower.is_paced);
-        let (shard_id, from, repair) = (self.get_shard_id(), self.header.replica_id, &mut environment.repair);
+        let (shard_id, from, repair) = (self.get_shard_id(), self.header.replica_id, &mut context.repair);
         let (queue, size_bytes) = match (message.kind, &mut self.catch_up_bytes) {
             (Kind::Append, _) if message.is_paced => (&mut repair.data, message.estimate_entry_bytes()),
             (Kind::AppendResponse, Some(size_bytes)) => {
@@ -82,7 +82,7 @@ impl Replica {
             // A heartbeat response makes the leader send beyond its window, as if a queued message were lost.
             (Kind::Heartbeat, _) if message.is_paced && repair.data.has_message(shard_id, to) => return,
             (Kind::HeartbeatResponse, Some(_)) if repair.acknowledgements.has_message(shard_id, to) => return,
-            _ => return self.send_body(environment, to, Body::Raft(message)),
+            _ => return self.send_body(context, to, Body::Raft(message)),
         };
         let message = ShardMessage { shard_id, from, to, body: Body::Raft(message) };
         queue.push_message(RepairMessage { message, size_bytes });

@@ -13,7 +13,7 @@ use zonemeta_protocol::MonotonicTime;
 
 use super::Replica;
 use crate::message::{Body, Kind, RaftMessage};
-use crate::{Environment, ReplicaId};
+use crate::{ReplicaContext, ReplicaId};
 
 /// A round that had not started when it was requested.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,21 +55,21 @@ impl Rounds {
 
 impl Replica {
     /// Returns `None` if this replica does not lead, or reaches no quorum.
-    pub fn request_confirmation(&mut self, environment: &Environment) -> Option<ConfirmationRound> {
-        let term = self.get_serving_term().filter(|_| self.is_quorum_responsive(environment))?;
+    pub fn request_confirmation(&mut self, context: &ReplicaContext) -> Option<ConfirmationRound> {
+        let term = self.get_serving_term().filter(|_| self.is_quorum_responsive(context))?;
         let rounds = &mut self.leadership.as_mut()?.rounds;
         rounds.is_requested = true;
         Some(ConfirmationRound { term, number: rounds.get_started_number() + 1 })
     }
 
     /// A lease confirms every round of its term, because it is valid at a later instant than their requests.
-    pub fn get_round_status(&mut self, environment: &Environment, round: ConfirmationRound) -> RoundStatus {
+    pub fn get_round_status(&mut self, context: &ReplicaContext, round: ConfirmationRound) -> RoundStatus {
         let confirmed_number = self.leadership.as_ref().map(|leadership| leadership.rounds.confirmed_number);
         if self.get_serving_term() != Some(round.term) {
             RoundStatus::Failed
-        } else if confirmed_number >= Some(round.number) || self.has_lease(environment) {
+        } else if confirmed_number >= Some(round.number) || self.has_lease(context) {
             RoundStatus::Confirmed
-        } else if self.is_quorum_responsive(environment) {
+        } else if self.is_quorum_responsive(context) {
             RoundStatus::Pending
         } else {
             RoundStatus::Failed
@@ -77,48 +77,48 @@ impl Replica {
     }
 
     /// Keeps one round in progress. Returns whether a quorum answers the rounds.
-    pub fn probe_quorum(&mut self, environment: &Environment) -> bool {
+    pub fn probe_quorum(&mut self, context: &ReplicaContext) -> bool {
         if let Some(leadership) = &mut self.leadership {
             leadership.rounds.is_requested |= leadership.rounds.start_times.is_empty();
         }
-        self.is_quorum_responsive(environment)
+        self.is_quorum_responsive(context)
     }
 
-    fn is_quorum_responsive(&self, environment: &Environment) -> bool {
+    fn is_quorum_responsive(&self, context: &ReplicaContext) -> bool {
         let started_at =
             self.leadership.as_ref().and_then(|leadership| leadership.rounds.start_times.front());
-        let timeout = DATA_TIMEOUT + self.estimate_round_trip(environment);
-        self.has_live_quorum(environment)
-            && started_at.is_none_or(|&started_at| environment.now.monotonic - started_at < timeout)
+        let timeout = DATA_TIMEOUT + self.estimate_round_trip(context);
+        self.has_live_quorum(context)
+            && started_at.is_none_or(|&started_at| context.now.monotonic - started_at < timeout)
     }
 
     /// Starts the round that has been requested, if any. Call once per frame.
-    pub fn start_requested_round(&mut self, environment: &mut Environment) {
+    pub fn start_requested_round(&mut self, context: &mut ReplicaContext) {
         if let Some(leadership) = &mut self.leadership
             && std::mem::take(&mut leadership.rounds.is_requested)
         {
-            leadership.rounds.start_times.push_back(environment.now.monotonic);
-            self.send_latest_round(environment);
+            leadership.rounds.start_times.push_back(context.now.monotonic);
+            self.send_latest_round(context);
         }
     }
 
     /// Returns whether a round is unconfirmed.
-    pub(super) fn retransmit_round(&mut self, environment: &mut Environment) -> bool {
+    pub(super) fn retransmit_round(&mut self, context: &mut ReplicaContext) -> bool {
         let rounds = self.leadership.as_ref().map(|leadership| &leadership.rounds);
         let Some(rounds) = rounds.filter(|rounds| !rounds.start_times.is_empty()) else { return false };
-        if environment.now.monotonic - rounds.sent_at >= self.compute_retransmission_timeout(environment) {
-            self.send_latest_round(environment);
+        if context.now.monotonic - rounds.sent_at >= self.compute_retransmission_timeout(context) {
+            self.send_latest_round(context);
         }
         true
     }
 
-    fn send_latest_round(&mut self, environment: &mut Environment) {
+    fn send_latest_round(&mut self, context: &mut ReplicaContext) {
         let Some(leadership) = &mut self.leadership else { return };
-        leadership.rounds.sent_at = environment.now.monotonic;
+        leadership.rounds.sent_at = context.now.monotonic;
         let (term, round_number) = (self.node.raft.term, leadership.rounds.get_started_number());
         for voter in self.header.membership.iter_voters() {
-            if Self::find_live_member(environment, voter).is_some() {
-                self.send_body(environment, voter.id, Body::ConfirmLeader { term, round_number });
+            if Self::find_live_member(context, voter).is_some() {
+                self.send_body(context, voter.id, Body::ConfirmLeader { term, round_number });
             }
         }
     }
@@ -126,17 +126,17 @@ impl Replica {
     /// The answer waits for no sync: a vote in a later term would have raised the term in memory first.
     pub(super) fn handle_confirmation_request(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         from: ReplicaId,
         term: u64,
         round_number: u64,
     ) {
         if self.node.raft.term <= term {
-            self.send_body(environment, from, Body::LeaderConfirmed { term, round_number });
+            self.send_body(context, from, Body::LeaderConfirmed { term, round_number });
         } else {
             // raft-rs answers a heartbeat of an earlier term with the current one, which deposes the sender.
             self.step_raft(
-                environment,
+                context,
                 from,
                 RaftMessage { kind: Kind::Heartbeat, term, ..RaftMessage::default() },
             );

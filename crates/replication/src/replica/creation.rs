@@ -12,7 +12,7 @@ use crate::log_record::VoteState;
 use crate::log_store::LogStore;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
-use crate::{Environment, RecoveredReplica, ReplicaId, ShardMessage, row_keys};
+use crate::{RecoveredReplica, ReplicaContext, ReplicaId, ShardMessage, row_keys};
 
 /// Recovery ignores the log of a replica that the engine lacks, so a replica must not vote before its header is
 /// flushed.
@@ -27,65 +27,64 @@ impl Replica {
     /// Handles a message for a replica that this node does not have. Returns the replica if the message
     /// creates it; it then replaces `previous`, the node's replica of the shard with a lower ID.
     pub fn handle_message_for_missing_replica(
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         previous: Option<&mut Replica>,
         message: ShardMessage,
     ) -> StorageResult<Option<Replica>> {
         let ShardMessage { shard_id, from, to, body } = message;
         let reply = match body {
-            Body::SnapshotOffer(offer) => match Self::create_empty(environment, previous, to, &offer.header)?
-            {
+            Body::SnapshotOffer(offer) => match Self::create_empty(context, previous, to, &offer.header)? {
                 Some(mut replica) => {
-                    replica.handle_snapshot_offer(environment, from, *offer)?;
+                    replica.handle_snapshot_offer(context, from, *offer)?;
                     return Ok(Some(replica));
                 }
                 None => {
                     Body::SnapshotRefusal { snapshot_id: offer.snapshot_id, committed_entries: Vec::new() }
                 }
             },
-            Body::CreateVoter(header) => return Self::create_empty(environment, previous, to, &header),
+            Body::CreateVoter(header) => return Self::create_empty(context, previous, to, &header),
             Body::Raft(RaftMessage { kind: Kind::Append | Kind::Heartbeat, .. }) => Body::RequestSnapshot,
             Body::Raft(RaftMessage { kind: Kind::PreVote | Kind::Vote, .. }) => Body::MissingVoter,
             Body::SnapshotChunk(chunk) => Body::SnapshotEnd { snapshot_id: chunk.snapshot_id },
             _ => return Ok(None),
         };
-        environment.send_message(ShardMessage { shard_id, from: to, to: from, body: reply });
+        context.send_message(ShardMessage { shard_id, from: to, to: from, body: reply });
         Ok(None)
     }
 
     /// `source` is the header of another replica of the shard.
     fn create_empty(
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         previous: Option<&mut Replica>,
         replica_id: ReplicaId,
         source: &ReplicaHeader,
     ) -> StorageResult<Option<Replica>> {
         let is_new_shard = previous.is_none();
         let member = source.membership.find_member(replica_id);
-        if member.is_none_or(|member| member.disk_id != environment.disk_id)
+        if member.is_none_or(|member| member.disk_id != context.disk_id)
             || previous.is_some_and(|previous| previous.commit_known_splits(&source.split_entries))
         {
             return Ok(None);
         }
         let header = ReplicaHeader { replica_id, is_installing: true, ..source.clone() };
         let applied = AppliedState::default();
-        if !claim_empty_range(environment, &header, &applied, is_new_shard)? {
+        if !claim_empty_range(context, &header, &applied, is_new_shard)? {
             return Ok(None);
         }
         let recovered = RecoveredReplica::new(header, applied, VoteState::default(), LogStore::default());
-        Ok(Some(Replica { header_state: HeaderState::Unflushed, ..Replica::new(environment, recovered) }))
+        Ok(Some(Replica { header_state: HeaderState::Unflushed, ..Replica::new(context, recovered) }))
     }
 
-    pub(super) fn handle_missing_voter(&self, environment: &mut Environment, from: ReplicaId) {
+    pub(super) fn handle_missing_voter(&self, context: &mut ReplicaContext, from: ReplicaId) {
         if self.node.raft.leader_id == raft::INVALID_ID {
-            self.send_body(environment, from, Body::CreateVoter(Box::new(self.header.clone())));
+            self.send_body(context, from, Body::CreateVoter(Box::new(self.header.clone())));
         }
     }
 
     /// Returns the request if this replica may answer it now. Otherwise it is handled after a flush.
     pub(super) fn admit_vote_request(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         from: ReplicaId,
         message: RaftMessage,
     ) -> Option<RaftMessage> {
@@ -93,19 +92,19 @@ impl Replica {
             HeaderState::Durable => return Some(message),
             HeaderState::Flushing(..) => {}
             HeaderState::Unflushed => {
-                let job = environment.flush.create_job(JobOutput(JobResult::HeaderFlushed));
-                environment.jobs.push((self.get_shard_id(), self.header.replica_id, job));
+                let job = context.flush.create_job(JobOutput(JobResult::HeaderFlushed));
+                context.jobs.push((self.get_shard_id(), self.header.replica_id, job));
             }
         }
         self.header_state = HeaderState::Flushing(from, Box::new(message));
         None
     }
 
-    pub(super) fn handle_header_flushed(&mut self, environment: &mut Environment) {
+    pub(super) fn handle_header_flushed(&mut self, context: &mut ReplicaContext) {
         if let HeaderState::Flushing(from, message) =
             std::mem::replace(&mut self.header_state, HeaderState::Durable)
         {
-            self.handle_vote_request(environment, from, *message);
+            self.handle_vote_request(context, from, *message);
         }
     }
 }
@@ -114,13 +113,13 @@ impl Replica {
 /// Returns false and changes nothing if another shard claims a part of the range, or if `is_new_shard` and a split
 /// has just created the shard.
 pub(super) fn claim_empty_range(
-    environment: &Environment,
+    context: &ReplicaContext,
     header: &ReplicaHeader,
     applied: &AppliedState,
     is_new_shard: bool,
 ) -> StorageResult<bool> {
     let (shard_id, range) = (header.descriptor.id, &header.descriptor.range);
-    let mut ranges = environment.claims.lock_ranges();
+    let mut ranges = context.claims.lock_ranges();
     if ranges
         .iter()
         .any(|(&id, claim)| if id == shard_id { is_new_shard } else { claim.intersect(range).is_some() })
@@ -131,7 +130,7 @@ pub(super) fn claim_empty_range(
     if let Some(previous) = ranges.insert(shard_id, range.clone()) {
         erased.range.end = erased.range.end.max(previous.end);
     }
-    environment.engine.discard_staging(shard_id.0);
+    context.engine.discard_staging(shard_id.0);
     let mut builder = WriteBatchBuilder::default();
     header.put_row(&mut builder);
     applied.put_row(shard_id, &mut builder);
@@ -139,6 +138,6 @@ pub(super) fn claim_empty_range(
     for (start, end) in row_keys::list_spans(&erased) {
         builder.delete_range(&start, &end);
     }
-    environment.engine.write(&[builder.take_batch()])?;
+    context.engine.write(&[builder.take_batch()])?;
     Ok(true)
 }

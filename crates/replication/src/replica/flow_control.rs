@@ -5,7 +5,7 @@ use std::time::Duration;
 use zonemeta_liveness::DiskCondition;
 
 use super::Replica;
-use crate::Environment;
+use crate::ReplicaContext;
 
 /// A node admits no writes from a pressure of 1, but other leaders do. From this pressure it drops their
 /// entries, which bounds its write buffers and its replay. It catches up later.
@@ -19,7 +19,7 @@ const THROTTLE_PERIOD: Duration = Duration::from_millis(100);
 pub(super) const CONGESTED_SYNC_LATENCY: Duration = Duration::from_millis(100);
 const CONGESTION_HOLD_TIME: Duration = Duration::from_secs(2);
 
-impl Environment {
+impl ReplicaContext {
     /// Call at each tick. Every replica writes every entry, so moving leaders does not relieve a saturated disk.
     pub fn update_congestion(&mut self) {
         if self.view.disk.sync_latency > CONGESTED_SYNC_LATENCY {
@@ -31,23 +31,22 @@ impl Environment {
 impl Replica {
     /// Returns the pressure by which this shard's writes are paced. Two thirds of a node's entries come from other
     /// leaders, so its own admission cannot relieve it. A follower that has fallen behind no longer counts.
-    pub fn compute_write_pressure(&self, environment: &Environment) -> f64 {
-        self.iter_live_voters(environment)
+    pub fn compute_write_pressure(&self, context: &ReplicaContext) -> f64 {
+        self.iter_live_voters(context)
             .filter(|peer| !peer.disk.is_repairing)
             .map(|peer| f64::from(peer.disk.write_pressure_percent) / 100.0)
             .filter(|&pressure| pressure < MAX_FOLLOWER_WRITE_PRESSURE)
             .map(|pressure| pressure.min(MAX_FLOW_CONTROL_PRESSURE))
-            .fold(environment.write_pressure, f64::max)
+            .fold(context.write_pressure, f64::max)
     }
 
     /// Returns the part of `commit_delay` that fewer writes would remove: the queue of this node's disk or of its
     /// fastest follower's. The rest is the network's round trip, or the base latency of the sync in progress and of
     /// the entry's own.
-    pub fn estimate_queue_delay(&self, environment: &Environment, commit_delay: Duration) -> Duration {
+    pub fn estimate_queue_delay(&self, context: &ReplicaContext, commit_delay: Duration) -> Duration {
         let find_quorum_latency = |get_latency: fn(&DiskCondition) -> Duration| {
-            let follower_latency =
-                self.iter_live_voters(environment).map(|peer| get_latency(&peer.disk)).min();
-            get_latency(&environment.view.disk).max(follower_latency.unwrap_or_default())
+            let follower_latency = self.iter_live_voters(context).map(|peer| get_latency(&peer.disk)).min();
+            get_latency(&context.view.disk).max(follower_latency.unwrap_or_default())
         };
         let base_delay = find_quorum_latency(|disk| disk.base_latency).saturating_mul(2);
         let disk_delay = commit_delay.min(find_quorum_latency(|disk| disk.sync_latency));

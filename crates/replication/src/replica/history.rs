@@ -3,7 +3,7 @@
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::Replica;
-use crate::Environment;
+use crate::ReplicaContext;
 use crate::change_history::{ChangeHistory, RowState};
 
 impl Replica {
@@ -16,9 +16,9 @@ impl Replica {
     }
 
     /// Requires that all applied entries are written. Returns whether any is new since the previous mark.
-    pub(super) fn mark_applied_entry(&mut self, environment: &Environment) -> bool {
+    pub(super) fn mark_applied_entry(&mut self, context: &ReplicaContext) -> bool {
         let state = RowState { shard_id: self.get_shard_id(), entry: self.applied.entry };
-        !self.header.is_installing && self.history.add_mark(state, environment.engine.get_change_sequence())
+        !self.header.is_installing && self.history.add_mark(state, context.engine.get_change_sequence())
     }
 
     /// Stops applying entries until a snapshot is installed, and records the state of the rows, which it will
@@ -30,22 +30,19 @@ impl Replica {
 
     /// Call about once per second, which bounds the excess of a snapshot. Returns the first change sequence that
     /// another replica may need.
-    pub fn update_history(&mut self, environment: &Environment) -> StorageResult<Option<u64>> {
+    pub fn update_history(&mut self, context: &ReplicaContext) -> StorageResult<Option<u64>> {
         if self.header.is_installing {
             return Ok(None);
         }
-        self.discard_obsolete_staging(environment);
-        let (shard_id, has_new_entries) = (self.get_shard_id(), self.mark_applied_entry(environment));
+        self.discard_obsolete_staging(context);
+        let (shard_id, has_new_entries) = (self.get_shard_id(), self.mark_applied_entry(context));
         // The tombstones that the history retains must not fill the disk.
-        let needed_index = if environment.view.disk.fullness != Default::default() {
-            u64::MAX
-        } else {
-            self.replicated_index
-        };
+        let needed_index =
+            if context.view.disk.fullness != Default::default() { u64::MAX } else { self.replicated_index };
         if self.history.release_marks(shard_id, needed_index) || has_new_entries {
             let mut builder = WriteBatchBuilder::default();
             self.history.put_row(shard_id, &mut builder);
-            environment.engine.write(&[builder.take_batch()])?;
+            context.engine.write(&[builder.take_batch()])?;
         }
         // The followers of an idle shard have no other way to learn that they may release their marks.
         if !has_new_entries

@@ -11,7 +11,7 @@ use super::tail::TailGrant;
 use super::transfer::TransferPhase;
 use crate::membership::Member;
 use crate::message::RaftMessage;
-use crate::{Environment, ReplicaId};
+use crate::{ReplicaContext, ReplicaId};
 
 /// A follower that is behind and has acknowledged nothing for this long, beyond the round trip, gets a Raft heartbeat.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(100);
@@ -47,8 +47,8 @@ pub(super) struct Follower {
 impl Follower {
     /// Returns when the follower's promise not to vote ends, or `None` if it is not bound to its node's
     /// latest support.
-    pub fn find_promise_expiry(&self, environment: &Environment) -> Option<MonotonicTime> {
-        let support = environment.view.find_peer(self.member.id.get_node_id())?.received_support?;
+    pub fn find_promise_expiry(&self, context: &ReplicaContext) -> Option<MonotonicTime> {
+        let support = context.view.find_peer(self.member.id.get_node_id())?.received_support?;
         (self.bound_epoch == Some(support.epoch)).then_some(support.expires_at)
     }
 }
@@ -91,11 +91,11 @@ impl Replica {
         (is_leading && self.applied.entry.term == term).then_some(term)
     }
 
-    /// Whether no other replica can have been elected by `environment.now`.
-    pub fn has_lease(&mut self, environment: &Environment) -> bool {
-        let now = environment.now.monotonic;
+    /// Whether no other replica can have been elected by `context.now`.
+    pub fn has_lease(&mut self, context: &ReplicaContext) -> bool {
+        let now = context.now.monotonic;
         if self.leadership.as_ref().is_some_and(|leadership| leadership.lease_expires_at <= now) {
-            let expires_at = self.compute_lease_expiry(environment);
+            let expires_at = self.compute_lease_expiry(context);
             self.leadership.iter_mut().for_each(|leadership| leadership.lease_expires_at = expires_at);
         }
         self.leadership
@@ -103,24 +103,24 @@ impl Replica {
             .is_some_and(|leadership| !leadership.transfer.is_ordered() && now < leadership.lease_expires_at)
     }
 
-    pub(super) fn compute_lease_expiry(&self, environment: &Environment) -> MonotonicTime {
+    pub(super) fn compute_lease_expiry(&self, context: &ReplicaContext) -> MonotonicTime {
         let Some(leadership) = &self.leadership else { return MonotonicTime::default() };
         self.header.membership.find_quorum_value(|member| {
             if member.id == self.header.replica_id {
                 return MonotonicTime(u64::MAX);
             }
             let follower = leadership.find_follower(member.id);
-            follower.and_then(|follower| follower.find_promise_expiry(environment)).unwrap_or_default()
+            follower.and_then(|follower| follower.find_promise_expiry(context)).unwrap_or_default()
         })
     }
 
     /// Returns the longest round trip to a live voter.
-    pub(super) fn estimate_round_trip(&self, environment: &Environment) -> Duration {
-        self.iter_live_voters(environment).map(|peer| peer.round_trip).max().unwrap_or_default()
+    pub(super) fn estimate_round_trip(&self, context: &ReplicaContext) -> Duration {
+        self.iter_live_voters(context).map(|peer| peer.round_trip).max().unwrap_or_default()
     }
 
-    pub(super) fn compute_retransmission_timeout(&self, environment: &Environment) -> Duration {
-        RETRANSMISSION_TIMEOUT + self.estimate_round_trip(environment)
+    pub(super) fn compute_retransmission_timeout(&self, context: &ReplicaContext) -> Duration {
+        RETRANSMISSION_TIMEOUT + self.estimate_round_trip(context)
     }
 
     pub(super) fn get_matched_index(&self, id: ReplicaId) -> u64 {
@@ -137,7 +137,7 @@ impl Replica {
     }
 
     /// Makes the followers match the membership.
-    pub(super) fn update_followers(&mut self, environment: &mut Environment) {
+    pub(super) fn update_followers(&mut self, context: &mut ReplicaContext) {
         let Some(leadership) = &mut self.leadership else { return };
         let membership = &self.header.membership;
         leadership.lease_expires_at = MonotonicTime::default();
@@ -162,12 +162,12 @@ impl Replica {
                 }),
             }
         }
-        self.restart_replication(environment);
+        self.restart_replication(context);
     }
 
     pub(super) fn record_binding(
         &mut self,
-        environment: &Environment,
+        context: &ReplicaContext,
         from: ReplicaId,
         message: &RaftMessage,
     ) {
@@ -175,7 +175,7 @@ impl Replica {
         // A reordered response must not replace a binding to the latest epoch.
         if let Some(follower) = leadership.and_then(|leadership| leadership.find_follower_mut(from))
             && message.bound_epoch.is_some()
-            && follower.find_promise_expiry(environment).is_none()
+            && follower.find_promise_expiry(context).is_none()
         {
             follower.bound_epoch = message.bound_epoch;
         }
@@ -195,13 +195,13 @@ impl Replica {
     }
 
     /// Stops streaming entries to failed followers, and contacts live ones that must bind again.
-    pub(super) fn restart_replication(&mut self, environment: &Environment) {
+    pub(super) fn restart_replication(&mut self, context: &ReplicaContext) {
         let Some(leadership) = &self.leadership else { return };
         let mut has_unbound_follower = false;
         for follower in &leadership.followers {
-            if Self::find_live_member(environment, &follower.member).is_none() {
+            if Self::find_live_member(context, &follower.member).is_none() {
                 self.node.report_unreachable(follower.member.id.0);
-            } else if follower.find_promise_expiry(environment).is_none() {
+            } else if follower.find_promise_expiry(context).is_none() {
                 has_unbound_follower = true;
             }
         }
@@ -211,18 +211,18 @@ impl Replica {
     }
 
     /// Returns whether a live follower lacks an entry, the commit index or a binding.
-    pub(super) fn retransmit_entries(&mut self, environment: &Environment) -> bool {
-        let timeout = self.compute_retransmission_timeout(environment);
+    pub(super) fn retransmit_entries(&mut self, context: &ReplicaContext) -> bool {
+        let timeout = self.compute_retransmission_timeout(context);
         let Some(leadership) = &mut self.leadership else { return false };
-        let (raft, now) = (&self.node.raft, environment.now.monotonic);
+        let (raft, now) = (&self.node.raft, context.now.monotonic);
         let mut has_timed_out = false;
         for follower in &mut leadership.followers {
             let progress = raft.prs().get(follower.member.id.0).expect("every member has a progress");
             let is_behind = progress.matched < raft.raft_log.last_index()
                 || progress.committed_index < raft.raft_log.committed
                 || follower.tail_grant.is_some()
-                || follower.find_promise_expiry(environment).is_none();
-            if !is_behind || Self::find_live_member(environment, &follower.member).is_none() {
+                || follower.find_promise_expiry(context).is_none();
+            if !is_behind || Self::find_live_member(context, &follower.member).is_none() {
                 follower.waiting_since = None;
                 continue;
             }

@@ -57,7 +57,7 @@ use crate::command::Command;
 use crate::log_store::LogStore;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
-use crate::{Environment, Proposal, RecoveredReplica, ReplicaId, ShardMessage};
+use crate::{Proposal, RecoveredReplica, ReplicaContext, ReplicaId, ShardMessage};
 
 /// A busy shard proposes up to one entry per millisecond. A window shorter than the commit latency adds a round
 /// trip to every write, so this one covers a write that waits for two syncs of 300 ms.
@@ -100,9 +100,9 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn new(environment: &mut Environment, recovered: RecoveredReplica) -> Replica {
+    pub fn new(context: &mut ReplicaContext, recovered: RecoveredReplica) -> Replica {
         let RecoveredReplica { header, applied, history, vote_state, mut log, is_in_shared_log } = recovered;
-        environment.rollback.register_replica(&header.descriptor, header.replica_id);
+        context.rollback.register_replica(&header.descriptor, header.replica_id);
         let hard_state = HardState {
             term: vote_state.term,
             vote: vote_state.vote,
@@ -143,13 +143,13 @@ impl Replica {
         };
         // After a snapshot, `vote_state` may hold a vote that is not durable yet.
         if is_in_shared_log {
-            replica.write_vote_state(environment);
+            replica.write_vote_state(context);
         } else {
-            replica.write_checkpoint(environment);
+            replica.write_checkpoint(context);
         }
-        replica.wait_for_log_write(environment);
-        replica.mark_applied_entry(environment);
-        environment.are_peers_stale = true;
+        replica.wait_for_log_write(context);
+        replica.mark_applied_entry(context);
+        context.are_peers_stale = true;
         replica
     }
 
@@ -206,86 +206,86 @@ impl Replica {
     /// `message.to` must be this replica.
     pub fn handle_message(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         message: ShardMessage,
     ) -> StorageResult<()> {
-        if !self.admit_message(environment, &message.body) {
+        if !self.admit_message(context, &message.body) {
             return Ok(());
         }
         let from = message.from;
         match message.body {
-            Body::Raft(message) => self.handle_raft_message(environment, from, message),
-            Body::CheckLeader { term } => self.handle_leader_check(environment, from, term),
-            Body::Release { term } => self.handle_release(environment, from, term),
+            Body::Raft(message) => self.handle_raft_message(context, from, message),
+            Body::CheckLeader { term } => self.handle_leader_check(context, from, term),
+            Body::Release { term } => self.handle_release(context, from, term),
             Body::ConfirmLeader { term, round_number } => {
-                self.handle_confirmation_request(environment, from, term, round_number)
+                self.handle_confirmation_request(context, from, term, round_number)
             }
             Body::LeaderConfirmed { term, round_number } => {
                 self.handle_confirmation(from, term, round_number)
             }
-            Body::RequestSnapshot => self.handle_snapshot_request(environment, from),
-            Body::SnapshotOffer(offer) => self.handle_snapshot_offer(environment, from, *offer)?,
-            Body::SnapshotAcceptance(acceptance) => self.handle_snapshot_acceptance(environment, *acceptance),
-            Body::SnapshotChunk(chunk) => self.handle_snapshot_chunk(environment, from, *chunk)?,
+            Body::RequestSnapshot => self.handle_snapshot_request(context, from),
+            Body::SnapshotOffer(offer) => self.handle_snapshot_offer(context, from, *offer)?,
+            Body::SnapshotAcceptance(acceptance) => self.handle_snapshot_acceptance(context, *acceptance),
+            Body::SnapshotChunk(chunk) => self.handle_snapshot_chunk(context, from, *chunk)?,
             Body::SnapshotAcknowledgement { snapshot_id, staged_count } => {
-                self.handle_snapshot_acknowledgement(environment, snapshot_id, staged_count);
+                self.handle_snapshot_acknowledgement(context, snapshot_id, staged_count);
             }
             Body::SnapshotEnd { snapshot_id } => self.end_snapshot(snapshot_id),
             Body::SnapshotRefusal { snapshot_id, committed_entries } => {
-                self.handle_snapshot_refusal(environment, snapshot_id, &committed_entries)
+                self.handle_snapshot_refusal(context, snapshot_id, &committed_entries)
             }
             Body::RowRequest(request) => self.handle_row_request(from, request),
             Body::RowResponse(response) => self.handle_row_response(response),
-            Body::Tail(message) => self.handle_tail_message(environment, from, *message)?,
-            Body::MissingVoter => self.handle_missing_voter(environment, from),
-            Body::Rollback(_) => unreachable!("Environment::handle_survey_message takes these"),
+            Body::Tail(message) => self.handle_tail_message(context, from, *message)?,
+            Body::MissingVoter => self.handle_missing_voter(context, from),
+            Body::Rollback(_) => unreachable!("ReplicaContext::handle_survey_message takes these"),
             // The worker handles these, because they concern the replica's existence.
             Body::CreateVoter(_) | Body::CheckMembership | Body::Removed { .. } => {}
         }
         Ok(())
     }
 
-    fn handle_raft_message(&mut self, environment: &mut Environment, from: ReplicaId, message: RaftMessage) {
+    fn handle_raft_message(&mut self, context: &mut ReplicaContext, from: ReplicaId, message: RaftMessage) {
         self.record_completeness(from, &message);
         match message.kind {
             Kind::PreVote | Kind::Vote => {
-                self.announce_tail(environment, from);
-                self.handle_vote_request(environment, from, message)
+                self.announce_tail(context, from);
+                self.handle_vote_request(context, from, message)
             }
-            Kind::Append | Kind::Heartbeat if self.is_replacing_leader(environment, from, message.term) => {}
-            Kind::Append | Kind::Heartbeat => self.handle_leader_message(environment, from, message),
-            Kind::TimeoutNow => self.handle_transfer_order(environment, from, message),
+            Kind::Append | Kind::Heartbeat if self.is_replacing_leader(context, from, message.term) => {}
+            Kind::Append | Kind::Heartbeat => self.handle_leader_message(context, from, message),
+            Kind::TimeoutNow => self.handle_transfer_order(context, from, message),
             Kind::AppendResponse | Kind::HeartbeatResponse => {
-                self.record_binding(environment, from, &message);
+                self.record_binding(context, from, &message);
                 self.learn_commit_index(&message);
-                self.step_raft(environment, from, message);
+                self.step_raft(context, from, message);
             }
             // A refusal has the sender's commit index, which raft-rs would ignore in an earlier term. A removed voter
             // has no other way to tell the candidate that it is no longer needed.
             Kind::PreVoteResponse if message.reject_hint.is_some() => {
                 let term = message.term.max(self.node.raft.term);
-                self.step_raft(environment, from, RaftMessage { term, ..message })
+                self.step_raft(context, from, RaftMessage { term, ..message })
             }
-            Kind::PreVoteResponse => self.step_raft(environment, from, message),
-            Kind::VoteResponse => self.handle_vote_response(environment, from, message),
+            Kind::PreVoteResponse => self.step_raft(context, from, message),
+            Kind::VoteResponse => self.handle_vote_response(context, from, message),
         }
     }
 
     fn handle_leader_message(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         from: ReplicaId,
         mut message: RaftMessage,
     ) {
-        if environment.write_pressure >= MAX_FOLLOWER_WRITE_PRESSURE
+        if context.write_pressure >= MAX_FOLLOWER_WRITE_PRESSURE
             && message.entries.iter().any(|entry| !entry.data.is_empty())
         {
             return;
         }
         if self.header.is_installing {
-            self.send_body(environment, from, Body::RequestSnapshot);
+            self.send_body(context, from, Body::RequestSnapshot);
         }
-        if !self.accepts_entries(environment, &message) {
+        if !self.accepts_entries(context, &message) {
             // A heartbeat response makes the leader send an append, so answering that with another would never end.
             if message.kind == Kind::Append {
                 return;
@@ -295,87 +295,87 @@ impl Replica {
         }
         self.record_catch_up(&message);
         let (term, replicated_index) = (message.term, message.replicated_index);
-        self.step_raft(environment, from, message);
+        self.step_raft(context, from, message);
         if self.node.raft.term == term {
             self.replicated_index = self.replicated_index.max(replicated_index);
-            self.bind_to_leader(environment, from);
+            self.bind_to_leader(context, from);
         }
     }
 
-    fn step_raft(&mut self, environment: &mut Environment, from: ReplicaId, message: RaftMessage) {
+    fn step_raft(&mut self, context: &mut ReplicaContext, from: ReplicaId, message: RaftMessage) {
         // The only possible error is a response from a replica that has left the configuration.
         let _ = self.node.step(message.into_raft(from, self.header.replica_id));
-        self.update_role(environment);
+        self.update_role(context);
     }
 
-    fn step_down(&mut self, environment: &mut Environment) {
+    fn step_down(&mut self, context: &mut ReplicaContext) {
         let term = self.node.raft.term;
         self.node.raft.become_follower(term, raft::INVALID_ID);
-        self.update_role(environment);
+        self.update_role(context);
     }
 
     /// Keeps `leadership` consistent with the state of raft-rs.
-    fn update_role(&mut self, environment: &mut Environment) {
+    fn update_role(&mut self, context: &mut ReplicaContext) {
         let (shard_id, term) = (self.get_shard_id().0, self.node.raft.term);
         match (self.node.raft.state == StateRole::Leader, self.leadership.is_some()) {
             (true, false) => {
                 tracing::debug!(shard_id, term, "became leader");
-                environment.election_count += 1;
+                context.election_count += 1;
                 self.election = Election::default();
                 self.leadership = Some(Leadership::new(term));
-                self.update_followers(environment);
+                self.update_followers(context);
             }
             (true, true) => self.leadership.iter().for_each(|leadership| leadership.assert_term(term)),
             (false, true) => {
                 tracing::debug!(shard_id, term, "stepped down");
                 self.leadership = None;
-                self.delay_campaign(environment);
+                self.delay_campaign(context);
             }
             (false, false) => {}
         }
     }
 
     /// Call when the generation of the liveness view has changed.
-    pub fn handle_liveness_change(&mut self, environment: &mut Environment) {
+    pub fn handle_liveness_change(&mut self, context: &mut ReplicaContext) {
         if self.leadership.is_some() {
-            self.restart_replication(environment);
+            self.restart_replication(context);
         } else {
-            self.check_binding(environment);
+            self.check_binding(context);
         }
     }
 
     /// Runs the timers. Returns whether any is still needed; if not, none is until the next input.
-    pub fn handle_tick(&mut self, environment: &mut Environment) -> bool {
-        self.request_postponed_removal(environment);
+    pub fn handle_tick(&mut self, context: &mut ReplicaContext) -> bool {
+        self.request_postponed_removal(context);
         if self.leadership.is_none() {
-            return self.tick_campaign(environment) | self.tick_tail_handoff(environment);
+            return self.tick_campaign(context) | self.tick_tail_handoff(context);
         }
-        self.retransmit_entries(environment)
-            | self.retransmit_round(environment)
-            | self.tick_snapshots(environment)
-            | self.tick_tail_grant(environment)
-            | self.tick_membership(environment)
-            | self.tick_transfer(environment)
+        self.retransmit_entries(context)
+            | self.retransmit_round(context)
+            | self.tick_snapshots(context)
+            | self.tick_tail_grant(context)
+            | self.tick_membership(context)
+            | self.tick_transfer(context)
     }
 
-    pub fn handle_job_output(&mut self, environment: &mut Environment, output: JobOutput) {
+    pub fn handle_job_output(&mut self, context: &mut ReplicaContext, output: JobOutput) {
         match output.0 {
-            JobResult::ChunksRead(read) => self.handle_chunks_read(environment, read),
+            JobResult::ChunksRead(read) => self.handle_chunks_read(context, read),
             JobResult::ChunksStaged { session_id, staging } => {
-                self.handle_chunks_staged(environment, session_id, staging)
+                self.handle_chunks_staged(context, session_id, staging)
             }
-            JobResult::Installed => self.finish_installation(environment),
+            JobResult::Installed => self.finish_installation(context),
             JobResult::Verified(digest) => self.record_digest(digest),
             JobResult::RowsRead { peer, rows } => {
-                self.send_body(environment, peer, Body::RowResponse(Some(rows)))
+                self.send_body(context, peer, Body::RowResponse(Some(rows)))
             }
-            JobResult::TailStartFlushed { leader, term } => self.start_tail(environment, leader, term),
-            JobResult::HeaderFlushed => self.handle_header_flushed(environment),
+            JobResult::TailStartFlushed { leader, term } => self.start_tail(context, leader, term),
+            JobResult::HeaderFlushed => self.handle_header_flushed(context),
         }
     }
 
-    fn send_body(&self, environment: &mut Environment, to: ReplicaId, body: Body) {
+    fn send_body(&self, context: &mut ReplicaContext, to: ReplicaId, body: Body) {
         let (shard_id, from) = (self.get_shard_id(), self.header.replica_id);
-        environment.send_message(ShardMessage { shard_id, from, to, body });
+        context.send_message(ShardMessage { shard_id, from, to, body });
     }
 }

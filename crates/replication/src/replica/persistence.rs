@@ -6,7 +6,7 @@ use zonemeta_storage::StorageResult;
 use super::Replica;
 use crate::log_record::{LogChange, ReplicaRecord, StoredEntry};
 use crate::message::RaftMessage;
-use crate::{Environment, LogRecord, ReplicaId};
+use crate::{LogRecord, ReplicaContext, ReplicaId};
 
 /// Output of raft-rs that takes effect once log write `write_number` is synced.
 pub(super) struct UnsyncedReady {
@@ -20,17 +20,17 @@ pub(super) struct UnsyncedReady {
 impl Replica {
     /// Emits pending log records and messages, and applies committed entries. Returns how many of those were
     /// proposals of the current term.
-    pub fn advance(&mut self, environment: &mut Environment) -> StorageResult<usize> {
+    pub fn advance(&mut self, context: &mut ReplicaContext) -> StorageResult<usize> {
         let mut proposal_count = 0;
-        self.classify_followers(environment);
-        while self.node.has_ready() || self.count_vote_responses(environment) {
+        self.classify_followers(context);
+        while self.node.has_ready() || self.count_vote_responses(context) {
             let mut ready = self.node.ready();
             // A leader's appends leave before its own write is synced.
-            self.send_raft_messages(environment, ready.take_messages());
+            self.send_raft_messages(context, ready.take_messages());
             let committed_entries = ready.take_committed_entries();
             let (messages, urgent_messages): (Vec<_>, _) =
                 ready.take_persisted_messages().into_iter().partition(|message| self.needs_sync(message));
-            self.send_raft_messages(environment, urgent_messages);
+            self.send_raft_messages(context, urgent_messages);
             let (ready_number, must_sync) = (ready.number(), ready.must_sync());
             if must_sync {
                 let entries = ready.take_entries();
@@ -38,11 +38,11 @@ impl Replica {
                 let first_index = entries.first().map_or(log.get_last_index() + 1, |entry| entry.index);
                 let entries: Vec<StoredEntry> = entries.into_iter().map(StoredEntry::from).collect();
                 log.append_entries(first_index, entries.iter().cloned());
-                self.write_log_record(environment, LogChange::Append { first_index, entries });
+                self.write_log_record(context, LogChange::Append { first_index, entries });
             }
             self.node.advance_append_async(ready);
             if must_sync {
-                let write_number = environment.log_write_number;
+                let write_number = context.log_write_number;
                 let unsynced = UnsyncedReady { write_number, ready_number, messages, is_barrier: false };
                 self.unsynced.push_back(unsynced);
             } else if let Some(previous) = self.unsynced.back_mut() {
@@ -50,12 +50,12 @@ impl Replica {
                 previous.ready_number = ready_number;
                 previous.messages.extend(messages);
             } else {
-                self.finish_ready(environment, ready_number, messages);
+                self.finish_ready(context, ready_number, messages);
             }
-            proposal_count += self.apply_entries(environment, committed_entries)?;
+            proposal_count += self.apply_entries(context, committed_entries)?;
         }
-        self.advance_row_repair(environment)?;
-        self.collect_snapshot_requests(environment);
+        self.advance_row_repair(context)?;
+        self.collect_snapshot_requests(context);
         self.truncate_replicated_entries();
         Ok(proposal_count)
     }
@@ -75,8 +75,8 @@ impl Replica {
     }
 
     /// Holds back all later messages until the log write being built is synced.
-    pub(super) fn wait_for_log_write(&mut self, environment: &Environment) {
-        let write_number = environment.log_write_number;
+    pub(super) fn wait_for_log_write(&mut self, context: &ReplicaContext) {
+        let write_number = context.log_write_number;
         self.unsynced.push_back(UnsyncedReady {
             write_number,
             ready_number: 0,
@@ -87,9 +87,9 @@ impl Replica {
 
     /// raft-rs uses a membership only once it knows that it is committed. A replica that forgot this in a crash
     /// would need a quorum of the earlier membership, whose replicas may be lost by then.
-    pub(super) fn persist_commit_index(&mut self, environment: &mut Environment) {
-        self.write_vote_state(environment);
-        self.wait_for_log_write(environment);
+    pub(super) fn persist_commit_index(&mut self, context: &mut ReplicaContext) {
+        self.write_vote_state(context);
+        self.wait_for_log_write(context);
     }
 
     pub fn has_unsynced_writes(&self) -> bool {
@@ -97,22 +97,22 @@ impl Replica {
     }
 
     /// The worker's log writes up to `write_number` are durable.
-    pub fn handle_log_synced(&mut self, environment: &mut Environment, write_number: u64) {
+    pub fn handle_log_synced(&mut self, context: &mut ReplicaContext, write_number: u64) {
         while let Some(ready) = self.unsynced.pop_front_if(|ready| ready.write_number <= write_number) {
-            self.finish_ready(environment, ready.ready_number, ready.messages);
+            self.finish_ready(context, ready.ready_number, ready.messages);
             if self.unsynced.is_empty() {
-                self.restart_campaign_timer(environment);
+                self.restart_campaign_timer(context);
             }
         }
     }
 
-    fn finish_ready(&mut self, environment: &mut Environment, ready_number: u64, messages: Vec<Message>) {
+    fn finish_ready(&mut self, context: &mut ReplicaContext, ready_number: u64, messages: Vec<Message>) {
         self.node.on_persist_ready(ready_number);
-        self.send_raft_messages(environment, messages);
+        self.send_raft_messages(context, messages);
     }
 
-    fn send_raft_messages(&mut self, environment: &mut Environment, messages: Vec<Message>) {
-        if messages.is_empty() || !self.is_surveyed(environment) {
+    fn send_raft_messages(&mut self, context: &mut ReplicaContext, messages: Vec<Message>) {
+        if messages.is_empty() || !self.is_surveyed(context) {
             return;
         }
         for message in messages {
@@ -121,24 +121,24 @@ impl Replica {
             message.bound_epoch = self.election.find_bound_epoch(to, message.term);
             message.replicated_index = self.replicated_index;
             message.is_installing = self.header.is_installing;
-            self.send_raft_message(environment, to, message);
+            self.send_raft_message(context, to, message);
         }
     }
 
     /// Restates the replica in the log. Call only directly after [`Replica::advance`].
-    pub fn write_checkpoint(&self, environment: &mut Environment) {
+    pub fn write_checkpoint(&self, context: &mut ReplicaContext) {
         let applied = self.applied.entry;
         let entries = self.node.store().iter_entries_after(applied.index).cloned().collect();
-        self.write_log_record(environment, LogChange::Checkpoint { applied, entries });
+        self.write_log_record(context, LogChange::Checkpoint { applied, entries });
     }
 
-    pub(super) fn write_vote_state(&self, environment: &mut Environment) {
+    pub(super) fn write_vote_state(&self, context: &mut ReplicaContext) {
         let first_index = self.node.store().get_last_index() + 1;
-        self.write_log_record(environment, LogChange::Append { first_index, entries: Vec::new() });
+        self.write_log_record(context, LogChange::Append { first_index, entries: Vec::new() });
     }
 
-    fn write_log_record(&self, environment: &mut Environment, change: LogChange) {
-        environment.append_log_record(&LogRecord::Replica(ReplicaRecord {
+    fn write_log_record(&self, context: &mut ReplicaContext, change: LogChange) {
+        context.append_log_record(&LogRecord::Replica(ReplicaRecord {
             shard_id: self.get_shard_id(),
             replica_id: self.header.replica_id,
             vote_state: self.node.raft.hard_state().into(),

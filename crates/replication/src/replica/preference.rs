@@ -3,7 +3,7 @@
 use zonemeta_protocol::NodeId;
 
 use super::Replica;
-use crate::Environment;
+use crate::ReplicaContext;
 use crate::membership::{Member, Role};
 
 /// The lower rank is preferred. Fields are compared in order.
@@ -20,50 +20,50 @@ struct Rank {
 
 impl Replica {
     /// Returns `None` for a voter that is not live.
-    fn rank_voter(&self, environment: &Environment, voter: &Member) -> Option<Rank> {
+    fn rank_voter(&self, context: &ReplicaContext, voter: &Member) -> Option<Rank> {
         let (is_draining, is_lossy, is_congested, disk) = if voter.id == self.header.replica_id {
-            let view = &environment.view;
+            let view = &context.view;
             (view.is_draining, view.is_lossy, view.is_congested, view.disk)
         } else {
-            let peer = Self::find_live_member(environment, voter)?;
+            let peer = Self::find_live_member(context, voter)?;
             (peer.is_draining, peer.is_lossy, peer.is_congested, peer.disk)
         };
         let node_id = self.get_replaced_node(voter.id.get_node_id());
         let preference = self.header.descriptor.nodes.iter().position(|&id| id == node_id)?;
-        let is_leaving = self.is_leaving(environment, voter);
+        let is_leaving = self.is_leaving(context, voter);
         Some(Rank { is_draining, is_leaving, is_lossy, is_slow: disk.is_slow, is_congested, preference })
     }
 
     /// Returns the live voters, this replica included, best first.
-    fn rank_voters(&self, environment: &Environment) -> Vec<(Rank, Member)> {
+    fn rank_voters(&self, context: &ReplicaContext) -> Vec<(Rank, Member)> {
         let voters = self.header.membership.iter_voters();
         let mut ranked: Vec<_> =
-            voters.filter_map(|voter| Some((self.rank_voter(environment, voter)?, *voter))).collect();
+            voters.filter_map(|voter| Some((self.rank_voter(context, voter)?, *voter))).collect();
         ranked.sort_by_key(|&(rank, _)| rank);
         ranked
     }
 
     /// Whether this replica should campaign first, now that the leader on `failed_node` has failed.
-    pub(super) fn is_successor(&self, environment: &Environment, failed_node: Option<NodeId>) -> bool {
-        let mut ids = self.rank_voters(environment).into_iter().map(|(_, voter)| voter.id);
+    pub(super) fn is_successor(&self, context: &ReplicaContext, failed_node: Option<NodeId>) -> bool {
+        let mut ids = self.rank_voters(context).into_iter().map(|(_, voter)| voter.id);
         ids.find(|id| Some(id.get_node_id()) != failed_node) == Some(self.header.replica_id)
     }
 
     /// Whether this leader is about to stop or to be removed, so that any other voter is better.
-    pub(super) fn must_transfer(&self, environment: &Environment) -> bool {
+    pub(super) fn must_transfer(&self, context: &ReplicaContext) -> bool {
         let member = self.header.membership.find_member(self.header.replica_id);
-        environment.view.is_draining
-            || environment.is_drained
-            || member.is_some_and(|member| self.is_leaving(environment, member))
+        context.view.is_draining
+            || context.is_drained
+            || member.is_some_and(|member| self.is_leaving(context, member))
     }
 
     /// Returns the voters that should lead instead of this one, best first.
-    pub(super) fn list_transfer_targets(&self, environment: &Environment) -> Vec<Member> {
-        let ranked = self.rank_voters(environment);
+    pub(super) fn list_transfer_targets(&self, context: &ReplicaContext) -> Vec<Member> {
+        let ranked = self.rank_voters(context);
         let fast_count = ranked.iter().filter(|(rank, _)| !rank.is_slow).count();
         // While every quorum includes a slow disk, a transfer would pause the shard and gain nothing.
         let has_fast_quorum = fast_count > self.header.descriptor.nodes.len() / 2;
-        if !has_fast_quorum && !self.must_transfer(environment) {
+        if !has_fast_quorum && !self.must_transfer(context) {
             return Vec::new();
         }
         let better = ranked.into_iter().take_while(|(_, voter)| voter.id != self.header.replica_id);
@@ -74,7 +74,7 @@ impl Replica {
     }
 
     /// Whether this replica leads, and is or will be transferring leadership.
-    pub fn has_transfer_target(&self, environment: &Environment) -> bool {
-        self.leadership.is_some() && !self.list_transfer_targets(environment).is_empty()
+    pub fn has_transfer_target(&self, context: &ReplicaContext) -> bool {
+        self.leadership.is_some() && !self.list_transfer_targets(context).is_empty()
     }
 }

@@ -17,7 +17,7 @@ use super::{ChildReplica, Replica};
 use crate::log_record::EntryId;
 use crate::membership::{Membership, Role};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
-use crate::{Environment, row_keys};
+use crate::{ReplicaContext, row_keys};
 
 /// A replica number has 48 bits.
 const MAX_ERA: u64 = u16::MAX as u64;
@@ -25,21 +25,21 @@ const MAX_ERA: u64 = u16::MAX as u64;
 impl Replica {
     /// `replica` is the node's replica of the shard, if it has one.
     pub fn inspect_node(
-        environment: &Environment,
+        context: &ReplicaContext,
         shard_id: ShardId,
         replica: Option<&Replica>,
     ) -> NodeInspection {
         let highest_id =
-            replica.map(Replica::get_replica_id).max(environment.tombstones.find_removed_id(shard_id));
+            replica.map(Replica::get_replica_id).max(context.tombstones.find_removed_id(shard_id));
         NodeInspection {
-            disk_id: environment.disk_id,
-            map_version: environment.map.version,
+            disk_id: context.disk_id,
+            map_version: context.map.version,
             highest_replica_id: highest_id.map_or(0, |id| id.0),
-            replica: replica.map(|replica| replica.inspect_replica(environment)),
+            replica: replica.map(|replica| replica.inspect_replica(context)),
         }
     }
 
-    pub fn inspect_replica(&self, environment: &Environment) -> ReplicaInspection {
+    pub fn inspect_replica(&self, context: &ReplicaContext) -> ReplicaInspection {
         let list_voters = |excluded| {
             let voters = self.header.membership.iter_half(excluded).map(|voter| VoterIdentity {
                 node_id: voter.id.get_node_id(),
@@ -53,7 +53,7 @@ impl Replica {
             replica_id: self.header.replica_id.0,
             descriptor: self.header.descriptor.clone(),
             is_complete: !self.header.is_installing,
-            is_serving: self.is_serving(environment, environment.now.monotonic),
+            is_serving: self.is_serving(context, context.now.monotonic),
             last_entry: (log.last_term(), log.last_index()),
             log_base_index: log.first_index() - 1,
             commit_index: log.committed,
@@ -63,8 +63,8 @@ impl Replica {
     }
 
     /// Returns why `order`, which is untrusted input, must not be executed.
-    pub fn check_recovery(&self, environment: &Environment, order: &RecoveryOrder) -> Result<(), String> {
-        let local = self.inspect_replica(environment);
+    pub fn check_recovery(&self, context: &ReplicaContext, order: &RecoveryOrder) -> Result<(), String> {
+        let local = self.inspect_replica(context);
         if (local.replica_id, local.last_entry, local.is_complete)
             != (order.replica_id, order.last_entry, true)
         {
@@ -73,32 +73,31 @@ impl Replica {
                 order.last_entry, local.last_entry
             ));
         }
-        if local.is_serving || self.has_leader_with_quorum(environment) {
+        if local.is_serving || self.has_leader_with_quorum(context) {
             return Err(format!("shard {} has a quorum", order.shard_id));
         }
-        let mut live_voters = self.iter_live_voters(environment);
+        let mut live_voters = self.iter_live_voters(context);
         if let Some(peer) = live_voters.find(|peer| !order.inspected_nodes.contains(&peer.node_id)) {
             return Err(format!("node {} has a live voter, but was not inspected", peer.node_id));
         }
         let generation = order.generation.max(local.descriptor.generation);
         validate_range("generation", generation, 0, (MAX_ERA << ERA_SHIFT) - 1)
             .map_err(|error| error.message)?;
-        self.check_recovery_zones(environment, order)?;
-        self.check_missed_splits(environment, &order.missed_splits)
+        self.check_recovery_zones(context, order)?;
+        self.check_missed_splits(context, &order.missed_splits)
     }
 
     /// A follower cannot see its leader's lease, but it can see the voters that it would come from.
-    fn has_leader_with_quorum(&self, environment: &Environment) -> bool {
+    fn has_leader_with_quorum(&self, context: &ReplicaContext) -> bool {
         self.election.get_bound_leader().is_some()
             && self.header.membership.find_quorum_value(|voter| {
-                voter.id == self.header.replica_id || Self::find_live_member(environment, voter).is_some()
+                voter.id == self.header.replica_id || Self::find_live_member(context, voter).is_some()
             })
     }
 
-    fn check_recovery_zones(&self, environment: &Environment, order: &RecoveryOrder) -> Result<(), String> {
-        let node_ids = order.other_voters.iter().map(|&(node_id, _)| node_id).chain([environment.node_id]);
-        let mut zones: Vec<_> =
-            node_ids.filter_map(|id| Some(&environment.map.find_node(id)?.zone)).collect();
+    fn check_recovery_zones(&self, context: &ReplicaContext, order: &RecoveryOrder) -> Result<(), String> {
+        let node_ids = order.other_voters.iter().map(|&(node_id, _)| node_id).chain([context.node_id]);
+        let mut zones: Vec<_> = node_ids.filter_map(|id| Some(&context.map.find_node(id)?.zone)).collect();
         zones.sort_unstable();
         zones.dedup();
         let expected_count = self.header.descriptor.nodes.len() - 1;
@@ -110,12 +109,12 @@ impl Replica {
         Ok(())
     }
 
-    fn check_missed_splits(&self, environment: &Environment, splits: &[MissedSplit]) -> Result<(), String> {
+    fn check_missed_splits(&self, context: &ReplicaContext, splits: &[MissedSplit]) -> Result<(), String> {
         let mut previous_start = &self.header.descriptor.range.start;
         let mut child_ids = std::collections::BTreeSet::new();
         for MissedSplit { child_id, start, .. } in splits {
             validate_range("child_id", child_id.0, 1, MAX_INTEGER).map_err(|error| error.message)?;
-            let is_new = child_ids.insert(child_id) && !environment.claims.has_claim(*child_id);
+            let is_new = child_ids.insert(child_id) && !context.claims.has_claim(*child_id);
             if !is_new || !start.is_valid_boundary() || start <= previous_start {
                 return Err(format!(
                     "missed_splits has shard {child_id} twice, out of order or with a replica here"
@@ -128,11 +127,11 @@ impl Replica {
 
     /// Applies the whole log, because a lost leader may have acknowledged any entry in it. Requires that no log
     /// write is unsynced.
-    pub fn apply_whole_log(&mut self, environment: &mut Environment) -> StorageResult<()> {
-        self.step_down(environment);
+    pub fn apply_whole_log(&mut self, context: &mut ReplicaContext) -> StorageResult<()> {
+        self.step_down(context);
         let log = &mut self.node.raft.raft_log;
         log.commit_to(log.last_index());
-        self.advance(environment).map(drop)
+        self.advance(context).map(drop)
     }
 
     /// Returns the number of eras by which `order` advances this replica.
@@ -144,14 +143,14 @@ impl Replica {
     /// one, which may start once the engine has flushed. This replica must get no further input.
     pub fn write_recovered_replicas(
         &mut self,
-        environment: &Environment,
+        context: &ReplicaContext,
         order: &RecoveryOrder,
         machine_state: Bytes,
     ) -> StorageResult<Vec<ChildReplica>> {
         let era = (self.header.descriptor.generation >> ERA_SHIFT) + self.count_skipped_eras(order);
         // Of two concurrent recoveries on different nodes, one supersedes the other.
-        let era_start = era << ERA_SHIFT | u64::from(environment.node_id.0) << 8;
-        self.replace_membership(environment, order, era_start);
+        let era_start = era << ERA_SHIFT | u64::from(context.node_id.0) << 8;
+        self.replace_membership(context, order, era_start);
         let entry = EntryId { index: self.applied.entry.index + 1, term: era_start };
         let applied = AppliedState { entry, machine_state };
         let (mut builder, mut headers) = (WriteBatchBuilder::default(), Vec::new());
@@ -167,22 +166,22 @@ impl Replica {
             }
         }
         headers.push(self.header.clone());
-        let mut ranges = environment.claims.lock_ranges();
+        let mut ranges = context.claims.lock_ranges();
         for header in &headers {
             header.put_row(&mut builder);
             applied.put_row(header.descriptor.id, &mut builder);
             ranges.insert(header.descriptor.id, header.descriptor.range.clone());
         }
-        environment.engine.write(&[builder.take_batch()])?;
+        context.engine.write(&[builder.take_batch()])?;
         Ok(headers
             .into_iter()
             .map(|header| ChildReplica::new(header, applied.clone(), order.shard_id))
             .collect())
     }
 
-    fn replace_membership(&mut self, environment: &Environment, order: &RecoveryOrder, era_start: u64) {
+    fn replace_membership(&mut self, context: &ReplicaContext, order: &RecoveryOrder, era_start: u64) {
         let mut membership = Membership::start_after(era_start);
-        let replica_id = membership.add_member(environment.node_id, environment.disk_id, Role::Voter);
+        let replica_id = membership.add_member(context.node_id, context.disk_id, Role::Voter);
         for &(node_id, disk_id) in &order.other_voters {
             // When a node that was down returns, its disk looks replaced.
             membership.add_member(node_id, disk_id.unwrap_or_default(), Role::Voter);

@@ -7,7 +7,7 @@ use zonemeta_protocol::{NodeId, Reconfiguration, ReplicaMove, ShardChange, Shard
 use zonemeta_storage::WriteBatch;
 
 use super::Replica;
-use crate::Environment;
+use crate::ReplicaContext;
 use crate::command::Command;
 
 impl Replica {
@@ -15,7 +15,7 @@ impl Replica {
     /// or why the request is invalid.
     pub fn propose_reconfiguration(
         &mut self,
-        environment: &Environment,
+        context: &ReplicaContext,
         Reconfiguration { generation, change }: Reconfiguration,
     ) -> Result<u64, String> {
         if self.node.raft.has_pending_conf() {
@@ -27,9 +27,9 @@ impl Replica {
         // `None` for a change that has no effect now.
         let command = match change {
             ShardChange::SetPreference(nodes) => self.plan_preference(nodes)?,
-            ShardChange::StartMove(replica_move) => self.plan_move(environment, replica_move)?,
+            ShardChange::StartMove(replica_move) => self.plan_move(context, replica_move)?,
             ShardChange::CancelMove => self.plan_cancellation(),
-            ShardChange::SetExtraCopy(node_id) => self.plan_extra_copy(environment, node_id)?,
+            ShardChange::SetExtraCopy(node_id) => self.plan_extra_copy(context, node_id)?,
             ShardChange::Split { .. } => {
                 unreachable!("a split involves the state machine; see `propose_split`")
             }
@@ -48,7 +48,7 @@ impl Replica {
     /// A node that the map lacks may have just been added, so naming one is no error.
     fn plan_move(
         &self,
-        environment: &Environment,
+        context: &ReplicaContext,
         ReplicaMove { from, to }: ReplicaMove,
     ) -> Result<Option<Command<'static>>, String> {
         let descriptor = &self.header.descriptor;
@@ -62,7 +62,7 @@ impl Replica {
             return Err(format!("to is {to}, which has a voter of shard {} already", descriptor.id));
         }
         let [Some(from_zone), Some(to_zone)] =
-            [from, to].map(|node_id| environment.map.find_node(node_id).map(|node| &node.zone))
+            [from, to].map(|node_id| context.map.find_node(node_id).map(|node| &node.zone))
         else {
             return Ok(None);
         };
@@ -85,7 +85,7 @@ impl Replica {
 
     fn plan_extra_copy(
         &self,
-        environment: &Environment,
+        context: &ReplicaContext,
         extra_copy: Option<NodeId>,
     ) -> Result<Option<Command<'static>>, String> {
         let descriptor = &self.header.descriptor;
@@ -94,7 +94,7 @@ impl Replica {
                 "extra_copy is {node_id}, which has a replica of shard {} already",
                 descriptor.id
             )),
-            Some(node_id) if environment.map.find_node(node_id).is_none() => Ok(None),
+            Some(node_id) if context.map.find_node(node_id).is_none() => Ok(None),
             _ => Ok(self.plan_descriptor(|descriptor| descriptor.extra_copy = extra_copy)),
         }
     }
@@ -110,11 +110,11 @@ impl Replica {
 
     pub(super) fn apply_descriptor(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         descriptor: ShardDescriptor,
     ) -> WriteBatch {
         tracing::debug!(?descriptor, "applying a descriptor");
         self.header.descriptor = descriptor;
-        self.publish_header(environment)
+        self.publish_header(context)
     }
 }

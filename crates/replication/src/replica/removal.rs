@@ -10,21 +10,21 @@ use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::Replica;
 use crate::message::Body;
-use crate::{Environment, ReplicaId, ShardMessage, replica_rows, row_keys};
+use crate::{ReplicaContext, ReplicaId, ShardMessage, replica_rows, row_keys};
 
 impl Replica {
     /// Answers `message` if its sender has left the shard, whichever local replica it is addressed to. Returns
     /// whether it has; the message must then be dropped.
-    pub fn reject_removed_sender(&self, environment: &mut Environment, message: &ShardMessage) -> bool {
+    pub fn reject_removed_sender(&self, context: &mut ReplicaContext, message: &ShardMessage) -> bool {
         let is_removed = self.header.membership.is_removed(message.from);
         if is_removed && !message.is_removal() {
-            self.announce_removal(environment, message.from);
+            self.announce_removal(context, message.from);
         }
         is_removed
     }
 
-    pub(super) fn announce_removal(&self, environment: &mut Environment, id: ReplicaId) {
-        self.send_body(environment, id, Body::Removed { split_entries: self.header.split_entries.clone() });
+    pub(super) fn announce_removal(&self, context: &mut ReplicaContext, id: ReplicaId) {
+        self.send_body(context, id, Body::Removed { split_entries: self.header.split_entries.clone() });
     }
 
     /// Returns whether the replica may be erased now. If it must apply a split first, it asks again on its next tick.
@@ -36,30 +36,24 @@ impl Replica {
     }
 
     /// Asks once per tick. A request per announcement would multiply with every duplicate until the split is synced.
-    pub(super) fn request_postponed_removal(&mut self, environment: &mut Environment) {
+    pub(super) fn request_postponed_removal(&mut self, context: &mut ReplicaContext) {
         if let Some(sender) = self.removal_sender.take() {
-            self.send_body(environment, sender, Body::CheckMembership);
+            self.send_body(context, sender, Body::CheckMembership);
         }
     }
 
     /// Answers a message for a replica that this node had, and that therefore leads no term.
-    pub fn handle_message_for_removed_replica(environment: &mut Environment, message: ShardMessage) {
+    pub fn handle_message_for_removed_replica(context: &mut ReplicaContext, message: ShardMessage) {
         if let ShardMessage { shard_id, from, to, body: Body::CheckLeader { term } } = message {
-            environment.send_message(ShardMessage {
-                shard_id,
-                from: to,
-                to: from,
-                body: Body::Release { term },
-            });
+            context.send_message(ShardMessage { shard_id, from: to, to: from, body: Body::Release { term } });
         }
     }
 
     /// Returns the shard's descriptor in the map, if that suggests that this replica is removed.
-    fn find_excluding_descriptor<'a>(&self, environment: &'a Environment) -> Option<&'a ShardDescriptor> {
+    fn find_excluding_descriptor<'a>(&self, context: &'a ReplicaContext) -> Option<&'a ShardDescriptor> {
         let local = &self.header.descriptor;
-        let mapped = environment.map.find_current_descriptor(local)?;
-        (mapped.generation >= local.generation && !mapped.has_replica_on(environment.node_id))
-            .then_some(mapped)
+        let mapped = context.map.find_current_descriptor(local)?;
+        (mapped.generation >= local.generation && !mapped.has_replica_on(context.node_id)).then_some(mapped)
     }
 
     fn is_member(&self) -> bool {
@@ -67,57 +61,57 @@ impl Replica {
     }
 
     /// No leader proposes its own removal, but an outgoing voter can be elected with it in its log.
-    pub(super) fn step_down_if_removed(&mut self, environment: &mut Environment) {
+    pub(super) fn step_down_if_removed(&mut self, context: &mut ReplicaContext) {
         if !self.is_member() && self.node.raft.state != StateRole::Follower {
-            self.step_down(environment);
-            self.check_membership(environment);
+            self.step_down(context);
+            self.check_membership(context);
         }
     }
 
     /// Call periodically.
-    pub fn check_membership(&self, environment: &mut Environment) {
+    pub fn check_membership(&self, context: &mut ReplicaContext) {
         // A former leader that cannot campaign has no other way to make its followers ask for their release.
         for member in self.header.membership.members.iter().filter(|_| !self.is_member()) {
-            self.send_body(environment, member.id, Body::Release { term: self.node.raft.term });
+            self.send_body(context, member.id, Body::Release { term: self.node.raft.term });
         }
-        let Some(mapped) = self.find_excluding_descriptor(environment) else { return };
+        let Some(mapped) = self.find_excluding_descriptor(context) else { return };
         for node_id in mapped.nodes.clone() {
-            self.send_body(environment, ReplicaId::address_any(node_id), Body::CheckMembership);
+            self.send_body(context, ReplicaId::address_any(node_id), Body::CheckMembership);
         }
     }
 
     /// Call with each campaign, whose requests reach only voters. If the shard was recovered from a learner, the
     /// answer arrives before the election ends.
-    pub(super) fn check_membership_with_learners(&self, environment: &mut Environment) {
+    pub(super) fn check_membership_with_learners(&self, context: &mut ReplicaContext) {
         for learner in self.header.membership.iter_learners() {
-            self.send_body(environment, learner.id, Body::CheckMembership);
+            self.send_body(context, learner.id, Body::CheckMembership);
         }
     }
 
     /// Iterates over the nodes that this replica sends to. It may repeat nodes, and includes the local one.
-    pub fn iter_peer_nodes<'a>(&'a self, environment: &'a Environment) -> impl Iterator<Item = NodeId> {
+    pub fn iter_peer_nodes<'a>(&'a self, context: &'a ReplicaContext) -> impl Iterator<Item = NodeId> {
         let members = self.header.membership.members.iter().map(|member| member.id.get_node_id());
-        let mapped = self.find_excluding_descriptor(environment).into_iter().flat_map(|mapped| &mapped.nodes);
+        let mapped = self.find_excluding_descriptor(context).into_iter().flat_map(|mapped| &mapped.nodes);
         members
             .chain(self.header.descriptor.iter_replica_nodes())
             .chain(mapped.copied())
-            .chain(self.iter_surveyed_nodes(environment))
+            .chain(self.iter_surveyed_nodes(context))
     }
 
     /// Replaces the replica's rows by a tombstone. Its log records stay until the next checkpoint, which flushes
     /// this write first, so a crash restores either the whole replica or the tombstone.
-    pub fn erase_rows(&self, environment: &mut Environment) -> StorageResult<()> {
+    pub fn erase_rows(&self, context: &mut ReplicaContext) -> StorageResult<()> {
         let (shard_id, replica_id) = (self.get_shard_id(), self.header.replica_id);
         tracing::debug!(shard_id = shard_id.0, ?replica_id, "erasing a removed replica");
-        environment.engine.discard_staging(shard_id.0);
+        context.engine.discard_staging(shard_id.0);
         let mut builder = WriteBatchBuilder::default();
         for (start, end) in row_keys::list_spans(&self.header.descriptor) {
             builder.delete_range(&start, &end);
         }
         replica_rows::put_tombstone(shard_id, replica_id, &mut builder);
-        environment.engine.write(&[builder.take_batch()])?;
-        environment.tombstones.record_removal(shard_id, replica_id);
-        environment.claims.release_range(shard_id);
+        context.engine.write(&[builder.take_batch()])?;
+        context.tombstones.record_removal(shard_id, replica_id);
+        context.claims.release_range(shard_id);
         Ok(())
     }
 }

@@ -5,19 +5,19 @@ use zonemeta_storage::ExportSpan;
 use super::Replica;
 use super::leadership::Follower;
 use crate::membership::Role;
-use crate::{Environment, row_keys};
+use crate::{ReplicaContext, row_keys};
 
 impl Replica {
     /// Returns an upper estimate of the snapshots and missed entries that live followers lack.
-    pub fn estimate_repair_bytes(&self, environment: &Environment) -> u64 {
+    pub fn estimate_repair_bytes(&self, context: &ReplicaContext) -> u64 {
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
         followers
-            .filter(|follower| Self::find_live_member(environment, &follower.member).is_some())
-            .map(|follower| self.estimate_follower_bytes(environment, follower))
+            .filter(|follower| Self::find_live_member(context, &follower.member).is_some())
+            .map(|follower| self.estimate_follower_bytes(context, follower))
             .sum()
     }
 
-    fn estimate_follower_bytes(&self, environment: &Environment, follower: &Follower) -> u64 {
+    fn estimate_follower_bytes(&self, context: &ReplicaContext, follower: &Follower) -> u64 {
         if let Some(size_bytes) = follower.snapshot_sender.as_ref().and_then(|sender| sender.remaining_bytes)
         {
             return size_bytes;
@@ -28,7 +28,7 @@ impl Replica {
                 self.history.find_first_sequence().filter(|_| follower.member.role != Role::Learner);
             let spans = row_keys::list_spans(&self.header.descriptor).into_iter();
             let spans = spans.map(|(start, end)| ExportSpan { start, end, first_sequence });
-            return spans.map(|span| environment.engine.estimate_export_bytes(&span)).sum();
+            return spans.map(|span| context.engine.estimate_export_bytes(&span)).sum();
         }
         let log = self.node.store();
         let index =

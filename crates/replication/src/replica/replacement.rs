@@ -7,18 +7,18 @@
 use zonemeta_protocol::{DiskId, NodeId};
 
 use super::Replica;
-use crate::Environment;
+use crate::ReplicaContext;
 use crate::command::Command;
 use crate::membership::{Member, MembershipChange, Role};
 use crate::replica_rows::ReplicaHeader;
 
 impl Replica {
     /// Proposes the next step. Returns whether one is due, or will be without a change of the liveness view.
-    pub(super) fn tick_membership(&mut self, environment: &mut Environment) -> bool {
-        let Some(change) = self.plan_membership_change(environment) else {
-            return self.iter_promotions(environment).next().is_some();
+    pub(super) fn tick_membership(&mut self, context: &mut ReplicaContext) -> bool {
+        let Some(change) = self.plan_membership_change(context) else {
+            return self.iter_promotions(context).next().is_some();
         };
-        if self.is_serving(environment, environment.now.monotonic)
+        if self.is_serving(context, context.now.monotonic)
             && !self.is_transferring()
             && !self.node.raft.has_pending_conf()
         {
@@ -28,7 +28,7 @@ impl Replica {
     }
 
     /// raft-rs leaves a removed leader in office, so a step that would remove this replica waits for a transfer.
-    fn plan_membership_change(&self, environment: &Environment) -> Option<MembershipChange> {
+    fn plan_membership_change(&self, context: &ReplicaContext) -> Option<MembershipChange> {
         let (membership, local_id) = (&self.header.membership, self.header.replica_id);
         if membership.promotion.is_some() {
             return Some(MembershipChange::ConfirmPromotion);
@@ -36,35 +36,33 @@ impl Replica {
         if let Some(outgoing) = membership.find_role(Role::Outgoing) {
             return (outgoing.id != local_id).then_some(MembershipChange::LeaveJoint);
         }
-        if let Some(learner) =
-            membership.iter_learners().find(|learner| !self.is_needed(environment, learner))
-        {
+        if let Some(learner) = membership.iter_learners().find(|learner| !self.is_needed(context, learner)) {
             return Some(MembershipChange::RemoveLearner(learner.id));
         }
         let promotion = self
-            .iter_promotions(environment)
+            .iter_promotions(context)
             .find(|(learner, voter)| voter.id != local_id && self.is_caught_up(learner.id));
         match promotion {
             Some((learner, voter)) => {
                 Some(MembershipChange::EnterJoint { learner: learner.id, voter: voter.id })
             }
             None => self.header.descriptor.iter_replica_nodes().find_map(|node_id| {
-                let disk_id = self.find_disk_without_replica(environment, node_id)?;
+                let disk_id = self.find_disk_without_replica(context, node_id)?;
                 Some(MembershipChange::AddLearner { node_id, disk_id })
             }),
         }
     }
 
-    fn is_needed(&self, environment: &Environment, learner: &Member) -> bool {
+    fn is_needed(&self, context: &ReplicaContext, learner: &Member) -> bool {
         let node_id = learner.id.get_node_id();
         // A learner on this node was to replace this disk, which is attached again.
-        node_id != environment.node_id
+        node_id != context.node_id
             && self.header.descriptor.has_replica_on(node_id)
-            && Self::find_replacement_disk(environment, learner).is_none()
+            && Self::find_replacement_disk(context, learner).is_none()
     }
 
-    fn find_disk_without_replica(&self, environment: &Environment, node_id: NodeId) -> Option<DiskId> {
-        let disk_id = environment.view.find_peer(node_id)?.incarnation?.disk_id;
+    fn find_disk_without_replica(&self, context: &ReplicaContext, node_id: NodeId) -> Option<DiskId> {
+        let disk_id = context.view.find_peer(node_id)?.incarnation?.disk_id;
         let mut members = self.header.membership.members.iter();
         (!members.any(|member| (member.id.get_node_id(), member.disk_id) == (node_id, disk_id)))
             .then_some(disk_id)
@@ -73,11 +71,11 @@ impl Replica {
     /// Iterates over the live learners that are to vote, each with the voter that it replaces.
     fn iter_promotions<'a>(
         &'a self,
-        environment: &'a Environment,
+        context: &'a ReplicaContext,
     ) -> impl Iterator<Item = (&'a Member, &'a Member)> {
         let membership = &self.header.membership;
         membership.iter_learners().filter_map(move |learner| {
-            Self::find_live_member(environment, learner)?;
+            Self::find_live_member(context, learner)?;
             let node_id = self.get_replaced_node(learner.id.get_node_id());
             Some((learner, membership.iter_voters().find(|voter| voter.id.get_node_id() == node_id)?))
         })
@@ -91,12 +89,12 @@ impl Replica {
 
     /// Whether `voter` should not lead, because it is about to be removed. A leader stays until its replacement
     /// has caught up, so that the snapshot is sent once.
-    pub(super) fn is_leaving(&self, environment: &Environment, voter: &Member) -> bool {
+    pub(super) fn is_leaving(&self, context: &ReplicaContext, voter: &Member) -> bool {
         let pending_move = self.header.descriptor.pending_move;
         let is_source = pending_move.is_some_and(|pending| pending.from == voter.id.get_node_id());
         let is_leader = voter.id == self.header.replica_id && self.leadership.is_some();
         let is_replaceable = || {
-            let mut promotions = self.iter_promotions(environment);
+            let mut promotions = self.iter_promotions(context);
             promotions.any(|(learner, replaced)| replaced.id == voter.id && self.is_caught_up(learner.id))
         };
         voter.role == Role::Outgoing || (is_source && (!is_leader || is_replaceable()))

@@ -6,7 +6,7 @@ use zonemeta_liveness::Suspension;
 use zonemeta_protocol::{NodeId, codec};
 
 use super::Replica;
-use crate::Environment;
+use crate::ReplicaContext;
 use crate::command::Command;
 use crate::message::{Body, Kind};
 use crate::rollback::{
@@ -21,13 +21,13 @@ impl Replica {
         (self.get_shard_id(), self.header.replica_id)
     }
 
-    pub(super) fn is_surveyed(&self, environment: &Environment) -> bool {
-        environment.rollback.find_bound(self.get_key()).is_some()
+    pub(super) fn is_surveyed(&self, context: &ReplicaContext) -> bool {
+        context.rollback.find_bound(self.get_key()).is_some()
     }
 
     /// Whether the records written so far cover everything that a rollback can have erased.
-    pub fn is_current(&self, environment: &Environment) -> bool {
-        environment.rollback.find_bound(self.get_key()).is_some_and(|bound| self.has_reached_bound(bound))
+    pub fn is_current(&self, context: &ReplicaContext) -> bool {
+        context.rollback.find_bound(self.get_key()).is_some_and(|bound| self.has_reached_bound(bound))
     }
 
     fn has_reached_bound(&self, bound: Bound) -> bool {
@@ -37,8 +37,8 @@ impl Replica {
     }
 
     /// Returns whether the replica may handle `body`.
-    pub(super) fn admit_message(&mut self, environment: &Environment, body: &Body) -> bool {
-        let Some(bound) = environment.rollback.find_bound(self.get_key()) else { return false };
+    pub(super) fn admit_message(&mut self, context: &ReplicaContext, body: &Body) -> bool {
+        let Some(bound) = context.rollback.find_bound(self.get_key()) else { return false };
         if self.node.raft.term < bound.term {
             self.node.raft.become_follower(bound.term, raft::INVALID_ID);
         }
@@ -50,7 +50,7 @@ impl Replica {
             Kind::PreVote | Kind::Vote => {
                 self.has_reached_bound(bound) || (message.log_term, message.index) >= bound.log_end
             }
-            // The leader counts on an entry that the disk has lost. Its node's objection to the disk follows.
+            // The leader counts on an entry that the disk has lost. Its node's witness then proves the rollback.
             Kind::Heartbeat => {
                 message.term < self.node.raft.term
                     || message.commit_index <= self.node.raft.raft_log.last_index()
@@ -60,41 +60,41 @@ impl Replica {
     }
 
     /// Call at each tick while the shard has a survey, and after each of its messages.
-    pub fn advance_survey(&mut self, environment: &mut Environment) {
-        if self.is_surveyed(environment)
-            || !environment.advance_survey(self.get_key(), Some(self.build_voter_state(environment)))
+    pub fn advance_survey(&mut self, context: &mut ReplicaContext) {
+        if self.is_surveyed(context)
+            || !context.advance_survey(self.get_key(), Some(self.build_voter_state(context)))
         {
             return;
         }
-        let bound = environment.rollback.find_bound(self.get_key()).expect("the survey is complete");
+        let bound = context.rollback.find_bound(self.get_key()).expect("the survey is complete");
         tracing::debug!(shard_id = self.get_shard_id().0, ?bound, "surveyed the other voters");
         self.node.raft.become_follower(bound.term, raft::INVALID_ID);
         self.election = Default::default();
-        self.handle_liveness_change(environment);
+        self.handle_liveness_change(context);
     }
 
     /// Discards a bound that no log may satisfy any more: its source has restarted or is waived, or the bound is old.
-    pub fn discard_stale_bound(&self, environment: &mut Environment) {
-        let (checks, key) = (&mut environment.rollback, self.get_key());
+    pub fn discard_stale_bound(&self, context: &mut ReplicaContext) {
+        let (checks, key) = (&mut context.rollback, self.get_key());
         if self.election.get_bound_leader().is_some() {
             return;
         }
         let Some(bound) = checks.find_bound(key).filter(|&bound| !self.has_reached_bound(bound)) else {
             return;
         };
-        let incarnation = environment.view.find_live_peer(bound.source).and_then(|peer| peer.incarnation);
-        let is_old = environment.now.monotonic - bound.computed_at >= BOUND_REFRESH_INTERVAL;
+        let incarnation = context.view.find_live_peer(bound.source).and_then(|peer| peer.incarnation);
+        let is_old = context.now.monotonic - bound.computed_at >= BOUND_REFRESH_INTERVAL;
         if incarnation.is_some_and(|incarnation| is_old || incarnation.nonce != bound.source_nonce)
-            || bound.source == environment.node_id
+            || bound.source == context.node_id
             || checks.suspensions.waived_nodes.contains(&bound.source)
         {
             checks.discard_answer(key, bound.source);
         }
     }
 
-    pub(crate) fn build_voter_state(&self, environment: &Environment) -> VoterState {
+    pub(crate) fn build_voter_state(&self, context: &ReplicaContext) -> VoterState {
         VoterState {
-            nonce: environment.rollback.nonce,
+            nonce: context.rollback.nonce,
             term: self.node.raft.term,
             log_end: self.get_log_end(),
             configuration: Some(self.build_configuration()),
@@ -124,38 +124,38 @@ impl Replica {
     }
 
     /// Lets the other members answer for this replica, should the suspended peer return after this node has failed.
-    pub fn delegate_state(&self, environment: &mut Environment, suspension: &Suspension) {
+    pub fn delegate_state(&self, context: &mut ReplicaContext, suspension: &Suspension) {
         let (peer_id, members) = (suspension.key.peer_id, &self.header.membership.members);
-        if !self.is_current(environment) || members.iter().all(|member| member.id.get_node_id() != peer_id) {
+        if !self.is_current(context) || members.iter().all(|member| member.id.get_node_id() != peer_id) {
             return;
         }
-        let (replica_id, state) = (self.header.replica_id, self.build_voter_state(environment));
+        let (replica_id, state) = (self.header.replica_id, self.build_voter_state(context));
         let delegated = DelegatedState { suspension: suspension.clone(), replica_id, state };
         for member in members {
-            if Self::find_live_member(environment, member).is_some() {
+            if Self::find_live_member(context, member).is_some() {
                 let message = RollbackMessage::Delegation(delegated.clone());
-                environment.send_rollback_message(self.get_key(), member.id, message);
+                context.send_rollback_message(self.get_key(), member.id, message);
             }
         }
     }
 
     /// Returns the nodes without which this replica cannot form a quorum with another live voter.
-    pub fn list_awaited_nodes(&self, environment: &Environment) -> Vec<NodeId> {
-        let checks = &environment.rollback;
+    pub fn list_awaited_nodes(&self, context: &ReplicaContext) -> Vec<NodeId> {
+        let checks = &context.rollback;
         let mut node_ids: Vec<NodeId> = checks.iter_awaited_nodes(self.get_key()).collect();
         let bound = checks.find_bound(self.get_key()).filter(|&bound| !self.has_reached_bound(bound));
         node_ids.extend(bound.map(|bound| bound.source));
         let voters = self.header.membership.iter_voters();
         let links = voters.filter_map(|voter| checks.suspensions.find_link(voter.id.get_node_id()));
         node_ids.extend(links.flat_map(|link| &link.awaited_arbiters));
-        node_ids.retain(|&id| id != environment.node_id && environment.view.find_live_peer(id).is_none());
+        node_ids.retain(|&id| id != context.node_id && context.view.find_live_peer(id).is_none());
         node_ids.sort_unstable();
         node_ids.dedup();
         node_ids
     }
 
     /// A survey may need voters that the replica's own membership lacks.
-    pub(super) fn iter_surveyed_nodes(&self, environment: &Environment) -> impl Iterator<Item = NodeId> {
-        environment.rollback.iter_awaited_nodes(self.get_key())
+    pub(super) fn iter_surveyed_nodes(&self, context: &ReplicaContext) -> impl Iterator<Item = NodeId> {
+        context.rollback.iter_awaited_nodes(self.get_key())
     }
 }

@@ -19,7 +19,7 @@ use super::{JobOutput, JobResult, Replica, TailMessage};
 use crate::command::Command;
 use crate::log_record::EntryId;
 use crate::message::Body;
-use crate::{Environment, ReplicaId, ReplicaJob, replica_rows, row_keys};
+use crate::{ReplicaContext, ReplicaId, ReplicaJob, replica_rows, row_keys};
 
 /// Doubles with each request that gets no answer.
 const MIN_FETCH_TIMEOUT: Duration = Duration::from_millis(250);
@@ -101,7 +101,7 @@ fn copy_changes_within(
     Ok(())
 }
 
-impl Environment {
+impl ReplicaContext {
     /// Repairs the parts of `damaged_spans` that belong to no replica. Their only rows are tombstones of replicas.
     /// Returns the number of parts.
     pub fn erase_unclaimed_spans(&self, damaged_spans: Vec<KeySpan>) -> StorageResult<usize> {
@@ -132,7 +132,7 @@ impl Replica {
     /// once after that. Returns the number of parts.
     pub fn repair_rows(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         damaged_spans: &[KeySpan],
     ) -> StorageResult<usize> {
         let list_damaged_parts = |spans: &[KeySpan]| -> Vec<KeySpan> {
@@ -145,21 +145,21 @@ impl Replica {
         if own_part_count > 0 {
             let mut builder = WriteBatchBuilder::default();
             builder.delete_range(&own_span.0, &own_span.1);
-            self.put_own_rows(environment, &mut builder);
-            environment.engine.write(&[builder.take_batch()])?;
+            self.put_own_rows(context, &mut builder);
+            context.engine.write(&[builder.take_batch()])?;
         }
         let parts = list_damaged_parts(&row_keys::list_spans(&self.header.descriptor));
         // A random choice keeps a span that no peer has from blocking the others.
-        match parts.choose(&mut environment.rng) {
-            Some(span) => self.fetch_rows(environment, span),
+        match parts.choose(&mut context.rng) {
+            Some(span) => self.fetch_rows(context, span),
             None => (self.row_repair.fetch, self.row_repair.timeout_count) = (None, 0),
         }
         Ok(own_part_count + parts.len())
     }
 
     /// Adds every row that the shard has in [`row_keys::REPLICA_FAMILY`].
-    fn put_own_rows(&self, environment: &Environment, builder: &mut WriteBatchBuilder) {
-        if let Some(removed_id) = environment.tombstones.find_removed_id(self.get_shard_id()) {
+    fn put_own_rows(&self, context: &ReplicaContext, builder: &mut WriteBatchBuilder) {
+        if let Some(removed_id) = context.tombstones.find_removed_id(self.get_shard_id()) {
             replica_rows::put_tombstone(self.get_shard_id(), removed_id, builder);
         }
         self.header.put_row(builder);
@@ -168,8 +168,8 @@ impl Replica {
     }
 
     /// Does nothing while an earlier request may still be answered.
-    fn fetch_rows(&mut self, environment: &mut Environment, span: &KeySpan) {
-        let (repair, now) = (&mut self.row_repair, environment.now.monotonic);
+    fn fetch_rows(&mut self, context: &mut ReplicaContext, span: &KeySpan) {
+        let (repair, now) = (&mut self.row_repair, context.now.monotonic);
         let has_timed_out = |fetch: &mut Fetch| fetch.response.is_none() && fetch.deadline <= now;
         if repair.fetch.take_if(has_timed_out).is_some() {
             repair.timeout_count += 1;
@@ -177,12 +177,12 @@ impl Replica {
         }
         let members = self.header.membership.members.iter().filter(|_| repair.fetch.is_none());
         let peers: Vec<_> =
-            members.filter(|member| Self::find_live_member(environment, member).is_some()).collect();
+            members.filter(|member| Self::find_live_member(context, member).is_some()).collect();
         let Some(peer) = peers.get(repair.peer_index % peers.len().max(1)) else { return };
         let request = RowRequest { span: span.clone(), min_index: self.applied.entry.index };
         let deadline = now + MIN_FETCH_TIMEOUT * (1 << repair.timeout_count.min(MAX_BACKOFF_EXPONENT));
         repair.fetch = Some(Fetch { request: request.clone(), deadline, response: None });
-        self.send_body(environment, peer.id, Body::RowRequest(request));
+        self.send_body(context, peer.id, Body::RowRequest(request));
     }
 
     pub(super) fn handle_row_request(&mut self, from: ReplicaId, request: RowRequest) {
@@ -204,19 +204,19 @@ impl Replica {
     }
 
     /// Call after entries were applied.
-    pub(super) fn advance_row_repair(&mut self, environment: &mut Environment) -> StorageResult<()> {
+    pub(super) fn advance_row_repair(&mut self, context: &mut ReplicaContext) -> StorageResult<()> {
         let applied_index = self.applied.entry.index;
         if let Some((peer, request)) = self
             .row_repair
             .peer_request
             .take_if(|(_, request)| request.min_index <= applied_index || self.header.is_installing)
         {
-            self.answer_row_request(environment, peer, request.span);
+            self.answer_row_request(context, peer, request.span);
         }
         let is_due =
             |fetch: &mut Fetch| fetch.response.as_ref().is_some_and(|rows| rows.entry.index <= applied_index);
         match self.row_repair.fetch.take_if(is_due).and_then(|fetch| fetch.response) {
-            Some(rows) => self.replace_rows(environment, rows),
+            Some(rows) => self.replace_rows(context, rows),
             None => Ok(()),
         }
     }
@@ -228,23 +228,23 @@ impl Replica {
     }
 
     /// Sends the rows up to this node's own damage.
-    fn answer_row_request(&self, environment: &mut Environment, peer: ReplicaId, span: KeySpan) {
-        let intact_parts = subtract_spans(vec![span.clone()], environment.engine.list_damaged_spans());
+    fn answer_row_request(&self, context: &mut ReplicaContext, peer: ReplicaId, span: KeySpan) {
+        let intact_parts = subtract_spans(vec![span.clone()], context.engine.list_damaged_spans());
         let Some(span) =
             intact_parts.into_iter().find(|part| part.0 == span.0 && self.has_complete_span(part))
         else {
-            return self.send_body(environment, peer, Body::RowResponse(None));
+            return self.send_body(context, peer, Body::RowResponse(None));
         };
-        let reader = environment.engine.clone().create_snapshot();
-        let (entry, max_bytes) = (self.applied.entry, environment.settings.snapshot_chunk_bytes);
+        let reader = context.engine.clone().create_snapshot();
+        let (entry, max_bytes) = (self.applied.entry, context.settings.snapshot_chunk_bytes);
         let job: ReplicaJob = Box::new(move |_| {
             let rows = read_span_rows(&*reader, span, entry, max_bytes)?;
             Ok(JobOutput(JobResult::RowsRead { peer, rows }))
         });
-        environment.jobs.push((self.get_shard_id(), self.header.replica_id, job));
+        context.jobs.push((self.get_shard_id(), self.header.replica_id, job));
     }
 
-    fn replace_rows(&mut self, environment: &Environment, rows: SpanRows) -> StorageResult<()> {
+    fn replace_rows(&mut self, context: &ReplicaContext, rows: SpanRows) -> StorageResult<()> {
         let (SpanRows { span, entry, batch }, log) = (rows, self.node.store());
         if !self.has_complete_span(&span) || !log.contains_entry(entry) {
             return Ok(());
@@ -261,23 +261,23 @@ impl Replica {
         }
         tracing::debug!(shard_id = self.get_shard_id().0, ?span, log_index = entry.index, "repaired rows");
         self.row_repair.timeout_count = 0;
-        environment.engine.write(&[builder.take_batch()])
+        context.engine.write(&[builder.take_batch()])
     }
 
     /// Call when a job has read a damaged block. Snapshots keep reading the blocks that a repair replaces, so they
     /// start again.
-    pub fn abort_snapshots(&mut self, environment: &mut Environment) {
+    pub fn abort_snapshots(&mut self, context: &mut ReplicaContext) {
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
         for follower in followers.filter(|follower| follower.snapshot_sender.is_some()) {
             self.send_tail_message(
-                environment,
+                context,
                 follower.member.id,
                 TailMessage::Share { committed: self.applied.entry },
             );
         }
         for follower in self.leadership.iter_mut().flat_map(|leadership| &mut leadership.followers) {
             if follower.snapshot_sender.take().is_some() {
-                follower.next_offer_at = environment.now.monotonic + MIN_FETCH_TIMEOUT;
+                follower.next_offer_at = context.now.monotonic + MIN_FETCH_TIMEOUT;
                 self.node.report_snapshot(follower.member.id.0, raft::SnapshotStatus::Failure);
             }
         }

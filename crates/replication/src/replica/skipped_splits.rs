@@ -9,12 +9,12 @@ use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 use super::{ChildReplica, Replica};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
 use crate::snapshot::SnapshotOffer;
-use crate::{Environment, LogRecord, row_keys};
+use crate::{LogRecord, ReplicaContext, row_keys};
 
 impl Replica {
     pub(super) fn skip_splits(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         offer: &SnapshotOffer,
     ) -> StorageResult<()> {
         let (shard_id, replica_id) = (self.get_shard_id(), self.header.replica_id);
@@ -28,7 +28,7 @@ impl Replica {
         let mut builder = WriteBatchBuilder::default();
         self.history.put_row(shard_id, &mut builder);
 
-        let claims = environment.claims.clone();
+        let claims = context.claims.clone();
         let mut ranges = claims.lock_ranges();
         ranges.insert(shard_id, self.header.descriptor.range.clone());
         // Each child is below the previous one.
@@ -38,7 +38,7 @@ impl Replica {
                 || self.history.suspended_state.is_none()
                 || ranges.contains_key(&child_id)
                 || child.membership.find_member(replica_id).is_none()
-                || environment.tombstones.is_removed(child_id, replica_id)
+                || context.tombstones.is_removed(child_id, replica_id)
             {
                 continue;
             }
@@ -50,14 +50,14 @@ impl Replica {
             applied.put_row(child_id, &mut builder);
             self.history.put_row(child_id, &mut builder);
             ranges.insert(child_id, range.clone());
-            environment
+            context
                 .children
                 .push_back(ChildReplica::new(header, applied, shard_id).with_history(self.history.clone()));
         }
         row_keys::erase_position_rows(&unassigned, &mut builder);
         // The worker starts children after a log sync.
-        environment.append_log_record(&LogRecord::Probe);
-        let header_batch = self.publish_header(environment);
-        environment.engine.write(&[header_batch, builder.take_batch()])
+        context.append_log_record(&LogRecord::Probe);
+        let header_batch = self.publish_header(context);
+        context.engine.write(&[header_batch, builder.take_batch()])
     }
 }

@@ -16,43 +16,43 @@ use crate::log_record::{EntryId, VoteState};
 use crate::message::{Body, Kind, RaftMessage};
 use crate::replica_rows::{self, ReplicaHeader};
 use crate::snapshot::{SnapshotChunk, SnapshotOffer};
-use crate::{Environment, RecoveredReplica, ReplicaId, ReplicaJob, row_keys};
+use crate::{RecoveredReplica, ReplicaContext, ReplicaId, ReplicaJob, row_keys};
 
 impl Replica {
     pub(super) fn handle_snapshot_offer(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         leader: ReplicaId,
         offer: SnapshotOffer,
     ) -> StorageResult<()> {
         let heartbeat = RaftMessage { kind: Kind::Heartbeat, term: offer.term, ..RaftMessage::default() };
-        self.handle_leader_message(environment, leader, heartbeat);
+        self.handle_leader_message(context, leader, heartbeat);
         let snapshot_id = offer.snapshot_id;
         match &self.snapshot_receiver {
             Some(receiver) if receiver.offer.snapshot_id == snapshot_id => {
-                receiver.send_acceptance(environment, offer.sent_count);
+                receiver.send_acceptance(context, offer.sent_count);
                 return Ok(());
             }
             Some(receiver) if receiver.is_installing => return Ok(()),
             _ => {}
         }
         if offer.sent_count > 0 || offer.term != self.node.raft.term || !self.needs_snapshot(&offer) {
-            self.send_body(environment, leader, Body::SnapshotEnd { snapshot_id });
+            self.send_body(context, leader, Body::SnapshotEnd { snapshot_id });
             return Ok(());
         }
-        let staged_entry = self.find_staged_entry(environment);
+        let staged_entry = self.find_staged_entry(context);
         if self.commit_offered_entries(&offer)
             || offer.header.descriptor.range.end > self.header.descriptor.range.end
             || staged_entry.is_some_and(|entry| entry.index > offer.applied.entry.index)
         {
             let committed_entries = self.header.split_entries.iter().copied().chain(staged_entry).collect();
-            self.send_body(environment, leader, Body::SnapshotRefusal { snapshot_id, committed_entries });
+            self.send_body(context, leader, Body::SnapshotRefusal { snapshot_id, committed_entries });
             return Ok(());
         }
         if offer.header.descriptor.range.end < self.header.descriptor.range.end {
-            self.skip_splits(environment, &offer)?;
+            self.skip_splits(context, &offer)?;
         }
-        self.accept_snapshot(environment, offer);
+        self.accept_snapshot(context, offer);
         Ok(())
     }
 
@@ -74,30 +74,30 @@ impl Replica {
     }
 
     /// Returns the progress of earlier snapshots, if it is valid for this replica and its range.
-    fn find_staging_progress(&self, environment: &Environment) -> Option<StagingProgress> {
+    fn find_staging_progress(&self, context: &ReplicaContext) -> Option<StagingProgress> {
         let progress: StagingProgress =
-            codec::decode(&environment.engine.find_staging_progress(self.get_shard_id().0)?).ok()?;
+            codec::decode(&context.engine.find_staging_progress(self.get_shard_id().0)?).ok()?;
         (progress.replica_id == self.header.replica_id
             && progress.range_end == self.header.descriptor.range.end)
             .then_some(progress)
     }
 
     /// Returns the latest entry whose rows are staged. It is that of the lowest keys.
-    fn find_staged_entry(&self, environment: &Environment) -> Option<EntryId> {
-        Some(self.find_staging_progress(environment)?.bases.first()?.state?.entry)
+    fn find_staged_entry(&self, context: &ReplicaContext) -> Option<EntryId> {
+        Some(self.find_staging_progress(context)?.bases.first()?.state?.entry)
     }
 
     /// Frees the chunks of a snapshot that the log has overtaken.
-    pub(super) fn discard_obsolete_staging(&mut self, environment: &Environment) {
+    pub(super) fn discard_obsolete_staging(&mut self, context: &ReplicaContext) {
         let is_applied = |entry: EntryId| entry.index <= self.applied.entry.index;
         self.snapshot_receiver.take_if(|receiver| is_applied(receiver.offer.applied.entry));
-        if self.snapshot_receiver.is_none() && self.find_staged_entry(environment).is_none_or(is_applied) {
-            environment.engine.discard_staging(self.get_shard_id().0);
+        if self.snapshot_receiver.is_none() && self.find_staged_entry(context).is_none_or(is_applied) {
+            context.engine.discard_staging(self.get_shard_id().0);
         }
     }
 
-    fn accept_snapshot(&mut self, environment: &mut Environment, offer: SnapshotOffer) {
-        let (descriptor, engine) = (&self.header.descriptor, &environment.engine);
+    fn accept_snapshot(&mut self, context: &mut ReplicaContext, offer: SnapshotOffer) {
+        let (descriptor, engine) = (&self.header.descriptor, &context.engine);
         let open_staging = || {
             let own_span = replica_rows::get_own_span(descriptor.id);
             engine.open_staging(descriptor.id.0, [vec![own_span], row_keys::list_spans(descriptor)].concat())
@@ -105,37 +105,37 @@ impl Replica {
         // Until a new handle is open, a job of the previous snapshot may still change the progress.
         let mut staging = open_staging();
         let is_ahead =
-            self.find_staged_entry(environment).is_some_and(|entry| entry.index > offer.applied.entry.index);
-        let progress = self.find_staging_progress(environment).filter(|_| !is_ahead).unwrap_or_else(|| {
+            self.find_staged_entry(context).is_some_and(|entry| entry.index > offer.applied.entry.index);
+        let progress = self.find_staging_progress(context).filter(|_| !is_ahead).unwrap_or_else(|| {
             engine.discard_staging(descriptor.id.0);
             staging = open_staging();
             let (replica_id, range_end) = (self.header.replica_id, descriptor.range.end.clone());
             StagingProgress { replica_id, range_end, bases: Vec::new() }
         });
         let receiver =
-            SnapshotReceiver::new(offer, environment.rng.random(), staging, progress, self.find_row_state());
-        self.snapshot_receiver.insert(receiver).send_acceptance(environment, 0);
+            SnapshotReceiver::new(offer, context.rng.random(), staging, progress, self.find_row_state());
+        self.snapshot_receiver.insert(receiver).send_acceptance(context, 0);
     }
 
     pub(super) fn handle_snapshot_chunk(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         leader: ReplicaId,
         chunk: SnapshotChunk,
     ) -> StorageResult<()> {
-        self.free_space_for_snapshot(environment)?;
-        environment.repair.received_bytes += chunk.table.blocks.len() as u64;
+        self.free_space_for_snapshot(context)?;
+        context.repair.received_bytes += chunk.table.blocks.len() as u64;
         match self.snapshot_receiver.as_mut().filter(|receiver| receiver.session_id == chunk.session_id) {
-            Some(receiver) => receiver.handle_chunk(environment, chunk),
-            None => self.send_body(environment, leader, Body::SnapshotEnd { snapshot_id: chunk.snapshot_id }),
+            Some(receiver) => receiver.handle_chunk(context, chunk),
+            None => self.send_body(context, leader, Body::SnapshotEnd { snapshot_id: chunk.snapshot_id }),
         }
         Ok(())
     }
 
     /// Ends a full copy that fills the disk, and erases the old rows to make room for the next attempt.
-    fn free_space_for_snapshot(&mut self, environment: &Environment) -> StorageResult<()> {
+    fn free_space_for_snapshot(&mut self, context: &ReplicaContext) -> StorageResult<()> {
         let receiver = self.snapshot_receiver.as_ref().filter(|receiver| !receiver.is_installing);
-        let (Some(receiver), fullness) = (receiver, environment.view.disk.fullness) else { return Ok(()) };
+        let (Some(receiver), fullness) = (receiver, context.view.disk.fullness) else { return Ok(()) };
         if fullness >= DiskFullness::Full
             && receiver.is_full_copy == Some(true)
             && receiver.offer.are_others_complete
@@ -150,7 +150,7 @@ impl Replica {
                 );
                 (self.header.is_installing, self.history) =
                     (true, ChangeHistory::new(self.header.replica_id, None));
-                claim_empty_range(environment, &self.header, self.get_stored_applied_state(), false)?;
+                claim_empty_range(context, &self.header, self.get_stored_applied_state(), false)?;
             }
         }
         Ok(())
@@ -159,7 +159,7 @@ impl Replica {
     /// `staging` is `None` if the engine has rejected a chunk.
     pub(super) fn handle_chunks_staged(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         session_id: u64,
         staging: Option<Box<dyn RowStaging>>,
     ) {
@@ -167,7 +167,7 @@ impl Replica {
         let Some(mut receiver) = receiver else { return };
         if staging.is_none() {
             // Flushes may need the space.
-            environment.engine.discard_staging(self.get_shard_id().0);
+            context.engine.discard_staging(self.get_shard_id().0);
         }
         // Another leader may have sent entries since the offer.
         let is_usable = self.needs_snapshot(&receiver.offer) && !self.commit_offered_entries(&receiver.offer);
@@ -176,12 +176,12 @@ impl Replica {
                 snapshot_id: receiver.offer.snapshot_id,
                 committed_entries: Vec::new(),
             };
-            return environment.send_message(receiver.build_message(body));
+            return context.send_message(receiver.build_message(body));
         };
-        receiver.handle_chunks_staged(environment, staging);
+        receiver.handle_chunks_staged(context, staging);
         if let Some(staging) = receiver.staging.take_if(|_| receiver.remaining_bytes.is_none()) {
             receiver.is_installing = true;
-            self.start_installation(environment, &receiver.offer, staging);
+            self.start_installation(context, &receiver.offer, staging);
         }
         self.snapshot_receiver = Some(receiver);
     }
@@ -193,7 +193,7 @@ impl Replica {
 
     fn start_installation(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         offer: &SnapshotOffer,
         staging: Box<dyn RowStaging>,
     ) {
@@ -206,12 +206,12 @@ impl Replica {
         let job: ReplicaJob = Box::new(move |engine| {
             staging.install_rows(engine, builder.take_batch()).map(|()| JobOutput(JobResult::Installed))
         });
-        environment.jobs.push((shard_id, replica_id, job));
+        context.jobs.push((shard_id, replica_id, job));
     }
 
     /// The snapshot is durable, so the replica may now claim its entries. It keeps its vote and its
     /// binding, and any acknowledged entries that follow the snapshot.
-    pub(super) fn finish_installation(&mut self, environment: &mut Environment) {
+    pub(super) fn finish_installation(&mut self, context: &mut ReplicaContext) {
         let Some(receiver) = self.snapshot_receiver.take_if(|receiver| receiver.is_installing) else {
             return;
         };
@@ -226,8 +226,8 @@ impl Replica {
         let log = std::mem::take(self.node.mut_store());
         let recovered = RecoveredReplica::new(header, offer.applied, vote_state, log);
         let election = std::mem::take(&mut self.election);
-        *self = Replica { tail: self.end_tail(), election, ..Replica::new(environment, recovered) };
-        environment.send_message(end_message);
+        *self = Replica { tail: self.end_tail(), election, ..Replica::new(context, recovered) };
+        context.send_message(end_message);
     }
 }
 

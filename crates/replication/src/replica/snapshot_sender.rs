@@ -15,7 +15,7 @@ use crate::log_record::EntryId;
 use crate::message::Body;
 use crate::repair::RepairMessage;
 use crate::snapshot::{RangeBase, SnapshotAcceptance, SnapshotChunk, SnapshotOffer, WINDOW_CHUNK_COUNT};
-use crate::{Environment, ReplicaId, ReplicaJob, ShardMessage, row_keys};
+use crate::{ReplicaContext, ReplicaId, ReplicaJob, ShardMessage, row_keys};
 
 /// Per worker. Each snapshot pins engine files and log entries until it ends.
 const MAX_CONCURRENT_SNAPSHOT_COUNT: usize = 4;
@@ -47,42 +47,42 @@ pub(super) struct SnapshotSender {
 }
 
 impl SnapshotSender {
-    fn queue_message(&self, environment: &mut Environment, body: Body) {
+    fn queue_message(&self, context: &mut ReplicaContext, body: Body) {
         let (shard_id, from) = (self.offer.header.descriptor.id, self.offer.header.replica_id);
         let message = ShardMessage { shard_id, from, to: self.to, body };
         let size_bytes = self.offer.compute_paced_bytes(message.estimate_size_bytes());
-        environment.repair.data.push_message(RepairMessage { message, size_bytes });
+        context.repair.data.push_message(RepairMessage { message, size_bytes });
     }
 
-    fn send_chunk(&self, environment: &mut Environment, chunk: &SnapshotChunk) {
-        self.queue_message(environment, Body::SnapshotChunk(Box::new(chunk.clone())));
+    fn send_chunk(&self, context: &mut ReplicaContext, chunk: &SnapshotChunk) {
+        self.queue_message(context, Body::SnapshotChunk(Box::new(chunk.clone())));
     }
 
-    fn send_offer_if_due(&mut self, environment: &mut Environment) {
-        let now = environment.now.monotonic;
+    fn send_offer_if_due(&mut self, context: &mut ReplicaContext) {
+        let now = context.now.monotonic;
         if self.session_id.is_some() && self.permit.is_some() && self.unacknowledged_chunks.is_empty() {
             // A job is reading, so no message can be lost.
             self.offer_at = now + RETRANSMISSION_TIMEOUT;
         } else if self.offer_at <= now
-            && !environment.repair.data.has_message(self.offer.header.descriptor.id, self.to)
+            && !context.repair.data.has_message(self.offer.header.descriptor.id, self.to)
         {
             self.offer_at = now + RETRANSMISSION_TIMEOUT;
-            self.queue_message(environment, Body::SnapshotOffer(Box::new(self.offer.clone())));
+            self.queue_message(context, Body::SnapshotOffer(Box::new(self.offer.clone())));
         }
     }
 
     /// `spans` are those to select before the first read.
-    fn fill_window(&mut self, environment: &mut Environment, spans: Option<Vec<ExportSpan>>) {
+    fn fill_window(&mut self, context: &mut ReplicaContext, spans: Option<Vec<ExportSpan>>) {
         let has_room = self.unacknowledged_chunks.len() + READ_CHUNK_COUNT <= WINDOW_CHUNK_COUNT;
         let Some(mut export) = self.export.take_if(|_| has_room) else { return };
-        let (snapshot_id, chunk_bytes) = (self.offer.snapshot_id, environment.settings.snapshot_chunk_bytes);
+        let (snapshot_id, chunk_bytes) = (self.offer.snapshot_id, context.settings.snapshot_chunk_bytes);
         let job: ReplicaJob = Box::new(move |_| {
             spans.map_or(Ok(()), |spans| export.select_spans(spans))?;
             let chunks = export.read_chunks(chunk_bytes, READ_CHUNK_COUNT)?;
             let remainder = export.estimate_remaining_bytes().map(|size_bytes| (export, size_bytes));
             Ok(JobOutput(JobResult::ChunksRead(ChunksRead { snapshot_id, chunks, remainder })))
         });
-        environment.jobs.push((self.offer.header.descriptor.id, self.offer.header.replica_id, job));
+        context.jobs.push((self.offer.header.descriptor.id, self.offer.header.replica_id, job));
     }
 }
 
@@ -106,26 +106,26 @@ impl Replica {
         self.find_snapshot_follower(snapshot_id)?.snapshot_sender.as_mut()
     }
 
-    pub(super) fn collect_snapshot_requests(&mut self, environment: &mut Environment) {
+    pub(super) fn collect_snapshot_requests(&mut self, context: &mut ReplicaContext) {
         for id in self.node.store().snapshot_requests.take() {
             let follower = self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(id));
             if let Some(grant) = follower.and_then(|follower| follower.tail_grant.as_mut()) {
                 grant.is_accepted = false;
             }
-            self.handle_snapshot_request(environment, id);
+            self.handle_snapshot_request(context, id);
         }
     }
 
-    pub(super) fn handle_snapshot_request(&mut self, environment: &mut Environment, id: ReplicaId) {
+    pub(super) fn handle_snapshot_request(&mut self, context: &mut ReplicaContext, id: ReplicaId) {
         let Some(follower) = self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(id))
         else {
             return;
         };
         follower.catch_up_index = None;
         follower.needs_snapshot = follower.snapshot_sender.is_none()
-            && follower.next_offer_at <= environment.now.monotonic
-            && Self::find_live_member(environment, &follower.member).is_some();
-        let has_permit = Arc::strong_count(&environment.snapshot_permit) <= MAX_CONCURRENT_SNAPSHOT_COUNT;
+            && follower.next_offer_at <= context.now.monotonic
+            && Self::find_live_member(context, &follower.member).is_some();
+        let has_permit = Arc::strong_count(&context.snapshot_permit) <= MAX_CONCURRENT_SNAPSHOT_COUNT;
         if !(follower.needs_snapshot && has_permit) {
             return;
         }
@@ -133,22 +133,22 @@ impl Replica {
         tracing::debug!(shard_id = shard_id.0, to = id.get_node_id().0, log_index, "sending a snapshot");
         let (round_count, has_tail) =
             (follower.snapshot_round_count, follower.tail_grant.is_some_and(|grant| grant.is_accepted));
-        let offer = self.build_snapshot_offer(id, environment.rng.random(), round_count);
+        let offer = self.build_snapshot_offer(id, context.rng.random(), round_count);
         let sender = SnapshotSender {
             to: id,
             offer,
             session_id: None,
             remaining_bytes: None,
-            export: Some(environment.engine.create_export()),
+            export: Some(context.engine.create_export()),
             unacknowledged_chunks: VecDeque::new(),
-            offer_at: environment.now.monotonic,
-            permit: Some(environment.snapshot_permit.clone()),
+            offer_at: context.now.monotonic,
+            permit: Some(context.snapshot_permit.clone()),
         };
         let follower = self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(id));
         let follower = follower.expect("the follower was just found");
         follower.needs_snapshot = false;
-        follower.snapshot_sender.insert(sender).send_offer_if_due(environment);
-        self.mark_applied_entry(environment);
+        follower.snapshot_sender.insert(sender).send_offer_if_due(context);
+        self.mark_applied_entry(context);
         if !has_tail {
             let progress = self.node.raft.mut_prs().get_mut(id.0).expect("every member has a progress");
             progress.become_snapshot(log_index);
@@ -198,7 +198,7 @@ impl Replica {
 
     pub(super) fn handle_snapshot_acceptance(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         acceptance: SnapshotAcceptance,
     ) {
         let SnapshotAcceptance { snapshot_id, session_id, bases, missing_numbers } = acceptance;
@@ -212,12 +212,12 @@ impl Replica {
                 let spans = self.list_export_spans(&sender.offer, &bases);
                 let sender = self.find_snapshot_sender(snapshot_id).expect("the sender was just found");
                 sender.session_id = Some(session_id);
-                sender.fill_window(environment, Some(spans));
+                sender.fill_window(context, Some(spans));
             }
             Some(id) if id == session_id => {
                 let chunks = sender.unacknowledged_chunks.iter();
                 let missing_chunks = chunks.filter(|chunk| missing_numbers.contains(&chunk.number));
-                missing_chunks.for_each(|chunk| sender.send_chunk(environment, chunk));
+                missing_chunks.for_each(|chunk| sender.send_chunk(context, chunk));
             }
             Some(_) => self.end_snapshot(snapshot_id),
         }
@@ -225,22 +225,22 @@ impl Replica {
 
     pub(super) fn handle_snapshot_acknowledgement(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         snapshot_id: u64,
         staged_count: u64,
     ) {
         let Some(sender) = self.find_snapshot_sender(snapshot_id) else { return };
         while let Some(chunk) = sender.unacknowledged_chunks.pop_front_if(|chunk| chunk.number < staged_count)
         {
-            sender.offer_at = environment.now.monotonic + RETRANSMISSION_TIMEOUT;
+            sender.offer_at = context.now.monotonic + RETRANSMISSION_TIMEOUT;
             sender.permit.take_if(|_| chunk.remaining_bytes.is_none());
         }
         if sender.session_id.is_some() {
-            sender.fill_window(environment, None);
+            sender.fill_window(context, None);
         }
     }
 
-    pub(super) fn handle_chunks_read(&mut self, environment: &mut Environment, read: ChunksRead) {
+    pub(super) fn handle_chunks_read(&mut self, context: &mut ReplicaContext, read: ChunksRead) {
         let ChunksRead { snapshot_id, chunks, remainder } = read;
         let Some(sender) = self.find_snapshot_sender(snapshot_id) else { return };
         let session_id = sender.session_id.expect("reads start after the acceptance");
@@ -250,7 +250,7 @@ impl Replica {
         for (table, number) in chunks.into_iter().zip(sender.offer.sent_count..) {
             let remaining_bytes = remaining_bytes.or((number + 1 < end_number).then_some(0));
             let chunk = SnapshotChunk { snapshot_id, session_id, number, table, remaining_bytes };
-            sender.send_chunk(environment, &chunk);
+            sender.send_chunk(context, &chunk);
             sender.unacknowledged_chunks.push_back(chunk);
         }
         (sender.offer.sent_count, sender.remaining_bytes) = (end_number, remaining_bytes.or(Some(0)));
@@ -270,32 +270,32 @@ impl Replica {
     /// The follower may wait for the snapshot of another shard, so this one gives up its permit for a while.
     pub(super) fn handle_snapshot_refusal(
         &mut self,
-        environment: &Environment,
+        context: &ReplicaContext,
         snapshot_id: u64,
         committed_entries: &[EntryId],
     ) {
         let Some(follower) = self.find_snapshot_follower(snapshot_id) else { return };
-        follower.next_offer_at = environment.now.monotonic + REFUSAL_BACKOFF;
+        follower.next_offer_at = context.now.monotonic + REFUSAL_BACKOFF;
         // A new leader that needs this follower for a quorum has no other way to learn of these commits.
         committed_entries.iter().for_each(|&entry| _ = self.commit_known_splits(&[entry]));
         self.end_snapshot(snapshot_id);
     }
 
     /// Returns whether a snapshot is in transit or waits to start.
-    pub(super) fn tick_snapshots(&mut self, environment: &mut Environment) -> bool {
+    pub(super) fn tick_snapshots(&mut self, context: &mut ReplicaContext) -> bool {
         let Some(leadership) = &mut self.leadership else { return false };
         let (mut waiting_ids, mut failed_snapshot_ids) = (Vec::new(), Vec::new());
         for follower in &mut leadership.followers {
-            let is_live = Self::find_live_member(environment, &follower.member).is_some();
+            let is_live = Self::find_live_member(context, &follower.member).is_some();
             match &mut follower.snapshot_sender {
-                Some(sender) if is_live => sender.send_offer_if_due(environment),
+                Some(sender) if is_live => sender.send_offer_if_due(context),
                 Some(sender) => failed_snapshot_ids.push(sender.offer.snapshot_id),
                 None if follower.needs_snapshot => waiting_ids.push(follower.member.id),
                 None => {}
             }
         }
         failed_snapshot_ids.into_iter().for_each(|snapshot_id| self.end_snapshot(snapshot_id));
-        waiting_ids.iter().for_each(|&id| self.handle_snapshot_request(environment, id));
+        waiting_ids.iter().for_each(|&id| self.handle_snapshot_request(context, id));
         !waiting_ids.is_empty() || self.iter_snapshot_indexes().next().is_some()
     }
 }

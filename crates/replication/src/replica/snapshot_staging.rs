@@ -11,7 +11,7 @@ use crate::change_history::RowState;
 use crate::message::Body;
 use crate::repair::RepairMessage;
 use crate::snapshot::{RangeBase, SnapshotAcceptance, SnapshotChunk, SnapshotOffer, WINDOW_CHUNK_COUNT};
-use crate::{Environment, ReplicaId, ReplicaJob, ShardMessage};
+use crate::{ReplicaContext, ReplicaId, ReplicaJob, ShardMessage};
 
 /// An interruption loses the chunks since the latest commit. Each commit costs a table and three syncs.
 const COMMITS_PER_SNAPSHOT: u64 = 8;
@@ -85,7 +85,7 @@ impl SnapshotReceiver {
     }
 
     /// Answers the offer, or a repetition of it that followed `sent_count` chunks.
-    pub fn send_acceptance(&self, environment: &mut Environment, sent_count: u64) {
+    pub fn send_acceptance(&self, context: &mut ReplicaContext, sent_count: u64) {
         let last_base = RangeBase { end_key: vec![u8::MAX], state: self.row_state };
         let sent_numbers = (self.next_number..sent_count).take(WINDOW_CHUNK_COUNT);
         let message = self.build_message(Body::SnapshotAcceptance(Box::new(SnapshotAcceptance {
@@ -96,36 +96,35 @@ impl SnapshotReceiver {
                 .filter(|number| !self.pending_chunks.contains_key(number))
                 .collect(),
         })));
-        if self.staged_count > 0
-            && !environment.repair.acknowledgements.has_message(message.shard_id, message.to)
+        if self.staged_count > 0 && !context.repair.acknowledgements.has_message(message.shard_id, message.to)
         {
-            self.queue_acknowledgement(environment, 0);
+            self.queue_acknowledgement(context, 0);
         }
-        environment.send_message(message);
+        context.send_message(message);
     }
 
-    fn queue_acknowledgement(&self, environment: &mut Environment, size_bytes: usize) {
+    fn queue_acknowledgement(&self, context: &mut ReplicaContext, size_bytes: usize) {
         let (snapshot_id, staged_count) = (self.offer.snapshot_id, self.staged_count);
         let message = self.build_message(Body::SnapshotAcknowledgement { snapshot_id, staged_count });
         let size_bytes = self.offer.compute_paced_bytes(size_bytes);
-        environment.repair.acknowledgements.push_message(RepairMessage { message, size_bytes });
+        context.repair.acknowledgements.push_message(RepairMessage { message, size_bytes });
     }
 
-    pub fn handle_chunk(&mut self, environment: &mut Environment, chunk: SnapshotChunk) {
+    pub fn handle_chunk(&mut self, context: &mut ReplicaContext, chunk: SnapshotChunk) {
         if (self.next_number..self.staged_count + WINDOW_CHUNK_COUNT as u64).contains(&chunk.number) {
             self.pending_chunks.insert(chunk.number, chunk);
-            self.start_job(environment);
+            self.start_job(context);
         }
     }
 
-    pub fn handle_chunks_staged(&mut self, environment: &mut Environment, staging: Box<dyn RowStaging>) {
+    pub fn handle_chunks_staged(&mut self, context: &mut ReplicaContext, staging: Box<dyn RowStaging>) {
         let size_bytes = self.received_bytes - std::mem::replace(&mut self.staged_bytes, self.received_bytes);
         (self.staging, self.staged_count) = (Some(staging), self.next_number);
-        self.queue_acknowledgement(environment, size_bytes as usize);
-        self.start_job(environment);
+        self.queue_acknowledgement(context, size_bytes as usize);
+        self.start_job(context);
     }
 
-    fn start_job(&mut self, environment: &mut Environment) {
+    fn start_job(&mut self, context: &mut ReplicaContext) {
         let has_chunk = self.pending_chunks.contains_key(&self.next_number);
         let Some(staging) = self.staging.take_if(|_| has_chunk) else { return };
         let mut chunks = Vec::new();
@@ -136,7 +135,7 @@ impl SnapshotReceiver {
             self.is_full_copy = Some(self.is_full_copy != Some(false) && chunk.table.is_replacement);
             chunks.push(chunk);
         }
-        let progress = self.is_commit_due(environment).then(|| {
+        let progress = self.is_commit_due(context).then(|| {
             self.committed_bytes = self.received_bytes;
             self.build_progress(&chunks[chunks.len() - 1].table.end)
         });
@@ -145,11 +144,11 @@ impl SnapshotReceiver {
             let staging = stage_chunks(engine, staging, &chunks, progress)?;
             Ok(JobOutput(JobResult::ChunksStaged { session_id, staging }))
         });
-        environment.jobs.push((self.offer.header.descriptor.id, self.replica_id, job));
+        context.jobs.push((self.offer.header.descriptor.id, self.replica_id, job));
     }
 
-    fn is_commit_due(&self, environment: &Environment) -> bool {
-        let min_bytes = environment.settings.snapshot_commit_bytes;
+    fn is_commit_due(&self, context: &ReplicaContext) -> bool {
+        let min_bytes = context.settings.snapshot_commit_bytes;
         self.remaining_bytes.is_some_and(|remaining_bytes| {
             let interval_bytes = (self.received_bytes.saturating_add(remaining_bytes) / COMMITS_PER_SNAPSHOT)
                 .clamp(min_bytes, MAX_COMMIT_FACTOR * min_bytes);

@@ -21,7 +21,7 @@ use crate::command::Command;
 use crate::log_record::{EntryId, VoteState};
 use crate::log_store::LogStore;
 use crate::replica_rows::{AppliedState, INITIAL_ENTRY, ReplicaHeader};
-use crate::{Environment, RecoveredReplica, row_keys};
+use crate::{RecoveredReplica, ReplicaContext, row_keys};
 
 /// A replica that a split or a quorum recovery has created in the engine, and that no worker runs yet.
 pub struct ChildReplica {
@@ -48,14 +48,14 @@ impl ChildReplica {
     }
 
     /// The parent's leader campaigns at once. The child has no leader to disturb, so it needs no pre-vote.
-    pub fn start_replica(self, environment: &mut Environment) -> Replica {
-        let mut replica = Replica::new(environment, self.recovered);
+    pub fn start_replica(self, context: &mut ReplicaContext) -> Replica {
+        let mut replica = Replica::new(context, self.recovered);
         if replica.header.is_installing {
             replica.header_state = HeaderState::Unflushed;
         }
-        if self.is_parent_leader && replica.node.raft.promotable() && replica.is_current(environment) {
+        if self.is_parent_leader && replica.node.raft.promotable() && replica.is_current(context) {
             replica.node.raft.campaign(raft::CAMPAIGN_ELECTION);
-            replica.delay_campaign(environment);
+            replica.delay_campaign(context);
         }
         replica
     }
@@ -71,7 +71,7 @@ impl Replica {
     /// Returns whether the split can be proposed now, or why it is invalid. `start` is `None` while it is unknown.
     pub fn check_split(
         &self,
-        environment: &Environment,
+        context: &ReplicaContext,
         generation: u64,
         child_id: ShardId,
         start: Option<&Position>,
@@ -91,9 +91,7 @@ impl Replica {
         if generation != descriptor.generation || self.node.raft.has_pending_conf() {
             return Ok(false);
         }
-        if environment.claims.has_claim(child_id)
-            || environment.map.shards.iter().any(|shard| shard.id == child_id)
-        {
+        if context.claims.has_claim(child_id) || context.map.shards.iter().any(|shard| shard.id == child_id) {
             return Err(format!("child_id is {child_id}; expected an ID that no shard has"));
         }
         let is_inside =
@@ -110,7 +108,7 @@ impl Replica {
     /// Writes `batches` and the split atomically.
     pub(super) fn apply_split(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         batches: &mut Vec<WriteBatch>,
         child_id: ShardId,
         start: Position,
@@ -125,12 +123,12 @@ impl Replica {
         let mut history = self.history.add_split(self.applied.entry.index, &header);
         history.add_mark(
             RowState { shard_id: child_id, entry: INITIAL_ENTRY },
-            environment.engine.get_change_sequence(),
+            context.engine.get_change_sequence(),
         );
         self.history.put_row(parent_id, &mut builder);
-        self.persist_commit_index(environment);
+        self.persist_commit_index(context);
 
-        let claims = environment.claims.clone();
+        let claims = context.claims.clone();
         let mut ranges = claims.lock_ranges();
         ranges.insert(parent_id, self.header.descriptor.range.clone());
         let is_id_taken = ranges.contains_key(&child_id);
@@ -141,7 +139,7 @@ impl Replica {
                 "the child's ID belongs to another shard"
             );
         } else if header.membership.find_member(header.replica_id).is_none()
-            || environment.tombstones.is_removed(child_id, header.replica_id)
+            || context.tombstones.is_removed(child_id, header.replica_id)
         {
             row_keys::erase_position_rows(&header.descriptor.range, &mut builder);
         } else {
@@ -149,14 +147,14 @@ impl Replica {
             applied.put_row(child_id, &mut builder);
             history.put_row(child_id, &mut builder);
             ranges.insert(child_id, header.descriptor.range.clone());
-            environment.children.push_back(ChildReplica {
-                write_number: environment.log_write_number,
+            context.children.push_back(ChildReplica {
+                write_number: context.log_write_number,
                 is_parent_leader: self.leadership.is_some(),
                 ..ChildReplica::new(header, applied, parent_id).with_history(history)
             });
         }
         batches.push(builder.take_batch());
-        self.write_applied_rows(environment, batches)
+        self.write_applied_rows(context, batches)
     }
 
     /// Keeps the range below `start`, and returns the header of the child.

@@ -7,7 +7,7 @@ use zonemeta_protocol::{DiskFullness, DiskId, MonotonicTime, NodeId, ReplicaStat
 
 use super::Replica;
 use crate::membership::{Member, Role};
-use crate::{Environment, MedianClock};
+use crate::{MedianClock, ReplicaContext};
 
 /// A leader's node that has been silent for three heartbeats has probably failed.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(150);
@@ -23,12 +23,12 @@ pub enum LeaderHint {
 }
 
 impl Replica {
-    pub fn get_leader_hint(&self, environment: &Environment) -> LeaderHint {
-        let is_responsive = |peer: &PeerView| environment.now.monotonic - peer.heard_at < SUSPICION_TIMEOUT;
-        let leader = self.find_expected_leader(environment).map(|leader| leader.get_node_id());
-        match leader.and_then(|node_id| environment.view.find_live_peer(node_id)) {
+    pub fn get_leader_hint(&self, context: &ReplicaContext) -> LeaderHint {
+        let is_responsive = |peer: &PeerView| context.now.monotonic - peer.heard_at < SUSPICION_TIMEOUT;
+        let leader = self.find_expected_leader(context).map(|leader| leader.get_node_id());
+        match leader.and_then(|node_id| context.view.find_live_peer(node_id)) {
             Some(peer) if is_responsive(peer) => LeaderHint::Known(peer.node_id),
-            _ if self.iter_live_voters(environment).any(is_responsive) => LeaderHint::Pending,
+            _ if self.iter_live_voters(context).any(is_responsive) => LeaderHint::Pending,
             // No election is possible, so a leader that is only slow remains the best guess.
             Some(peer) => LeaderHint::Known(peer.node_id),
             None => LeaderHint::Unknown,
@@ -36,33 +36,30 @@ impl Replica {
     }
 
     /// Returns the member's node if it is supported and still has the member's disk.
-    pub(super) fn find_live_member<'a>(
-        environment: &'a Environment,
-        member: &Member,
-    ) -> Option<&'a PeerView> {
-        let peer = environment.view.find_live_peer(member.id.get_node_id())?;
+    pub(super) fn find_live_member<'a>(context: &'a ReplicaContext, member: &Member) -> Option<&'a PeerView> {
+        let peer = context.view.find_live_peer(member.id.get_node_id())?;
         (peer.incarnation?.disk_id == member.disk_id).then_some(peer)
     }
 
     /// Returns the disk of the member's node if it is not the member's disk.
-    pub(super) fn find_replacement_disk(environment: &Environment, member: &Member) -> Option<DiskId> {
-        let peer = environment.view.find_peer(member.id.get_node_id())?;
+    pub(super) fn find_replacement_disk(context: &ReplicaContext, member: &Member) -> Option<DiskId> {
+        let peer = context.view.find_peer(member.id.get_node_id())?;
         Some(peer.incarnation?.disk_id).filter(|&disk_id| disk_id != member.disk_id)
     }
 
     /// Excludes this replica.
     pub(super) fn iter_live_voters<'a>(
         &'a self,
-        environment: &'a Environment,
+        context: &'a ReplicaContext,
     ) -> impl Iterator<Item = &'a PeerView> {
-        self.header.membership.iter_voters().filter_map(|voter| Self::find_live_member(environment, voter))
+        self.header.membership.iter_voters().filter_map(|voter| Self::find_live_member(context, voter))
     }
 
     /// Ignores disk IDs: a replica that has not applied a replacement yet learns of it by campaigning.
-    pub(super) fn has_live_quorum(&self, environment: &Environment) -> bool {
+    pub(super) fn has_live_quorum(&self, context: &ReplicaContext) -> bool {
         self.header.membership.find_quorum_value(|member| {
             member.id == self.header.replica_id
-                || environment.view.find_live_peer(member.id.get_node_id()).is_some()
+                || context.view.find_live_peer(member.id.get_node_id()).is_some()
         })
     }
 
@@ -70,15 +67,15 @@ impl Replica {
         self.header.membership.find_member(self.header.replica_id).map(|member| member.role)
     }
 
-    pub fn get_median_clock(&self, environment: &Environment) -> MedianClock {
-        let monotonic_ms = environment.now.monotonic.0 / 1_000_000;
-        let local_ms = environment.now.wall_ms;
+    pub fn get_median_clock(&self, context: &ReplicaContext) -> MedianClock {
+        let monotonic_ms = context.now.monotonic.0 / 1_000_000;
+        let local_ms = context.now.wall_ms;
         // One half has one clock per zone.
         let is_incoming = self.find_local_role() == Some(Role::Incoming);
         let voters =
             self.header.membership.iter_half(if is_incoming { Role::Outgoing } else { Role::Incoming });
         let mut peer_clocks = voters
-            .filter_map(|voter| Self::find_live_member(environment, voter))
+            .filter_map(|voter| Self::find_live_member(context, voter))
             .map(|peer| monotonic_ms.saturating_add_signed(peer.wall_offset_ms));
         match (peer_clocks.next(), peer_clocks.next()) {
             (Some(first_ms), Some(second_ms)) => {
@@ -92,10 +89,10 @@ impl Replica {
         }
     }
 
-    pub fn find_disk_fullness(&self, environment: &Environment) -> DiskFullness {
-        self.iter_live_voters(environment)
+    pub fn find_disk_fullness(&self, context: &ReplicaContext) -> DiskFullness {
+        self.iter_live_voters(context)
             .map(|peer| peer.disk.fullness)
-            .fold(environment.view.disk.fullness, Ord::max)
+            .fold(context.view.disk.fullness, Ord::max)
     }
 
     /// Whether this replica leads, and every other voter is live and receives entries as they are proposed.
@@ -126,48 +123,47 @@ impl Replica {
     }
 
     /// Whether this replica leads with the support of a quorum, although it may have no lease.
-    pub fn is_serving(&self, environment: &Environment, now: MonotonicTime) -> bool {
+    pub fn is_serving(&self, context: &ReplicaContext, now: MonotonicTime) -> bool {
         self.get_serving_term().is_some()
-            && self.is_support_recent(environment, self.compute_lease_expiry(environment), now)
+            && self.is_support_recent(context, self.compute_lease_expiry(context), now)
     }
 
     /// On a slow network, support that is being renewed has expired by the time that it arrives.
     pub(super) fn is_support_recent(
         &self,
-        environment: &Environment,
+        context: &ReplicaContext,
         expires_at: MonotonicTime,
         now: MonotonicTime,
     ) -> bool {
-        now < expires_at + 2 * self.estimate_round_trip(environment)
+        now < expires_at + 2 * self.estimate_round_trip(context)
     }
 
-    pub fn get_status(&self, environment: &Environment, now: MonotonicTime) -> ReplicaStatus {
-        let is_serving = self.is_serving(environment, now);
-        let (voters, learners) = self.list_voters_and_learners(environment);
+    pub fn get_status(&self, context: &ReplicaContext, now: MonotonicTime) -> ReplicaStatus {
+        let is_serving = self.is_serving(context, now);
+        let (voters, learners) = self.list_voters_and_learners(context);
         ReplicaStatus {
             shard_id: self.get_shard_id(),
             descriptor: self.header.descriptor.clone(),
             term: self.node.raft.term,
             is_serving,
-            has_lease: is_serving && now < self.compute_lease_expiry(environment),
+            has_lease: is_serving && now < self.compute_lease_expiry(context),
             applied_index: self.applied.entry.index,
             voters,
             learners,
-            awaited_nodes: self.list_awaited_nodes(environment),
+            awaited_nodes: self.list_awaited_nodes(context),
             verification: self.verification,
-            repair_bytes: self.estimate_repair_bytes(environment),
-            repair_time_s: environment.repair.remaining_time_s,
+            repair_bytes: self.estimate_repair_bytes(context),
+            repair_time_s: context.repair.remaining_time_s,
         }
     }
 
     /// Omits members whose disk was replaced. A replacement leaves a learner in the result until its promotion is
     /// confirmed, because only then can the shard lose another disk.
-    fn list_voters_and_learners(&self, environment: &Environment) -> (Vec<NodeId>, Vec<NodeId>) {
+    fn list_voters_and_learners(&self, context: &ReplicaContext) -> (Vec<NodeId>, Vec<NodeId>) {
         let membership = &self.header.membership;
         let move_source = membership.find_retained_move_source();
         let (mut voters, mut learners) = (Vec::new(), Vec::from_iter(move_source));
-        for member in membership.members.iter().filter(|member| !Self::is_disk_replaced(environment, member))
-        {
+        for member in membership.members.iter().filter(|member| !Self::is_disk_replaced(context, member)) {
             let role =
                 if move_source.is_some() { member.role } else { membership.get_confirmed_role(member) };
             match role {
@@ -180,11 +176,11 @@ impl Replica {
         (voters, learners)
     }
 
-    fn is_disk_replaced(environment: &Environment, member: &Member) -> bool {
-        if member.id.get_node_id() == environment.node_id {
-            member.disk_id != environment.disk_id
+    fn is_disk_replaced(context: &ReplicaContext, member: &Member) -> bool {
+        if member.id.get_node_id() == context.node_id {
+            member.disk_id != context.disk_id
         } else {
-            Self::find_replacement_disk(environment, member).is_some()
+            Self::find_replacement_disk(context, member).is_some()
         }
     }
 }

@@ -25,7 +25,7 @@ use crate::membership::Role;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
 use crate::snapshot::SnapshotOffer;
-use crate::{Environment, RecoveredReplica, ReplicaId};
+use crate::{RecoveredReplica, ReplicaContext, ReplicaId};
 
 pub(super) const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(200);
 /// A follower that lacks fewer retained bytes receives them sooner than it could start a tail.
@@ -77,31 +77,31 @@ pub(super) struct TailGrant {
 impl Replica {
     pub(super) fn send_tail_message(
         &self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         to: ReplicaId,
         message: TailMessage,
     ) {
-        self.send_body(environment, to, Body::Tail(Box::new(message)));
+        self.send_body(context, to, Body::Tail(Box::new(message)));
     }
 
     pub(super) fn handle_tail_message(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         from: ReplicaId,
         message: TailMessage,
     ) -> StorageResult<()> {
         match message {
-            TailMessage::Grant(offer) => self.handle_tail_grant(environment, from, *offer)?,
+            TailMessage::Grant(offer) => self.handle_tail_grant(context, from, *offer)?,
             TailMessage::Acceptance { term, index } => {
-                self.handle_tail_acceptance(environment, from, term, index)
+                self.handle_tail_acceptance(context, from, term, index)
             }
             TailMessage::Share { committed } => {
                 self.node.raft.raft_log.maybe_commit(committed.index, committed.term);
-                self.share_tail(environment)
+                self.share_tail(context)
             }
-            TailMessage::Entries(entries) => self.handle_tail_entries(environment, from, entries),
+            TailMessage::Entries(entries) => self.handle_tail_entries(context, from, entries),
             TailMessage::Request { last_entry, matched_index } => {
-                self.handle_tail_request(environment, from, last_entry, matched_index)
+                self.handle_tail_request(context, from, last_entry, matched_index)
             }
         }
         Ok(())
@@ -142,9 +142,9 @@ impl Replica {
     }
 
     /// Returns the live voter that commits wait for, if it is far behind and the third voter allows a tail.
-    fn find_tail_follower(&self, environment: &Environment) -> Option<&Follower> {
+    fn find_tail_follower(&self, context: &ReplicaContext) -> Option<&Follower> {
         let leadership = self.leadership.as_ref()?;
-        let is_live = |follower: &&Follower| Self::find_live_member(environment, &follower.member).is_some();
+        let is_live = |follower: &&Follower| Self::find_live_member(context, &follower.member).is_some();
         let mut voters = leadership.followers.iter().filter(|follower| follower.member.role != Role::Learner);
         let (follower, third) = (voters.clone().find(is_live)?, voters.find(|voter| !is_live(voter))?);
         let (log, id) = (&self.node.raft.raft_log, follower.member.id);
@@ -167,9 +167,9 @@ impl Replica {
     }
 
     /// Grants the tail, and again whenever the follower stops acknowledging it. Returns whether a timer is needed.
-    pub(super) fn tick_tail_grant(&mut self, environment: &mut Environment) -> bool {
-        let Some(follower) = self.find_tail_follower(environment) else { return false };
-        let (id, now) = (follower.member.id, environment.now.monotonic);
+    pub(super) fn tick_tail_grant(&mut self, context: &mut ReplicaContext) -> bool {
+        let Some(follower) = self.find_tail_follower(context) else { return false };
+        let (id, now) = (follower.member.id, context.now.monotonic);
         if now < self.tail.send_at {
             return true;
         }
@@ -178,7 +178,7 @@ impl Replica {
         if std::mem::replace(&mut grant.matched_index, matched_index) == matched_index {
             grant.index = index;
             self.send_tail_message(
-                environment,
+                context,
                 id,
                 TailMessage::Grant(Box::new(self.build_snapshot_offer(id, 0, 0))),
             );
@@ -192,7 +192,7 @@ impl Replica {
 
     fn handle_tail_acceptance(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         from: ReplicaId,
         term: u64,
         index: u64,
@@ -207,24 +207,24 @@ impl Replica {
         progress.become_probe();
         progress.next_idx = progress.matched.max(index) + 1;
         self.node.raft.send_append(from.0);
-        self.handle_snapshot_request(environment, from);
+        self.handle_snapshot_request(context, from);
     }
 
     fn handle_tail_grant(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         leader: ReplicaId,
         offer: SnapshotOffer,
     ) -> StorageResult<()> {
         let (term, entry) = (offer.term, offer.applied.entry);
-        self.handle_leader_message(environment, leader, RaftMessage { term, ..RaftMessage::default() });
+        self.handle_leader_message(context, leader, RaftMessage { term, ..RaftMessage::default() });
         let log = &self.node.raft.raft_log;
         if term != self.node.raft.term || self.tail.unflushed_start.is_some() {
             return Ok(());
         }
         if log.committed >= entry.index || log.match_term(entry.index, entry.term) {
             self.tail.accepted_term = self.header.is_installing.then_some(term);
-            self.send_tail_message(environment, leader, TailMessage::Acceptance { term, index: entry.index });
+            self.send_tail_message(context, leader, TailMessage::Acceptance { term, index: entry.index });
             return Ok(());
         }
         if self.is_installation_running()
@@ -233,14 +233,14 @@ impl Replica {
         {
             return Ok(());
         }
-        self.write_tail_start(environment, offer)
+        self.write_tail_start(context, offer)
     }
 
     /// Recovery takes a log that starts after the engine's applied entry for damage, so the engine comes first.
-    fn write_tail_start(&mut self, environment: &mut Environment, offer: SnapshotOffer) -> StorageResult<()> {
+    fn write_tail_start(&mut self, context: &mut ReplicaContext, offer: SnapshotOffer) -> StorageResult<()> {
         let (shard_id, replica_id) = self.get_key();
         if offer.header.descriptor.range.end < self.header.descriptor.range.end {
-            self.skip_splits(environment, &offer)?;
+            self.skip_splits(context, &offer)?;
         }
         self.suspend_rows();
         self.header = ReplicaHeader { replica_id, is_installing: true, ..offer.header };
@@ -250,17 +250,17 @@ impl Replica {
         let mut builder = WriteBatchBuilder::default();
         offer.applied.put_row(shard_id, &mut builder);
         self.history.put_row(shard_id, &mut builder);
-        let header_batch = self.publish_header(environment);
-        environment.engine.write(&[header_batch, builder.take_batch()])?;
+        let header_batch = self.publish_header(context);
+        context.engine.write(&[header_batch, builder.take_batch()])?;
         (self.tail.accepted_term, self.tail.unflushed_start) = (None, Some(offer.applied));
         let output =
             JobOutput(JobResult::TailStartFlushed { leader: offer.header.replica_id, term: offer.term });
-        let job = environment.flush.create_job(output);
-        environment.jobs.push((shard_id, replica_id, job));
+        let job = context.flush.create_job(output);
+        context.jobs.push((shard_id, replica_id, job));
         Ok(())
     }
 
-    pub(super) fn start_tail(&mut self, environment: &mut Environment, leader: ReplicaId, term: u64) {
+    pub(super) fn start_tail(&mut self, context: &mut ReplicaContext, leader: ReplicaId, term: u64) {
         let applied = self.tail.unflushed_start.take().expect("one flush runs at a time");
         if !self.header.is_installing
             || self.is_installation_running()
@@ -270,7 +270,7 @@ impl Replica {
         }
         let index = applied.entry.index;
         tracing::debug!(shard_id = self.get_shard_id().0, log_index = index, "started a tail");
-        environment.tail_count += 1;
+        context.tail_count += 1;
         let vote_state = self.node.raft.hard_state().into();
         let recovered = RecoveredReplica::new(self.header.clone(), applied, vote_state, LogStore::default());
         *self = Replica {
@@ -278,9 +278,9 @@ impl Replica {
             election: std::mem::take(&mut self.election),
             snapshot_receiver: self.snapshot_receiver.take(),
             tail: Tail { accepted_term: Some(term), ..Tail::default() },
-            ..Replica::new(environment, recovered)
+            ..Replica::new(context, recovered)
         };
-        self.send_tail_message(environment, leader, TailMessage::Acceptance { term, index });
+        self.send_tail_message(context, leader, TailMessage::Acceptance { term, index });
     }
 
     /// Returns the state for the replica that an installed snapshot makes of this one.
@@ -300,9 +300,8 @@ impl Replica {
     }
 
     /// Whether this replica takes `message` from a leader as any follower does.
-    pub(super) fn accepts_entries(&self, environment: &Environment, message: &RaftMessage) -> bool {
-        !self.header.is_installing
-            || self.tail.accepted_term == Some(message.term) && !environment.are_tails_full
+    pub(super) fn accepts_entries(&self, context: &ReplicaContext, message: &RaftMessage) -> bool {
+        !self.header.is_installing || self.tail.accepted_term == Some(message.term) && !context.are_tails_full
     }
 
     /// Returns the memory of the entries that wait for the replica's rows.

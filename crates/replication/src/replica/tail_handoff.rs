@@ -12,7 +12,7 @@ use super::Replica;
 use super::tail::{RETRANSMISSION_INTERVAL, TailMessage};
 use crate::log_record::{EntryId, StoredEntry};
 use crate::rollback::LogEnd;
-use crate::{Environment, ReplicaId};
+use crate::{ReplicaContext, ReplicaId};
 
 const MAX_HANDOFF_BYTES: u64 = 256 << 10;
 
@@ -40,35 +40,35 @@ impl Replica {
     }
 
     /// Announces the end of an incomplete replica's log while it has no leader. Returns whether it does.
-    pub(super) fn tick_tail_handoff(&mut self, environment: &mut Environment) -> bool {
+    pub(super) fn tick_tail_handoff(&mut self, context: &mut ReplicaContext) -> bool {
         if !self.header.is_installing || self.election.get_bound_leader().is_some() {
             return false;
         }
-        if self.tail.send_at <= environment.now.monotonic {
-            self.tail.send_at = environment.now.monotonic + RETRANSMISSION_INTERVAL;
-            self.share_tail(environment);
+        if self.tail.send_at <= context.now.monotonic {
+            self.tail.send_at = context.now.monotonic + RETRANSMISSION_INTERVAL;
+            self.share_tail(context);
         }
-        self.has_live_quorum(environment)
+        self.has_live_quorum(context)
     }
 
     /// Includes learners, because the tail may hold their promotion.
-    pub(super) fn share_tail(&self, environment: &mut Environment) {
+    pub(super) fn share_tail(&self, context: &mut ReplicaContext) {
         for member in
             self.header.membership.members.iter().filter(|member| member.id != self.header.replica_id)
         {
-            self.announce_tail(environment, member.id);
+            self.announce_tail(context, member.id);
         }
     }
 
-    pub(super) fn announce_tail(&self, environment: &mut Environment, to: ReplicaId) {
+    pub(super) fn announce_tail(&self, context: &mut ReplicaContext, to: ReplicaId) {
         if self.header.is_installing {
-            self.send_tail_entries(environment, to, self.node.raft.raft_log.last_index());
+            self.send_tail_entries(context, to, self.node.raft.raft_log.last_index());
         }
     }
 
     pub(super) fn handle_tail_request(
         &self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         from: ReplicaId,
         last_entry: EntryId,
         matched_index: u64,
@@ -77,11 +77,11 @@ impl Replica {
         let is_prefix = log.match_term(last_entry.index, last_entry.term);
         let index = if is_prefix { last_entry.index } else { matched_index.max(log.first_index() - 1) };
         if (log.first_index() - 1..log.last_index()).contains(&index) && index <= last_entry.index {
-            self.send_tail_entries(environment, from, index);
+            self.send_tail_entries(context, from, index);
         }
     }
 
-    fn send_tail_entries(&self, environment: &mut Environment, to: ReplicaId, previous_index: u64) {
+    fn send_tail_entries(&self, context: &mut ReplicaContext, to: ReplicaId, previous_index: u64) {
         let log = &self.node.raft.raft_log;
         let entries =
             log.entries(previous_index + 1, MAX_HANDOFF_BYTES, raft::GetEntriesContext::empty(false));
@@ -95,12 +95,12 @@ impl Replica {
             },
             entries: entries.expect("they are retained").into_iter().map(StoredEntry::from).collect(),
         };
-        self.send_tail_message(environment, to, TailMessage::Entries(message));
+        self.send_tail_message(context, to, TailMessage::Entries(message));
     }
 
     pub(super) fn handle_tail_entries(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         from: ReplicaId,
         tail: TailEntries,
     ) {
@@ -108,7 +108,7 @@ impl Replica {
             return;
         }
         if self.election.get_bound_leader().is_some() {
-            return self.copy_committed_entries(environment, from, tail);
+            return self.copy_committed_entries(context, from, tail);
         }
         let (log_end, mut matched_index) = (tail.log_end, self.node.raft.raft_log.committed);
         if !tail.entries.is_empty() {
@@ -118,24 +118,24 @@ impl Replica {
             }
         }
         if self.get_log_end() < log_end {
-            self.request_tail(environment, from, matched_index);
+            self.request_tail(context, from, matched_index);
         } else {
             self.election = Default::default();
-            self.check_binding(environment);
+            self.check_binding(context);
         }
     }
 
-    fn request_tail(&self, environment: &mut Environment, to: ReplicaId, matched_index: u64) {
+    fn request_tail(&self, context: &mut ReplicaContext, to: ReplicaId, matched_index: u64) {
         let (term, index) = self.get_log_end();
         self.send_tail_message(
-            environment,
+            context,
             to,
             TailMessage::Request { last_entry: EntryId { index, term }, matched_index },
         );
     }
 
     /// What is known as committed in the current term is in its leader's log.
-    fn copy_committed_entries(&mut self, environment: &mut Environment, from: ReplicaId, tail: TailEntries) {
+    fn copy_committed_entries(&mut self, context: &mut ReplicaContext, from: ReplicaId, tail: TailEntries) {
         let (raft, previous) = (&mut self.node.raft, tail.previous);
         if tail.term != raft.term {
             return;
@@ -145,7 +145,7 @@ impl Replica {
             raft.raft_log.maybe_append(previous.index, previous.term, tail.commit_index, &entries).is_some();
         let commit_index = raft.raft_log.committed;
         if commit_index < tail.commit_index && (is_appended || tail.entries.is_empty()) {
-            self.request_tail(environment, from, commit_index);
+            self.request_tail(context, from, commit_index);
         }
     }
 

@@ -6,7 +6,7 @@ use zonemeta_storage::ScanStep;
 
 use super::{JobOutput, JobResult, Replica};
 use crate::command::Command;
-use crate::{Environment, ReplicaJob, row_keys};
+use crate::{ReplicaContext, ReplicaJob, row_keys};
 
 impl Replica {
     /// Requires a serving term. Returns the index at which every replica computes its digest.
@@ -15,8 +15,8 @@ impl Replica {
     }
 
     /// The engine holds exactly the applied entries.
-    pub(super) fn start_digest(&self, environment: &mut Environment) {
-        let reader = environment.engine.clone().create_snapshot();
+    pub(super) fn start_digest(&self, context: &mut ReplicaContext) {
+        let reader = context.engine.clone().create_snapshot();
         let spans = row_keys::list_spans(&self.header.descriptor);
         let applied = self.applied.clone();
         let job: ReplicaJob = Box::new(move |_| {
@@ -36,7 +36,7 @@ impl Replica {
             let digest = ReplicaDigest { log_index: applied.entry.index, row_count, digest: hasher.digest() };
             Ok(JobOutput(JobResult::Verified(digest)))
         });
-        environment.jobs.push((self.get_shard_id(), self.header.replica_id, job));
+        context.jobs.push((self.get_shard_id(), self.header.replica_id, job));
     }
 
     pub(super) fn record_digest(&mut self, digest: ReplicaDigest) {

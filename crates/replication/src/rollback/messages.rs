@@ -7,7 +7,7 @@ use zonemeta_protocol::{DiskId, NodeId, ShardId};
 
 use super::{DelegatedState, ReplicaKey, VoterState};
 use crate::message::Body;
-use crate::{Environment, Replica, ReplicaId, ShardMessage};
+use crate::{Replica, ReplicaContext, ReplicaId, ShardMessage};
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -27,7 +27,7 @@ pub(crate) struct Query {
     generation: u64,
 }
 
-impl Environment {
+impl ReplicaContext {
     /// Call with each message before its dispatch. `local` is the worker's replica of the shard, with any ID.
     /// Returns the message unless it belongs to a survey.
     pub fn handle_survey_message(

@@ -26,7 +26,7 @@ pub(crate) use self::messages::RollbackMessage;
 use self::survey::Survey;
 pub(crate) use self::survey::{Bound, Configuration, DelegatedState, LogEnd, VoterState};
 use crate::membership::Member;
-use crate::{Environment, LogRecord, Replica, ReplicaId};
+use crate::{LogRecord, Replica, ReplicaContext, ReplicaId};
 
 pub(crate) type ReplicaKey = (ShardId, ReplicaId);
 
@@ -161,7 +161,7 @@ impl RollbackChecks {
     }
 }
 
-impl Environment {
+impl ReplicaContext {
     /// Logs which of `replicas` are current during each suspension. The worker must have stopped sending to the
     /// suspended peers.
     pub fn record_coverage<'a>(&mut self, replicas: impl Iterator<Item = &'a Replica> + Clone) {
@@ -181,7 +181,7 @@ impl Environment {
         }
     }
 
-    /// Restates the records of [`Environment::record_coverage`], for a checkpoint.
+    /// Restates the records of [`ReplicaContext::record_coverage`], for a checkpoint.
     pub fn restate_coverage(&mut self) {
         let RollbackChecks { logged_coverage, suspensions, .. } = &mut self.rollback;
         logged_coverage.retain(|key, _| suspensions.links.iter().any(|link| link.suspension.key == *key));

@@ -23,7 +23,7 @@ use zonemeta_http::{Connection, MetadataService};
 use zonemeta_transport::accept_stream;
 
 use super::Frontend;
-use crate::listener::AcceptedSocket;
+use crate::network::listener::AcceptedSocket;
 
 /// Also closes an idle HTTP/1 connection, and is the interval of pings on an idle HTTP/2 connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);

@@ -17,9 +17,9 @@ use zonemeta_transport::{TlsContext, TransportError};
 
 pub(crate) use self::http::Monitored;
 pub(crate) use self::node::start_node_frontend;
-use crate::listener::{AcceptedSocket, accept_sockets};
-use crate::log_limiter::LogLimiter;
-use crate::process::{build_runtime, exit_with_error, spawn_thread};
+use crate::lifecycle::process::{build_runtime, exit_with_error, spawn_thread};
+use crate::monitoring::log_limiter::LogLimiter;
+use crate::network::listener::{AcceptedSocket, accept_sockets};
 
 pub(crate) struct FrontendSettings {
     /// Its credentials also authenticate callers.

@@ -7,42 +7,42 @@ use std::time::Duration;
 use zonemeta_client::{Client, ClientConfig};
 
 use super::{Frontend, FrontendSettings, Monitored};
-use crate::host::Environment;
-use crate::resources::build_node_settings;
+use crate::host::ProcessState;
+use crate::system::resources::build_node_settings;
 
 /// Every node is a client of the controller. If it is slow, this limits their handshakes to 200 per second.
 const RECONNECT_DELAY_PER_NODE: Duration = Duration::from_millis(5);
 
 /// Starts one thread per worker, and returns the client of the first.
 pub(crate) fn start_node_frontend(
-    environment: Arc<Environment>,
+    process: Arc<ProcessState>,
     listener: TcpListener,
 ) -> anyhow::Result<Client> {
     let frontend = Frontend::start_threads(FrontendSettings {
-        client: build_client_config(&environment),
-        thread_count: build_node_settings(&environment.config).worker_count,
-        max_connection_count: environment.max_client_count,
-        http_requests: environment.metrics.http_requests.clone(),
-        failed_handshakes: environment.metrics.failed_handshakes.clone(),
+        client: build_client_config(&process),
+        thread_count: build_node_settings(&process.config).worker_count,
+        max_connection_count: process.max_client_count,
+        http_requests: process.metrics.http_requests.clone(),
+        failed_handshakes: process.metrics.failed_handshakes.clone(),
     })?;
-    frontend.threads[0].runtime.spawn(crate::clock_error::log_clock_errors(environment.clone()));
-    frontend.serve_http(listener, environment)?;
+    frontend.threads[0].runtime.spawn(crate::monitoring::clock_error::log_clock_errors(process.clone()));
+    frontend.serve_http(listener, process)?;
     Ok(frontend.threads[0].client.clone())
 }
 
 /// The node's own address comes first, so that a starting cluster does not converge on one seed.
-fn build_client_config(environment: &Environment) -> ClientConfig {
-    let mut nodes = environment.config.nodes.clone();
-    let own_index = nodes.iter().position(|node| node.id == environment.config.id);
+fn build_client_config(process: &ProcessState) -> ClientConfig {
+    let mut nodes = process.config.nodes.clone();
+    let own_index = nodes.iter().position(|node| node.id == process.config.id);
     nodes.rotate_left(own_index.unwrap_or(0));
     let endpoints = nodes.into_iter().map(|node| node.address).collect();
-    let mut config = ClientConfig { tls: environment.tls.clone(), ..ClientConfig::new(endpoints) };
-    let node_count = environment.config.nodes.len() as u32;
+    let mut config = ClientConfig { tls: process.tls.clone(), ..ClientConfig::new(endpoints) };
+    let node_count = process.config.nodes.len() as u32;
     config.core.reconnect_after = config.core.reconnect_after.max(RECONNECT_DELAY_PER_NODE * node_count);
     config
 }
 
-impl Monitored for Environment {
+impl Monitored for ProcessState {
     fn is_ready(&self) -> bool {
         self.metrics.is_ready()
     }

@@ -15,10 +15,10 @@ use zonemeta_protocol::Operation;
 use zonemeta_transport::Identity;
 
 use crate::frontend::{Frontend, FrontendSettings, Monitored};
-use crate::listener::{bind_listener, resolve_listen_address};
-use crate::metrics::encode_registry;
-use crate::process::{build_runtime, install_handlers};
-use crate::resources::raise_descriptor_limit;
+use crate::lifecycle::process::{build_runtime, install_handlers};
+use crate::monitoring::metrics::encode_registry;
+use crate::network::listener::{bind_listener, resolve_listen_address};
+use crate::system::resources::raise_descriptor_limit;
 
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// Long enough to pass over the nodes of a hung zone.

@@ -13,7 +13,7 @@ use zonemeta_transport::{FrameReader, FrameSender, Role, TransportError, accept,
 
 use super::Proxy;
 use crate::frontend::Monitored;
-use crate::listener::AcceptedSocket;
+use crate::network::listener::AcceptedSocket;
 
 /// Beyond it, the connection's requests stay unread, and the results of its reads are refused.
 const MAX_UNSENT_BYTES: usize = 4 << 20;

@@ -8,7 +8,8 @@ use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use zonemeta_client::{Client, ClientConfig, Options};
 use zonemeta_protocol::{Condition, ObjectContent, PutObject};
-use zonemeta_server::{HostSpec, NodeConfig, generate_cluster};
+use zonemeta_provisioning::{HostSpec, generate_cluster};
+use zonemeta_server::NodeConfig;
 use zonemeta_transport::{TlsContext, TlsFiles};
 
 use crate::connections::{NativeConnection, send_http_request};

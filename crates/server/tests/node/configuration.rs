@@ -2,7 +2,8 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use zonemeta_server::{HostSpec, NodeConfig, generate_cluster, run_node};
+use zonemeta_provisioning::{HostSpec, generate_cluster};
+use zonemeta_server::{NodeConfig, run_node};
 
 use crate::cluster::{TestCluster, allocate_hosts};
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use zonemeta_protocol::{ClusterId, Hello, NodeId, Reply, RequestBody};
-use zonemeta_server::renew_certificates;
+use zonemeta_provisioning::renew_certificates;
 use zonemeta_transport::{TlsContext, TlsFiles, TransportError, accept};
 
 use crate::cluster::{TestCluster, copy_directory, wait_until};

@@ -62,7 +62,7 @@ pub(super) struct Interval {
 
 /// Decreases that are at most a window apart.
 #[derive(Clone, Copy)]
-struct Episode {
+struct BackoffPeriod {
     /// The throughput at the first, and at the stall before it.
     first_stall: f64,
     previous_stall: f64,
@@ -79,7 +79,7 @@ pub(super) struct BudgetController {
     /// The background throughput of the latest intervals, newest first.
     throughputs: [f64; 3],
     intervals_since_decrease: usize,
-    episode: Option<Episode>,
+    backoff_period: Option<BackoffPeriod>,
 }
 
 impl Default for BudgetController {
@@ -91,7 +91,7 @@ impl Default for BudgetController {
             latencies: Default::default(),
             throughputs: [0.0; 3],
             intervals_since_decrease: WINDOW_INTERVAL_COUNT,
-            episode: None,
+            backoff_period: None,
         }
     }
 }
@@ -118,7 +118,7 @@ impl BudgetController {
             None => {}
         }
         self.intervals_since_decrease += 1;
-        self.episode.take_if(|_| self.intervals_since_decrease > WINDOW_INTERVAL_COUNT);
+        self.backoff_period.take_if(|_| self.intervals_since_decrease > WINDOW_INTERVAL_COUNT);
         let delays_requests = interval.is_processor_busy || interval.max_read_latency > Some(threshold * 2);
         if self.is_idle() {
             self.decay_budget();
@@ -128,7 +128,7 @@ impl BudgetController {
             self.decrease_budget(INITIAL_BYTES_PER_SECOND);
         } else if !interval.is_limited {
             self.decay_budget();
-        } else if (self.episode.is_none() || is_rejecting)
+        } else if (self.backoff_period.is_none() || is_rejecting)
             && self.find_peak_throughput() >= self.bytes_per_second / 2.0
         {
             self.increase_budget(interval.urgency);
@@ -179,19 +179,20 @@ impl BudgetController {
             return;
         }
         let (throughput, previous_stall) = (self.find_peak_throughput(), self.stall_bytes_per_second);
-        let is_halved =
-            |episode: &mut Episode| throughput <= (episode.first_stall / 2.0).max(MIN_BYTES_PER_SECOND * 2.0);
-        if let Some(episode) = self.episode.take_if(is_halved) {
+        let is_halved = |backoff_period: &mut BackoffPeriod| {
+            throughput <= (backoff_period.first_stall / 2.0).max(MIN_BYTES_PER_SECOND * 2.0)
+        };
+        if let Some(backoff_period) = self.backoff_period.take_if(is_halved) {
             self.baseline = self.latencies[0];
             // While writes are rejected, the other cause is the log, which needs the bandwidth.
             if !is_rejecting {
                 (self.bytes_per_second, self.stall_bytes_per_second) =
-                    (episode.first_stall, episode.previous_stall);
+                    (backoff_period.first_stall, backoff_period.previous_stall);
             }
         } else if self.decrease_budget(MIN_BYTES_PER_SECOND) {
-            // The later decreases of an episode only drain the queue, so they understate the disk's limit.
-            let episode = Episode { first_stall: self.stall_bytes_per_second, previous_stall };
-            self.stall_bytes_per_second = self.episode.get_or_insert(episode).first_stall;
+            // The later decreases of a backoff period only drain the queue, so they understate the disk's limit.
+            let backoff_period = BackoffPeriod { first_stall: self.stall_bytes_per_second, previous_stall };
+            self.stall_bytes_per_second = self.backoff_period.get_or_insert(backoff_period).first_stall;
         }
     }
 

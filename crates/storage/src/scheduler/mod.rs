@@ -5,7 +5,7 @@
 //! snapshots have a budget of their own, because a disk that allows them may not allow as many writes.
 
 mod budget;
-mod flush_debt;
+mod flush_backlog;
 mod flush_ramp;
 
 use std::time::Duration;
@@ -14,7 +14,7 @@ use zonemeta_protocol::MonotonicTime;
 
 pub use self::budget::Urgency;
 use self::budget::{BudgetController, Interval};
-use self::flush_debt::FlushDebt;
+use self::flush_backlog::FlushBacklog;
 use self::flush_ramp::FlushRamp;
 
 /// Admission control paces mutations beyond this write pressure. Repair has slowed to its minimum below it.
@@ -71,7 +71,7 @@ pub struct IoScheduler {
     read_budget: BudgetController,
     /// Its latencies are taken from `interval`.
     read_interval: Interval,
-    flush_debt: FlushDebt,
+    flush_backlog: FlushBacklog,
     flush_ramp: FlushRamp,
     /// A flush may write at this rate even if the budget is lower.
     log_bytes_per_second: u64,
@@ -121,15 +121,15 @@ impl IoScheduler {
 
     /// Returns the write pressure of a flush that is slower than the log.
     pub fn get_flush_pressure(&self) -> f64 {
-        self.flush_debt.compute_pressure(self.log_bytes_per_second)
+        self.flush_backlog.compute_pressure(self.log_bytes_per_second)
     }
 
     pub fn finish_flush(&mut self) {
-        self.flush_debt.finish_flush();
+        self.flush_backlog.finish_flush();
     }
 
     pub fn record_log_sync(&mut self, now: MonotonicTime, latency: Duration, size_bytes: u64) {
-        self.flush_debt.record_log_write(now, size_bytes);
+        self.flush_backlog.record_log_write(now, size_bytes);
         self.interval_log_bytes += size_bytes;
         self.interval.max_latency = self.interval.max_latency.max(Some(latency));
         self.advance_interval(now);
@@ -171,7 +171,7 @@ impl IoScheduler {
         let cost_bytes = if start_at > now { 0 } else { size_bytes.max(MIN_WRITE_COST_BYTES) };
         let mut bytes_per_second = self.get_bytes_per_second();
         if class == WriteClass::Flush {
-            self.flush_debt.record_request(now, cost_bytes);
+            self.flush_backlog.record_request(now, cost_bytes);
             // A table is smaller than the log of its rows. At the log's full rate, a queue might never drain.
             let min_rate = self.log_bytes_per_second - self.log_bytes_per_second / 32;
             bytes_per_second = self.flush_ramp.scale_rate(bytes_per_second.max(min_rate));
@@ -211,7 +211,7 @@ impl IoScheduler {
                 Interval { urgency: Urgency::Behind, ..std::mem::take(&mut self.read_interval) };
             self.read_budget
                 .record_interval(duration, Interval { max_latency, max_read_latency, ..read_interval });
-            self.flush_ramp.record_interval(self.interval.max_latency, self.flush_debt.is_flushing(now));
+            self.flush_ramp.record_interval(self.interval.max_latency, self.flush_backlog.is_flushing(now));
             self.budget.record_interval(duration, std::mem::take(&mut self.interval));
             // A writer that is still waiting may not ask again within the new interval.
             self.interval.is_limited = now < self.available_at && now < self.engine_active_until;

@@ -270,8 +270,8 @@ impl Member {
 
     fn run_liveness(&mut self, now: Now, time: Duration, network: &mut Network) -> StorageResult<()> {
         let output = self.node.liveness.poll(now);
-        if let Some(objection) = output.objection {
-            return Err(StorageError::Corruption(objection));
+        if let Some(rollback_evidence) = output.rollback_evidence {
+            return Err(StorageError::Corruption(rollback_evidence));
         }
         output.heartbeats.iter().for_each(|heartbeat| network.send_heartbeat(time, heartbeat));
         if let Some(view) = output.view {

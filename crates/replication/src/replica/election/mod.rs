@@ -17,22 +17,22 @@ pub(super) use self::state::Election;
 use self::state::{Binding, DeferredVote};
 use super::Replica;
 use crate::message::{Body, Kind, RaftMessage};
-use crate::{Environment, ReplicaId};
+use crate::{ReplicaContext, ReplicaId};
 
 /// The time that an election is given, apart from its round trips and log syncs.
 const CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 const MAX_JITTER_FACTOR: f64 = 1.5;
 
-fn find_granted_epoch(environment: &Environment, replica_id: ReplicaId) -> Option<u64> {
-    environment.view.find_peer(replica_id.get_node_id())?.granted_epoch
+fn find_granted_epoch(context: &ReplicaContext, replica_id: ReplicaId) -> Option<u64> {
+    context.view.find_peer(replica_id.get_node_id())?.granted_epoch
 }
 
 impl Replica {
     /// `leader` leads the current term.
-    pub(super) fn bind_to_leader(&mut self, environment: &mut Environment, leader: ReplicaId) {
+    pub(super) fn bind_to_leader(&mut self, context: &mut ReplicaContext, leader: ReplicaId) {
         self.election.latest_leader = Some((leader, self.node.raft.term));
-        match find_granted_epoch(environment, leader) {
+        match find_granted_epoch(context, leader) {
             Some(epoch) => self.election.start_binding(Binding { leader, term: self.node.raft.term, epoch }),
             None => _ = self.election.end_binding(),
         }
@@ -40,113 +40,108 @@ impl Replica {
 
     /// Whether to ignore a leader that has lost its support but still sends. Each of its messages would cancel the
     /// pre-vote. If the first campaigns fail, that leader may be the only possible one.
-    pub(super) fn is_replacing_leader(
-        &self,
-        environment: &Environment,
-        leader: ReplicaId,
-        term: u64,
-    ) -> bool {
+    pub(super) fn is_replacing_leader(&self, context: &ReplicaContext, leader: ReplicaId, term: u64) -> bool {
         self.election.get_campaign_count().is_some_and(|count| count <= MAX_BACKOFF_EXPONENT)
             && term == self.node.raft.term
-            && find_granted_epoch(environment, leader).is_none()
-            && self.supports_quorum(environment)
+            && find_granted_epoch(context, leader).is_none()
+            && self.supports_quorum(context)
     }
 
-    fn supports_quorum(&self, environment: &Environment) -> bool {
+    fn supports_quorum(&self, context: &ReplicaContext) -> bool {
         self.header.membership.find_quorum_value(|voter| {
-            voter.id == self.header.replica_id || find_granted_epoch(environment, voter.id).is_some()
+            voter.id == self.header.replica_id || find_granted_epoch(context, voter.id).is_some()
         })
     }
 
     /// Returns the leader that this replica is bound to, or one without support that no quorum can replace.
-    pub(super) fn find_expected_leader(&self, environment: &Environment) -> Option<ReplicaId> {
+    pub(super) fn find_expected_leader(&self, context: &ReplicaContext) -> Option<ReplicaId> {
         self.election.get_bound_leader().or_else(|| {
             let (leader, term) = self.election.latest_leader?;
-            (term == self.node.raft.term && !self.supports_quorum(environment)).then_some(leader)
+            (term == self.node.raft.term && !self.supports_quorum(context)).then_some(leader)
         })
     }
 
     /// Ends the binding if its epoch has ended. An unbound replica starts its campaigns afresh, because the
     /// set of live voters has changed.
-    pub(super) fn check_binding(&mut self, environment: &mut Environment) {
+    pub(super) fn check_binding(&mut self, context: &mut ReplicaContext) {
         match self.election.get_binding() {
             Some(binding) => {
-                if find_granted_epoch(environment, binding.leader) != Some(binding.epoch) {
-                    self.end_binding(environment);
+                if find_granted_epoch(context, binding.leader) != Some(binding.epoch) {
+                    self.end_binding(context);
                 }
             }
             None if self.election.get_campaign_count().is_none() => {
-                self.schedule_first_campaign(environment, None)
+                self.schedule_first_campaign(context, None)
             }
             None => self.election.reset_campaign_count(),
         }
     }
 
-    fn end_binding(&mut self, environment: &mut Environment) {
+    fn end_binding(&mut self, context: &mut ReplicaContext) {
         let failed_node = self.election.get_bound_leader().map(|leader| leader.get_node_id());
         let deferred_vote = self.election.end_binding();
-        self.schedule_first_campaign(environment, failed_node);
+        self.schedule_first_campaign(context, failed_node);
         if let Some(vote) = deferred_vote
-            && environment.now.monotonic - vote.received_at < SUPPORT_DURATION
+            && context.now.monotonic - vote.received_at < SUPPORT_DURATION
         {
-            self.handle_vote_request(environment, vote.candidate, vote.message);
+            self.handle_vote_request(context, vote.candidate, vote.message);
         }
     }
 
-    fn schedule_first_campaign(&mut self, environment: &mut Environment, failed_node: Option<NodeId>) {
-        if self.is_successor(environment, failed_node) {
-            self.start_campaign(environment);
+    fn schedule_first_campaign(&mut self, context: &mut ReplicaContext, failed_node: Option<NodeId>) {
+        if self.is_successor(context, failed_node) {
+            self.start_campaign(context);
         } else {
-            self.delay_campaign(environment);
+            self.delay_campaign(context);
         }
     }
 
     pub(super) fn handle_vote_request(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         from: ReplicaId,
         message: RaftMessage,
     ) {
-        let Some(message) = self.admit_vote_request(environment, from, message) else { return };
+        let Some(message) = self.admit_vote_request(context, from, message) else { return };
         if message.is_transfer {
             // The leader of the previous term ordered this election, and gave up its lease before.
             if self.election.get_binding().is_some_and(|binding| binding.term < message.term) {
                 self.election.end_binding();
             }
-        } else if self.has_lease(environment) || self.is_campaign_needless(environment, from, &message) {
+        } else if self.has_lease(context) || self.is_campaign_needless(context, from, &message) {
             return self.node.ping();
         }
         if let Some(binding) = self.election.get_binding() {
-            self.send_body(environment, binding.leader, Body::CheckLeader { term: binding.term });
-            let received_at = environment.now.monotonic;
+            self.send_body(context, binding.leader, Body::CheckLeader { term: binding.term });
+            let received_at = context.now.monotonic;
             return self.election.defer_vote(DeferredVote { candidate: from, message, received_at });
         }
         let is_candidate_behind = !self.node.raft.raft_log.is_up_to_date(message.index, message.log_term);
         let is_pre_vote = message.kind == Kind::PreVote;
-        self.step_raft(environment, from, message);
+        self.step_raft(context, from, message);
         // A candidate with a shorter log cannot win this vote, so waiting for it would only lose time.
         let raft = &self.node.raft;
         let is_undecided = raft.state == StateRole::Follower && self.count_campaigns() == 0;
         if is_pre_vote && is_candidate_behind && is_undecided {
-            self.start_campaign(environment);
+            self.start_campaign(context);
         }
     }
 
     /// Whether this replica leads the candidate's term, and can go on serving once the candidate has bound again.
     fn is_campaign_needless(
         &self,
-        environment: &Environment,
+        context: &ReplicaContext,
         candidate: ReplicaId,
         request: &RaftMessage,
     ) -> bool {
         request.kind == Kind::PreVote
             && self.get_serving_term().is_some_and(|term| request.term <= term + 1)
-            && environment.view.find_live_peer(candidate.get_node_id()).is_some()
+            && context.view.find_live_peer(candidate.get_node_id()).is_some()
     }
 
     pub(super) fn handle_vote_response(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         from: ReplicaId,
         message: RaftMessage,
     ) {
@@ -154,73 +149,73 @@ impl Replica {
         if raft.state == StateRole::Candidate && raft.term == message.term {
             self.election.vote_responses.insert(from, message);
         } else {
-            self.step_raft(environment, from, message);
+            self.step_raft(context, from, message);
         }
     }
 
     /// Call only while raft-rs has no output pending. Returns whether it has some afterwards.
-    pub(super) fn count_vote_responses(&mut self, environment: &mut Environment) -> bool {
+    pub(super) fn count_vote_responses(&mut self, context: &mut ReplicaContext) -> bool {
         if self.election.vote_responses.is_empty() || self.has_unsynced_writes() {
             return false;
         }
         for (from, message) in std::mem::take(&mut self.election.vote_responses) {
-            self.step_raft(environment, from, message);
+            self.step_raft(context, from, message);
         }
         self.node.has_ready()
     }
 
     /// A replica that has stepped down never leads the same term again, so the answer is final.
-    pub(super) fn handle_leader_check(&mut self, environment: &mut Environment, from: ReplicaId, term: u64) {
+    pub(super) fn handle_leader_check(&mut self, context: &mut ReplicaContext, from: ReplicaId, term: u64) {
         if self.leadership.is_none() || self.node.raft.term != term {
-            self.send_body(environment, from, Body::Release { term });
+            self.send_body(context, from, Body::Release { term });
         }
     }
 
-    pub(super) fn handle_release(&mut self, environment: &mut Environment, from: ReplicaId, term: u64) {
+    pub(super) fn handle_release(&mut self, context: &mut ReplicaContext, from: ReplicaId, term: u64) {
         self.election.latest_leader.take_if(|latest| *latest == (from, term));
         if self.election.find_bound_epoch(from, term).is_some() {
-            self.end_binding(environment);
+            self.end_binding(context);
         }
     }
 
     pub(super) fn handle_transfer_order(
         &mut self,
-        environment: &mut Environment,
+        context: &mut ReplicaContext,
         from: ReplicaId,
         message: RaftMessage,
     ) {
         if message.term == self.node.raft.term && !self.header.is_installing {
             self.election.end_binding();
-            self.step_raft(environment, from, message);
-            self.delay_campaign(environment);
+            self.step_raft(context, from, message);
+            self.delay_campaign(context);
         }
     }
 
-    pub(super) fn tick_campaign(&mut self, environment: &mut Environment) -> bool {
+    pub(super) fn tick_campaign(&mut self, context: &mut ReplicaContext) -> bool {
         if let Some(count) = self.election.get_campaign_count() {
-            let max_timeout = self.compute_campaign_timeout(environment, count).mul_f64(MAX_JITTER_FACTOR);
-            if self.election.is_campaign_due(environment.now.monotonic, max_timeout) {
-                self.start_campaign(environment);
+            let max_timeout = self.compute_campaign_timeout(context, count).mul_f64(MAX_JITTER_FACTOR);
+            if self.election.is_campaign_due(context.now.monotonic, max_timeout) {
+                self.start_campaign(context);
             }
-        } else if self.election.get_binding().is_none() && self.has_live_quorum(environment) {
+        } else if self.election.get_binding().is_none() && self.has_live_quorum(context) {
             // Without a quorum no timer runs, so the view that brings one lets the successor campaign first.
-            self.delay_campaign(environment);
+            self.delay_campaign(context);
         }
         self.election.get_campaign_count().is_some()
     }
 
     /// A vote has just been synced. The election's time counts from here, so a
     /// slow disk does not restart it.
-    pub(super) fn restart_campaign_timer(&mut self, environment: &mut Environment) {
+    pub(super) fn restart_campaign_timer(&mut self, context: &mut ReplicaContext) {
         if self.election.get_campaign_count().is_some() && self.node.raft.leader_id == raft::INVALID_ID {
-            self.delay_campaign(environment);
+            self.delay_campaign(context);
         }
     }
 
-    fn start_campaign(&mut self, environment: &mut Environment) {
+    fn start_campaign(&mut self, context: &mut ReplicaContext) {
         let is_eligible =
-            self.node.raft.promotable() && !self.header.is_installing && self.is_current(environment);
-        if !is_eligible || !self.has_live_quorum(environment) {
+            self.node.raft.promotable() && !self.header.is_installing && self.is_current(context);
+        if !is_eligible || !self.has_live_quorum(context) {
             return self.election.cancel_campaign();
         }
         let mut count = self.count_campaigns();
@@ -228,34 +223,34 @@ impl Replica {
         if self.unsynced.is_empty() || self.node.raft.leader_id != raft::INVALID_ID {
             self.node.campaign().expect("a campaign has no error case");
             count += 1;
-            self.check_membership_with_learners(environment);
+            self.check_membership_with_learners(context);
         }
-        self.schedule_campaign(environment, count);
+        self.schedule_campaign(context, count);
     }
 
     fn count_campaigns(&self) -> u32 {
         self.election.get_campaign_count().unwrap_or(0)
     }
 
-    pub(super) fn delay_campaign(&mut self, environment: &mut Environment) {
-        self.schedule_campaign(environment, self.count_campaigns());
+    pub(super) fn delay_campaign(&mut self, context: &mut ReplicaContext) {
+        self.schedule_campaign(context, self.count_campaigns());
     }
 
-    fn schedule_campaign(&mut self, environment: &mut Environment, started_count: u32) {
-        let jitter_factor = environment.rng.random_range(1.0..MAX_JITTER_FACTOR);
-        let timeout = self.compute_campaign_timeout(environment, started_count).mul_f64(jitter_factor);
-        self.election.schedule_campaign(environment.now.monotonic, timeout, started_count);
+    fn schedule_campaign(&mut self, context: &mut ReplicaContext, started_count: u32) {
+        let jitter_factor = context.rng.random_range(1.0..MAX_JITTER_FACTOR);
+        let timeout = self.compute_campaign_timeout(context, started_count).mul_f64(jitter_factor);
+        self.election.schedule_campaign(context.now.monotonic, timeout, started_count);
     }
 
-    fn compute_campaign_timeout(&self, environment: &Environment, started_count: u32) -> Duration {
+    fn compute_campaign_timeout(&self, context: &ReplicaContext, started_count: u32) -> Duration {
         let backoff = 1 << started_count.saturating_sub(1).min(MAX_BACKOFF_EXPONENT);
-        CAMPAIGN_TIMEOUT * backoff + self.estimate_election_time(environment)
+        CAMPAIGN_TIMEOUT * backoff + self.estimate_election_time(context)
     }
 
     /// The pre-vote and the vote take a round trip each, and a vote can wait for one sync before its own.
-    pub(super) fn estimate_election_time(&self, environment: &Environment) -> Duration {
-        let peer_latencies = self.iter_live_voters(environment).map(|peer| peer.disk.sync_latency);
-        let sync_latency = peer_latencies.fold(environment.view.disk.sync_latency, Duration::max);
-        2 * (sync_latency.min(Duration::from_secs(5)) + self.estimate_round_trip(environment))
+    pub(super) fn estimate_election_time(&self, context: &ReplicaContext) -> Duration {
+        let peer_latencies = self.iter_live_voters(context).map(|peer| peer.disk.sync_latency);
+        let sync_latency = peer_latencies.fold(context.view.disk.sync_latency, Duration::max);
+        2 * (sync_latency.min(Duration::from_secs(5)) + self.estimate_round_trip(context))
     }
 }

@@ -14,7 +14,7 @@ use zonemeta_protocol::{MonotonicTime, ShardId};
 pub(super) use self::phase::TransferPhase;
 use super::Replica;
 use super::flow_control::CONGESTED_SYNC_LATENCY;
-use crate::{Environment, ReplicaId};
+use crate::{ReplicaContext, ReplicaId};
 
 /// The time allowed for each of the two phases, apart from round trips and log syncs.
 const PHASE_TIMEOUT: Duration = Duration::from_millis(200);
@@ -40,18 +40,18 @@ const RECONNECTION_TIME_PER_NODE: Duration = Duration::from_millis(10);
 /// Its multiples are spread evenly over the integers below 65,536.
 const FIBONACCI_HASH_FACTOR: u16 = 40_503;
 
-fn has_recovered(environment: &Environment, peer: &PeerView, shard_id: ShardId) -> bool {
+fn has_recovered(context: &ReplicaContext, peer: &PeerView, shard_id: ShardId) -> bool {
     let exponent = peer.failure_count.saturating_sub(1).min(MAX_RETURN_DELAY_EXPONENT);
-    let base_delay = environment.settings.leader_return_delay;
+    let base_delay = context.settings.leader_return_delay;
     let shard_hash = (shard_id.0 as u16).wrapping_mul(FIBONACCI_HASH_FACTOR);
-    let backoff = if environment.view.disk.is_slow { 1 } else { RETURN_DELAY_FACTOR.pow(exponent.into()) };
+    let backoff = if context.view.disk.is_slow { 1 } else { RETURN_DELAY_FACTOR.pow(exponent.into()) };
     let mut delay = base_delay * backoff;
-    if !environment.view.disk.is_slow && !environment.view.is_congested {
-        let reconnection_time = RECONNECTION_TIME_PER_NODE * environment.map.nodes.len() as u32;
+    if !context.view.disk.is_slow && !context.view.is_congested {
+        let reconnection_time = RECONNECTION_TIME_PER_NODE * context.map.nodes.len() as u32;
         let return_period = (base_delay + reconnection_time) * RETURN_PERIOD_FACTOR;
         delay += reconnection_time + return_period * shard_hash.into() / u16::MAX.into();
     }
-    peer.healthy_since.is_some_and(|healthy_since| environment.now.monotonic - healthy_since >= delay)
+    peer.healthy_since.is_some_and(|healthy_since| context.now.monotonic - healthy_since >= delay)
 }
 
 impl Replica {
@@ -65,23 +65,23 @@ impl Replica {
     }
 
     /// Returns whether a transfer is in progress or due later.
-    pub(super) fn tick_transfer(&mut self, environment: &mut Environment) -> bool {
-        let now = environment.now.monotonic;
+    pub(super) fn tick_transfer(&mut self, context: &mut ReplicaContext) -> bool {
+        let now = context.now.monotonic;
         if self.is_transferring() {
-            self.expire_transfer(environment);
+            self.expire_transfer(context);
             return true;
         }
-        let targets = self.list_transfer_targets(environment);
-        if environment.transfer_pacer.is_available(now)
-            && let Some(target) = targets.iter().find(|target| self.can_transfer_to(environment, target.id))
+        let targets = self.list_transfer_targets(context);
+        if context.transfer_pacer.is_available(now)
+            && let Some(target) = targets.iter().find(|target| self.can_transfer_to(context, target.id))
         {
-            let interval = if environment.view.disk.is_slow || environment.view.is_draining {
+            let interval = if context.view.disk.is_slow || context.view.is_draining {
                 URGENT_TRANSFER_INTERVAL
             } else {
                 TRANSFER_INTERVAL
             };
-            environment.transfer_pacer.reserve_time(now, interval);
-            let deadline = self.compute_phase_deadline(environment);
+            context.transfer_pacer.reserve_time(now, interval);
+            let deadline = self.compute_phase_deadline(context);
             self.enter_transfer_phase(TransferPhase::Draining {
                 target: target.id,
                 started_at: now,
@@ -91,69 +91,66 @@ impl Replica {
         !targets.is_empty()
     }
 
-    fn compute_phase_deadline(&self, environment: &Environment) -> MonotonicTime {
-        environment.now.monotonic + PHASE_TIMEOUT + self.estimate_election_time(environment)
+    fn compute_phase_deadline(&self, context: &ReplicaContext) -> MonotonicTime {
+        context.now.monotonic + PHASE_TIMEOUT + self.estimate_election_time(context)
     }
 
     fn enter_transfer_phase(&mut self, phase: TransferPhase) {
         self.leadership.as_mut().expect("only a leader transfers").transfer.enter_phase(phase);
     }
 
-    fn expire_transfer(&mut self, environment: &mut Environment) {
-        let now = environment.now.monotonic;
+    fn expire_transfer(&mut self, context: &mut ReplicaContext) {
+        let now = context.now.monotonic;
         match self.get_transfer_phase() {
             TransferPhase::Draining { deadline, .. } if deadline <= now => {
                 self.enter_transfer_phase(TransferPhase::Inactive)
             }
-            TransferPhase::Ordered { deadline } if deadline <= now => self.step_down(environment),
+            TransferPhase::Ordered { deadline } if deadline <= now => self.step_down(context),
             _ => return,
         }
-        environment.transfer_pacer.reserve_time(now, FAILURE_BACKOFF);
+        context.transfer_pacer.reserve_time(now, FAILURE_BACKOFF);
     }
 
     /// Call while a transfer is in progress and no mutation is.
-    pub fn order_transfer(&mut self, environment: &mut Environment) {
+    pub fn order_transfer(&mut self, context: &mut ReplicaContext) {
         let TransferPhase::Draining { target, started_at, .. } = self.get_transfer_phase() else { return };
         let last_index = self.node.raft.raft_log.last_index();
         if self.applied.entry.index == last_index && self.get_matched_index(target) == last_index {
-            if !self.must_transfer(environment)
-                && !environment.view.disk.is_slow
-                && !environment.view.is_congested
-            {
+            if !self.must_transfer(context) && !context.view.disk.is_slow && !context.view.is_congested {
                 // Finishing the mutations in progress took about one commit.
-                let now = environment.now.monotonic;
+                let now = context.now.monotonic;
                 let interval = ((now - started_at) * COMMITS_PER_OPTIONAL_TRANSFER).min(FAILURE_BACKOFF);
-                environment.transfer_pacer.reserve_time(now, interval.saturating_sub(TRANSFER_INTERVAL));
+                context.transfer_pacer.reserve_time(now, interval.saturating_sub(TRANSFER_INTERVAL));
             }
             self.enter_transfer_phase(TransferPhase::Ordered {
-                deadline: self.compute_phase_deadline(environment),
+                deadline: self.compute_phase_deadline(context),
             });
             self.node.raft.send_timeout_now(target.0);
-            environment.transfer_count += 1;
+            context.transfer_count += 1;
         }
     }
 
-    fn can_transfer_to(&self, environment: &Environment, target: ReplicaId) -> bool {
-        let now = environment.now.monotonic;
+    fn can_transfer_to(&self, context: &ReplicaContext, target: ReplicaId) -> bool {
+        let now = context.now.monotonic;
         let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(target));
-        let promise_expiry = follower.and_then(|follower| follower.find_promise_expiry(environment));
-        let is_bound = promise_expiry.is_some_and(|expiry| self.is_support_recent(environment, expiry, now));
-        let peer = environment.view.find_live_peer(target.get_node_id());
+        let promise_expiry = follower.and_then(|follower| follower.find_promise_expiry(context));
+        let is_bound = promise_expiry.is_some_and(|expiry| self.is_support_recent(context, expiry, now));
+        let peer = context.view.find_live_peer(target.get_node_id());
         let is_stable = peer.is_some_and(|peer| {
             // When all disks become slow at once, the target's latency shows it before its flag does.
-            let is_target_suitable = match environment.view.disk.is_slow {
+            let is_target_suitable = match context.view.disk.is_slow {
                 true => peer.disk.sync_latency <= CONGESTED_SYNC_LATENCY,
-                false => !peer.disk.is_repairing && now >= environment.congested_until,
+                false => !peer.disk.is_repairing && now >= context.congested_until,
             };
             // With a voter down, a transfer that times out is followed by an election over the same queue.
             let is_path_usable =
-                peer.queueing_delay <= MAX_QUEUEING_DELAY || self.iter_live_voters(environment).count() > 1;
-            is_target_suitable && is_path_usable && has_recovered(environment, peer, self.get_shard_id())
+                peer.queueing_delay <= MAX_QUEUEING_DELAY || self.iter_live_voters(context).count() > 1;
+            is_target_suitable && is_path_usable && has_recovered(context, peer, self.get_shard_id())
         });
         is_bound
-            && (is_stable || self.must_transfer(environment))
+            && (is_stable || self.must_transfer(context))
             && self.is_caught_up(target)
             && !self.node.raft.has_pending_conf()
-            && self.is_serving(environment, now)
+            && self.is_serving(context, now)
     }
 }

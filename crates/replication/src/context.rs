@@ -60,7 +60,7 @@ impl Pacer {
     }
 }
 
-pub struct Environment {
+pub struct ReplicaContext {
     pub node_id: NodeId,
     pub disk_id: DiskId,
     pub settings: ReplicationSettings,
@@ -106,7 +106,7 @@ pub struct Environment {
     pub(crate) snapshot_permit: Arc<()>,
 }
 
-impl Environment {
+impl ReplicaContext {
     pub fn new(
         node_id: NodeId,
         disk_id: DiskId,
@@ -115,8 +115,8 @@ impl Environment {
         view: Arc<LivenessView>,
         map: Arc<ClusterMap>,
         seed: u64,
-    ) -> Environment {
-        Environment {
+    ) -> ReplicaContext {
+        ReplicaContext {
             node_id,
             disk_id,
             repair: RepairPacer::new(settings.repair_bytes_per_second),

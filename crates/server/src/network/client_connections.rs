@@ -6,17 +6,17 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use zonemeta_node::{ConnectionId, Gate, Input};
+use zonemeta_node::{AdmissionFilter, ConnectionId, Input};
 use zonemeta_protocol::{
     MAX_DELAYED_BYTES, MonotonicTime, Rejection, Request, RequestHeader, Response, WritePacer, codec,
 };
 use zonemeta_transport::{FrameSocket, Poller, SocketEvent, TransportError, encode_frame};
 
-use crate::handshakes::ClientPermit;
 use crate::host::Host;
-use crate::inbox::Inbox;
-use crate::response_batch::{ResponseBatch, is_large_read};
-use crate::socket_set::{Entry, SocketSet};
+use crate::network::handshakes::ClientPermit;
+use crate::network::response_batch::{ResponseBatch, is_large_read};
+use crate::network::socket_set::{Entry, SocketSet};
+use crate::threads::inbox::Inbox;
 
 /// With this many unwritten bytes, a connection's requests are not read and its large replies are rejected.
 const RESPONSE_QUEUE_BYTES: usize = 4 << 20;
@@ -63,7 +63,7 @@ struct Router {
     host: Arc<Host>,
     worker_index: usize,
     max_delay_ms: u8,
-    gates: Vec<Option<Arc<Gate>>>,
+    admission_filters: Vec<Option<Arc<AdmissionFilter>>>,
     requests: Vec<VecDeque<Input>>,
     responses: Vec<ResponseBatch>,
     request_count: u64,
@@ -73,12 +73,12 @@ struct Router {
 impl ClientConnections {
     pub fn new(host: Arc<Host>, worker_index: usize) -> ClientConnections {
         ClientConnections {
-            sockets: SocketSet::new(host.environment.clone(), RESPONSE_QUEUE_BYTES),
+            sockets: SocketSet::new(host.process.clone(), RESPONSE_QUEUE_BYTES),
             next_token: worker_index as u64,
             router: Router {
                 worker_index,
                 max_delay_ms: 0,
-                gates: Vec::new(),
+                admission_filters: Vec::new(),
                 requests: host.inboxes.iter().map(|_| VecDeque::new()).collect(),
                 responses: host.inboxes.iter().map(|_| ResponseBatch::default()).collect(),
                 request_count: 0,
@@ -125,7 +125,7 @@ impl ClientConnections {
             return;
         }
         let router = &mut self.router;
-        router.gates.extend(router.host.inboxes.iter().map(Inbox::get_gate));
+        router.admission_filters.extend(router.host.inboxes.iter().map(Inbox::get_admission_filter));
         let read_count = self.sockets.count_readable_sockets() / SOCKET_WAIT_ROUND_COUNT;
         for _ in 0..read_count.clamp(*READS_PER_ROUND.start(), *READS_PER_ROUND.end()) {
             self.sockets
@@ -134,7 +134,7 @@ impl ClientConnections {
                 break;
             }
         }
-        router.gates.clear();
+        router.admission_filters.clear();
         router.submit_requests();
     }
 
@@ -229,16 +229,16 @@ impl Router {
         connection: ConnectionId,
         Entry { socket, state, .. }: &mut Entry<ClientState>,
     ) -> Result<(), TransportError> {
-        let (role, has_gate, mut refused_count) =
-            (socket.remote_role, self.gates.iter().any(Option::is_some), 0);
+        let (role, has_admission_filter, mut refused_count) =
+            (socket.remote_role, self.admission_filters.iter().any(Option::is_some), 0);
         while let Some(payload) = socket.take_frame()? {
             state.read_at.get_or_insert(received_at);
             let size_bytes = payload.len();
             self.request_count += 1;
             self.received_bytes += size_bytes as u64;
             state.unanswered_count += 1;
-            if has_gate && let Some(id) = self.find_refused_id(payload) {
-                let rejection = self.build_rejection(id, Gate::REJECTION);
+            if has_admission_filter && let Some(id) = self.find_refused_id(payload) {
+                let rejection = self.build_rejection(id, AdmissionFilter::REJECTION);
                 self.responses[self.worker_index].push_response(connection, &rejection);
                 refused_count += 1;
                 continue;
@@ -255,16 +255,17 @@ impl Router {
             }
         }
         if refused_count > 0 {
-            self.host.get_metrics().count_rejections(&Gate::REJECTION, refused_count);
+            self.host.get_metrics().count_rejections(&AdmissionFilter::REJECTION, refused_count);
         }
         Ok(())
     }
 
-    /// Returns the ID of the request in `payload` if its worker's gate refuses it.
+    /// Returns the ID of the request in `payload` if its worker's admission filter refuses it.
     fn find_refused_id(&self, payload: &[u8]) -> Option<u64> {
         let header = RequestHeader::parse(payload)?;
-        let gate = self.gates[self.host.assignment.find_shard_worker(header.flow.shard_id)].as_ref()?;
-        (!gate.take_credit(&header)).then_some(header.id)
+        let admission_filter =
+            self.admission_filters[self.host.assignment.find_shard_worker(header.flow.shard_id)].as_ref()?;
+        (!admission_filter.take_credit(&header)).then_some(header.id)
     }
 
     fn submit_requests(&mut self) {

@@ -8,8 +8,8 @@ use zonemeta_node::{Input, LogWriter};
 use zonemeta_storage::StorageResult;
 
 use crate::host::Host;
-use crate::termination::Terminator;
-use crate::work_queue::WorkQueue;
+use crate::lifecycle::termination::Terminator;
+use crate::threads::work_queue::WorkQueue;
 
 /// The queue of these needs no bound of its own, because each worker bounds its unsynced bytes.
 pub(crate) enum LogCommand {
@@ -59,7 +59,7 @@ impl Group {
             let started_at = Instant::now();
             let position = log.append(&self.records)?;
             let latency = started_at.elapsed();
-            host.environment
+            host.process
                 .scheduler
                 .update_scheduler(|scheduler, now| scheduler.record_log_sync(now, latency, size_bytes));
             let metrics = host.get_metrics();

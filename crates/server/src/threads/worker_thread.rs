@@ -12,13 +12,13 @@ use zonemeta_protocol::{ControlRequest, MonotonicTime, Now, Operation, Placement
 use zonemeta_storage::StorageResult;
 use zonemeta_transport::{read_clocks, read_monotonic_clock};
 
-use crate::event_loop::EventLoop;
 use crate::host::Host;
-use crate::job_pool::JobPool;
-use crate::log_thread::LogCommand;
-use crate::runnable_clock::RunnableClock;
-use crate::termination::Terminator;
-use crate::work_queue::WorkQueue;
+use crate::lifecycle::termination::Terminator;
+use crate::network::event_loop::EventLoop;
+use crate::system::runnable_clock::RunnableClock;
+use crate::threads::job_pool::JobPool;
+use crate::threads::log_thread::LogCommand;
+use crate::threads::work_queue::WorkQueue;
 
 /// The clocks are read once for this many inputs.
 const INPUTS_PER_CLOCK_READ: usize = 32;
@@ -78,7 +78,8 @@ impl WorkerDriver {
             self.event_loop.receive_inputs(deadline, &mut inputs)?;
             self.handle_inputs(&mut inputs)?;
             self.worker.collect_effects(read_clocks(), &mut effects)?;
-            self.services.host.inboxes[self.worker_index].publish_gate(self.worker.get_gate());
+            self.services.host.inboxes[self.worker_index]
+                .publish_admission_filter(self.worker.get_admission_filter());
             self.dispatch_effects(&mut effects);
         }
     }
@@ -135,11 +136,11 @@ impl WorkerDriver {
     }
 
     fn update_repair_budget(&mut self) {
-        let environment = &self.services.host.environment;
-        environment.metrics.catch_up_bytes.inc_by(self.worker.take_received_repair_bytes());
-        environment.scheduler.update_scheduler(|scheduler, now| {
+        let process = &self.services.host.process;
+        process.metrics.catch_up_bytes.inc_by(self.worker.take_received_repair_bytes());
+        process.scheduler.update_scheduler(|scheduler, now| {
             self.worker.update_scheduler(scheduler, now);
-            environment.metrics.background_budget.set(scheduler.get_bytes_per_second() as i64);
+            process.metrics.background_budget.set(scheduler.get_bytes_per_second() as i64);
         });
     }
 

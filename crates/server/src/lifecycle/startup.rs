@@ -11,19 +11,18 @@ use zonemeta_storage::{Engine, FileSystem, OsFileSystem};
 use zonemeta_transport::{Identity, TlsContext};
 
 use crate::NodeConfig;
-use crate::certificates::generate_secret;
 use crate::frontend::start_node_frontend;
-use crate::heartbeat_codec::HeartbeatCodec;
-use crate::heartbeat_socket::bind_heartbeat_socket;
-use crate::host::Environment;
-use crate::join::join_cluster;
-use crate::listener::{bind_listener, resolve_listen_address};
-use crate::log_limiter::LogLimiter;
-use crate::member::{NodeSockets, run_member};
-use crate::metrics::Metrics;
-use crate::process::{drain_node, exit_with_error, install_handlers};
-use crate::resources::reserve_file::{create_reserve_file, release_reserve_if_full};
-use crate::resources::{
+use crate::host::ProcessState;
+use crate::lifecycle::join::join_cluster;
+use crate::lifecycle::member::{NodeSockets, run_member};
+use crate::lifecycle::process::{drain_node, exit_with_error, install_handlers};
+use crate::liveness::heartbeat_codec::HeartbeatCodec;
+use crate::liveness::heartbeat_socket::bind_heartbeat_socket;
+use crate::monitoring::log_limiter::LogLimiter;
+use crate::monitoring::metrics::Metrics;
+use crate::network::listener::{bind_listener, resolve_listen_address};
+use crate::system::reserve_file::{create_reserve_file, release_reserve_if_full};
+use crate::system::resources::{
     build_engine_options, build_node_settings, configure_huge_pages, limit_disk_use, lock_data_directory,
     raise_descriptor_limit,
 };
@@ -49,7 +48,7 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
 
     tracing::info!(node_id = %config.id, %listen_address, %http_address, has_tls, "starting");
     configure_huge_pages(&config);
-    let environment = Arc::new(Environment {
+    let process = Arc::new(ProcessState {
         config,
         tls,
         metrics: Metrics::new(),
@@ -59,9 +58,9 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         is_draining: false.into(),
         map: Default::default(),
     });
-    install_handlers(drain_node(environment.clone()))?;
-    let client = start_node_frontend(environment.clone(), http_listener)?;
-    open_and_serve(environment, sockets, client).map_err(|error| exit_with_error(error))
+    install_handlers(drain_node(process.clone()))?;
+    let client = start_node_frontend(process.clone(), http_listener)?;
+    open_and_serve(process, sockets, client).map_err(|error| exit_with_error(error))
 }
 
 fn load_credentials(config: &NodeConfig) -> anyhow::Result<(Option<TlsContext>, HeartbeatCodec)> {
@@ -76,29 +75,29 @@ fn load_credentials(config: &NodeConfig) -> anyhow::Result<(Option<TlsContext>, 
     Ok((Some(tls), HeartbeatCodec::load(&files.heartbeat_key)?))
 }
 
-fn open_and_serve(environment: Arc<Environment>, sockets: NodeSockets, client: Client) -> anyhow::Result<()> {
-    let mut settings = build_node_settings(&environment.config);
-    let directory = &environment.config.data_directory;
+fn open_and_serve(process: Arc<ProcessState>, sockets: NodeSockets, client: Client) -> anyhow::Result<()> {
+    let mut settings = build_node_settings(&process.config);
+    let directory = &process.config.data_directory;
     limit_disk_use(&mut settings, OsFileSystem.get_space(directory)?.total_bytes);
     release_reserve_if_full(directory)?;
-    let hash_seed = u64::from_le_bytes(generate_secret()?);
-    let engine_options = build_engine_options(&environment.config, &settings, hash_seed);
-    environment.metrics.set_worker_count(settings.worker_count);
+    let hash_seed = rand::random();
+    let engine_options = build_engine_options(&process.config, &settings, hash_seed);
+    process.metrics.set_worker_count(settings.worker_count);
     let open_engine = |path: &Path| {
         let engine = TieredEngine::open(Arc::new(OsFileSystem), path, engine_options.clone())?;
         let merge_thread_count = settings.worker_count.div_ceil(2);
-        Ok(Arc::new(engine.start_threads(&environment.scheduler, merge_thread_count)?) as Arc<dyn Engine>)
+        Ok(Arc::new(engine.start_threads(&process.scheduler, merge_thread_count)?) as Arc<dyn Engine>)
     };
     loop {
-        let seed = u64::from_le_bytes(generate_secret()?);
+        let seed = rand::random();
         let opened = open_node(&settings, Arc::new(OsFileSystem), &open_engine, seed)
             .with_context(|| format!("cannot open data_directory {:?}", settings.data_directory))?;
         match opened {
-            Opened::Joining(joiner) => join_cluster(joiner, &environment, &sockets.listener)?,
+            Opened::Joining(joiner) => join_cluster(joiner, &process, &sockets.listener)?,
             Opened::Member(node) => {
                 create_reserve_file(directory)
                     .with_context(|| format!("cannot reserve space in {directory:?}"))?;
-                return run_member(*node, environment, sockets, client);
+                return run_member(*node, process, sockets, client);
             }
         }
     }

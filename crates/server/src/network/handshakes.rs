@@ -15,7 +15,7 @@ use zonemeta_transport::{
 };
 
 use crate::host::Host;
-use crate::listener::{AcceptedSocket, accept_sockets};
+use crate::network::listener::{AcceptedSocket, accept_sockets};
 
 /// The result of a handshake.
 pub(crate) enum NewConnection {
@@ -57,7 +57,7 @@ pub(crate) async fn accept_connections(host: Arc<Host>, listener: TcpListener) -
         let (acceptor, remote_address) = (acceptor.clone(), socket.remote_address);
         tokio::spawn(async move {
             if let Err(error) = acceptor.accept_connection(socket).await {
-                acceptor.host.environment.log_limiter.log_connection_error(remote_address, &error);
+                acceptor.host.process.log_limiter.log_connection_error(remote_address, &error);
             }
         });
     })
@@ -75,7 +75,7 @@ impl Acceptor {
         let host = &self.host;
         let socket = socket
             .run_handshake(|socket| async {
-                accept_frame_socket(socket, &host.build_hello(), host.environment.tls.as_ref()).await
+                accept_frame_socket(socket, &host.build_hello(), host.process.tls.as_ref()).await
             })
             .await
             .inspect_err(|_| _ = host.get_metrics().failed_handshakes.inc())?;
@@ -91,7 +91,7 @@ impl Acceptor {
     }
 
     fn admit_peer(&self, peer_id: NodeId, socket: FrameSocket) -> Result<NewConnection, TransportError> {
-        if self.host.environment.find_node(peer_id).is_none() {
+        if self.host.process.find_node(peer_id).is_none() {
             return Err(TransportError::Unauthenticated(format!(
                 "the remote node_id is {peer_id}; expected an initial node, or one that `zonemeta admin add-node` registered"
             )));
@@ -101,17 +101,16 @@ impl Acceptor {
 
     /// Nodes are exempt from the connection limit: their own clients follow the catalog.
     fn admit_client(&self, mut socket: FrameSocket) -> Result<NewConnection, TransportError> {
-        let environment = &self.host.environment;
-        let (connection_count, max_count) =
-            (&environment.metrics.client_connections, environment.max_client_count);
+        let process = &self.host.process;
+        let (connection_count, max_count) = (&process.metrics.client_connections, process.max_client_count);
         if connection_count.get() as usize >= max_count && socket.remote_role != Role::Node {
-            environment
+            process
                 .log_limiter
                 .log_warning(format!("closed a client connection at the limit of {max_count}"));
             return Err(TransportError::Closed);
         }
         // Without TLS a node's own client, which reports to the controller, looks like any other local process.
-        if environment.tls.is_none() {
+        if process.tls.is_none() {
             socket.remote_role = Role::Node;
         }
         Ok(NewConnection::Client(socket, ClientPermit::new(connection_count)))
@@ -133,7 +132,7 @@ pub(crate) async fn dial_peer(host: Arc<Host>, worker_index: usize, peer: NodeIn
         });
     host.inboxes[worker_index].push_connection(result.unwrap_or_else(|error| {
         let remote = format_args!("node {} at {}", peer.id, peer.address);
-        host.environment.log_limiter.log_connection_error(remote, &error);
+        host.process.log_limiter.log_connection_error(remote, &error);
         NewConnection::FailedDial(peer.id)
     }));
 }

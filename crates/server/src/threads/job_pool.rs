@@ -6,9 +6,9 @@ use zonemeta_node::{Input, Job};
 use zonemeta_storage::Engine;
 
 use crate::host::Host;
-use crate::process::spawn_thread;
-use crate::read_monitor::ReadMonitor;
-use crate::work_queue::WorkQueue;
+use crate::lifecycle::process::spawn_thread;
+use crate::threads::read_monitor::ReadMonitor;
+use crate::threads::work_queue::WorkQueue;
 
 /// The jobs of a batch share one wakeup in each direction, and run one after another. Their first reads start
 /// together, but a slow job delays the answers of all.
@@ -35,7 +35,7 @@ impl JobPool {
                 }
                 let mut monitor = ReadMonitor::default();
                 let mut run_job = |job: Job| match is_foreground {
-                    true => monitor.time_read(&host.environment.scheduler, || job.run(&*engine)),
+                    true => monitor.time_read(&host.process.scheduler, || job.run(&*engine)),
                     false => job.run(&*engine),
                 };
                 loop {

@@ -12,7 +12,7 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use zonemeta_liveness::HEARTBEAT_INTERVAL;
 
-use crate::host::Environment;
+use crate::host::ProcessState;
 
 /// A worker transfers ten leaders per second, and leads 24 shards after a zone loss.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(8);
@@ -65,9 +65,9 @@ pub(crate) fn install_handlers(drain: impl Future<Output = ()> + Send + 'static)
 }
 
 /// Lets the node transfer its leaders away.
-pub(crate) async fn drain_node(environment: Arc<Environment>) {
-    environment.is_draining.store(true, Ordering::Relaxed);
-    while !environment.metrics.is_drained() {
+pub(crate) async fn drain_node(process: Arc<ProcessState>) {
+    process.is_draining.store(true, Ordering::Relaxed);
+    while !process.metrics.is_drained() {
         tokio::time::sleep(HEARTBEAT_INTERVAL).await;
     }
     tokio::time::sleep(REDIRECT_TIME).await;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use zonemeta_liveness::LivenessView;
 use zonemeta_protocol::Now;
 
-use crate::host::Environment;
-use crate::metrics::Metrics;
+use crate::host::ProcessState;
+use crate::monitoring::metrics::Metrics;
 
 /// A smaller difference may be the delay of heartbeats.
 const MIN_CORRECTED_ERROR_MS: i64 = 5000;
@@ -39,9 +39,9 @@ fn compute_median_error(differences_ms: impl Iterator<Item = i64>) -> Option<i64
 }
 
 /// The liveness thread measures the error, and must not log.
-pub(crate) async fn log_clock_errors(environment: Arc<Environment>) {
+pub(crate) async fn log_clock_errors(process: Arc<ProcessState>) {
     loop {
-        let error_ms = environment.metrics.clock_error.get();
+        let error_ms = process.metrics.clock_error.get();
         if is_corrected(error_ms) {
             tracing::warn!(
                 error_ms,

@@ -6,10 +6,10 @@ use crossbeam_channel::Receiver;
 use zonemeta_liveness::{Liveness, WorkerReport};
 use zonemeta_transport::read_clocks;
 
-use crate::clock_error::measure_clock_error;
-use crate::heartbeat_socket::HeartbeatSocket;
 use crate::host::Host;
-use crate::termination::Terminator;
+use crate::lifecycle::termination::Terminator;
+use crate::liveness::heartbeat_socket::HeartbeatSocket;
+use crate::monitoring::clock_error::measure_clock_error;
 
 /// Runs ahead of saturated workers. A real-time policy would let a flood of datagrams starve them.
 const NICE_VALUE: i32 = -15;
@@ -33,12 +33,12 @@ pub(crate) fn run_liveness(
             liveness.handle_heartbeat(read_clocks(), heartbeat);
         });
         handle_reports(&mut liveness);
-        if host.environment.is_draining.load(Ordering::Relaxed) {
+        if host.process.is_draining.load(Ordering::Relaxed) {
             liveness.start_drain();
         }
         let output = liveness.poll(read_clocks());
-        if let Some(objection) = output.objection {
-            terminator.abandon_disk(&objection);
+        if let Some(rollback_evidence) = output.rollback_evidence {
+            terminator.abandon_disk(&rollback_evidence);
         }
         terminator.park_if_stopping();
         // The view goes first, so that no reaction of a peer to these heartbeats reaches a worker before it.

@@ -1,4 +1,4 @@
-//! Ends a member after a storage error or an objection to its disk.
+//! Ends a member after a storage error or evidence that its disk was rolled back.
 
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use zonemeta_node::Disk;
 use zonemeta_storage::StorageError;
 
-use crate::process::{exit_with_error, restart_process};
-use crate::resources::reserve_file::release_reserve_file;
+use crate::lifecycle::process::{exit_with_error, restart_process};
+use crate::system::reserve_file::release_reserve_file;
 
 pub(crate) struct Terminator {
     disk: Mutex<Disk>,

@@ -7,19 +7,19 @@ use zonemeta_node::{Input, JOIN_INTERVAL, Joiner, WorkerAssignment};
 use zonemeta_protocol::{MonotonicTime, Rejection, RequestBody, Response};
 use zonemeta_transport::read_monotonic_clock;
 
-use crate::client_connections::OVERLOADED;
-use crate::event_loop::EventLoop;
-use crate::handshakes::{accept_connections, start_handshake_thread};
-use crate::host::{Environment, Host};
+use crate::host::{Host, ProcessState};
+use crate::network::client_connections::OVERLOADED;
+use crate::network::event_loop::EventLoop;
+use crate::network::handshakes::{accept_connections, start_handshake_thread};
 
 /// Returns once `joiner` has stored its cluster, with all connections closed.
 pub(crate) fn join_cluster(
     joiner: Joiner,
-    environment: &Arc<Environment>,
+    process: &Arc<ProcessState>,
     listener: &TcpListener,
 ) -> anyhow::Result<()> {
     tracing::info!("the disk is empty; waiting for the other nodes to form a cluster or admit this node");
-    let host = Arc::new(Host::new(environment.clone(), None, Arc::new(WorkerAssignment::new(1)))?);
+    let host = Arc::new(Host::new(process.clone(), None, Arc::new(WorkerAssignment::new(1)))?);
     let handshakes = start_handshake_thread()?;
     handshakes.spawn(accept_connections(host.clone(), listener.try_clone()?));
     let result = exchange_frames(joiner, EventLoop::new(host, 0, handshakes.handle().clone())?);

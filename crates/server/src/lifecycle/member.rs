@@ -6,18 +6,18 @@ use std::sync::Arc;
 use zonemeta_client::Client;
 use zonemeta_node::Node;
 
-use crate::handshakes::{accept_connections, start_handshake_thread};
-use crate::heartbeat_codec::HeartbeatCodec;
-use crate::heartbeat_socket::HeartbeatSocket;
-use crate::host::{Environment, Host};
-use crate::job_pool::JobPool;
-use crate::liveness_thread::run_liveness;
-use crate::log_thread::run_log;
-use crate::process::spawn_thread;
-use crate::termination::Terminator;
-use crate::time_slice::{LOG_TIME_SLICE, WORKER_TIME_SLICE, set_time_slice};
-use crate::work_queue::WorkQueue;
-use crate::worker_thread::{WorkerDriver, WorkerServices};
+use crate::host::{Host, ProcessState};
+use crate::lifecycle::process::spawn_thread;
+use crate::lifecycle::termination::Terminator;
+use crate::liveness::heartbeat_codec::HeartbeatCodec;
+use crate::liveness::heartbeat_socket::HeartbeatSocket;
+use crate::liveness::liveness_thread::run_liveness;
+use crate::network::handshakes::{accept_connections, start_handshake_thread};
+use crate::system::time_slice::{LOG_TIME_SLICE, WORKER_TIME_SLICE, set_time_slice};
+use crate::threads::job_pool::JobPool;
+use crate::threads::log_thread::run_log;
+use crate::threads::work_queue::WorkQueue;
+use crate::threads::worker_thread::{WorkerDriver, WorkerServices};
 
 /// The number of concurrent disk reads per worker.
 const READ_THREADS_PER_WORKER: usize = 8;
@@ -38,15 +38,15 @@ pub(crate) struct NodeSockets {
 /// Returns only on an error.
 pub(crate) fn run_member(
     node: Node,
-    environment: Arc<Environment>,
+    process: Arc<ProcessState>,
     sockets: NodeSockets,
     client: Client,
 ) -> anyhow::Result<()> {
     let Node { map, liveness, workers, assignment, log, engine, disk } = node;
     let worker_count = workers.len();
-    let cluster_id = environment.map.get_or_init(|| map).get_map().cluster_id;
+    let cluster_id = process.map.get_or_init(|| map).get_map().cluster_id;
     tracing::info!(%cluster_id, worker_count, "serving as a member of the cluster");
-    let host = Arc::new(Host::new(environment.clone(), Some(cluster_id), assignment)?);
+    let host = Arc::new(Host::new(process.clone(), Some(cluster_id), assignment)?);
     let terminator = Arc::new(Terminator::new(disk));
 
     let log_queue = Arc::new(WorkQueue::new());
@@ -57,7 +57,7 @@ pub(crate) fn run_member(
     })?;
 
     let (report_sender, reports) = crossbeam_channel::bounded(QUEUED_REPORTS_PER_WORKER * worker_count);
-    let socket = HeartbeatSocket::new(sockets.heartbeat_socket, sockets.heartbeat_codec, environment)?;
+    let socket = HeartbeatSocket::new(sockets.heartbeat_socket, sockets.heartbeat_codec, process)?;
     let (liveness_host, liveness_terminator) = (host.clone(), terminator.clone());
     spawn_thread("liveness".into(), move || {
         run_liveness(liveness, socket, &reports, &liveness_host, &liveness_terminator)

@@ -5,11 +5,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use zonemeta_liveness::LivenessView;
-use zonemeta_node::{Gate, Input};
+use zonemeta_node::{AdmissionFilter, Input};
 use zonemeta_transport::Waker;
 
-use crate::handshakes::NewConnection;
-use crate::response_batch::ResponseBatch;
+use crate::network::handshakes::NewConnection;
+use crate::network::response_batch::ResponseBatch;
 
 /// About 50,000 small requests. Every round takes them all, and the worker queues or rejects them fairly.
 const MAX_REQUEST_BYTES: usize = 16 << 20;
@@ -38,7 +38,7 @@ pub(crate) struct Inbox {
     /// Separate from `queues`, so that the liveness thread never waits behind a batch of inputs.
     view: Mutex<Option<Arc<LivenessView>>>,
     has_urgent_view: AtomicBool,
-    gate: Mutex<Option<Arc<Gate>>>,
+    admission_filter: Mutex<Option<Arc<AdmissionFilter>>>,
     is_full_of_responses: AtomicBool,
     /// Whether the worker may be in its poller. A running worker needs no system call to wake it.
     is_waiting: AtomicBool,
@@ -51,7 +51,7 @@ impl Inbox {
             queues: Mutex::default(),
             view: Mutex::default(),
             has_urgent_view: false.into(),
-            gate: Mutex::default(),
+            admission_filter: Mutex::default(),
             is_full_of_responses: false.into(),
             is_waiting: false.into(),
             waker: Waker::new()?,
@@ -116,12 +116,12 @@ impl Inbox {
         }
     }
 
-    pub fn publish_gate(&self, gate: Option<Arc<Gate>>) {
-        *self.gate.lock().unwrap() = gate;
+    pub fn publish_admission_filter(&self, admission_filter: Option<Arc<AdmissionFilter>>) {
+        *self.admission_filter.lock().unwrap() = admission_filter;
     }
 
-    pub fn get_gate(&self) -> Option<Arc<Gate>> {
-        self.gate.lock().unwrap().clone()
+    pub fn get_admission_filter(&self) -> Option<Arc<AdmissionFilter>> {
+        self.admission_filter.lock().unwrap().clone()
     }
 
     fn has_inputs(&self) -> bool {

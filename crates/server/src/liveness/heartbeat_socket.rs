@@ -14,10 +14,10 @@ use zonemeta_liveness::Heartbeat;
 use zonemeta_protocol::{MonotonicTime, NodeId};
 use zonemeta_transport::{find_cached_addresses, read_monotonic_clock};
 
-use crate::heartbeat_codec::HeartbeatCodec;
-use crate::host::Environment;
-use crate::listener::bind_socket;
-use crate::process::spawn_thread;
+use crate::host::ProcessState;
+use crate::lifecycle::process::spawn_thread;
+use crate::liveness::heartbeat_codec::HeartbeatCodec;
+use crate::network::listener::bind_socket;
 
 const MAX_DATAGRAM_BYTES: usize = 1 << 16;
 /// A flood of datagrams cannot keep the thread from sending its own.
@@ -42,7 +42,7 @@ struct Destination {
 pub(crate) struct HeartbeatSocket {
     socket: UdpSocket,
     codec: HeartbeatCodec,
-    environment: Arc<Environment>,
+    process: Arc<ProcessState>,
     destinations: BTreeMap<NodeId, Destination>,
     /// Another thread logs them, because standard error may block.
     warnings: Sender<String>,
@@ -62,19 +62,19 @@ impl HeartbeatSocket {
     pub fn new(
         socket: UdpSocket,
         codec: HeartbeatCodec,
-        environment: Arc<Environment>,
+        process: Arc<ProcessState>,
     ) -> anyhow::Result<HeartbeatSocket> {
         let (warnings, receiver) = crossbeam_channel::bounded(MAX_QUEUED_WARNINGS);
-        let log_environment = environment.clone();
+        let log_process_state = process.clone();
         spawn_thread("liveness-log".into(), move || {
             loop {
-                log_environment.log_limiter.log_warning(receiver.recv()?);
+                log_process_state.log_limiter.log_warning(receiver.recv()?);
             }
         })?;
         Ok(HeartbeatSocket {
             socket,
             codec,
-            environment,
+            process,
             destinations: BTreeMap::new(),
             warnings,
             delayed: VecDeque::new(),
@@ -89,8 +89,8 @@ impl HeartbeatSocket {
         if let Some(known) = known.filter(|known| now - known.refreshed_at < RESOLUTION_INTERVAL) {
             return Some((known.address, known.delay));
         }
-        let peer = self.environment.find_node(peer_id)?;
-        let delay = self.environment.config.get_send_delay(&peer.zone);
+        let peer = self.process.find_node(peer_id)?;
+        let delay = self.process.config.get_send_delay(&peer.zone);
         let address = find_cached_addresses(&peer.address)
             .and_then(|candidates| choose_address(self.socket.local_addr()?, candidates))
             .inspect_err(|error| {
@@ -114,7 +114,7 @@ impl HeartbeatSocket {
                     heartbeat.socket_delay = measure_socket_delay(&self.socket).unwrap_or_default();
                     handle_heartbeat(heartbeat)
                 }
-                None => _ = self.environment.metrics.refused_heartbeats.inc(),
+                None => _ = self.process.metrics.refused_heartbeats.inc(),
             }
         }
         self.has_unread_datagrams = true;

@@ -1,20 +1,20 @@
 //! Lets a host reject the excess of backlogged flows before it decodes them.
 //!
 //! A listing needs a scan of every stripe, so it would almost never succeed if each were refused independently.
-//! Gates therefore rank listings alike, by a hash, and admit the same fraction of them as of all requests.
+//! Filters therefore rank listings alike, by a hash, and admit the same fraction of them as of all requests.
 
 use std::sync::atomic::{AtomicIsize, Ordering};
 
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::{Flow, Rejection, RequestHeader};
 
-/// 2^32 divided by the golden ratio. Each second adds it to the ranks, so every listing has its turn.
+/// 2^32 divided by the golden ratio. Each second adds it to the ranks, so every listing is eventually admitted.
 const RANK_INCREMENT: u32 = 0x9E37_79B9;
 
 /// The number of requests that each backlogged flow may add before its worker's next round. The worker's
 /// memory and queue delay are bounded without it.
 #[derive(Debug)]
-pub struct Gate {
+pub struct AdmissionFilter {
     /// Negative once requests are refused.
     credits: FxHashMap<Flow, AtomicIsize>,
     initial_credit: isize,
@@ -22,14 +22,18 @@ pub struct Gate {
     max_listing_rank: u32,
 }
 
-impl Gate {
-    /// The answer to a request that [`Gate::take_credit`] refuses.
+impl AdmissionFilter {
+    /// The answer to a request that [`AdmissionFilter::take_credit`] refuses.
     pub const REJECTION: Rejection = super::QUEUE_REJECTION;
 
     /// `served_ratio` is the recent fraction of these flows' requests that were served.
-    pub(crate) fn new(credits: impl Iterator<Item = (Flow, usize)>, served_ratio: f64, wall_ms: u64) -> Gate {
+    pub(crate) fn new(
+        credits: impl Iterator<Item = (Flow, usize)>,
+        served_ratio: f64,
+        wall_ms: u64,
+    ) -> AdmissionFilter {
         let credits = credits.map(|(flow, request_count)| (flow, (request_count as isize).into())).collect();
-        Gate {
+        AdmissionFilter {
             initial_credit: sum_credits(&credits),
             credits,
             rank_offset: RANK_INCREMENT.wrapping_mul((wall_ms / 1000) as u32),
@@ -53,7 +57,7 @@ impl Gate {
         self.credits.iter().map(|(&flow, credit)| (flow, (-credit.load(Ordering::Relaxed)).max(0) as u64))
     }
 
-    /// Counts the requests of backlogged flows that have reached the gate.
+    /// Counts the requests of backlogged flows that have reached the admission filter.
     pub(crate) fn count_requests(&self) -> usize {
         (self.initial_credit - sum_credits(&self.credits)) as usize
     }

@@ -16,9 +16,9 @@ use zonemeta_transport::{
     DialOptions, FrameSocket, Poller, SocketEvent, TransportError, encode_frame, read_monotonic_clock,
 };
 
-use crate::handshakes::dial_peer;
 use crate::host::Host;
-use crate::socket_set::SocketSet;
+use crate::network::handshakes::dial_peer;
+use crate::network::socket_set::SocketSet;
 
 /// Lower tokens belong to clients.
 pub(crate) const FIRST_PEER_TOKEN: u64 = 1 << 63;
@@ -74,7 +74,7 @@ impl PeerConnections {
     pub fn new(host: Arc<Host>, worker_index: usize, handshakes: Handle) -> PeerConnections {
         PeerConnections {
             // Two peers that each stopped reading until they could write would deadlock.
-            sockets: SocketSet::new(host.environment.clone(), usize::MAX),
+            sockets: SocketSet::new(host.process.clone(), usize::MAX),
             host,
             worker_index,
             handshakes,
@@ -184,8 +184,8 @@ impl PeerConnections {
     /// Returns `None` for a node that is not in the registry.
     fn find_route(&mut self, peer_id: NodeId) -> Option<&mut Route> {
         if !self.routes.contains_key(&peer_id) {
-            let environment = &self.host.environment;
-            let injected_delay = environment.config.get_send_delay(&environment.find_node(peer_id)?.zone);
+            let process = &self.host.process;
+            let injected_delay = process.config.get_send_delay(&process.find_node(peer_id)?.zone);
             self.routes.insert(peer_id, Route { injected_delay, ..Route::default() });
         }
         self.routes.get_mut(&peer_id)
@@ -194,7 +194,7 @@ impl PeerConnections {
     /// A change of socket can reorder frames, so the route changes only to a socket of higher rank.
     fn offer_route(&mut self, now: MonotonicTime, peer_id: NodeId, token: u64) {
         let Some(current_token) = self.find_route(peer_id).map(|route| route.token) else { return };
-        let has_lower_id = self.host.environment.config.id < peer_id;
+        let has_lower_id = self.host.process.config.id < peer_id;
         let find_rank =
             |token| self.sockets.entries.get(&token).map(|peer| peer.state.is_dialed == has_lower_id);
         if find_rank(token) <= current_token.and_then(find_rank) {
@@ -237,9 +237,9 @@ impl PeerConnections {
     fn start_dial(&mut self, now: MonotonicTime, peer_id: NodeId) -> Option<&mut Vec<u8>> {
         let route = self.routes.get_mut(&peer_id)?;
         if route.pending_frames.is_none() && now >= route.next_dial_at {
-            let peer = self.host.environment.find_node(peer_id)?;
+            let peer = self.host.process.find_node(peer_id)?;
             let options = DialOptions {
-                tls: self.host.environment.tls.clone(),
+                tls: self.host.process.tls.clone(),
                 connect_timeout: extend_timeout(CONNECT_TIMEOUT, &self.view, peer_id),
                 handshake_timeout: extend_timeout(HANDSHAKE_TIMEOUT, &self.view, peer_id),
                 user_timeout: extend_timeout(USER_TIMEOUT, &self.view, peer_id),

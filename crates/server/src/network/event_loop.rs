@@ -12,10 +12,10 @@ use zonemeta_node::Input;
 use zonemeta_protocol::MonotonicTime;
 use zonemeta_transport::{Poller, read_monotonic_clock};
 
-use crate::client_connections::ClientConnections;
-use crate::handshakes::NewConnection;
 use crate::host::Host;
-use crate::peer_connections::{FIRST_PEER_TOKEN, PeerConnections};
+use crate::network::client_connections::ClientConnections;
+use crate::network::handshakes::NewConnection;
+use crate::network::peer_connections::{FIRST_PEER_TOKEN, PeerConnections};
 
 /// How often the timeouts of connections are checked.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);

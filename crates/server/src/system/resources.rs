@@ -1,7 +1,5 @@
 //! What the machine offers: cores, memory, file descriptors and the data directory.
 
-pub(crate) mod reserve_file;
-
 use std::fs::{File, TryLockError};
 use std::path::Path;
 use std::time::{Duration, Instant};

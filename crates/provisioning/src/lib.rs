@@ -1,5 +1,7 @@
 //! Generates a cluster's credentials and configuration files, and renews its certificates.
 
+mod certificates;
+
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::Write;
@@ -10,11 +12,10 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use rcgen::KeyPair;
 use zonemeta_protocol::{NodeId, NodeInfo};
+use zonemeta_server::{NodeConfig, TlsConfig, split_address, validate_node_count};
 use zonemeta_transport::{IDENTITY_SUFFIX, Identity, Role, TlsFiles};
 
 use crate::certificates::{CertificateAuthority, generate_secret};
-use crate::config::{split_address, validate_node_count};
-use crate::{NodeConfig, TlsConfig};
 
 const AUTHORITY_DIRECTORY: &str = "ca";
 const CONFIG_FILE: &str = "node.toml";

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use zonemeta_protocol::MonotonicTime;
 use zonemeta_transport::{FrameSocket, Poller, Received, SocketBuffers, SocketEvent, TransportError};
 
-use crate::host::Environment;
+use crate::host::ProcessState;
 
 pub(crate) struct Entry<T> {
     pub socket: FrameSocket,
@@ -23,7 +23,7 @@ pub(crate) struct Entry<T> {
 
 /// Any error closes only its socket. Tokens are never reused.
 pub(crate) struct SocketSet<T> {
-    environment: Arc<Environment>,
+    process: Arc<ProcessState>,
     /// A socket with this many unwritten bytes is not read.
     max_queued_bytes: usize,
     pub entries: FxHashMap<u64, Box<Entry<T>>>,
@@ -34,9 +34,9 @@ pub(crate) struct SocketSet<T> {
 }
 
 impl<T> SocketSet<T> {
-    pub fn new(environment: Arc<Environment>, max_queued_bytes: usize) -> SocketSet<T> {
+    pub fn new(process: Arc<ProcessState>, max_queued_bytes: usize) -> SocketSet<T> {
         SocketSet {
-            environment,
+            process,
             max_queued_bytes,
             entries: FxHashMap::default(),
             queued_bytes: 0,
@@ -128,7 +128,7 @@ impl<T> SocketSet<T> {
     ) {
         let Some(entry) = self.entries.get_mut(&token) else { return };
         if let Err(error) = update(entry, &mut self.buffers) {
-            self.environment.log_limiter.log_connection_error(entry.socket.describe_remote_address(), &error);
+            self.process.log_limiter.log_connection_error(entry.socket.describe_remote_address(), &error);
             self.queued_bytes -= entry.counted_bytes;
             self.entries.remove(&token);
             return;

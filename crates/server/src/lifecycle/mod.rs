@@ -1,0 +1,7 @@
+//! Starts, joins, drains and ends a node process.
+
+pub(crate) mod join;
+pub(crate) mod member;
+pub(crate) mod process;
+pub(crate) mod startup;
+pub(crate) mod termination;

@@ -1,0 +1,5 @@
+//! The heartbeat thread and its UDP socket.
+
+pub(crate) mod heartbeat_codec;
+pub(crate) mod heartbeat_socket;
+pub(crate) mod liveness_thread;

@@ -1,0 +1,5 @@
+//! Metrics and warnings for operators.
+
+pub(crate) mod clock_error;
+pub(crate) mod log_limiter;
+pub(crate) mod metrics;

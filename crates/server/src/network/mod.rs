@@ -1,0 +1,9 @@
+//! The TCP connections of the native protocol, from clients and between peers.
+
+pub(crate) mod client_connections;
+pub(crate) mod event_loop;
+pub(crate) mod handshakes;
+pub(crate) mod listener;
+pub(crate) mod peer_connections;
+pub(crate) mod response_batch;
+pub(crate) mod socket_set;

@@ -1,0 +1,6 @@
+//! What the operating system provides: cores, memory, disk space and scheduling.
+
+pub(crate) mod reserve_file;
+pub(crate) mod resources;
+pub(crate) mod runnable_clock;
+pub(crate) mod time_slice;
