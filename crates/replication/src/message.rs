@@ -34,6 +34,15 @@ impl ShardMessage {
         matches!(self.body, Body::Raft(RaftMessage { kind: Kind::PreVote | Kind::Vote, .. }))
     }
 
+    /// Whether the message is a request or a response for a vote or a pre-vote.
+    pub fn is_part_of_election(&self) -> bool {
+        self.is_vote_request()
+            || matches!(
+                self.body,
+                Body::Raft(RaftMessage { kind: Kind::PreVoteResponse | Kind::VoteResponse, .. })
+            )
+    }
+
     /// Returns an upper estimate of the encoded size.
     pub fn estimate_size_bytes(&self) -> usize {
         128 + match &self.body {

@@ -61,6 +61,12 @@ impl Replica {
         })
     }
 
+    /// Returns the time since the last heartbeat of the latest leader's node.
+    pub fn find_leader_silence(&self, context: &ReplicaContext) -> Option<Duration> {
+        let (leader, _) = self.election.latest_leader?;
+        Some(context.now.monotonic - context.view.find_peer(leader.get_node_id())?.heard_at)
+    }
+
     /// Ends the binding if its epoch has ended. An unbound replica starts its campaigns afresh, because the
     /// set of live voters has changed.
     pub(super) fn check_binding(&mut self, context: &mut ReplicaContext) {
