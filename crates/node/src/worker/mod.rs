@@ -19,6 +19,7 @@ mod rollback;
 mod signing;
 mod space;
 mod statistics;
+mod view_changes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -220,8 +221,9 @@ impl Worker {
 
     fn handle_view(&mut self, view: Arc<LivenessView>) {
         let has_changed = view.generation != self.context.view.generation && view.is_started;
-        self.context.view = view;
+        let previous_view = std::mem::replace(&mut self.context.view, view);
         if has_changed {
+            view_changes::log_view_changes(&previous_view, &self.context.view, self.context.now.monotonic);
             self.update_all_shards(Replica::handle_liveness_change);
         }
     }
