@@ -1,7 +1,7 @@
 //! Multi-Raft: replicas, elections, leases, snapshots and replica replacement.
 //!
-//! A [`Replica`] wraps one raft-rs node. It performs no I/O: it reads and appends to its worker's
-//! [`ReplicaContext`]. Deviations from the Raft paper and from the usual way to host raft-rs:
+//! A [`Replica`] wraps one raft-rs node, through the `consensus` module. It performs no I/O: it reads and appends to
+//! its worker's [`ReplicaContext`]. Deviations from the Raft paper and from the usual way to host raft-rs:
 //!
 //! - Raft never ticks. Node-level support from `zonemeta-liveness` replaces heartbeats and election timeouts.
 //! - Reads use a lease built from that support. ReadIndex and the lease of raft-rs are unused, because the
@@ -11,6 +11,7 @@
 
 mod change_history;
 mod command;
+mod consensus;
 mod context;
 mod log_record;
 mod log_store;

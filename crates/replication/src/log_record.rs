@@ -1,7 +1,6 @@
 //! What workers write to the shared log. One write holds the records of all of a worker's replicas.
 
 use bytes::Bytes;
-use raft::prelude::{Entry, EntryType, HardState};
 use serde::{Deserialize, Serialize};
 use zonemeta_liveness::{StoredSuspensions, SuspensionKey, WitnessList};
 use zonemeta_protocol::{NodeId, PositionRange, ShardId};
@@ -22,25 +21,6 @@ pub(crate) struct StoredEntry {
     pub data: Bytes,
 }
 
-impl StoredEntry {
-    pub fn build_entry(&self, index: u64) -> Entry {
-        self.clone().into_entry(index)
-    }
-
-    pub fn into_entry(self, index: u64) -> Entry {
-        let entry_type =
-            if self.is_membership_change { EntryType::EntryConfChangeV2 } else { EntryType::EntryNormal };
-        Entry { entry_type, term: self.term, index, data: self.data, ..Entry::default() }
-    }
-}
-
-impl From<Entry> for StoredEntry {
-    fn from(entry: Entry) -> StoredEntry {
-        let is_membership_change = entry.entry_type != EntryType::EntryNormal;
-        StoredEntry { term: entry.term, is_membership_change, data: entry.data }
-    }
-}
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct VoteState {
     pub term: u64,
@@ -48,12 +28,6 @@ pub(crate) struct VoteState {
     /// Written with every append, so that a restarted replica knows of every committed membership change
     /// except the last in its log.
     pub commit_index: u64,
-}
-
-impl From<HardState> for VoteState {
-    fn from(state: HardState) -> VoteState {
-        VoteState { term: state.term, vote: state.vote, commit_index: state.commit }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

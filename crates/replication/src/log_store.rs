@@ -1,13 +1,8 @@
 //! A replica's retained entries. They are all in memory; the shared log is read only at recovery.
 
-use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use raft::prelude::{Entry, Snapshot};
-use raft::{GetEntriesContext, RaftState, StorageError};
-
-use crate::ReplicaId;
 use crate::log_record::{EntryId, StoredEntry};
 
 /// The memory that an entry uses beyond its data.
@@ -19,10 +14,6 @@ pub(crate) struct LogStore {
     base: EntryId,
     entries: VecDeque<StoredEntry>,
     size_bytes: usize,
-    /// The state with which the raft-rs node was created.
-    pub initial_state: RaftState,
-    /// Followers whose next entry is no longer retained.
-    pub snapshot_requests: RefCell<Vec<ReplicaId>>,
 }
 
 impl LogStore {
@@ -98,52 +89,5 @@ impl LogStore {
         if self.entries.capacity() > 4 * self.entries.len() + 1024 {
             self.entries.shrink_to(2 * self.entries.len());
         }
-    }
-}
-
-impl raft::Storage for LogStore {
-    fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(self.initial_state.clone())
-    }
-
-    fn entries(
-        &self,
-        low: u64,
-        high: u64,
-        max_size: impl Into<Option<u64>>,
-        _context: GetEntriesContext,
-    ) -> raft::Result<Vec<Entry>> {
-        if low <= self.base.index {
-            return Err(StorageError::Compacted.into());
-        }
-        let max_size_bytes = max_size.into().unwrap_or(u64::MAX);
-        let mut size_bytes = 0;
-        let mut entries = Vec::new();
-        for (index, entry) in (low..high).zip(self.iter_entries_after(low - 1)) {
-            size_bytes += entry.data.len() as u64;
-            if size_bytes > max_size_bytes && !entries.is_empty() {
-                break;
-            }
-            entries.push(entry.build_entry(index));
-        }
-        Ok(entries)
-    }
-
-    fn term(&self, index: u64) -> raft::Result<u64> {
-        let error = if index < self.base.index { StorageError::Compacted } else { StorageError::Unavailable };
-        self.find_term(index).ok_or_else(|| error.into())
-    }
-
-    fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.base.index + 1)
-    }
-
-    fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.get_last_index())
-    }
-
-    fn snapshot(&self, _request_index: u64, to: u64) -> raft::Result<Snapshot> {
-        self.snapshot_requests.borrow_mut().push(ReplicaId(to));
-        Err(StorageError::SnapshotTemporarilyUnavailable.into())
     }
 }

@@ -1,6 +1,5 @@
 //! The replicas of a shard, and the steps that replace one.
 
-use raft::prelude::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{DiskId, NodeId};
 
@@ -146,59 +145,68 @@ impl Membership {
         find_in_half(Role::Incoming).min(find_in_half(Role::Outgoing))
     }
 
-    /// Applies `change`, and returns its equivalent for raft-rs, if there is one.
-    pub fn apply_change(&mut self, change: MembershipChange) -> Option<ConfChangeV2> {
-        let mut raft_change = ConfChangeV2::default();
-        let steps = match change {
+    pub fn is_joint(&self) -> bool {
+        self.members.iter().any(|member| matches!(member.role, Role::Incoming | Role::Outgoing))
+    }
+
+    pub fn apply_change(&mut self, change: MembershipChange) {
+        match change {
             MembershipChange::AddLearner { node_id, disk_id } => {
-                vec![(ConfChangeType::AddLearnerNode, self.add_member(node_id, disk_id, Role::Learner))]
+                self.add_member(node_id, disk_id, Role::Learner);
             }
-            MembershipChange::RemoveLearner(id) => {
-                self.members.retain(|member| member.id != id);
-                vec![(ConfChangeType::RemoveNode, id)]
-            }
+            MembershipChange::RemoveLearner(id) => self.members.retain(|member| member.id != id),
             MembershipChange::EnterJoint { learner, voter } => {
                 self.set_role(|member| member.id == learner, Role::Incoming);
                 self.set_role(|member| member.id == voter, Role::Outgoing);
-                raft_change.transition = ConfChangeTransition::Explicit;
-                vec![(ConfChangeType::AddNode, learner), (ConfChangeType::RemoveNode, voter)]
             }
             MembershipChange::LeaveJoint => {
                 let halves = self.find_role(Role::Incoming).zip(self.find_role(Role::Outgoing));
                 self.promotion = halves.map(|(new, old)| Promotion { promoted: new.id, replaced: old.id });
                 self.members.retain(|member| member.role != Role::Outgoing);
                 self.set_role(|member| member.role == Role::Incoming, Role::Voter);
-                Vec::new()
             }
-            MembershipChange::ConfirmPromotion => {
-                self.promotion = None;
-                return None;
-            }
-        };
-        for (change_type, id) in steps {
-            raft_change.changes.push(ConfChangeSingle { change_type, node_id: id.0, ..Default::default() });
+            MembershipChange::ConfirmPromotion => self.promotion = None,
         }
-        Some(raft_change)
     }
 
     fn set_role(&mut self, is_selected: impl Fn(&Member) -> bool, role: Role) {
         self.members.iter_mut().filter(|member| is_selected(member)).for_each(|member| member.role = role);
     }
 
-    pub fn build_conf_state(&self) -> ConfState {
-        let list_ids = |roles: &[Role]| {
-            self.members
-                .iter()
-                .filter(|member| roles.contains(&member.role))
-                .map(|member| member.id.0)
-                .collect()
+    /// A leader plans `change` on the membership to which every replica applies it.
+    pub fn assert_applicable(&self, change: MembershipChange) {
+        let has_role = |id, role| self.find_member(id).is_some_and(|member| member.role == role);
+        let is_settled = !self.is_joint() && self.promotion.is_none();
+        let is_applicable = match change {
+            MembershipChange::AddLearner { .. } => is_settled,
+            MembershipChange::RemoveLearner(id) => is_settled && has_role(id, Role::Learner),
+            MembershipChange::EnterJoint { learner, voter } => {
+                is_settled && has_role(learner, Role::Learner) && has_role(voter, Role::Voter)
+            }
+            MembershipChange::LeaveJoint => self.is_joint(),
+            MembershipChange::ConfirmPromotion => self.promotion.is_some(),
         };
-        let is_joint = self.find_role(Role::Outgoing).is_some();
-        ConfState {
-            voters: list_ids(&[Role::Voter, Role::Incoming]),
-            voters_outgoing: if is_joint { list_ids(&[Role::Voter, Role::Outgoing]) } else { Vec::new() },
-            learners: list_ids(&[Role::Learner]),
-            ..ConfState::default()
+        assert!(is_applicable, "{change:?} does not apply to {self:?}");
+    }
+
+    pub fn assert_invariants(&self) {
+        let numbers = self.members.iter().map(|member| member.id.get_number());
+        assert!(
+            numbers.chain([self.last_replica_number + 1]).is_sorted_by(|lower, higher| lower < higher),
+            "a replica number is reused or not allocated in {self:?}"
+        );
+        let [old_count, new_count] =
+            [Role::Incoming, Role::Outgoing].map(|role| self.iter_half(role).count());
+        assert!(
+            old_count > 0 && old_count == new_count,
+            "a half is empty or larger than the other in {self:?}"
+        );
+        if let Some(Promotion { promoted, replaced }) = self.promotion {
+            let roles = [promoted, replaced].map(|id| self.find_member(id).map(|member| member.role));
+            assert!(
+                roles == [Some(Role::Voter), None] && !self.is_joint(),
+                "the promotion conflicts with {self:?}"
+            );
         }
     }
 }

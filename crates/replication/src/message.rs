@@ -1,7 +1,5 @@
 //! The messages between the replicas of a shard. Any of them may be lost, duplicated or reordered.
 
-use bytes::Bytes;
-use raft::prelude::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::ShardId;
 
@@ -12,9 +10,6 @@ use crate::replica::{RowRequest, SpanRows};
 use crate::replica_rows::ReplicaHeader;
 use crate::rollback::RollbackMessage;
 use crate::snapshot::{SnapshotAcceptance, SnapshotChunk, SnapshotOffer};
-
-/// The context by which raft-rs marks the vote request of a transfer.
-const TRANSFER_CONTEXT: &[u8] = b"CampaignTransfer";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardMessage {
@@ -138,19 +133,6 @@ pub(crate) enum Kind {
     TimeoutNow,
 }
 
-/// In the order of [`Kind`].
-const MESSAGE_TYPES: [(Kind, MessageType); 9] = [
-    (Kind::Append, MessageType::MsgAppend),
-    (Kind::AppendResponse, MessageType::MsgAppendResponse),
-    (Kind::Heartbeat, MessageType::MsgHeartbeat),
-    (Kind::HeartbeatResponse, MessageType::MsgHeartbeatResponse),
-    (Kind::PreVote, MessageType::MsgRequestPreVote),
-    (Kind::PreVoteResponse, MessageType::MsgRequestPreVoteResponse),
-    (Kind::Vote, MessageType::MsgRequestVote),
-    (Kind::VoteResponse, MessageType::MsgRequestVoteResponse),
-    (Kind::TimeoutNow, MessageType::MsgTimeoutNow),
-];
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RaftMessage {
     pub kind: Kind,
@@ -175,46 +157,5 @@ pub(crate) struct RaftMessage {
 impl RaftMessage {
     pub fn estimate_entry_bytes(&self) -> usize {
         self.entries.iter().map(|entry| entry.data.len() + 16).sum()
-    }
-
-    pub fn from_raft(message: Message) -> RaftMessage {
-        let &(kind, _) = MESSAGE_TYPES
-            .iter()
-            .find(|(_, message_type)| *message_type == message.msg_type)
-            .unwrap_or_else(|| panic!("{:?} must not be transmitted", message.msg_type));
-        RaftMessage {
-            kind,
-            term: message.term,
-            index: message.index,
-            log_term: message.log_term,
-            commit_index: message.commit,
-            commit_term: message.commit_term,
-            reject_hint: message.reject.then_some(message.reject_hint),
-            is_transfer: message.context == TRANSFER_CONTEXT,
-            entries: message.entries.into_iter().map(StoredEntry::from).collect(),
-            bound_epoch: None,
-            replicated_index: 0,
-            is_paced: false,
-            is_installing: false,
-        }
-    }
-
-    pub fn into_raft(self, from: ReplicaId, to: ReplicaId) -> Message {
-        let entries = self.entries.into_iter().zip(self.index.saturating_add(1)..);
-        Message {
-            msg_type: MESSAGE_TYPES[self.kind as usize].1,
-            from: from.0,
-            to: to.0,
-            term: self.term,
-            index: self.index,
-            log_term: self.log_term,
-            commit: self.commit_index,
-            commit_term: self.commit_term,
-            reject: self.reject_hint.is_some(),
-            reject_hint: self.reject_hint.unwrap_or(0),
-            context: Bytes::from_static(if self.is_transfer { TRANSFER_CONTEXT } else { &[] }),
-            entries: entries.map(|(entry, index)| entry.into_entry(index)).collect(),
-            ..Message::default()
-        }
     }
 }

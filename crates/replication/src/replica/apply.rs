@@ -1,14 +1,13 @@
 //! Applies committed entries to the engine.
 
 use bytes::Bytes;
-use raft::prelude::Entry;
 use zonemeta_protocol::codec;
 use zonemeta_storage::{StorageResult, WriteBatch, WriteBatchBuilder};
 
 use super::Replica;
 use crate::ReplicaContext;
 use crate::command::Command;
-use crate::log_record::EntryId;
+use crate::consensus::LogEntry;
 use crate::membership::MembershipChange;
 
 impl Replica {
@@ -16,7 +15,7 @@ impl Replica {
     pub(super) fn apply_entries(
         &mut self,
         context: &mut ReplicaContext,
-        entries: Vec<Entry>,
+        entries: Vec<LogEntry>,
     ) -> StorageResult<usize> {
         if entries.is_empty() || self.header.is_installing {
             return Ok(0);
@@ -25,8 +24,12 @@ impl Replica {
         let mut batches = Vec::with_capacity(entries.len() + 1);
         for entry in entries {
             let expected_index = self.applied.entry.index + 1;
-            assert_eq!(entry.index, expected_index, "shard {} skipped an entry", self.get_shard_id());
-            self.applied.entry = EntryId { index: entry.index, term: entry.term };
+            assert_eq!(entry.id.index, expected_index, "shard {} skipped an entry", self.get_shard_id());
+            if self.applied.entry.term != entry.id.term && self.leadership.is_some() {
+                let (shard_id, term) = (self.get_shard_id().0, entry.id.term);
+                tracing::debug!(shard_id, term, "applying the first entry of a term");
+            }
+            self.applied.entry = entry.id;
             if entry.data.is_empty() {
                 continue;
             }
@@ -34,7 +37,7 @@ impl Replica {
                 Command::ChangeRows { machine_state, batch } => {
                     self.applied.machine_state = Bytes::copy_from_slice(machine_state);
                     batches.push(WriteBatch(entry.data.slice_ref(batch)));
-                    proposal_count += usize::from(entry.term == self.node.raft.term);
+                    proposal_count += usize::from(entry.id.term == self.raft.get_term());
                 }
                 Command::ChangeMembership(change) => {
                     batches.push(self.apply_membership_change(context, change))
@@ -52,7 +55,7 @@ impl Replica {
             }
         }
         self.write_applied_rows(context, &mut batches)?;
-        self.node.advance_apply_to(self.applied.entry.index);
+        self.raft.set_applied_index(self.applied.entry.index);
         Ok(proposal_count)
     }
 
@@ -83,11 +86,10 @@ impl Replica {
             }
             _ => None,
         };
-        if let Some(raft_change) = self.header.membership.apply_change(change)
-            && let Err(error) = self.node.apply_conf_change(&raft_change)
-        {
-            panic!("shard {} cannot apply {change:?}: {error}", self.get_shard_id());
-        }
+        self.header.membership.assert_applicable(change);
+        self.header.membership.apply_change(change);
+        self.header.membership.assert_invariants();
+        self.raft.set_membership(&self.header.membership);
         if let Some(id) = removed_id.filter(|_| self.leadership.is_some()) {
             self.announce_removal(context, id);
         }

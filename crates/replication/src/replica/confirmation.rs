@@ -115,7 +115,7 @@ impl Replica {
     fn send_latest_round(&mut self, context: &mut ReplicaContext) {
         let Some(leadership) = &mut self.leadership else { return };
         leadership.rounds.sent_at = context.now.monotonic;
-        let (term, round_number) = (self.node.raft.term, leadership.rounds.get_started_number());
+        let (term, round_number) = (self.raft.get_term(), leadership.rounds.get_started_number());
         for voter in self.header.membership.iter_voters() {
             if Self::find_live_member(context, voter).is_some() {
                 self.send_body(context, voter.id, Body::ConfirmLeader { term, round_number });
@@ -131,7 +131,7 @@ impl Replica {
         term: u64,
         round_number: u64,
     ) {
-        if self.node.raft.term <= term {
+        if self.raft.get_term() <= term {
             self.send_body(context, from, Body::LeaderConfirmed { term, round_number });
         } else {
             // raft-rs answers a heartbeat of an earlier term with the current one, which deposes the sender.
@@ -144,7 +144,7 @@ impl Replica {
     }
 
     pub(super) fn handle_confirmation(&mut self, from: ReplicaId, term: u64, round_number: u64) {
-        let Some(leadership) = self.leadership.as_mut().filter(|_| term == self.node.raft.term) else {
+        let Some(leadership) = self.leadership.as_mut().filter(|_| term == self.raft.get_term()) else {
             return;
         };
         if let Some(follower) = leadership.find_follower_mut(from) {

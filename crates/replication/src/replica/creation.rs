@@ -76,7 +76,7 @@ impl Replica {
     }
 
     pub(super) fn handle_missing_voter(&self, context: &mut ReplicaContext, from: ReplicaId) {
-        if self.node.raft.leader_id == raft::INVALID_ID {
+        if !self.raft.has_leader() {
             self.send_body(context, from, Body::CreateVoter(Box::new(self.header.clone())));
         }
     }

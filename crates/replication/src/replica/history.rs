@@ -49,7 +49,7 @@ impl Replica {
             && self.leadership.is_some()
             && self.history.announced_index < self.replicated_index
         {
-            self.node.ping();
+            self.raft.send_heartbeats();
         }
         Ok(self.history.find_first_sequence())
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use zonemeta_protocol::MonotonicTime;
 
 use super::Replica;
+use super::catch_up::CatchUp;
 use super::confirmation::Rounds;
-use super::snapshot_sender::SnapshotSender;
 use super::tail::TailGrant;
 use super::transfer::TransferPhase;
 use crate::membership::Member;
@@ -27,21 +27,8 @@ pub(super) struct Follower {
     pub confirmed_round: u64,
     /// The follower's matched index when the retransmission timer started, and that time.
     waiting_since: Option<(u64, MonotonicTime)>,
-    /// Whether the follower is down, or far behind the commit index.
-    pub is_lagging: bool,
-    /// Whether its entries count as repair.
-    pub is_paced: bool,
-    /// The last entry that the follower missed. Later ones are live writes, which repair does not pace.
-    pub last_missed_index: Option<u64>,
-    /// The snapshots that the follower has received since it was last current.
-    pub snapshot_round_count: u32,
-    pub needs_snapshot: bool,
+    pub catch_up: CatchUp,
     pub tail_grant: Option<TailGrant>,
-    /// Set when the follower refuses a snapshot.
-    pub next_offer_at: MonotonicTime,
-    pub snapshot_sender: Option<SnapshotSender>,
-    /// The follower's last index, from the end of its snapshot until it has caught up with the log.
-    pub catch_up_index: Option<u64>,
 }
 
 impl Follower {
@@ -86,7 +73,7 @@ impl Leadership {
 impl Replica {
     /// Returns the term if this replica leads it and has applied all entries of earlier terms.
     pub fn get_serving_term(&self) -> Option<u64> {
-        let term = self.node.raft.term;
+        let term = self.raft.get_term();
         let is_leading = self.leadership.as_ref().is_some_and(|leadership| !leadership.transfer.is_ordered());
         (is_leading && self.applied.entry.term == term).then_some(term)
     }
@@ -124,7 +111,7 @@ impl Replica {
     }
 
     pub(super) fn get_matched_index(&self, id: ReplicaId) -> u64 {
-        self.node.raft.prs().get(id.0).map_or(0, |progress| progress.matched)
+        self.raft.find_progress(id).map_or(0, |progress| progress.matched_index)
     }
 
     /// Whether only entries in flight separate the follower from the commit index.
@@ -132,8 +119,8 @@ impl Replica {
         let matched_index = self.get_matched_index(id);
         let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(id));
         follower.is_none_or(|follower| follower.tail_grant.is_none())
-            && matched_index >= self.node.store().get_base().index
-            && matched_index + MAX_CAUGHT_UP_LAG >= self.node.raft.raft_log.committed
+            && matched_index >= self.raft.get_log_base().index
+            && matched_index + MAX_CAUGHT_UP_LAG >= self.raft.get_commit_index()
     }
 
     /// Makes the followers match the membership.
@@ -150,15 +137,8 @@ impl Replica {
                     bound_epoch: None,
                     confirmed_round: 0,
                     waiting_since: None,
-                    is_lagging: false,
-                    is_paced: false,
-                    last_missed_index: None,
-                    snapshot_round_count: 0,
-                    needs_snapshot: false,
+                    catch_up: CatchUp::default(),
                     tail_grant: None,
-                    next_offer_at: MonotonicTime::default(),
-                    snapshot_sender: None,
-                    catch_up_index: None,
                 }),
             }
         }
@@ -171,7 +151,7 @@ impl Replica {
         from: ReplicaId,
         message: &RaftMessage,
     ) {
-        let leadership = self.leadership.as_mut().filter(|_| message.term == self.node.raft.term);
+        let leadership = self.leadership.as_mut().filter(|_| message.term == self.raft.get_term());
         // A reordered response must not replace a binding to the latest epoch.
         if let Some(follower) = leadership.and_then(|leadership| leadership.find_follower_mut(from))
             && message.bound_epoch.is_some()
@@ -181,32 +161,19 @@ impl Replica {
         }
     }
 
-    /// A leader has every entry that a follower of its term knows to be committed, but may not know that they
-    /// are. A follower that has erased its rows acknowledges no entry and refuses a snapshot from before its
-    /// log, so without this the two could never commit.
-    pub(super) fn learn_commit_index(&mut self, response: &RaftMessage) {
-        let raft = &mut self.node.raft;
-        if self.leadership.is_some()
-            && response.term == raft.term
-            && response.commit_index <= raft.raft_log.last_index()
-        {
-            raft.raft_log.commit_to(response.commit_index);
-        }
-    }
-
     /// Stops streaming entries to failed followers, and contacts live ones that must bind again.
     pub(super) fn restart_replication(&mut self, context: &ReplicaContext) {
         let Some(leadership) = &self.leadership else { return };
         let mut has_unbound_follower = false;
         for follower in &leadership.followers {
             if Self::find_live_member(context, &follower.member).is_none() {
-                self.node.report_unreachable(follower.member.id.0);
+                self.raft.stop_pipelining(follower.member.id);
             } else if follower.find_promise_expiry(context).is_none() {
                 has_unbound_follower = true;
             }
         }
         if has_unbound_follower {
-            self.node.ping();
+            self.raft.send_heartbeats();
         }
     }
 
@@ -214,12 +181,12 @@ impl Replica {
     pub(super) fn retransmit_entries(&mut self, context: &ReplicaContext) -> bool {
         let timeout = self.compute_retransmission_timeout(context);
         let Some(leadership) = &mut self.leadership else { return false };
-        let (raft, now) = (&self.node.raft, context.now.monotonic);
+        let (raft, now) = (&self.raft, context.now.monotonic);
         let mut has_timed_out = false;
         for follower in &mut leadership.followers {
-            let progress = raft.prs().get(follower.member.id.0).expect("every member has a progress");
-            let is_behind = progress.matched < raft.raft_log.last_index()
-                || progress.committed_index < raft.raft_log.committed
+            let progress = raft.get_progress(follower.member.id);
+            let is_behind = progress.matched_index < raft.get_last_index()
+                || progress.commit_index < raft.get_commit_index()
                 || follower.tail_grant.is_some()
                 || follower.find_promise_expiry(context).is_none();
             if !is_behind || Self::find_live_member(context, &follower.member).is_none() {
@@ -227,7 +194,7 @@ impl Replica {
                 continue;
             }
             match follower.waiting_since {
-                Some((matched, since)) if matched == progress.matched => {
+                Some((matched, since)) if matched == progress.matched_index => {
                     if now - since < timeout {
                         continue;
                     }
@@ -235,11 +202,11 @@ impl Replica {
                 }
                 _ => {}
             }
-            follower.waiting_since = Some((progress.matched, now));
+            follower.waiting_since = Some((progress.matched_index, now));
         }
         let is_waiting = leadership.followers.iter().any(|follower| follower.waiting_since.is_some());
         if has_timed_out {
-            self.node.ping();
+            self.raft.send_heartbeats();
         }
         is_waiting
     }

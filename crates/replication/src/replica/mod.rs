@@ -9,6 +9,7 @@ mod creation;
 mod election;
 mod flow_control;
 mod history;
+mod invariants;
 mod leadership;
 mod persistence;
 mod preference;
@@ -33,9 +34,7 @@ mod verification;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use raft::prelude::{Entry, EntryType, HardState};
-use raft::{Config, RaftState, RawNode, StateRole};
-use zonemeta_protocol::{ReplicaDigest, ShardDescriptor, ShardId, codec};
+use zonemeta_protocol::{ReplicaDigest, ShardDescriptor, ShardId};
 use zonemeta_storage::{RowStaging, StorageResult};
 
 pub use self::confirmation::{ConfirmationRound, RoundStatus};
@@ -54,15 +53,10 @@ use self::tail::Tail;
 pub(crate) use self::tail::TailMessage;
 use crate::change_history::ChangeHistory;
 use crate::command::Command;
-use crate::log_store::LogStore;
+use crate::consensus::{RaftNode, RaftRole};
 use crate::message::{Body, Kind, RaftMessage};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
 use crate::{Proposal, RecoveredReplica, ReplicaContext, ReplicaId, ShardMessage};
-
-/// A busy shard proposes up to one entry per millisecond. A window shorter than the commit latency adds a round
-/// trip to every write, so this one covers a write that waits for two syncs of 300 ms.
-const MAX_INFLIGHT_APPEND_COUNT: usize = 1024;
-const MAX_APPEND_BYTES: u64 = 64 << 10;
 
 /// The result of a [`crate::ReplicaJob`].
 pub struct JobOutput(JobResult);
@@ -82,10 +76,10 @@ pub struct Replica {
     header_state: HeaderState,
     applied: AppliedState,
     history: ChangeHistory,
-    node: RawNode<LogStore>,
+    raft: RaftNode,
     unsynced: VecDeque<UnsyncedReady>,
     election: Election,
-    /// Present exactly while raft-rs is in the leader state.
+    /// Present exactly while `raft` has the leader role.
     leadership: Option<Leadership>,
     snapshot_receiver: Option<SnapshotReceiver>,
     /// While the leader paces this replica, the size of the entries that it has not acknowledged yet.
@@ -101,35 +95,16 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(context: &mut ReplicaContext, recovered: RecoveredReplica) -> Replica {
-        let RecoveredReplica { header, applied, history, vote_state, mut log, is_in_shared_log } = recovered;
+        let RecoveredReplica { header, applied, history, vote_state, log, is_in_shared_log } = recovered;
         context.rollback.register_replica(&header.descriptor, header.replica_id);
-        let hard_state = HardState {
-            term: vote_state.term,
-            vote: vote_state.vote,
-            commit: vote_state.commit_index,
-            ..HardState::default()
-        };
-        log.initial_state = RaftState::new(hard_state, header.membership.build_conf_state());
-        let config = Config {
-            id: header.replica_id.0,
-            applied: applied.entry.index,
-            max_size_per_msg: MAX_APPEND_BYTES,
-            max_inflight_msgs: MAX_INFLIGHT_APPEND_COUNT,
-            pre_vote: true,
-            // Without ticks, `check_quorum` would make followers ignore vote requests forever.
-            check_quorum: false,
-            // Followers learn the commit index from the next append, or from a retransmission when idle.
-            skip_bcast_commit: true,
-            ..Config::default()
-        };
-        let logger = slog::Logger::root(slog::Discard, slog::o!());
-        let node = RawNode::new(&config, log, &logger).expect("the Raft configuration is valid");
+        header.membership.assert_invariants();
+        let raft = RaftNode::new(header.replica_id, &header.membership, applied.entry.index, vote_state, log);
         let mut replica = Replica {
             header,
             header_state: HeaderState::Durable,
             applied,
             history,
-            node,
+            raft,
             unsynced: VecDeque::new(),
             election: Election::default(),
             leadership: None,
@@ -181,26 +156,14 @@ impl Replica {
         });
     }
 
-    /// Appends directly, because a `MsgPropose` would parse membership changes as protobuf, and would be
-    /// forwarded if this replica were not the leader. Returns the entry's index.
+    /// Returns the entry's index.
     fn propose_command(&mut self, command: &Command) -> u64 {
         assert!(
             self.get_serving_term().is_some(),
             "shard {} proposed while not serving",
             self.get_shard_id()
         );
-        let raft = &mut self.node.raft;
-        let index = raft.raft_log.last_index() + 1;
-        let mut entry = Entry { data: codec::encode(command).into_boxed_slice().into(), ..Entry::default() };
-        if matches!(command, Command::ChangeMembership(_)) {
-            entry.entry_type = EntryType::EntryConfChangeV2;
-        }
-        if command.is_reconfiguration() {
-            raft.pending_conf_index = index;
-        }
-        assert!(raft.append_entry(&mut [entry]), "the size of uncommitted entries has no limit");
-        raft.bcast_append();
-        index
+        self.raft.propose_command(command)
     }
 
     /// `message.to` must be this replica.
@@ -257,13 +220,13 @@ impl Replica {
             Kind::TimeoutNow => self.handle_transfer_order(context, from, message),
             Kind::AppendResponse | Kind::HeartbeatResponse => {
                 self.record_binding(context, from, &message);
-                self.learn_commit_index(&message);
+                self.raft.learn_commit_index(&message);
                 self.step_raft(context, from, message);
             }
             // A refusal has the sender's commit index, which raft-rs would ignore in an earlier term. A removed voter
             // has no other way to tell the candidate that it is no longer needed.
             Kind::PreVoteResponse if message.reject_hint.is_some() => {
-                let term = message.term.max(self.node.raft.term);
+                let term = message.term.max(self.raft.get_term());
                 self.step_raft(context, from, RaftMessage { term, ..message })
             }
             Kind::PreVoteResponse => self.step_raft(context, from, message),
@@ -296,28 +259,26 @@ impl Replica {
         self.record_catch_up(&message);
         let (term, replicated_index) = (message.term, message.replicated_index);
         self.step_raft(context, from, message);
-        if self.node.raft.term == term {
+        if self.raft.get_term() == term {
             self.replicated_index = self.replicated_index.max(replicated_index);
             self.bind_to_leader(context, from);
         }
     }
 
     fn step_raft(&mut self, context: &mut ReplicaContext, from: ReplicaId, message: RaftMessage) {
-        // The only possible error is a response from a replica that has left the configuration.
-        let _ = self.node.step(message.into_raft(from, self.header.replica_id));
+        self.raft.handle_message(from, message);
         self.update_role(context);
     }
 
     fn step_down(&mut self, context: &mut ReplicaContext) {
-        let term = self.node.raft.term;
-        self.node.raft.become_follower(term, raft::INVALID_ID);
+        self.raft.become_follower(self.raft.get_term());
         self.update_role(context);
     }
 
-    /// Keeps `leadership` consistent with the state of raft-rs.
+    /// Keeps `leadership` consistent with the role of `raft`.
     fn update_role(&mut self, context: &mut ReplicaContext) {
-        let (shard_id, term) = (self.get_shard_id().0, self.node.raft.term);
-        match (self.node.raft.state == StateRole::Leader, self.leadership.is_some()) {
+        let (shard_id, term) = (self.get_shard_id().0, self.raft.get_term());
+        match (self.raft.get_role() == RaftRole::Leader, self.leadership.is_some()) {
             (true, false) => {
                 tracing::debug!(shard_id, term, "became leader");
                 context.election_count += 1;

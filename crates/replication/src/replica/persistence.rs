@@ -1,18 +1,18 @@
 //! Turns the output of raft-rs into log records and messages, in the order that durability requires.
 
-use raft::prelude::{Message, MessageType};
 use zonemeta_storage::StorageResult;
 
 use super::Replica;
-use crate::log_record::{LogChange, ReplicaRecord, StoredEntry};
-use crate::message::RaftMessage;
-use crate::{LogRecord, ReplicaContext, ReplicaId};
+use crate::consensus::OutgoingMessage;
+use crate::log_record::{LogChange, ReplicaRecord};
+use crate::message::Kind;
+use crate::{LogRecord, ReplicaContext};
 
 /// Output of raft-rs that takes effect once log write `write_number` is synced.
 pub(super) struct UnsyncedReady {
     write_number: u64,
     ready_number: u64,
-    messages: Vec<Message>,
+    messages: Vec<OutgoingMessage>,
     /// Whether the write holds state that raft-rs takes for durable already, such as the log of a new replica.
     is_barrier: bool,
 }
@@ -23,25 +23,15 @@ impl Replica {
     pub fn advance(&mut self, context: &mut ReplicaContext) -> StorageResult<usize> {
         let mut proposal_count = 0;
         self.classify_followers(context);
-        while self.node.has_ready() || self.count_vote_responses(context) {
-            let mut ready = self.node.ready();
-            // A leader's appends leave before its own write is synced.
-            self.send_raft_messages(context, ready.take_messages());
-            let committed_entries = ready.take_committed_entries();
-            let (messages, urgent_messages): (Vec<_>, _) =
-                ready.take_persisted_messages().into_iter().partition(|message| self.needs_sync(message));
+        while self.raft.has_ready() || self.count_vote_responses(context) {
+            let ready = self.raft.take_ready();
+            let (ready_number, mut messages) = (ready.number, ready.dependent_messages);
+            self.send_raft_messages(context, ready.leader_messages);
+            let urgent_messages =
+                messages.extract_if(.., |(_, message)| !self.needs_sync(message.kind)).collect();
             self.send_raft_messages(context, urgent_messages);
-            let (ready_number, must_sync) = (ready.number(), ready.must_sync());
-            if must_sync {
-                let entries = ready.take_entries();
-                let log = self.node.mut_store();
-                let first_index = entries.first().map_or(log.get_last_index() + 1, |entry| entry.index);
-                let entries: Vec<StoredEntry> = entries.into_iter().map(StoredEntry::from).collect();
-                log.append_entries(first_index, entries.iter().cloned());
-                self.write_log_record(context, LogChange::Append { first_index, entries });
-            }
-            self.node.advance_append_async(ready);
-            if must_sync {
+            if let Some(change) = ready.change {
+                self.write_log_record(context, change);
                 let write_number = context.log_write_number;
                 let unsynced = UnsyncedReady { write_number, ready_number, messages, is_barrier: false };
                 self.unsynced.push_back(unsynced);
@@ -52,23 +42,23 @@ impl Replica {
             } else {
                 self.finish_ready(context, ready_number, messages);
             }
-            proposal_count += self.apply_entries(context, committed_entries)?;
+            proposal_count += self.apply_entries(context, ready.committed_entries)?;
         }
         self.advance_row_repair(context)?;
         self.collect_snapshot_requests(context);
         self.truncate_replicated_entries();
+        self.assert_invariants();
         Ok(proposal_count)
     }
 
     /// raft-rs holds every message of a non-leader until its writes are synced, which would put four syncs in
     /// sequence before an election ends. A pre-vote promises nothing. A vote request may leave beside the
     /// candidate's own vote, which is counted only once synced, if the log that it describes is durable.
-    fn needs_sync(&self, message: &Message) -> bool {
-        let log = &self.node.raft.raft_log;
-        match message.msg_type {
-            MessageType::MsgRequestPreVoteResponse => false,
-            MessageType::MsgRequestPreVote | MessageType::MsgRequestVote => {
-                log.persisted < log.last_index() || self.unsynced.iter().any(|ready| ready.is_barrier)
+    fn needs_sync(&self, kind: Kind) -> bool {
+        match kind {
+            Kind::PreVoteResponse => false,
+            Kind::PreVote | Kind::Vote => {
+                !self.raft.is_log_synced() || self.unsynced.iter().any(|ready| ready.is_barrier)
             }
             _ => true,
         }
@@ -106,18 +96,21 @@ impl Replica {
         }
     }
 
-    fn finish_ready(&mut self, context: &mut ReplicaContext, ready_number: u64, messages: Vec<Message>) {
-        self.node.on_persist_ready(ready_number);
+    fn finish_ready(
+        &mut self,
+        context: &mut ReplicaContext,
+        ready_number: u64,
+        messages: Vec<OutgoingMessage>,
+    ) {
+        self.raft.handle_ready_synced(ready_number);
         self.send_raft_messages(context, messages);
     }
 
-    fn send_raft_messages(&mut self, context: &mut ReplicaContext, messages: Vec<Message>) {
+    fn send_raft_messages(&mut self, context: &mut ReplicaContext, messages: Vec<OutgoingMessage>) {
         if messages.is_empty() || !self.is_surveyed(context) {
             return;
         }
-        for message in messages {
-            let to = ReplicaId(message.to);
-            let mut message = RaftMessage::from_raft(message);
+        for (to, mut message) in messages {
             message.bound_epoch = self.election.find_bound_epoch(to, message.term);
             message.replicated_index = self.replicated_index;
             message.is_installing = self.header.is_installing;
@@ -128,12 +121,12 @@ impl Replica {
     /// Restates the replica in the log. Call only directly after [`Replica::advance`].
     pub fn write_checkpoint(&self, context: &mut ReplicaContext) {
         let applied = self.applied.entry;
-        let entries = self.node.store().iter_entries_after(applied.index).cloned().collect();
+        let entries = self.raft.get_stored_log().iter_entries_after(applied.index).cloned().collect();
         self.write_log_record(context, LogChange::Checkpoint { applied, entries });
     }
 
     pub(super) fn write_vote_state(&self, context: &mut ReplicaContext) {
-        let first_index = self.node.store().get_last_index() + 1;
+        let first_index = self.raft.get_stored_log().get_last_index() + 1;
         self.write_log_record(context, LogChange::Append { first_index, entries: Vec::new() });
     }
 
@@ -141,7 +134,7 @@ impl Replica {
         context.append_log_record(&LogRecord::Replica(ReplicaRecord {
             shard_id: self.get_shard_id(),
             replica_id: self.header.replica_id,
-            vote_state: self.node.raft.hard_state().into(),
+            vote_state: self.raft.get_vote_state(),
             change,
         }));
     }
@@ -149,33 +142,29 @@ impl Replica {
     fn truncate_replicated_entries(&mut self) {
         // A follower with a tail still needs the changes before it.
         if self.leadership.is_some() && !self.has_granted_tail() {
-            let matched_index = self.node.raft.prs().iter().map(|(_, progress)| progress.matched).min();
-            let replicated_index = matched_index.unwrap_or(0).min(self.node.raft.raft_log.committed);
-            self.replicated_index = self.replicated_index.max(replicated_index);
+            self.replicated_index = self.replicated_index.max(self.raft.compute_replicated_index());
         }
         let index = self.replicated_index.min(self.find_truncation_limit());
-        self.node.mut_store().truncate_prefix(index);
+        self.raft.truncate_prefix(index);
     }
 
-    /// A snapshot is useless unless the follower also receives the entries that follow it.
     fn find_truncation_limit(&self) -> u64 {
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
-        let catch_up_indexes = followers.filter_map(|follower| follower.catch_up_index);
-        self.iter_snapshot_indexes()
-            .chain(catch_up_indexes)
+        followers
+            .filter_map(|follower| follower.catch_up.find_retained_index())
             .chain(self.row_repair.find_retained_index())
             .fold(self.applied.entry.index, u64::min)
     }
 
     /// Returns the memory that retained entries use.
     pub fn get_log_size_bytes(&self) -> usize {
-        self.node.store().get_size_bytes()
+        self.raft.get_stored_log().get_size_bytes()
     }
 
     /// Drops applied entries although a follower lacks them; it will need a snapshot. Only `is_forced` also
     /// drops the entries that follow a snapshot.
     pub fn truncate_log(&mut self, is_forced: bool) {
         let index = if is_forced { self.applied.entry.index } else { self.find_truncation_limit() };
-        self.node.mut_store().truncate_prefix(index);
+        self.raft.truncate_prefix(index);
     }
 }

@@ -48,15 +48,14 @@ impl Replica {
             });
             voters.collect()
         };
-        let log = &self.node.raft.raft_log;
         ReplicaInspection {
             replica_id: self.header.replica_id.0,
             descriptor: self.header.descriptor.clone(),
             is_complete: !self.header.is_installing,
             is_serving: self.is_serving(context, context.now.monotonic),
-            last_entry: (log.last_term(), log.last_index()),
-            log_base_index: log.first_index() - 1,
-            commit_index: log.committed,
+            last_entry: self.raft.get_log_end(),
+            log_base_index: self.raft.get_log_base().index,
+            commit_index: self.raft.get_commit_index(),
             is_replacing_rows: self.is_installation_running(),
             voter_halves: [Role::Incoming, Role::Outgoing].map(list_voters),
         }
@@ -129,8 +128,7 @@ impl Replica {
     /// write is unsynced.
     pub fn apply_whole_log(&mut self, context: &mut ReplicaContext) -> StorageResult<()> {
         self.step_down(context);
-        let log = &mut self.node.raft.raft_log;
-        log.commit_to(log.last_index());
+        self.raft.commit_whole_log();
         self.advance(context).map(drop)
     }
 

@@ -18,8 +18,8 @@ impl Replica {
         context: &ReplicaContext,
         Reconfiguration { generation, change }: Reconfiguration,
     ) -> Result<u64, String> {
-        if self.node.raft.has_pending_conf() {
-            return Ok(self.node.raft.pending_conf_index);
+        if let Some(index) = self.raft.find_pending_reconfiguration() {
+            return Ok(index);
         }
         if generation != self.header.descriptor.generation {
             return Ok(self.applied.entry.index);

@@ -4,11 +4,11 @@
 //! it in answer to any message from the removed one. An idle replica sends nothing, so it asks once its own
 //! membership or the node's copy of the map no longer lists it.
 
-use raft::StateRole;
 use zonemeta_protocol::{NodeId, ShardDescriptor};
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::Replica;
+use crate::consensus::RaftRole;
 use crate::message::Body;
 use crate::{ReplicaContext, ReplicaId, ShardMessage, replica_rows, row_keys};
 
@@ -62,7 +62,7 @@ impl Replica {
 
     /// No leader proposes its own removal, but an outgoing voter can be elected with it in its log.
     pub(super) fn step_down_if_removed(&mut self, context: &mut ReplicaContext) {
-        if !self.is_member() && self.node.raft.state != StateRole::Follower {
+        if !self.is_member() && self.raft.get_role() != RaftRole::Follower {
             self.step_down(context);
             self.check_membership(context);
         }
@@ -72,7 +72,7 @@ impl Replica {
     pub fn check_membership(&self, context: &mut ReplicaContext) {
         // A former leader that cannot campaign has no other way to make its followers ask for their release.
         for member in self.header.membership.members.iter().filter(|_| !self.is_member()) {
-            self.send_body(context, member.id, Body::Release { term: self.node.raft.term });
+            self.send_body(context, member.id, Body::Release { term: self.raft.get_term() });
         }
         let Some(mapped) = self.find_excluding_descriptor(context) else { return };
         for node_id in mapped.nodes.clone() {

@@ -18,11 +18,10 @@ impl Replica {
     }
 
     fn estimate_follower_bytes(&self, context: &ReplicaContext, follower: &Follower) -> u64 {
-        if let Some(size_bytes) = follower.snapshot_sender.as_ref().and_then(|sender| sender.remaining_bytes)
-        {
+        if let Some(size_bytes) = follower.catch_up.find_sender().and_then(|sender| sender.remaining_bytes) {
             return size_bytes;
         }
-        if follower.needs_snapshot || follower.snapshot_sender.is_some() {
+        if follower.catch_up.needs_snapshot() {
             // The follower has not reported the state of its rows yet. A learner usually has none.
             let first_sequence =
                 self.history.find_first_sequence().filter(|_| follower.member.role != Role::Learner);
@@ -30,10 +29,10 @@ impl Replica {
             let spans = spans.map(|(start, end)| ExportSpan { start, end, first_sequence });
             return spans.map(|span| context.engine.estimate_export_bytes(&span)).sum();
         }
-        let log = self.node.store();
+        let log = self.raft.get_stored_log();
         let index =
             self.get_matched_index(follower.member.id).clamp(log.get_base().index, log.get_last_index());
-        let missed_count = if follower.is_lagging { log.get_last_index() - index } else { 0 };
+        let missed_count = if follower.catch_up.is_lagging() { log.get_last_index() - index } else { 0 };
         log.get_size_bytes() as u64 * missed_count / (log.get_last_index() - log.get_base().index).max(1)
     }
 }

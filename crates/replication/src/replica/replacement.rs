@@ -20,7 +20,7 @@ impl Replica {
         };
         if self.is_serving(context, context.now.monotonic)
             && !self.is_transferring()
-            && !self.node.raft.has_pending_conf()
+            && !self.raft.has_pending_reconfiguration()
         {
             self.propose_command(&Command::ChangeMembership(change));
         }

@@ -31,29 +31,28 @@ impl Replica {
     }
 
     fn has_reached_bound(&self, bound: Bound) -> bool {
-        let log = self.node.store();
+        let log = self.raft.get_stored_log();
         let log_end: LogEnd = (log.find_term(log.get_last_index()).unwrap_or(0), log.get_last_index());
-        log_end >= bound.log_end && self.node.raft.term >= bound.term
+        log_end >= bound.log_end && self.raft.get_term() >= bound.term
     }
 
     /// Returns whether the replica may handle `body`.
     pub(super) fn admit_message(&mut self, context: &ReplicaContext, body: &Body) -> bool {
         let Some(bound) = context.rollback.find_bound(self.get_key()) else { return false };
-        if self.node.raft.term < bound.term {
-            self.node.raft.become_follower(bound.term, raft::INVALID_ID);
+        if self.raft.get_term() < bound.term {
+            self.raft.become_follower(bound.term);
         }
         let Body::Raft(message) = body else { return true };
         match message.kind {
             // raft-rs refuses a pre-vote for an earlier term, which teaches the candidate the current one.
-            Kind::PreVote if message.term < self.node.raft.term => true,
+            Kind::PreVote if message.term < self.raft.get_term() => true,
             Kind::Vote if message.term <= bound.term => false,
             Kind::PreVote | Kind::Vote => {
                 self.has_reached_bound(bound) || (message.log_term, message.index) >= bound.log_end
             }
             // The leader counts on an entry that the disk has lost. Its node's witness then proves the rollback.
             Kind::Heartbeat => {
-                message.term < self.node.raft.term
-                    || message.commit_index <= self.node.raft.raft_log.last_index()
+                message.term < self.raft.get_term() || message.commit_index <= self.raft.get_last_index()
             }
             _ => true,
         }
@@ -68,7 +67,7 @@ impl Replica {
         }
         let bound = context.rollback.find_bound(self.get_key()).expect("the survey is complete");
         tracing::debug!(shard_id = self.get_shard_id().0, ?bound, "surveyed the other voters");
-        self.node.raft.become_follower(bound.term, raft::INVALID_ID);
+        self.raft.become_follower(bound.term);
         self.election = Default::default();
         self.handle_liveness_change(context);
     }
@@ -95,23 +94,23 @@ impl Replica {
     pub(crate) fn build_voter_state(&self, context: &ReplicaContext) -> VoterState {
         VoterState {
             nonce: context.rollback.nonce,
-            term: self.node.raft.term,
-            log_end: self.get_log_end(),
+            term: self.raft.get_term(),
+            log_end: self.raft.get_log_end(),
             configuration: Some(self.build_configuration()),
         }
     }
 
     pub(crate) fn build_configuration(&self) -> Configuration {
-        let log = &self.node.raft.raft_log;
+        let (applied_index, commit_index) = (self.applied.entry.index, self.raft.get_commit_index());
         let mut membership = self.header.membership.clone();
         let mut unsplit_range = self.header.descriptor.range.clone();
-        let first_index = log.first_index().max(self.applied.entry.index + 1);
-        let entries = log.entries(first_index, None, raft::GetEntriesContext::empty(false));
-        for entry in entries.expect("the entries from first_index on are retained") {
+        for (entry, index) in
+            self.raft.list_entries_after(applied_index, None).iter().zip(applied_index + 1..)
+        {
             match codec::decode(&entry.data) {
                 Ok(Command::Split { start, .. }) => unsplit_range.end = unsplit_range.end.min(start),
                 Ok(Command::ChangeMembership(change))
-                    if entry.index <= log.committed && self.is_header_applied() =>
+                    if index <= commit_index && self.is_header_applied() =>
                 {
                     membership.apply_change(change);
                 }
@@ -119,7 +118,7 @@ impl Replica {
             }
         }
         let generation = self.header.descriptor.generation;
-        let commit_index = if self.is_header_applied() { log.committed } else { self.applied.entry.index };
+        let commit_index = if self.is_header_applied() { commit_index } else { applied_index };
         Configuration { commit_index, generation, membership, unsplit_range }
     }
 

@@ -50,7 +50,7 @@ struct Fetch {
 pub(super) struct RowRepair {
     fetch: Option<Fetch>,
     timeout_count: u32,
-    /// Advances after each failed request, so that every live member has its turn.
+    /// Advances after each failed request, so that every live member is asked.
     peer_index: usize,
     /// The latest request of a peer. It waits until this replica has applied `min_index`, unless it has no rows.
     peer_request: Option<(ReplicaId, RowRequest)>,
@@ -245,7 +245,7 @@ impl Replica {
     }
 
     fn replace_rows(&mut self, context: &ReplicaContext, rows: SpanRows) -> StorageResult<()> {
-        let (SpanRows { span, entry, batch }, log) = (rows, self.node.store());
+        let (SpanRows { span, entry, batch }, log) = (rows, self.raft.get_stored_log());
         if !self.has_complete_span(&span) || !log.contains_entry(entry) {
             return Ok(());
         }
@@ -268,7 +268,7 @@ impl Replica {
     /// start again.
     pub fn abort_snapshots(&mut self, context: &mut ReplicaContext) {
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
-        for follower in followers.filter(|follower| follower.snapshot_sender.is_some()) {
+        for follower in followers.filter(|follower| follower.catch_up.find_sender().is_some()) {
             self.send_tail_message(
                 context,
                 follower.member.id,
@@ -276,9 +276,9 @@ impl Replica {
             );
         }
         for follower in self.leadership.iter_mut().flat_map(|leadership| &mut leadership.followers) {
-            if follower.snapshot_sender.take().is_some() {
-                follower.next_offer_at = context.now.monotonic + MIN_FETCH_TIMEOUT;
-                self.node.report_snapshot(follower.member.id.0, raft::SnapshotStatus::Failure);
+            if follower.catch_up.abort_snapshot().is_some() {
+                follower.catch_up.delay_next_offer(context.now.monotonic + MIN_FETCH_TIMEOUT);
+                self.raft.abort_snapshot(follower.member.id);
             }
         }
     }
@@ -286,10 +286,6 @@ impl Replica {
     /// Appends an entry without effect if this replica serves. Returns an index that it reaches only after all of
     /// its proposals so far.
     pub fn propose_barrier(&mut self) -> Option<u64> {
-        self.get_serving_term()?;
-        let raft = &mut self.node.raft;
-        assert!(raft.append_entry(&mut [Default::default()]), "the size of uncommitted entries has no limit");
-        raft.bcast_append();
-        Some(raft.raft_log.last_index())
+        self.get_serving_term().map(|_| self.raft.propose_empty_entry())
     }
 }

@@ -12,7 +12,7 @@ use super::creation::claim_empty_range;
 use super::snapshot_staging::{SnapshotReceiver, StagingProgress};
 use super::{JobOutput, JobResult, Replica};
 use crate::change_history::ChangeHistory;
-use crate::log_record::{EntryId, VoteState};
+use crate::log_record::EntryId;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::replica_rows::{self, ReplicaHeader};
 use crate::snapshot::{SnapshotChunk, SnapshotOffer};
@@ -36,7 +36,7 @@ impl Replica {
             Some(receiver) if receiver.is_installing => return Ok(()),
             _ => {}
         }
-        if offer.sent_count > 0 || offer.term != self.node.raft.term || !self.needs_snapshot(&offer) {
+        if offer.sent_count > 0 || offer.term != self.raft.get_term() || !self.needs_snapshot(&offer) {
             self.send_body(context, leader, Body::SnapshotEnd { snapshot_id });
             return Ok(());
         }
@@ -57,14 +57,11 @@ impl Replica {
     }
 
     fn needs_snapshot(&self, offer: &SnapshotOffer) -> bool {
-        let log = &self.node.raft.raft_log;
-        let has_entry =
-            |entry: EntryId| log.committed >= entry.index || log.match_term(entry.index, entry.term);
         if self.header.is_installing {
             // The log on disk no longer has the entries that would follow an older snapshot.
             return offer.applied.entry.index >= self.get_stored_applied_state().entry.index;
         }
-        !has_entry(offer.log_base) && !has_entry(offer.applied.entry)
+        !self.raft.has_reached_entry(offer.log_base) && !self.raft.has_reached_entry(offer.applied.entry)
     }
 
     /// Returns whether this replica must first apply a split, or the entry that spares it a full copy.
@@ -220,10 +217,7 @@ impl Replica {
         let (offer, shard_id) = (receiver.offer, self.get_shard_id().0);
         tracing::debug!(shard_id, log_index = offer.applied.entry.index, "installed a snapshot");
         let header = build_header(self.header.replica_id, &offer);
-        let mut vote_state = VoteState::from(self.node.raft.hard_state());
-        // The store still has the entries that those since the last advance replace.
-        vote_state.commit_index = vote_state.commit_index.min(self.node.raft.raft_log.unstable.offset - 1);
-        let log = std::mem::take(self.node.mut_store());
+        let (vote_state, log) = self.raft.take_stored_state();
         let recovered = RecoveredReplica::new(header, offer.applied, vote_state, log);
         let election = std::mem::take(&mut self.election);
         *self = Replica { tail: self.end_tail(), election, ..Replica::new(context, recovered) };

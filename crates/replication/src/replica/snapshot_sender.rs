@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use raft::SnapshotStatus;
 use rand::RngExt;
 use zonemeta_protocol::MonotonicTime;
 use zonemeta_storage::{ExportSpan, RowExport, TableChunk};
@@ -47,6 +46,15 @@ pub(super) struct SnapshotSender {
 }
 
 impl SnapshotSender {
+    pub fn get_log_index(&self) -> u64 {
+        self.offer.applied.entry.index
+    }
+
+    /// Whether the follower has acknowledged the last chunk.
+    pub fn is_acknowledged(&self) -> bool {
+        self.permit.is_none()
+    }
+
     fn queue_message(&self, context: &mut ReplicaContext, body: Body) {
         let (shard_id, from) = (self.offer.header.descriptor.id, self.offer.header.replica_id);
         let message = ShardMessage { shard_id, from, to: self.to, body };
@@ -89,25 +97,21 @@ impl SnapshotSender {
 impl Replica {
     fn iter_snapshot_senders(&self) -> impl Iterator<Item = &SnapshotSender> {
         let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
-        followers.filter_map(|follower| follower.snapshot_sender.as_ref())
-    }
-
-    pub(super) fn iter_snapshot_indexes(&self) -> impl Iterator<Item = u64> {
-        self.iter_snapshot_senders().map(|sender| sender.offer.applied.entry.index)
+        followers.filter_map(|follower| follower.catch_up.find_sender())
     }
 
     fn find_snapshot_follower(&mut self, snapshot_id: u64) -> Option<&mut Follower> {
         self.leadership.as_mut()?.followers.iter_mut().find(|follower| {
-            follower.snapshot_sender.as_ref().is_some_and(|sender| sender.offer.snapshot_id == snapshot_id)
+            follower.catch_up.find_sender().is_some_and(|sender| sender.offer.snapshot_id == snapshot_id)
         })
     }
 
     fn find_snapshot_sender(&mut self, snapshot_id: u64) -> Option<&mut SnapshotSender> {
-        self.find_snapshot_follower(snapshot_id)?.snapshot_sender.as_mut()
+        self.find_snapshot_follower(snapshot_id)?.catch_up.find_sender_mut()
     }
 
     pub(super) fn collect_snapshot_requests(&mut self, context: &mut ReplicaContext) {
-        for id in self.node.store().snapshot_requests.take() {
+        for id in self.raft.take_snapshot_requests() {
             let follower = self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(id));
             if let Some(grant) = follower.and_then(|follower| follower.tail_grant.as_mut()) {
                 grant.is_accepted = false;
@@ -121,20 +125,18 @@ impl Replica {
         else {
             return;
         };
-        follower.catch_up_index = None;
-        follower.needs_snapshot = follower.snapshot_sender.is_none()
-            && follower.next_offer_at <= context.now.monotonic
-            && Self::find_live_member(context, &follower.member).is_some();
+        let is_live = Self::find_live_member(context, &follower.member).is_some();
+        let is_queued = follower.catch_up.queue_snapshot(is_live, context.now.monotonic);
         let has_permit = Arc::strong_count(&context.snapshot_permit) <= MAX_CONCURRENT_SNAPSHOT_COUNT;
-        if !(follower.needs_snapshot && has_permit) {
+        if !(is_queued && has_permit) {
             return;
         }
         let (shard_id, log_index) = (self.header.descriptor.id, self.applied.entry.index);
         tracing::debug!(shard_id = shard_id.0, to = id.get_node_id().0, log_index, "sending a snapshot");
-        let (round_count, has_tail) =
-            (follower.snapshot_round_count, follower.tail_grant.is_some_and(|grant| grant.is_accepted));
+        let round_count = follower.catch_up.get_snapshot_round_count();
+        let has_tail = follower.tail_grant.is_some_and(|grant| grant.is_accepted);
         let offer = self.build_snapshot_offer(id, context.rng.random(), round_count);
-        let sender = SnapshotSender {
+        let mut sender = SnapshotSender {
             to: id,
             offer,
             session_id: None,
@@ -144,14 +146,12 @@ impl Replica {
             offer_at: context.now.monotonic,
             permit: Some(context.snapshot_permit.clone()),
         };
+        sender.send_offer_if_due(context);
         let follower = self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(id));
-        let follower = follower.expect("the follower was just found");
-        follower.needs_snapshot = false;
-        follower.snapshot_sender.insert(sender).send_offer_if_due(context);
+        follower.expect("the follower was just found").catch_up.start_snapshot(sender);
         self.mark_applied_entry(context);
         if !has_tail {
-            let progress = self.node.raft.mut_prs().get_mut(id.0).expect("every member has a progress");
-            progress.become_snapshot(log_index);
+            self.raft.start_snapshot(id, log_index);
         }
     }
 
@@ -164,8 +164,8 @@ impl Replica {
         let shard_id = self.get_shard_id();
         SnapshotOffer {
             snapshot_id,
-            term: self.node.raft.term,
-            log_base: self.node.store().get_base(),
+            term: self.raft.get_term(),
+            log_base: self.raft.get_log_base(),
             header: self.header.clone(),
             applied: self.applied.clone(),
             history_base: self.history.find_first_entry(shard_id),
@@ -260,11 +260,10 @@ impl Replica {
     /// rejects the probe, which leads to the log or to another snapshot.
     pub(super) fn end_snapshot(&mut self, snapshot_id: u64) {
         let Some(follower) = self.find_snapshot_follower(snapshot_id) else { return };
-        let Some(sender) = follower.snapshot_sender.take() else { return };
-        follower.catch_up_index = Some(sender.offer.applied.entry.index);
-        follower.snapshot_round_count += u32::from(sender.permit.is_none());
-        self.node.report_snapshot(sender.to.0, SnapshotStatus::Finish);
-        self.node.ping();
+        follower.catch_up.finish_snapshot();
+        let id = follower.member.id;
+        self.raft.finish_snapshot(id);
+        self.raft.send_heartbeats();
     }
 
     /// The follower may wait for the snapshot of another shard, so this one gives up its permit for a while.
@@ -275,7 +274,7 @@ impl Replica {
         committed_entries: &[EntryId],
     ) {
         let Some(follower) = self.find_snapshot_follower(snapshot_id) else { return };
-        follower.next_offer_at = context.now.monotonic + REFUSAL_BACKOFF;
+        follower.catch_up.delay_next_offer(context.now.monotonic + REFUSAL_BACKOFF);
         // A new leader that needs this follower for a quorum has no other way to learn of these commits.
         committed_entries.iter().for_each(|&entry| _ = self.commit_known_splits(&[entry]));
         self.end_snapshot(snapshot_id);
@@ -287,15 +286,16 @@ impl Replica {
         let (mut waiting_ids, mut failed_snapshot_ids) = (Vec::new(), Vec::new());
         for follower in &mut leadership.followers {
             let is_live = Self::find_live_member(context, &follower.member).is_some();
-            match &mut follower.snapshot_sender {
+            let needs_snapshot = follower.catch_up.needs_snapshot();
+            match follower.catch_up.find_sender_mut() {
                 Some(sender) if is_live => sender.send_offer_if_due(context),
                 Some(sender) => failed_snapshot_ids.push(sender.offer.snapshot_id),
-                None if follower.needs_snapshot => waiting_ids.push(follower.member.id),
+                None if needs_snapshot => waiting_ids.push(follower.member.id),
                 None => {}
             }
         }
         failed_snapshot_ids.into_iter().for_each(|snapshot_id| self.end_snapshot(snapshot_id));
         waiting_ids.iter().for_each(|&id| self.handle_snapshot_request(context, id));
-        !waiting_ids.is_empty() || self.iter_snapshot_indexes().next().is_some()
+        !waiting_ids.is_empty() || self.iter_snapshot_senders().next().is_some()
     }
 }

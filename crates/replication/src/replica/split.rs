@@ -53,8 +53,8 @@ impl ChildReplica {
         if replica.header.is_installing {
             replica.header_state = HeaderState::Unflushed;
         }
-        if self.is_parent_leader && replica.node.raft.promotable() && replica.is_current(context) {
-            replica.node.raft.campaign(raft::CAMPAIGN_ELECTION);
+        if self.is_parent_leader && replica.raft.is_voter() && replica.is_current(context) {
+            replica.raft.start_election();
             replica.delay_campaign(context);
         }
         replica
@@ -88,7 +88,7 @@ impl Replica {
                 Position::MAX_BOUNDARY_BYTES
             ));
         }
-        if generation != descriptor.generation || self.node.raft.has_pending_conf() {
+        if generation != descriptor.generation || self.raft.has_pending_reconfiguration() {
             return Ok(false);
         }
         if context.claims.has_claim(child_id) || context.map.shards.iter().any(|shard| shard.id == child_id) {
@@ -173,10 +173,7 @@ impl Replica {
     /// `split_entries` are committed. Returns whether this replica holds one that it has not applied yet; the
     /// next [`Replica::advance`] then applies it, if it is synced.
     pub(super) fn commit_known_splits(&mut self, split_entries: &[EntryId]) -> bool {
-        let log = &mut self.node.raft.raft_log;
-        let mut unapplied = split_entries.iter().filter(|entry| entry.index > self.applied.entry.index);
-        let held =
-            unapplied.rfind(|entry| !self.header.is_installing && log.match_term(entry.index, entry.term));
-        held.inspect(|entry| log.commit_to(entry.index)).is_some()
+        let unapplied = split_entries.iter().filter(|entry| entry.index > self.applied.entry.index);
+        !self.header.is_installing && unapplied.rev().any(|&entry| self.raft.commit_known_entry(entry))
     }
 }

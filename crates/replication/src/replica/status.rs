@@ -111,8 +111,8 @@ impl Replica {
 
     fn is_follower_current(&self, member: &Member) -> bool {
         let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(member.id));
-        follower.is_some_and(|follower| !follower.is_lagging && follower.tail_grant.is_none())
-            && self.get_matched_index(member.id) >= self.node.store().get_base().index
+        follower.is_some_and(|follower| !follower.catch_up.is_lagging() && follower.tail_grant.is_none())
+            && self.get_matched_index(member.id) >= self.raft.get_log_base().index
     }
 
     /// Whether this replica has its rows and votes in both halves of its configuration.
@@ -144,7 +144,7 @@ impl Replica {
         ReplicaStatus {
             shard_id: self.get_shard_id(),
             descriptor: self.header.descriptor.clone(),
-            term: self.node.raft.term,
+            term: self.raft.get_term(),
             is_serving,
             has_lease: is_serving && now < self.compute_lease_expiry(context),
             applied_index: self.applied.entry.index,

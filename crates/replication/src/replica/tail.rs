@@ -63,6 +63,16 @@ pub(super) struct Tail {
     pub send_at: MonotonicTime,
 }
 
+impl Tail {
+    pub fn assert_invariants(&self, is_installing: bool, term: u64) {
+        let accepted_term = self.accepted_term;
+        assert!(
+            accepted_term.is_none_or(|accepted_term| is_installing && accepted_term <= term),
+            "accepted_term is {accepted_term:?} in term {term}, and is_installing is {is_installing}"
+        );
+    }
+}
+
 /// A leader's record of a follower's tail, until that follower is complete.
 #[derive(Clone, Copy)]
 pub(super) struct TailGrant {
@@ -96,7 +106,7 @@ impl Replica {
                 self.handle_tail_acceptance(context, from, term, index)
             }
             TailMessage::Share { committed } => {
-                self.node.raft.raft_log.maybe_commit(committed.index, committed.term);
+                self.raft.commit_known_entry(committed);
                 self.share_tail(context)
             }
             TailMessage::Entries(entries) => self.handle_tail_entries(context, from, entries),
@@ -115,7 +125,7 @@ impl Replica {
             _ => None,
         };
         match self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(from)) {
-            Some(follower) if held_index.is_some() && message.term == self.node.raft.term => {
+            Some(follower) if held_index.is_some() && message.term == self.raft.get_term() => {
                 if message.is_installing
                     || follower.tail_grant.is_some_and(|grant| held_index < Some(grant.index))
                 {
@@ -124,7 +134,7 @@ impl Replica {
                 follower.tail_grant = None;
             }
             None if matches!(message.kind, Kind::Append | Kind::Heartbeat)
-                && message.term >= self.node.raft.term => {}
+                && message.term >= self.raft.get_term() => {}
             _ => return,
         }
         if self.tail.complete_terms.insert(from, message.term).is_none() {
@@ -147,20 +157,19 @@ impl Replica {
         let is_live = |follower: &&Follower| Self::find_live_member(context, &follower.member).is_some();
         let mut voters = leadership.followers.iter().filter(|follower| follower.member.role != Role::Learner);
         let (follower, third) = (voters.clone().find(is_live)?, voters.find(|voter| !is_live(voter))?);
-        let (log, id) = (&self.node.raft.raft_log, follower.member.id);
+        let (raft, id) = (&self.raft, follower.member.id);
         let is_far_behind = || {
-            follower.needs_snapshot
-                || follower.snapshot_sender.is_some()
-                || follower.is_lagging && {
-                    let next_index = self.node.raft.prs().get(id.0).map_or(0, |progress| progress.next_idx);
-                    self.node.store().exceeds_size(next_index..log.committed + 1, MIN_SKIPPED_LOG_BYTES)
+            follower.catch_up.needs_snapshot()
+                || follower.catch_up.is_lagging() && {
+                    let unsent_indexes = raft.get_progress(id).next_index..raft.get_commit_index() + 1;
+                    raft.get_stored_log().exceeds_size(unsent_indexes, MIN_SKIPPED_LOG_BYTES)
                 }
         };
         // Its child would have one complete replica.
         let has_pending_split = || self.build_configuration().unsplit_range != self.header.descriptor.range;
         let is_third_complete = self.is_known_complete(third.member.id);
         (self.header.membership.find_role(Role::Outgoing).is_none()
-            && self.get_matched_index(id) < log.last_index()
+            && self.get_matched_index(id) < raft.get_last_index()
             && (follower.tail_grant.is_some()
                 || is_third_complete && is_far_behind() && !has_pending_split()))
         .then_some(follower)
@@ -197,16 +206,13 @@ impl Replica {
         term: u64,
         index: u64,
     ) {
-        let leadership = self.leadership.as_mut().filter(|_| term == self.node.raft.term);
+        let leadership = self.leadership.as_mut().filter(|_| term == self.raft.get_term());
         let Some(follower) = leadership.and_then(|leadership| leadership.find_follower_mut(from)) else {
             return;
         };
         let Some(grant) = &mut follower.tail_grant else { return };
         grant.is_accepted = true;
-        let progress = self.node.raft.mut_prs().get_mut(from.0).expect("every member has a progress");
-        progress.become_probe();
-        progress.next_idx = progress.matched.max(index) + 1;
-        self.node.raft.send_append(from.0);
+        self.raft.send_entries_after(from, index);
         self.handle_snapshot_request(context, from);
     }
 
@@ -218,11 +224,10 @@ impl Replica {
     ) -> StorageResult<()> {
         let (term, entry) = (offer.term, offer.applied.entry);
         self.handle_leader_message(context, leader, RaftMessage { term, ..RaftMessage::default() });
-        let log = &self.node.raft.raft_log;
-        if term != self.node.raft.term || self.tail.unflushed_start.is_some() {
+        if term != self.raft.get_term() || self.tail.unflushed_start.is_some() {
             return Ok(());
         }
-        if log.committed >= entry.index || log.match_term(entry.index, entry.term) {
+        if self.raft.has_reached_entry(entry) {
             self.tail.accepted_term = self.header.is_installing.then_some(term);
             self.send_tail_message(context, leader, TailMessage::Acceptance { term, index: entry.index });
             return Ok(());
@@ -271,7 +276,7 @@ impl Replica {
         let index = applied.entry.index;
         tracing::debug!(shard_id = self.get_shard_id().0, log_index = index, "started a tail");
         context.tail_count += 1;
-        let vote_state = self.node.raft.hard_state().into();
+        let vote_state = self.raft.get_vote_state();
         let recovered = RecoveredReplica::new(self.header.clone(), applied, vote_state, LogStore::default());
         *self = Replica {
             history: self.history.clone(),

@@ -26,19 +26,7 @@ pub(crate) struct TailEntries {
     pub entries: Vec<StoredEntry>,
 }
 
-impl TailEntries {
-    fn build_entries(&self, max_index: u64) -> Vec<raft::prelude::Entry> {
-        let entries = self.entries.iter().zip(self.previous.index + 1..=max_index);
-        entries.map(|(entry, index)| entry.build_entry(index)).collect()
-    }
-}
-
 impl Replica {
-    pub(super) fn get_log_end(&self) -> LogEnd {
-        let log = &self.node.raft.raft_log;
-        (log.last_term(), log.last_index())
-    }
-
     /// Announces the end of an incomplete replica's log while it has no leader. Returns whether it does.
     pub(super) fn tick_tail_handoff(&mut self, context: &mut ReplicaContext) -> bool {
         if !self.header.is_installing || self.election.get_bound_leader().is_some() {
@@ -62,7 +50,7 @@ impl Replica {
 
     pub(super) fn announce_tail(&self, context: &mut ReplicaContext, to: ReplicaId) {
         if self.header.is_installing {
-            self.send_tail_entries(context, to, self.node.raft.raft_log.last_index());
+            self.send_tail_entries(context, to, self.raft.get_last_index());
         }
     }
 
@@ -73,27 +61,23 @@ impl Replica {
         last_entry: EntryId,
         matched_index: u64,
     ) {
-        let log = &self.node.raft.raft_log;
-        let is_prefix = log.match_term(last_entry.index, last_entry.term);
-        let index = if is_prefix { last_entry.index } else { matched_index.max(log.first_index() - 1) };
-        if (log.first_index() - 1..log.last_index()).contains(&index) && index <= last_entry.index {
+        let (base_index, is_prefix) = (self.raft.get_log_base().index, self.raft.contains_entry(last_entry));
+        let index = if is_prefix { last_entry.index } else { matched_index.max(base_index) };
+        if (base_index..self.raft.get_last_index()).contains(&index) && index <= last_entry.index {
             self.send_tail_entries(context, from, index);
         }
     }
 
     fn send_tail_entries(&self, context: &mut ReplicaContext, to: ReplicaId, previous_index: u64) {
-        let log = &self.node.raft.raft_log;
-        let entries =
-            log.entries(previous_index + 1, MAX_HANDOFF_BYTES, raft::GetEntriesContext::empty(false));
         let message = TailEntries {
-            term: self.node.raft.term,
-            log_end: self.get_log_end(),
-            commit_index: log.committed,
+            term: self.raft.get_term(),
+            log_end: self.raft.get_log_end(),
+            commit_index: self.raft.get_commit_index(),
             previous: EntryId {
                 index: previous_index,
-                term: log.term(previous_index).expect("it is retained"),
+                term: self.raft.find_entry_term(previous_index).expect("it is retained"),
             },
-            entries: entries.expect("they are retained").into_iter().map(StoredEntry::from).collect(),
+            entries: self.raft.list_entries_after(previous_index, Some(MAX_HANDOFF_BYTES)),
         };
         self.send_tail_message(context, to, TailMessage::Entries(message));
     }
@@ -104,20 +88,20 @@ impl Replica {
         from: ReplicaId,
         tail: TailEntries,
     ) {
-        if self.leadership.is_some() || self.header.is_installing || tail.log_end <= self.get_log_end() {
+        if self.leadership.is_some() || self.header.is_installing || tail.log_end <= self.raft.get_log_end() {
             return;
         }
         if self.election.get_bound_leader().is_some() {
             return self.copy_committed_entries(context, from, tail);
         }
-        let (log_end, mut matched_index) = (tail.log_end, self.node.raft.raft_log.committed);
+        let (log_end, mut matched_index) = (tail.log_end, self.raft.get_commit_index());
         if !tail.entries.is_empty() {
             matched_index = matched_index.max(tail.previous.index + tail.entries.len() as u64);
             if !self.copy_entries(tail) {
                 return;
             }
         }
-        if self.get_log_end() < log_end {
+        if self.raft.get_log_end() < log_end {
             self.request_tail(context, from, matched_index);
         } else {
             self.election = Default::default();
@@ -126,7 +110,7 @@ impl Replica {
     }
 
     fn request_tail(&self, context: &mut ReplicaContext, to: ReplicaId, matched_index: u64) {
-        let (term, index) = self.get_log_end();
+        let (term, index) = self.raft.get_log_end();
         self.send_tail_message(
             context,
             to,
@@ -136,14 +120,13 @@ impl Replica {
 
     /// What is known as committed in the current term is in its leader's log.
     fn copy_committed_entries(&mut self, context: &mut ReplicaContext, from: ReplicaId, tail: TailEntries) {
-        let (raft, previous) = (&mut self.node.raft, tail.previous);
-        if tail.term != raft.term {
+        if tail.term != self.raft.get_term() {
             return;
         }
-        let entries = tail.build_entries(tail.commit_index);
-        let is_appended =
-            raft.raft_log.maybe_append(previous.index, previous.term, tail.commit_index, &entries).is_some();
-        let commit_index = raft.raft_log.committed;
+        let committed_count = tail.commit_index.saturating_sub(tail.previous.index) as usize;
+        let entries = &tail.entries[..committed_count.min(tail.entries.len())];
+        let is_appended = self.raft.copy_entries(tail.previous, entries, tail.commit_index);
+        let commit_index = self.raft.get_commit_index();
         if commit_index < tail.commit_index && (is_appended || tail.entries.is_empty()) {
             self.request_tail(context, from, commit_index);
         }
@@ -151,17 +134,12 @@ impl Replica {
 
     /// Returns whether the log now has the entries.
     fn copy_entries(&mut self, tail: TailEntries) -> bool {
-        let (raft, previous) = (&mut self.node.raft, tail.previous);
-        if !raft.raft_log.match_term(previous.index, previous.term) {
-            return false;
-        }
-        let entries = tail.build_entries(u64::MAX);
         // A delayed tail may be from a leader whose entries were replaced since.
-        if (1..=raft.raft_log.committed).contains(&raft.raft_log.find_conflict(&entries)) {
+        if !self.raft.can_copy_entries(tail.previous, &tail.entries) {
             return false;
         }
         // No leader of the new term has an acknowledgement of the entries that these replace.
-        raft.become_follower(raft.term.max(tail.term) + 1, raft::INVALID_ID);
-        raft.raft_log.maybe_append(previous.index, previous.term, tail.commit_index, &entries).is_some()
+        self.raft.become_follower(self.raft.get_term().max(tail.term) + 1);
+        self.raft.copy_entries(tail.previous, &tail.entries, tail.commit_index)
     }
 }

@@ -8,7 +8,6 @@ mod state;
 
 use std::time::Duration;
 
-use raft::StateRole;
 use rand::RngExt;
 use zonemeta_liveness::SUPPORT_DURATION;
 use zonemeta_protocol::NodeId;
@@ -16,6 +15,7 @@ use zonemeta_protocol::NodeId;
 pub(super) use self::state::Election;
 use self::state::{Binding, DeferredVote};
 use super::Replica;
+use crate::consensus::RaftRole;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::{ReplicaContext, ReplicaId};
 
@@ -31,9 +31,9 @@ fn find_granted_epoch(context: &ReplicaContext, replica_id: ReplicaId) -> Option
 impl Replica {
     /// `leader` leads the current term.
     pub(super) fn bind_to_leader(&mut self, context: &mut ReplicaContext, leader: ReplicaId) {
-        self.election.latest_leader = Some((leader, self.node.raft.term));
+        self.election.latest_leader = Some((leader, self.raft.get_term()));
         match find_granted_epoch(context, leader) {
-            Some(epoch) => self.election.start_binding(Binding { leader, term: self.node.raft.term, epoch }),
+            Some(epoch) => self.election.start_binding(Binding { leader, term: self.raft.get_term(), epoch }),
             None => _ = self.election.end_binding(),
         }
     }
@@ -42,7 +42,7 @@ impl Replica {
     /// pre-vote. If the first campaigns fail, that leader may be the only possible one.
     pub(super) fn is_replacing_leader(&self, context: &ReplicaContext, leader: ReplicaId, term: u64) -> bool {
         self.election.get_campaign_count().is_some_and(|count| count <= MAX_BACKOFF_EXPONENT)
-            && term == self.node.raft.term
+            && term == self.raft.get_term()
             && find_granted_epoch(context, leader).is_none()
             && self.supports_quorum(context)
     }
@@ -57,7 +57,7 @@ impl Replica {
     pub(super) fn find_expected_leader(&self, context: &ReplicaContext) -> Option<ReplicaId> {
         self.election.get_bound_leader().or_else(|| {
             let (leader, term) = self.election.latest_leader?;
-            (term == self.node.raft.term && !self.supports_quorum(context)).then_some(leader)
+            (term == self.raft.get_term() && !self.supports_quorum(context)).then_some(leader)
         })
     }
 
@@ -115,19 +115,18 @@ impl Replica {
                 self.election.end_binding();
             }
         } else if self.has_lease(context) || self.is_campaign_needless(context, from, &message) {
-            return self.node.ping();
+            return self.raft.send_heartbeats();
         }
         if let Some(binding) = self.election.get_binding() {
             self.send_body(context, binding.leader, Body::CheckLeader { term: binding.term });
             let received_at = context.now.monotonic;
             return self.election.defer_vote(DeferredVote { candidate: from, message, received_at });
         }
-        let is_candidate_behind = !self.node.raft.raft_log.is_up_to_date(message.index, message.log_term);
+        let is_candidate_behind = (message.log_term, message.index) < self.raft.get_log_end();
         let is_pre_vote = message.kind == Kind::PreVote;
         self.step_raft(context, from, message);
         // A candidate with a shorter log cannot win this vote, so waiting for it would only lose time.
-        let raft = &self.node.raft;
-        let is_undecided = raft.state == StateRole::Follower && self.count_campaigns() == 0;
+        let is_undecided = self.raft.get_role() == RaftRole::Follower && self.count_campaigns() == 0;
         if is_pre_vote && is_candidate_behind && is_undecided {
             self.start_campaign(context);
         }
@@ -151,8 +150,7 @@ impl Replica {
         from: ReplicaId,
         message: RaftMessage,
     ) {
-        let raft = &self.node.raft;
-        if raft.state == StateRole::Candidate && raft.term == message.term {
+        if self.raft.get_role() == RaftRole::Candidate && self.raft.get_term() == message.term {
             self.election.vote_responses.insert(from, message);
         } else {
             self.step_raft(context, from, message);
@@ -167,12 +165,12 @@ impl Replica {
         for (from, message) in std::mem::take(&mut self.election.vote_responses) {
             self.step_raft(context, from, message);
         }
-        self.node.has_ready()
+        self.raft.has_ready()
     }
 
     /// A replica that has stepped down never leads the same term again, so the answer is final.
     pub(super) fn handle_leader_check(&mut self, context: &mut ReplicaContext, from: ReplicaId, term: u64) {
-        if self.leadership.is_none() || self.node.raft.term != term {
+        if self.leadership.is_none() || self.raft.get_term() != term {
             self.send_body(context, from, Body::Release { term });
         }
     }
@@ -190,7 +188,7 @@ impl Replica {
         from: ReplicaId,
         message: RaftMessage,
     ) {
-        if message.term == self.node.raft.term && !self.header.is_installing {
+        if message.term == self.raft.get_term() && !self.header.is_installing {
             self.election.end_binding();
             self.step_raft(context, from, message);
             self.delay_campaign(context);
@@ -213,21 +211,20 @@ impl Replica {
     /// A vote has just been synced. The election's time counts from here, so a
     /// slow disk does not restart it.
     pub(super) fn restart_campaign_timer(&mut self, context: &mut ReplicaContext) {
-        if self.election.get_campaign_count().is_some() && self.node.raft.leader_id == raft::INVALID_ID {
+        if self.election.get_campaign_count().is_some() && !self.raft.has_leader() {
             self.delay_campaign(context);
         }
     }
 
     fn start_campaign(&mut self, context: &mut ReplicaContext) {
-        let is_eligible =
-            self.node.raft.promotable() && !self.header.is_installing && self.is_current(context);
+        let is_eligible = self.raft.is_voter() && !self.header.is_installing && self.is_current(context);
         if !is_eligible || !self.has_live_quorum(context) {
             return self.election.cancel_campaign();
         }
         let mut count = self.count_campaigns();
         // Without a leader, an unsynced write is a vote in an election that is still in progress.
-        if self.unsynced.is_empty() || self.node.raft.leader_id != raft::INVALID_ID {
-            self.node.campaign().expect("a campaign has no error case");
+        if self.unsynced.is_empty() || self.raft.has_leader() {
+            self.raft.start_pre_vote();
             count += 1;
             self.check_membership_with_learners(context);
         }

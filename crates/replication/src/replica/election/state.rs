@@ -6,6 +6,7 @@ use std::time::Duration;
 use zonemeta_protocol::MonotonicTime;
 
 use crate::ReplicaId;
+use crate::consensus::RaftRole;
 use crate::message::RaftMessage;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +51,19 @@ pub(crate) struct Election {
 }
 
 impl Election {
+    /// A bound replica that campaigned could end its leader's term during the lease.
+    pub fn assert_invariants(&self, role: RaftRole, term: u64) {
+        let (binding, latest_leader) = (self.get_binding(), self.latest_leader);
+        assert!(
+            binding.is_none_or(|binding| role == RaftRole::Follower && binding.term <= term),
+            "a replica with role {role:?} in term {term} has {binding:?}"
+        );
+        assert!(
+            latest_leader.is_none_or(|(_, leader_term)| leader_term <= term),
+            "latest_leader {latest_leader:?} is ahead of term {term}"
+        );
+    }
+
     pub(super) fn get_binding(&self) -> Option<Binding> {
         match self.phase {
             Phase::Bound { binding, .. } => Some(binding),

@@ -114,7 +114,7 @@ impl Replica {
     /// Call while a transfer is in progress and no mutation is.
     pub fn order_transfer(&mut self, context: &mut ReplicaContext) {
         let TransferPhase::Draining { target, started_at, .. } = self.get_transfer_phase() else { return };
-        let last_index = self.node.raft.raft_log.last_index();
+        let last_index = self.raft.get_last_index();
         if self.applied.entry.index == last_index && self.get_matched_index(target) == last_index {
             if !self.must_transfer(context) && !context.view.disk.is_slow && !context.view.is_congested {
                 // Finishing the mutations in progress took about one commit.
@@ -125,7 +125,7 @@ impl Replica {
             self.enter_transfer_phase(TransferPhase::Ordered {
                 deadline: self.compute_phase_deadline(context),
             });
-            self.node.raft.send_timeout_now(target.0);
+            self.raft.send_transfer_order(target);
             context.transfer_count += 1;
         }
     }
@@ -150,7 +150,7 @@ impl Replica {
         is_bound
             && (is_stable || self.must_transfer(context))
             && self.is_caught_up(target)
-            && !self.node.raft.has_pending_conf()
+            && !self.raft.has_pending_reconfiguration()
             && self.is_serving(context, now)
     }
 }

@@ -1,0 +1,66 @@
+//! Tells a follower's catch-up from live replication, and routes its messages through the repair pacer.
+
+mod state;
+
+pub(super) use self::state::CatchUp;
+use super::Replica;
+use crate::message::{Body, Kind, RaftMessage};
+use crate::repair::RepairMessage;
+use crate::{ReplicaContext, ReplicaId, ShardMessage};
+
+impl Replica {
+    /// Decides which followers are paced. None is if a commit would wait for it.
+    pub(super) fn classify_followers(&mut self, context: &ReplicaContext) {
+        let Some(leadership) = &mut self.leadership else { return };
+        let (log, commit_index) = (self.raft.get_stored_log(), self.raft.get_commit_index());
+        for follower in &mut leadership.followers {
+            let is_live = Self::find_live_member(context, &follower.member).is_some();
+            let progress = self.raft.get_progress(follower.member.id);
+            follower.catch_up.update_lag(is_live, progress, log, commit_index);
+        }
+        let has_current_quorum = leadership.followers.iter().all(|follower| !follower.catch_up.is_lagging())
+            || self.header.membership.find_quorum_value(|member| {
+                leadership.find_follower(member.id).is_none_or(|follower| !follower.catch_up.is_lagging())
+            });
+        for follower in &mut leadership.followers {
+            if !has_current_quorum {
+                follower.catch_up.suspend_pacing();
+            }
+            let max_count = follower.catch_up.get_max_inflight_append_count();
+            self.raft.limit_inflight_appends(follower.member.id, max_count);
+        }
+    }
+
+    /// Records what the next acknowledgement to the leader covers.
+    pub(super) fn record_catch_up(&mut self, message: &RaftMessage) {
+        let size_bytes = self.catch_up_bytes.unwrap_or(0) + message.estimate_entry_bytes();
+        self.catch_up_bytes = message.is_paced.then_some(size_bytes);
+    }
+
+    pub(super) fn send_raft_message(
+        &mut self,
+        context: &mut ReplicaContext,
+        to: ReplicaId,
+        mut message: RaftMessage,
+    ) {
+        if message.kind == Kind::Heartbeat {
+            self.history.announced_index = message.replicated_index;
+        }
+        let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(to));
+        message.is_paced = follower.is_some_and(|follower| follower.catch_up.is_paced());
+        let (shard_id, from, repair) = (self.get_shard_id(), self.header.replica_id, &mut context.repair);
+        let (queue, size_bytes) = match (message.kind, &mut self.catch_up_bytes) {
+            (Kind::Append, _) if message.is_paced => (&mut repair.data, message.estimate_entry_bytes()),
+            (Kind::AppendResponse, Some(size_bytes)) => {
+                repair.received_bytes += *size_bytes as u64;
+                (&mut repair.acknowledgements, std::mem::take(size_bytes))
+            }
+            // A heartbeat response makes the leader send beyond its window, as if a queued message were lost.
+            (Kind::Heartbeat, _) if message.is_paced && repair.data.has_message(shard_id, to) => return,
+            (Kind::HeartbeatResponse, Some(_)) if repair.acknowledgements.has_message(shard_id, to) => return,
+            _ => return self.send_body(context, to, Body::Raft(message)),
+        };
+        let message = ShardMessage { shard_id, from, to, body: Body::Raft(message) };
+        queue.push_message(RepairMessage { message, size_bytes });
+    }
+}
