@@ -119,6 +119,9 @@ pub struct RunArguments {
     /// Replace the faults with seeded random ones, on average this many seconds apart
     #[arg(long, value_name = "MEAN_GAP_S", conflicts_with = "fault_zone")]
     pub random_faults: Option<f64>,
+    /// Keep the nodes' disks here, and continue on those of an earlier run instead of preloading; requires root
+    #[arg(long, value_name = "DIR")]
+    pub disk_dir: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, Args)]
@@ -190,6 +193,7 @@ pub struct RunPlan {
     pub probe_interval: Duration,
     pub key_sample: KeySample,
     pub output_directory: PathBuf,
+    pub disk_directory: Option<PathBuf>,
     /// The names of the workload fields that the command line changed.
     pub overridden: Vec<String>,
     pub bucket_prefix: String,
@@ -244,6 +248,7 @@ impl WorkloadArguments {
             probe_interval: Duration::from_millis(self.probe_interval_ms),
             key_sample: KeySample { period: self.sample_keys },
             output_directory: self.output_dir.clone(),
+            disk_directory: None,
             overridden: overridden
                 .into_iter()
                 .filter(|(_, is_overridden)| *is_overridden)
@@ -268,6 +273,11 @@ impl RunArguments {
             plan.workload.faults.clear();
         }
         plan.validate()?;
+        ensure!(
+            self.disk_dir.is_none() || plan.key_sample.period > 1,
+            "--disk-dir requires --sample-keys above 1, because each run rewrites the sampled keys"
+        );
+        plan.disk_directory.clone_from(&self.disk_dir);
         if let Some(first_zone) = self.fault_zone {
             plan.rotate_fault_zones(first_zone)?;
         }

@@ -1,6 +1,8 @@
 //! The objects of a workload. A key is a function of the seed, the group and the object's index, so the
 //! generator stores no keys.
 
+use std::ops::Range;
+
 use anyhow::Result;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
@@ -32,6 +34,8 @@ pub fn derive_random(seed: u64, index: u64) -> Random {
 pub struct GroupDataset {
     pub group: Group,
     pub preload_count: u64,
+    /// The objects that exist at time 0.
+    pub initial_indexes: Range<u64>,
     pub bucket_names: Vec<String>,
     bucket_ranks: Zipf<f64>,
     template: KeyTemplate,
@@ -54,6 +58,7 @@ pub fn build_datasets(workload: &Workload, node_count: usize) -> Result<Vec<Grou
         datasets.push(GroupDataset {
             group: group.clone(),
             preload_count,
+            initial_indexes: 0..preload_count,
             bucket_names: (0..group.bucket_count).map(|index| group.format_bucket_name(index)).collect(),
             bucket_ranks: Zipf::new(f64::from(group.bucket_count), group.bucket_skew)?,
             template: KeyTemplate::parse(&group.key_template, node_count, seed)?,

@@ -28,6 +28,8 @@ impl ProbeKey {
 /// Assigns each shard to one process, and keeps a key in each shard of this process.
 pub struct ProbeKeys {
     share: Share,
+    /// Each run on the same disks has its own keys.
+    pub run_index: usize,
     /// The buckets that probes may write to.
     buckets: BTreeMap<BucketId, (String, BucketLayout)>,
     /// One probe bucket for each slot that has a stripe of one.
@@ -42,7 +44,7 @@ pub struct ProbeKeys {
 impl ProbeKeys {
     pub fn new(share: Share) -> ProbeKeys {
         let (buckets, probe_slots, current, retired) = Default::default();
-        ProbeKeys { share, buckets, probe_slots, current, retired, unprobed_shard_count: 0 }
+        ProbeKeys { share, run_index: 0, buckets, probe_slots, current, retired, unprobed_shard_count: 0 }
     }
 
     /// A workload's bucket is used only for a shard without a stripe of a probe bucket.
@@ -130,7 +132,8 @@ impl ProbeKeys {
     /// The candidates sort directly after `first_key`, because no workload key has a control character.
     fn search_key(&self, bucket_id: BucketId, first_key: &str, range: &PositionRange) -> Option<ProbeKey> {
         let (bucket, layout) = &self.buckets[&bucket_id];
-        (0..CANDIDATES_PER_STRIPE * usize::from(layout.stripe_count)).find_map(|index| {
+        let candidate_count = CANDIDATES_PER_STRIPE * usize::from(layout.stripe_count);
+        (self.run_index * candidate_count..).take(candidate_count).find_map(|index| {
             let key = format!("{first_key}\u{1}probe-{}-{index}", self.share.process_index);
             let position = layout.locate_key(&key);
             (range.contains(&position) && key.len() <= limits::MAX_KEY_BYTES).then(|| ProbeKey {

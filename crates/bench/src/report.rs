@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use zonemeta_protocol::ShardVerification;
 use zonemeta_testbed::{Action, Fault, NodeStatistics};
 
-use crate::run::{PlacementSample, ResizeReport};
+use crate::run::{MetricSample, PlacementSample, ResizeReport};
 use crate::share::Share;
 use crate::statistics::{ResultCounts, SecondRow, Window, format_latency};
 use crate::target::TargetReport;
@@ -66,6 +66,9 @@ pub struct Report {
     /// Like `nodes`, for each second of the schedule.
     #[serde(skip_deserializing)]
     pub node_seconds: Vec<Vec<NodeStatistics>>,
+    /// At the end of each second of the schedule.
+    #[serde(skip_deserializing)]
+    pub metric_seconds: Vec<MetricSample>,
     #[serde(skip_deserializing)]
     pub faults: Vec<FaultReport>,
     #[serde(skip_deserializing)]

@@ -63,7 +63,7 @@ impl Schedule {
                 kinds: WeightedIndex::new(weights).ok(),
                 popularity: dataset.group.popularity,
                 preload_count: dataset.preload_count,
-                candidates: 0..dataset.preload_count,
+                candidates: dataset.initial_indexes.clone(),
             }
         };
         Schedule {
@@ -79,6 +79,12 @@ impl Schedule {
     /// Returns the number of objects of each group that are preloaded or scheduled for creation so far.
     pub fn count_objects(&self) -> Vec<u64> {
         self.groups.iter().map(|group| group.candidates.end).collect()
+    }
+
+    /// Returns the objects of each group that exist after the last operation.
+    pub fn compute_final_indexes(mut self) -> Vec<Range<u64>> {
+        self.find_operation(|_| false);
+        self.groups.into_iter().map(|group| group.candidates).collect()
     }
 
     /// Returns the next operation of a client that `is_included` accepts. The filter changes no operation.

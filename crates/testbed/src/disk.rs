@@ -41,11 +41,21 @@ impl Disk {
         Ok(Self { directory: directory.keep(), _guard: guard, device: None, excluded_statistics })
     }
 
-    /// Mounts a new file system over the directory. On failure the plain directory stays usable.
-    pub fn attach_device(&mut self, namespaces: Namespaces) -> Result<()> {
+    /// Mounts the file system of `image_path`, or of an unlinked image, over the directory. An empty image is
+    /// formatted. On failure the plain directory stays usable.
+    pub fn attach_device(&mut self, namespaces: Namespaces, image_path: Option<&Path>) -> Result<()> {
         namespaces.check_private()?;
-        let device = LoopDevice::create(&self.directory)?;
-        format_device(&device)?;
+        let image = match image_path {
+            Some(path) => File::options().read(true).write(true).create(true).truncate(false).open(path),
+            None => tempfile::tempfile_in(&self.directory),
+        };
+        let image = image.context("cannot create a disk image")?;
+        image.try_lock().context("another testbed uses the disk image")?;
+        let is_empty = image.metadata()?.len() == 0;
+        let device = LoopDevice::create(&image)?;
+        if is_empty {
+            format_device(&device)?;
+        }
         self.mount_device(&device)?;
         self.excluded_statistics = Mutex::new(device.read_statistics());
         self.device = Some(device);

@@ -1,10 +1,9 @@
-//! A loop device with direct I/O over an unlinked sparse image.
+//! A loop device with direct I/O over a sparse image.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use linux_raw_sys::loop_device::{
@@ -54,12 +53,11 @@ pub(crate) struct LoopDevice {
 }
 
 impl LoopDevice {
-    pub fn create(image_directory: &Path) -> Result<Self> {
-        let image = tempfile::tempfile_in(image_directory).context("cannot create a disk image")?;
+    pub fn create(image: &File) -> Result<Self> {
         image.set_len(IMAGE_SIZE_BYTES).context("cannot extend the disk image")?;
         let control = File::open("/dev/loop-control").context("cannot open /dev/loop-control")?;
         for _ in 0..MAX_ATTACH_ATTEMPTS {
-            match Self::attach_image(&control, &image) {
+            match Self::attach_image(&control, image) {
                 Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {}
                 result => return result.context("cannot attach a loop device"),
             }

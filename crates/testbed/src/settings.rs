@@ -28,6 +28,8 @@ pub struct TestbedSettings {
     pub base_port: Option<u16>,
     /// Receives `node-N/node.toml` and `node-N/node.log`. Its file system holds the disk images.
     pub output_directory: PathBuf,
+    /// Holds the disk images instead, as `node-N.img`. They outlive the testbed, and the next one starts from them.
+    pub image_directory: Option<PathBuf>,
     /// Enables TLS. It holds `node-N/` with the credentials of each node, as `zonemeta admin init` writes them.
     pub credentials_directory: Option<PathBuf>,
     pub environment: Environment,

@@ -108,7 +108,13 @@ impl Setup<'_> {
             .and_then(|()| File::create(&log_path))
             .with_context(|| format!("cannot create {log_path:?}"))?;
         let mut disk = Disk::create(&directory)?;
-        if let Err(error) = disk.attach_device(self.namespaces) {
+        if let Some(image_directory) = &self.settings.image_directory {
+            let image_path = image_directory.join(format!("node-{id}.img"));
+            fs::create_dir_all(image_directory)
+                .map_err(Error::from)
+                .and_then(|()| disk.attach_device(self.namespaces, Some(&image_path)))
+                .with_context(|| format!("cannot use the disk image {image_path:?}"))?;
+        } else if let Err(error) = disk.attach_device(self.namespaces, None) {
             self.record_disk_limits(&error);
             self.record_faults(
                 |fault| fault.action == Action::Kill,

@@ -50,6 +50,7 @@ fn main() -> Result<()> {
     let node_count = ZONE_COUNT * usize::from(cluster_count);
     ensure!(core_count % node_count == 0, "{core_count} cores do not divide among {node_count} members");
     let settings = TestbedSettings {
+        image_directory: None,
         credentials_directory: None,
         spare_node_count: 0,
         program: std::env::current_exe()?,

@@ -28,7 +28,7 @@ impl Run<'_> {
             self.datasets.iter().flat_map(|dataset| dataset.bucket_names.iter().cloned()).collect();
         let node_id = status.controller.leader.context("the controller has no leader")?;
         let map = self.cluster.runtime.block_on(self.cluster.fetch_map(node_id, UNTIMED_OPTIONS))?;
-        if self.plan.share.process_index == 0 {
+        if self.plan.share.process_index == 0 && self.run_index == 0 {
             self.create_buckets(&names, &map)?;
         }
         let mut layouts = self.wait_for_buckets(&names)?;

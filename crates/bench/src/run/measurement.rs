@@ -192,6 +192,7 @@ fn collect_measurements(
 fn report_servers(report: &mut Report, usage: Usage) {
     report.election_count = usage.election_count;
     report.transfer_count = usage.transfer_count;
+    report.metric_seconds = usage.metric_samples;
     let samples = &usage.node_samples;
     let compute_usage = |start_s: usize, end_s: usize| -> Vec<NodeStatistics> {
         samples[end_s].iter().cloned().zip(&samples[start_s]).map(subtract_statistics).collect()

@@ -2,13 +2,14 @@
 
 mod buckets;
 mod cluster;
-mod elections;
 mod measurement;
+mod metrics;
 mod monitor;
 mod placement;
 mod preparation;
 mod proxies;
 mod resizing;
+mod stored_objects;
 mod verification;
 
 use std::path::Path;
@@ -22,6 +23,7 @@ use zonemeta_testbed::{Namespaces, Testbed, TestbedSettings};
 use zonemeta_transport::TlsFiles;
 
 use self::cluster::Cluster;
+pub use self::metrics::MetricSample;
 pub use self::placement::PlacementSample;
 pub use self::resizing::ResizeReport;
 use crate::arguments::{ClusterArguments, LoadArguments, RunPlan};
@@ -46,6 +48,8 @@ struct Run<'a> {
     /// Has its own thread and clients, so that the load does not delay the probes.
     probe_worker: Worker,
     probe_keys: ProbeKeys,
+    /// The number of earlier runs on the same disks.
+    run_index: usize,
 }
 
 /// Starts a cluster, runs `plan` on it and stops it.
@@ -76,6 +80,7 @@ pub fn run_on_testbed(
         cores_per_node: arguments.cores_per_node.into(),
         base_port: arguments.base_port,
         output_directory: plan.output_directory.clone(),
+        image_directory: plan.disk_directory.clone(),
         credentials_directory: arguments.credentials.clone().or(generated_directory),
         environment: plan.workload.environment.clone(),
         faults: plan.workload.faults.clone(),
@@ -261,6 +266,7 @@ impl<'a> Run<'a> {
             )?,
             probe_worker: create_workers("probes", 1, &cluster.build_configs(ZONE_COUNT), history)?.remove(0),
             probe_keys: ProbeKeys::new(plan.share),
+            run_index: 0,
         })
     }
 

@@ -9,7 +9,7 @@ use zonemeta_client::Client;
 use zonemeta_testbed::{Action, NodeStatistics, Testbed};
 
 use super::cluster::{Cluster, iter_groups, list_active_faults};
-use super::elections::ElectionCounter;
+use super::metrics::{MetricSample, MetricScraper};
 use crate::arguments::RunPlan;
 use crate::generator::load::{LoadContext, read_cpu_time};
 use crate::report::describe_fault;
@@ -29,6 +29,7 @@ pub struct Usage {
     pub transfer_count: Option<u64>,
     /// The nodes' counters at time 0 and at the end of each second.
     pub node_samples: Vec<Vec<NodeStatistics>>,
+    pub metric_samples: Vec<MetricSample>,
     /// By second.
     pub traffic: Vec<TrafficCounts>,
 }
@@ -37,7 +38,7 @@ pub struct Monitor<'a> {
     cluster: &'a Cluster<'a>,
     plan: &'a RunPlan,
     load_clients: Vec<Client>,
-    elections: Option<ElectionCounter<'a>>,
+    scraper: Option<MetricScraper<'a>>,
     printed_event_count: usize,
     printed_exit_count: usize,
 }
@@ -48,12 +49,12 @@ impl<'a> Monitor<'a> {
         plan: &'a RunPlan,
         load_clients: Vec<Client>,
     ) -> Result<Monitor<'a>> {
-        let start_counter = |testbed| {
-            cluster.runtime.block_on(ElectionCounter::start(testbed, plan.node_count, &plan.workload.faults))
+        let start_scraper = |testbed| {
+            cluster.runtime.block_on(MetricScraper::start(testbed, plan.node_count, &plan.workload.faults))
         };
-        // The counter speaks only plain HTTP.
-        let elections = cluster.testbed.filter(|_| !cluster.has_tls()).map(start_counter).transpose()?;
-        Ok(Monitor { cluster, plan, load_clients, elections, printed_event_count: 0, printed_exit_count: 0 })
+        // The scraper speaks only plain HTTP.
+        let scraper = cluster.testbed.filter(|_| !cluster.has_tls()).map(start_scraper).transpose()?;
+        Ok(Monitor { cluster, plan, load_clients, scraper, printed_event_count: 0, printed_exit_count: 0 })
     }
 
     /// Returns at the end of the schedule.
@@ -100,13 +101,14 @@ impl<'a> Monitor<'a> {
             let recent_traffic = traffic_totals.combine_counts(previous_totals, u64::saturating_sub);
             traffic.push(recent_traffic);
             print_progress(time_s, context, recent_traffic);
-            if let Some(elections) = &mut self.elections {
-                elections.scrape_nodes().await;
+            if let Some(scraper) = &mut self.scraper {
+                scraper.scrape_nodes().await;
             }
         }
         let (election_count, transfer_count) =
-            self.elections.map(|elections| elections.count_elections().into()).unzip();
-        Usage { generator_cpu_time, election_count, transfer_count, node_samples, traffic }
+            self.scraper.as_ref().map(|scraper| scraper.count_elections().into()).unzip();
+        let metric_samples = self.scraper.map(|scraper| scraper.samples).unwrap_or_default();
+        Usage { generator_cpu_time, election_count, transfer_count, node_samples, metric_samples, traffic }
     }
 }
 

@@ -24,6 +24,9 @@ pub struct PlacementSample {
     pub shard_count: usize,
     /// By node, for the nodes that answered.
     pub leader_counts: BTreeMap<NodeId, usize>,
+    /// The estimates that `zonemeta status` prints.
+    pub repair_bytes: u64,
+    pub repair_time_s: Option<u64>,
     /// `None` if the controller did not answer.
     pub controller: Option<ControllerSample>,
 }
@@ -57,7 +60,14 @@ impl PlacementSample {
                 .map(|node| (node.id, node.read_rate + node.write_rate))
                 .collect(),
         });
-        PlacementSample { time_s, shard_count: status.shards.len(), leader_counts, controller }
+        PlacementSample {
+            time_s,
+            shard_count: status.shards.len(),
+            leader_counts,
+            repair_bytes: status.shards.iter().map(|shard| shard.repair_bytes).sum(),
+            repair_time_s: status.shards.iter().filter_map(|shard| shard.repair_time_s).max(),
+            controller,
+        }
     }
 }
 

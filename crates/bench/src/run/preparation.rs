@@ -21,33 +21,35 @@ impl Run<'_> {
             let change = PlacementRequest::ChangeCluster(ClusterChange::Configure(settings));
             self.cluster.runtime.block_on(self.cluster.call_controller(change.into(), UNTIMED_OPTIONS))?;
         }
+        let disk_directory = self.plan.disk_directory.as_deref();
+        disk_directory.map_or(Ok(()), |directory| self.load_stored_objects(directory))?;
         self.prepare_buckets(status)?;
         self.preload_objects()?;
+        disk_directory.map_or(Ok(()), |directory| self.save_stored_objects(directory))?;
         self.warm_clients(status)
     }
 
+    /// After an earlier run, writes only the sampled keys, whose state the checker must know.
     fn preload_objects(&mut self) -> Result<()> {
-        let counts: Vec<u64> = self.datasets.iter().map(|dataset| dataset.preload_count).collect();
+        let counts: Vec<u64> = self.datasets.iter().map(|dataset| dataset.initial_indexes.end).collect();
         let object_count: u64 = counts.iter().sum();
         eprintln!("preloading {object_count} objects");
         let (started_at, max_pending_count) = (Instant::now(), self.get_max_pending_count());
         let seeds: Vec<u64> = (self.datasets.iter())
             .map(|dataset| derive_seed(self.plan.workload.seed, &format!("preload/{}", dataset.group.name)))
             .collect();
-        let datasets = &self.datasets;
+        let (datasets, sample, is_first_run) = (&self.datasets, self.plan.key_sample, self.run_index == 0);
         run_parallel_phase(&mut self.load_workers, async |worker: &mut WorkerState| {
             let mut writes = WriteBuilder::new();
             let objects = iter_worker_objects(&counts, worker.index, worker.worker_count);
-            let puts = objects.map(|(group_index, object_index)| {
+            let puts = objects.filter_map(|(group_index, object_index)| {
                 let dataset = &datasets[group_index];
                 let (bucket, key) = dataset.locate_object(object_index);
-                let content_seed = derive_random(seeds[group_index], object_index).next_u64();
-                writes.build_put(
-                    bucket,
-                    key,
-                    generate_content(dataset.group.record, content_seed),
-                    Condition::None,
-                )
+                (is_first_run || sample.contains_key(&key)).then(|| {
+                    let content_seed = derive_random(seeds[group_index], object_index).next_u64();
+                    let content = generate_content(dataset.group.record, content_seed);
+                    writes.build_put(bucket, key, content, Condition::None)
+                })
             });
             execute_operations(worker, 0, max_pending_count, puts).await
         })?;

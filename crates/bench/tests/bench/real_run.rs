@@ -92,3 +92,30 @@ fn send_checked_load_through_proxy_with_each_protocol() {
         assert!(report["proxy_cpu_us_per_op"].as_f64() > Some(0.0), "{report}");
     }
 }
+
+#[test]
+fn continue_on_disks_of_earlier_run() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("workload.toml"), edit_workload(&[], "")).unwrap();
+    let run_with_seed = |seed: u64| {
+        let flags = format!(
+            "run workload.toml --nodes 3 --ops-per-node 200 --duration-s 5 --output-dir out --disk-dir disks \
+             --sample-keys 2 --seed {seed}"
+        );
+        let output = run_bench(directory.path(), &flags.split_whitespace().collect::<Vec<_>>());
+        (output.status.success(), String::from_utf8([output.stderr, output.stdout].concat()).unwrap())
+    };
+    let (is_successful, output) = run_with_seed(1);
+    if !is_successful && std::env::var_os("ZONEMETA_REQUIRE_ENFORCEMENT").is_none() {
+        return assert!(output.contains("cannot use the disk image"), "{output}");
+    }
+    let read_key_count = || {
+        let report = std::fs::read(directory.path().join("out/report.json")).unwrap();
+        serde_json::from_slice::<Value>(&report).unwrap()["verification"]["read_back_key_count"].as_u64()
+    };
+    let first_key_count = read_key_count();
+    let (is_successful, output) = run_with_seed(1);
+    assert!(is_successful && read_key_count() > first_key_count, "{output}");
+    let (is_successful, output) = run_with_seed(2);
+    assert!(!is_successful && output.contains("--disk-dir holds"), "{output}");
+}

@@ -33,6 +33,7 @@ impl Fixture {
         let Workload { environment, faults } = toml::from_str(workload).unwrap();
         let directory = create_directory();
         let settings = TestbedSettings {
+            image_directory: None,
             credentials_directory: None,
             spare_node_count: 0,
             program: STAND_IN.into(),

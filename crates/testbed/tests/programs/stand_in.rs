@@ -28,6 +28,7 @@ fn main() -> Result<()> {
 
 fn run_host(output_directory: &str, disk_iops: &str) -> Result<()> {
     let settings = TestbedSettings {
+        image_directory: None,
         credentials_directory: None,
         spare_node_count: 0,
         program: env::current_exe()?,

@@ -1,51 +1,86 @@
-//! Counts the elections and leadership transfers after time 0 from the nodes' metrics.
+//! Samples the nodes' metrics, and counts the elections and leadership transfers after time 0 from them.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
+use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use zonemeta_testbed::{Action, Fault, Testbed};
 
-const METRIC_NAMES: [&str; 2] = ["zonemeta_elections_total", "zonemeta_transfers_total"];
+/// Without the prefix `zonemeta_`.
+const METRIC_NAMES: [&str; 8] = [
+    "elections_total",
+    "transfers_total",
+    "ready",
+    "under_replicated_shards",
+    "log_bytes_total",
+    "catch_up_bytes_total",
+    "peer_received_bytes_total",
+    "background_budget_bytes_per_second",
+];
 const MAX_RESPONSE_BYTES: u64 = 16 << 20;
 /// Ends before the next progress line, also if a node is silent.
 const SCRAPE_TIMEOUT: Duration = Duration::from_millis(800);
 const FIRST_SCRAPE_TIMEOUT: Duration = Duration::from_secs(30);
 
+type Metrics = BTreeMap<&'static str, u64>;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct MetricSample {
+    pub unix_time_s: f64,
+    /// By node index. Empty for a node that did not answer.
+    pub nodes: Vec<Metrics>,
+}
+
 /// A node's counter restarts from 0 with its process. The elections that a process wins between its last
 /// scrape and its end are not counted.
-pub struct ElectionCounter<'a> {
+pub struct MetricScraper<'a> {
     testbed: &'a Testbed,
     faults: &'a [Fault],
     initial_counts: Counts,
     /// By node index and the number of times that the node has been stopped.
     counts: BTreeMap<(usize, usize), Counts>,
+    /// One per call of [`Self::scrape_nodes`].
+    pub samples: Vec<MetricSample>,
 }
 
-/// In the order of [`METRIC_NAMES`].
+/// Elections and transfers.
 type Counts = [u64; 2];
+
+fn extract_counts(metrics: &Metrics) -> Result<Counts> {
+    let get_count = |name| metrics.get(name).copied().with_context(|| format!("the response has no {name}"));
+    Ok([get_count("elections_total")?, get_count("transfers_total")?])
+}
 
 fn sum_counts(counts: &BTreeMap<(usize, usize), Counts>) -> Counts {
     [0, 1].map(|index| counts.values().map(|counts| counts[index]).sum())
 }
 
-impl<'a> ElectionCounter<'a> {
+impl<'a> MetricScraper<'a> {
     pub async fn start(
         testbed: &'a Testbed,
         initial_node_count: usize,
         faults: &'a [Fault],
-    ) -> Result<ElectionCounter<'a>> {
+    ) -> Result<MetricScraper<'a>> {
         let mut counts = BTreeMap::new();
         for (node_index, node) in testbed.get_nodes()[..initial_node_count].iter().enumerate() {
-            let count = fetch_counts(node.http_address, FIRST_SCRAPE_TIMEOUT).await;
+            let count = fetch_metrics(node.http_address, FIRST_SCRAPE_TIMEOUT)
+                .await
+                .and_then(|metrics| extract_counts(&metrics));
             counts
                 .insert((node_index, 0), count.with_context(|| format!("GET /metrics of node {}", node.id))?);
         }
-        Ok(ElectionCounter { testbed, faults, initial_counts: sum_counts(&counts), counts })
+        Ok(MetricScraper {
+            testbed,
+            faults,
+            initial_counts: sum_counts(&counts),
+            counts,
+            samples: Vec::new(),
+        })
     }
 
     /// Returns the count of all elections, and the count of transfers among them.
@@ -58,20 +93,22 @@ impl<'a> ElectionCounter<'a> {
         let stop_counts = self.count_stops();
         let addresses = self.testbed.get_nodes().iter().map(|node| node.http_address);
         let scrapes: Vec<_> =
-            addresses.map(|address| tokio::spawn(fetch_counts(address, SCRAPE_TIMEOUT))).collect();
-        let mut results = Vec::new();
+            addresses.map(|address| tokio::spawn(fetch_metrics(address, SCRAPE_TIMEOUT))).collect();
+        let unix_time_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        let mut nodes = Vec::new();
         for scrape in scrapes {
-            results.push(scrape.await);
+            nodes.push(scrape.await.ok().and_then(Result::ok).unwrap_or_default());
         }
         // A response may belong to either process if the node was stopped meanwhile.
         for (node_index, stop_count) in self.count_stops().into_iter().enumerate() {
-            if let Ok(Ok(count)) = results[node_index]
+            if let Ok(count) = extract_counts(&nodes[node_index])
                 && stop_count == stop_counts[node_index]
             {
                 let highest_count = self.counts.entry((node_index, stop_count)).or_default();
                 *highest_count = count.max(*highest_count);
             }
         }
+        self.samples.push(MetricSample { unix_time_s, nodes });
     }
 
     /// Returns how often a fault has ended each node's process.
@@ -93,7 +130,7 @@ impl<'a> ElectionCounter<'a> {
     }
 }
 
-async fn fetch_counts(address: SocketAddr, limit: Duration) -> Result<Counts> {
+async fn fetch_metrics(address: SocketAddr, limit: Duration) -> Result<Metrics> {
     let fetch_response = async {
         let mut stream = TcpStream::connect(address).await?;
         // With HTTP/1.0 the body is not chunked, and it ends with the connection.
@@ -102,9 +139,10 @@ async fn fetch_counts(address: SocketAddr, limit: Duration) -> Result<Counts> {
         stream.take(MAX_RESPONSE_BYTES).read_to_string(&mut response).await.map(|_| response)
     };
     let response = timeout(limit, fetch_response).await??;
-    let [election_count, transfer_count] = METRIC_NAMES.map(|name| {
-        let mut samples = response.lines().filter_map(|line| line.strip_prefix(name)?.trim().parse().ok());
-        samples.next().with_context(|| format!("the response has no {name}"))
-    });
-    Ok([election_count?, transfer_count?])
+    let find_metric = |name: &'static str| {
+        let mut values =
+            response.lines().filter_map(|line| line.strip_prefix("zonemeta_")?.strip_prefix(name));
+        values.find_map(|value| Some((name, value.trim().parse().ok()?)))
+    };
+    Ok(METRIC_NAMES.into_iter().filter_map(find_metric).collect())
 }
