@@ -41,7 +41,7 @@ impl BackgroundThreads {
             result.map(|handle| threads.handles.push(handle))
         };
         start_thread("flush".into(), WriteClass::Flush, BackgroundThread::run_until_failure)?;
-        start_thread("scrub".into(), WriteClass::Compaction, BackgroundThread::scrub_until_failure)?;
+        start_thread("scrub".into(), WriteClass::Scrub, BackgroundThread::scrub_until_failure)?;
         for index in 0..merge_thread_count.max(1) {
             start_thread(
                 format!("merge-{index}"),
@@ -92,7 +92,7 @@ impl BackgroundThread {
                         has_flushed
                     }
                 }
-                WriteClass::Compaction => self.store.run_merge(pace)?,
+                _ => self.store.run_merge(pace)?,
             };
             if has_worked {
                 worked_at = Instant::now();
@@ -127,7 +127,7 @@ impl BackgroundThread {
     /// A chunk takes well under a millisecond of CPU, and a merge leaves the core after each. A flush that
     /// did so would not keep up with the writes of a worker that saturates the core.
     fn wait_for_budget(&self, size_bytes: usize) -> StorageResult<()> {
-        if self.class == WriteClass::Compaction {
+        if self.class != WriteClass::Flush {
             std::thread::yield_now();
         }
         if size_bytes == 0 {

@@ -146,10 +146,9 @@ impl LogProgress {
         Some(checkpoint.sequence)
     }
 
-    /// Returns a write pressure that bounds the replay at a restart when flushes are slow: 0 up to 1.5 times
-    /// `checkpoint_bytes` of unreleased log, and 1 at 3 times. A flush at the rate of the log ends at a little
-    /// over 2 times, which must not reject writes.
+    /// Returns a write pressure that bounds the replay at a restart when flushes are slow: 0 up to 2 times
+    /// `checkpoint_bytes` of unreleased log, and 1 at 3 times. A flush at the rate of the log ends below 2 times.
     pub fn compute_replay_pressure(&self) -> f64 {
-        (2.0 * (self.new_bytes - self.released_bytes) as f64 / self.max_replay_bytes as f64 - 1.0).max(0.0)
+        (3.0 * (self.new_bytes - self.released_bytes) as f64 / self.max_replay_bytes as f64 - 2.0).max(0.0)
     }
 }

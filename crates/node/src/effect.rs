@@ -2,7 +2,6 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use zonemeta_liveness::{LivenessView, WorkerReport};
@@ -36,12 +35,10 @@ pub enum Input {
         frame: PeerFrame,
     },
     Liveness(Arc<LivenessView>),
-    /// This worker's log writes up to `number` are durable. The batch's write and sync took `latency`, which
-    /// excludes the time in any queue.
+    /// This worker's log writes up to `number` are durable.
     LogSynced {
         number: u64,
         position: LogPosition,
-        latency: Duration,
     },
     Completion(Completion),
     /// From [`Effect::Forward`].
@@ -65,7 +62,7 @@ pub enum Effect {
     Forward { worker_index: usize, input: Input },
     /// For the node's own client. Its result returns to the same worker.
     RunOperation(Operation),
-    /// For [`zonemeta_liveness::Liveness::handle_report`].
+    /// For [`crate::Worker::add_disk_estimates`], and then [`zonemeta_liveness::Liveness::handle_report`].
     Report(WorkerReport),
 }
 

@@ -90,8 +90,6 @@ pub struct LogThread {
     pub queued: Vec<LogCommand>,
     /// Empty while the thread is idle.
     pub in_progress: Vec<LogCommand>,
-    /// The duration of the write in progress.
-    pub latency: std::time::Duration,
 }
 
 impl LogThread {

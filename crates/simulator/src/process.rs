@@ -104,12 +104,7 @@ impl World {
                 reports: Vec::new(),
                 wakeups: Wakeups::default(),
             },
-            log: LogThread {
-                writer: log,
-                queued: Vec::new(),
-                in_progress: Vec::new(),
-                latency: Default::default(),
-            },
+            log: LogThread { writer: log, queued: Vec::new(), in_progress: Vec::new() },
             client: self.add_client(node),
         };
         self.machines[node].process = Process::Member(Box::new(member));

@@ -288,12 +288,13 @@ impl World {
                 let client = self.get_member(node).client;
                 self.submit_operation(client, operation, Options::default(), Caller::Worker(worker));
             }
-            Effect::Report(report) => {
+            Effect::Report(mut report) => {
                 let now = self.read_node_time(node).monotonic;
                 let busy_time = Duration::from_nanos(self.machines[node].processors[worker].total_busy_time);
                 let member = self.get_member(node);
                 member.workers[worker].worker.record_runnable_time(now, busy_time);
                 member.workers[worker].worker.update_scheduler(&mut member.scheduler, now);
+                zonemeta_node::Worker::add_disk_estimates(&mut report, &member.scheduler, now);
                 member.liveness.reports.push(report);
             }
         }
@@ -308,8 +309,12 @@ impl World {
         let log = &mut self.get_member(node).log;
         if log.in_progress.is_empty() && !log.queued.is_empty() {
             log.in_progress = take(&mut log.queued);
+            let size_bytes = log.list_records_in_progress().iter().map(|record| record.len() as u64).sum();
+            if size_bytes > 0 {
+                let (now, member) = (self.read_node_time(node).monotonic, self.get_member(node));
+                member.scheduler.start_log_sync(now, size_bytes, member.workers.len());
+            }
             let time = self.draw_disk_time(node, self.scenario.sync_latency);
-            self.get_member(node).log.latency = Duration::from_nanos(time - self.get_time());
             self.schedule_thread_event(node, time, ThreadEvent::FinishLogWrite);
         }
     }
@@ -319,15 +324,14 @@ impl World {
         let log = &mut self.get_member(node).log;
         let (records, commands) = (log.list_records_in_progress(), take(&mut log.in_progress));
         let position = if records.is_empty() { Default::default() } else { log.writer.append(&records)? };
-        let (latency, now) = (log.latency, self.read_node_time(node).monotonic);
+        let now = self.read_node_time(node).monotonic;
         if !records.is_empty() {
-            let size_bytes = records.iter().map(|record| record.len() as u64).sum();
-            self.get_member(node).scheduler.record_log_sync(now, latency, size_bytes);
+            self.get_member(node).scheduler.finish_log_sync(now);
         }
         for command in commands {
             match command {
                 LogCommand::Append(worker, number, _) => {
-                    self.send_to_worker(node, worker, Input::LogSynced { number, position, latency })
+                    self.send_to_worker(node, worker, Input::LogSynced { number, position })
                 }
                 LogCommand::Release(worker, sequence) => {
                     self.activity.add_count("log_releases", 1);

@@ -17,6 +17,8 @@ pub use file_system::*;
 pub use log::{LogOptions, LogPosition, SharedLog};
 pub use os_file_system::OsFileSystem;
 pub use row_transfer::*;
-pub use scheduler::{IoScheduler, PACING_PRESSURE, RepairShare, RepairUsage, Urgency, WriteClass};
+pub use scheduler::{
+    DiskEstimator, IoScheduler, PACING_PRESSURE, RepairShare, RepairUsage, Urgency, WriteClass,
+};
 pub use spans::*;
 pub use write_batch::*;

@@ -81,7 +81,7 @@ impl Model {
                 self.queued_read_bytes += self.write_bytes;
                 *match class {
                     WriteClass::Flush => &mut summary.flush_rate,
-                    WriteClass::Compaction => &mut summary.compaction_rate,
+                    WriteClass::Compaction | WriteClass::Scrub => &mut summary.compaction_rate,
                 } += convert_to_rate(self.write_bytes);
             }
         }
@@ -106,11 +106,9 @@ impl Model {
     /// Returns the latency of the latest sync.
     fn advance_log(&mut self) -> Duration {
         if self.sync.0 <= self.now {
-            self.scheduler.record_log_sync(
-                self.now,
-                self.sync.1,
-                LOG_BYTES_PER_SECOND * self.sync.1.as_millis() as u64 / 1000,
-            );
+            self.scheduler.finish_log_sync(self.now);
+            let size_bytes = LOG_BYTES_PER_SECOND * self.sync.1.as_millis() as u64 / 1000;
+            self.scheduler.start_log_sync(self.now, size_bytes, 1);
             let is_delayed = !self.is_delay_uneven || self.get_time_ms() % 500 < 100;
             let latency = STEP + self.sync_delay * u32::from(is_delayed) + self.compute_queue_delay();
             self.sync = (self.now + latency, latency);
@@ -157,6 +155,13 @@ impl Model {
     }
 }
 
+/// Advances `now` by `latency`.
+fn run_sync(scheduler: &mut IoScheduler, now: &mut MonotonicTime, latency: Duration, size_bytes: u64) {
+    scheduler.start_log_sync(*now, size_bytes, 1);
+    *now = *now + latency;
+    scheduler.finish_log_sync(*now);
+}
+
 #[test]
 fn learn_the_limit_of_slow_and_fast_disks() {
     for disk_mib_s in [12, 32, 200] {
@@ -166,13 +171,13 @@ fn learn_the_limit_of_slow_and_fast_disks() {
 
 #[test]
 fn rarely_probe_a_known_limit_while_the_engine_is_not_behind() {
-    let mut model = Model { is_engine_current: true, ..Model::new(32, &[WriteClass::Compaction]) };
+    let mut model = Model { is_engine_current: true, ..Model::new(22, &[WriteClass::Compaction]) };
     model.run_seconds(30);
     let summaries: Vec<_> = (0..120).map(|_| model.run_seconds(1)).collect();
     let stall_count = summaries.iter().filter(|summary| summary.max_sync_latency > 8 * STEP).count();
     let compaction_rate = summaries.iter().map(|summary| summary.compaction_rate).sum::<f64>() / 120.0;
     assert!(
-        stall_count <= 8 && compaction_rate > 0.85 * 26.0,
+        stall_count <= 8 && compaction_rate > 0.85 * 16.0,
         "{stall_count} stalls at {compaction_rate} MiB/s"
     );
 }
@@ -285,8 +290,7 @@ fn measure_pressure_after_pauses(pause_ms: u64, is_finished: bool) -> f64 {
     let (mut scheduler, mut now) = (IoScheduler::default(), MonotonicTime::default());
     for duration_ms in [3000, pause_ms, pause_ms] {
         for _ in 0..duration_ms {
-            now = now + STEP;
-            scheduler.record_log_sync(now, STEP, 32 * MIB / 1000);
+            run_sync(&mut scheduler, &mut now, STEP, 32 * MIB / 1000);
         }
         scheduler.request_write(now, WriteClass::Flush, CHUNK_BYTES).unwrap();
         if is_finished {
@@ -330,8 +334,7 @@ fn lower_the_budget_until_reads_are_fast() {
 fn send_snapshots(compute_read_latency: impl Fn(u64) -> Duration) -> [u64; 2] {
     let (mut scheduler, mut now, mut read_rate) = (IoScheduler::default(), MonotonicTime::default(), 0);
     for step_index in 0..60_000 {
-        now = now + STEP;
-        scheduler.record_log_sync(now, STEP, 4096);
+        run_sync(&mut scheduler, &mut now, STEP, 4096);
         scheduler.record_read(now, compute_read_latency(step_index));
         _ = scheduler.request_write(now, WriteClass::Compaction, CHUNK_BYTES);
         let usage =
@@ -361,9 +364,8 @@ fn react_to_stalls_that_are_shorter_than_an_outdated_baseline() {
     let (mut scheduler, mut now) = (model.scheduler, model.now);
     let initial_rate = scheduler.get_bytes_per_second();
     // A throttle lets syncs pass until the period's allowance is used, and then holds one until the next.
-    for latency_ms in [[1; 40].as_slice(), &[60]].concat().repeat(15) {
-        now = now + Duration::from_millis(latency_ms);
-        scheduler.record_log_sync(now, Duration::from_millis(latency_ms), 4096);
+    for latency_ms in [[1; 40].as_slice(), &[60]].concat().repeat(5) {
+        run_sync(&mut scheduler, &mut now, Duration::from_millis(latency_ms), 4096);
         _ = scheduler.request_write(now, WriteClass::Compaction, CHUNK_BYTES);
     }
     assert!(scheduler.get_bytes_per_second() < initial_rate * 3 / 4);
@@ -391,8 +393,7 @@ fn flush_at_the_rate_of_the_log_only_until_its_burst_ends() {
     let mut run_phase = |step_count, log_mib_s: u64, is_flushing: bool| {
         let mut flushed_bytes = 0;
         for _ in 0..step_count {
-            now = now + STEP;
-            scheduler.record_log_sync(now, STEP, log_mib_s * MIB / 1000);
+            run_sync(&mut scheduler, &mut now, STEP, log_mib_s * MIB / 1000);
             if is_flushing && scheduler.request_write(now, WriteClass::Flush, CHUNK_BYTES).is_ok() {
                 flushed_bytes += CHUNK_BYTES;
             }
@@ -403,4 +404,75 @@ fn flush_at_the_rate_of_the_log_only_until_its_burst_ends() {
     assert!(run_phase(100, 60, true) >= 55);
     run_phase(200, 2, false);
     assert!(run_phase(500, 2, true) <= 14);
+}
+
+#[test]
+fn use_a_large_budget_only_while_the_engine_is_behind() {
+    let mut model = Model::new(200, &[WriteClass::Flush]);
+    model.assert_convergence();
+    model.is_engine_current = true;
+    model.writers.push((WriteClass::Compaction, model.now));
+    model.run_seconds(1);
+    model.disk_bytes_per_second = 32 * MIB;
+    let summary = model.run_seconds(10);
+    assert!((11.5..12.5).contains(&summary.flush_rate), "{summary:?}");
+    assert!((5.5..6.5).contains(&summary.compaction_rate) && summary.max_sync_latency == STEP, "{summary:?}");
+}
+
+#[test]
+fn take_nothing_from_repair_for_scrubbing() {
+    let [alone, scrubbed] = [&[][..], &[WriteClass::Scrub]]
+        .map(|classes| Model { is_repairing: true, ..Model::new(32, classes) }.run_seconds(30).repair_rate);
+    assert!(scrubbed > 0.95 * alone, "alone={alone} scrubbed={scrubbed}");
+}
+
+#[test]
+fn report_no_slow_disk_for_stalls_of_background_work_whatever_the_period_of_a_throttle() {
+    for period_ms in [10, 100, 250, 1000] {
+        let mut model =
+            Model { throttle_period_ms: Some(period_ms), ..Model::new(200, &[WriteClass::Flush]) };
+        for second in 0..40 {
+            model.disk_bytes_per_second = if second < 20 { 200 * MIB } else { 16 * MIB };
+            model.run_seconds(1);
+            assert!(!model.scheduler.get_estimator().is_disk_slow(model.now), "period_ms={period_ms}");
+        }
+    }
+}
+
+#[test]
+fn report_a_slow_disk_only_after_several_slow_syncs() {
+    let cases: [(&[u32], u64, bool); 7] = [
+        (&[5000, 1, 5000, 1], 4096, false),
+        (&[300, 300], 4096, false),
+        (&[300, 300, 300], 4096, true),
+        (&[140; 20], 4096, false),
+        (&[300; 20], MIB, false),
+        (&[750], MIB, false),
+        (&[750, 750], MIB, true),
+    ];
+    for (latencies_ms, size_bytes, expected) in cases {
+        let (mut scheduler, mut now) = (IoScheduler::default(), MonotonicTime::default());
+        latencies_ms.iter().for_each(|&count| run_sync(&mut scheduler, &mut now, count * STEP, size_bytes));
+        assert_eq!(scheduler.get_estimator().is_disk_slow(now), expected, "{latencies_ms:?}");
+    }
+}
+
+#[test]
+fn deduct_from_the_base_latency_what_large_batches_add() {
+    for (small_ms, large_ms, expected_ms) in [(100, 200, 0), (250, 500, 0), (300, 310, 290), (300, 20, 20)] {
+        let (mut scheduler, mut now) = (IoScheduler::default(), MonotonicTime::default());
+        run_sync(&mut scheduler, &mut now, small_ms * STEP, 4096);
+        run_sync(&mut scheduler, &mut now, large_ms * STEP, 2 * MIB);
+        assert_eq!(scheduler.get_estimator().estimate_base_latency(now), expected_ms * STEP);
+    }
+}
+
+#[test]
+fn take_only_a_small_batch_in_progress_for_the_base_latency() {
+    for (size_bytes, worker_count, expected_ms) in [(96 << 10, 1, 200), (97 << 10, 1, 1), (MIB, 16, 200)] {
+        let (mut scheduler, mut now) = (IoScheduler::default(), MonotonicTime::default());
+        run_sync(&mut scheduler, &mut now, STEP, 4096);
+        scheduler.start_log_sync(now, size_bytes, worker_count);
+        assert_eq!(scheduler.get_estimator().estimate_base_latency(now + 200 * STEP), expected_ms * STEP);
+    }
 }

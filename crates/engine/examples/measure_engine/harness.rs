@@ -110,7 +110,8 @@ impl Harness {
         if self.controlled_at.elapsed() >= CONTROL_INTERVAL {
             self.controlled_at = Instant::now();
             self.scheduler.update_scheduler(|scheduler, now| {
-                scheduler.record_log_sync(now, Duration::from_millis(1), 0);
+                scheduler.start_log_sync(now, 0, 1);
+                scheduler.finish_log_sync(now);
                 scheduler.record_demand(now, Default::default(), zonemeta_storage::Urgency::Behind);
             });
         }

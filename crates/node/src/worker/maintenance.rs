@@ -110,19 +110,18 @@ impl Worker {
 
     fn send_report(&mut self) {
         let now = self.context.now.monotonic;
-        let (sync_latency, is_slow) = (self.syncs.estimate_sync_latency(now), self.syncs.is_disk_slow(now));
         let peers = self.take_peer_update();
         self.effect_buffer.effects.push(Effect::Report(WorkerReport {
             worker_index: self.index,
             log_sequence: self.log.get_sequence(),
             unsynced_since: self.syncs.find_oldest_unsynced_time(),
             disk: DiskCondition {
-                sync_latency,
-                base_latency: self.syncs.estimate_base_latency(now),
+                sync_latency: self.syncs.measure_sync_latency(now),
                 write_pressure_percent: (self.context.write_pressure * 100.0) as u8,
-                is_slow,
                 is_repairing: self.context.repair.is_receiving(now),
                 fullness: self.space.fullness,
+                // For `add_disk_estimates`.
+                ..DiskCondition::default()
             },
             senders: std::mem::take(&mut self.senders),
             peers,

@@ -24,7 +24,6 @@ mod view_changes;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zonemeta_controller::CatalogCache;
@@ -159,9 +158,7 @@ impl Worker {
             }
             Input::Peer { from, frame } => self.handle_frame(from, frame)?,
             Input::Liveness(view) => self.handle_view(view),
-            Input::LogSynced { number, position, latency } => {
-                self.handle_log_synced(number, position, latency)
-            }
+            Input::LogSynced { number, position } => self.handle_log_synced(number, position),
             Input::Completion(completion) => self.handle_job_result(completion.0?)?,
             Input::Child(child) => self.start_child(*child)?,
             Input::OperationResult(result) => self.handle_operation_result(result)?,
@@ -228,9 +225,9 @@ impl Worker {
         }
     }
 
-    fn handle_log_synced(&mut self, number: u64, position: LogPosition, latency: Duration) {
+    fn handle_log_synced(&mut self, number: u64, position: LogPosition) {
         self.log.record_sync(number, position);
-        self.syncs.record_sync(self.context.now.monotonic, number, latency);
+        self.syncs.record_sync(self.context.now.monotonic, number);
         self.batching.handle_log_synced();
         self.release_children(number);
         self.release_arbitration_messages(number);
@@ -316,7 +313,7 @@ impl Worker {
         self.unsynced_shards.extend(self.dirty_shards.iter().filter(has_writes));
         let number = self.context.log_write_number;
         self.context.log_write_number += 1;
-        self.syncs.record_submission(self.context.now.monotonic, number, self.context.log_buffer.len());
+        self.syncs.record_submission(self.context.now.monotonic, number);
         let record = bytes::Bytes::copy_from_slice(&self.context.log_buffer);
         self.context.log_buffer.clear();
         self.effect_buffer.effects.push(Effect::AppendLog { number, record });

@@ -2,17 +2,25 @@
 
 use std::sync::atomic::Ordering;
 
-use zonemeta_protocol::MonotonicTime;
+use zonemeta_liveness::WorkerReport;
+use zonemeta_protocol::{DiskFullness, MonotonicTime};
 use zonemeta_storage::{IoScheduler, StorageResult, Urgency};
 
 use super::Worker;
 
 impl Worker {
+    /// Completes a [`crate::Effect::Report`]. `now` is the scheduler's time.
+    pub fn add_disk_estimates(report: &mut WorkerReport, scheduler: &IoScheduler, now: MonotonicTime) {
+        report.disk.base_latency = scheduler.get_estimator().estimate_base_latency(now);
+        report.disk.is_slow = scheduler.get_estimator().is_disk_slow(now);
+    }
+
     /// Reports this worker's demand since the previous call, and takes its share of the budgets. Call with each
     /// [`crate::Effect::Report`]. `now` is the scheduler's time.
     pub fn update_scheduler(&mut self, scheduler: &mut IoScheduler, now: MonotonicTime) {
+        let has_space = self.space.fullness == DiskFullness::Available;
         let urgency = match std::mem::take(&mut self.effect_buffer.has_paced_writes) {
-            _ if self.context.write_pressure <= 0.0 => Urgency::None,
+            _ if self.context.write_pressure <= 0.0 && has_space => Urgency::None,
             false => Urgency::Behind,
             true => Urgency::RejectingWrites,
         };

@@ -1,11 +1,10 @@
 //! Group commit: everything that queued during one sync shares the next.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
 
 use bytes::Bytes;
 use zonemeta_node::{Input, LogWriter};
-use zonemeta_storage::StorageResult;
+use zonemeta_storage::{IoScheduler, StorageResult};
 
 use crate::host::Host;
 use crate::lifecycle::termination::Terminator;
@@ -56,17 +55,16 @@ impl Group {
     fn commit(self, log: &mut LogWriter, host: &Host) -> StorageResult<()> {
         if !self.records.is_empty() {
             let size_bytes = self.records.iter().map(|record| record.len() as u64).sum();
-            let started_at = Instant::now();
+            let (scheduler, worker_count) = (&host.process.scheduler, host.inboxes.len());
+            scheduler
+                .update_scheduler(|scheduler, now| scheduler.start_log_sync(now, size_bytes, worker_count));
             let position = log.append(&self.records)?;
-            let latency = started_at.elapsed();
-            host.process
-                .scheduler
-                .update_scheduler(|scheduler, now| scheduler.record_log_sync(now, latency, size_bytes));
+            let latency = scheduler.update_scheduler(IoScheduler::finish_log_sync);
             let metrics = host.get_metrics();
             metrics.log_sync_seconds.observe(latency.as_secs_f64());
             metrics.log_bytes.inc_by(size_bytes);
             for (worker_index, number) in self.numbers {
-                host.inboxes[worker_index].push_completions([Input::LogSynced { number, position, latency }]);
+                host.inboxes[worker_index].push_completions([Input::LogSynced { number, position }]);
             }
         }
         self.releases.into_iter().try_for_each(|(worker_index, sequence)| log.release(worker_index, sequence))

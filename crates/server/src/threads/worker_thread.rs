@@ -120,25 +120,26 @@ impl WorkerDriver {
                 services.host.inboxes[worker_index].push_completions([input])
             }
             Effect::RunOperation(operation) => self.run_operation(operation),
-            Effect::Report(report) => {
+            Effect::Report(mut report) => {
+                self.update_scheduler(&mut report);
                 // The queue is full only while the liveness thread is stalled; later reports supersede this one.
-                _ = services.reports.try_send(report);
-                let metrics = services.host.get_metrics();
+                _ = self.services.reports.try_send(report);
+                let metrics = self.services.host.get_metrics();
                 metrics.record_worker(worker_index, self.worker.get_statistics());
                 if worker_index == 0 {
                     self.worker.set_node_traffic(metrics.get_traffic());
                 }
-                self.update_repair_budget();
                 self.worker.record_runnable_time(read_monotonic_clock(), self.runnable_clock.read_time());
                 self.event_loop.clients.set_max_delay(self.worker.get_request_interval_ms());
             }
         }
     }
 
-    fn update_repair_budget(&mut self) {
+    fn update_scheduler(&mut self, report: &mut WorkerReport) {
         let process = &self.services.host.process;
         process.metrics.catch_up_bytes.inc_by(self.worker.take_received_repair_bytes());
         process.scheduler.update_scheduler(|scheduler, now| {
+            Worker::add_disk_estimates(report, scheduler, now);
             self.worker.update_scheduler(scheduler, now);
             process.metrics.background_budget.set(scheduler.get_bytes_per_second() as i64);
         });

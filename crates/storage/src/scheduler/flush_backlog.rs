@@ -44,6 +44,10 @@ impl FlushBacklog {
         now < self.active_until
     }
 
+    pub fn is_flush_unfinished(&self, now: MonotonicTime) -> bool {
+        self.is_flushing(now) && !self.is_finished
+    }
+
     pub fn finish_flush(&mut self) {
         (self.is_finished, self.pending_bytes) = (true, 0);
     }
@@ -55,9 +59,9 @@ impl FlushBacklog {
             (self.size_bytes + std::mem::take(&mut self.pending_bytes)).saturating_sub(granted_bytes);
     }
 
-    pub fn compute_pressure(&self, log_bytes_per_second: u64) -> f64 {
+    pub fn compute_pressure(&self, log_bytes_per_second: f64) -> f64 {
         let (low_bytes, high_bytes) = PRESSURE_BACKLOG_BYTES;
-        let tolerated_bytes = (log_bytes_per_second as f64 * TOLERATED_LAG.as_secs_f64()) as u64;
+        let tolerated_bytes = (log_bytes_per_second * TOLERATED_LAG.as_secs_f64()) as u64;
         self.size_bytes.checked_sub(low_bytes.max(tolerated_bytes)).map_or(0.0, |excess_bytes| {
             let excess = excess_bytes as f64 / (high_bytes - low_bytes) as f64;
             (PACING_PRESSURE + excess * (1.0 - PACING_PRESSURE)).min(MAX_PRESSURE)

@@ -1,10 +1,11 @@
 //! Shares a disk among the log, the engine and repair. It reads no clock and does no I/O.
 //!
-//! The log never waits. Everything else draws on one budget, which keeps the log's syncs fast: flushes before
-//! compactions, and repair with half of it while the engine writes and all of it otherwise. Reads of
-//! snapshots have a budget of their own, because a disk that allows them may not allow as many writes.
+//! The log never waits. Everything else draws on one budget, which keeps the log's syncs fast: flushes first, then
+//! repair with up to half of it, then merges. Work that is not behind takes only what the rate of the log requires.
+//! Reads of snapshots have a budget of their own, because a disk that allows them may not allow as many writes.
 
 mod budget;
+mod estimator;
 mod flush_backlog;
 mod flush_ramp;
 
@@ -13,7 +14,8 @@ use std::time::Duration;
 use zonemeta_protocol::MonotonicTime;
 
 pub use self::budget::Urgency;
-use self::budget::{BudgetController, Interval};
+use self::budget::{Budget, Demand, INITIAL_BYTES_PER_SECOND};
+pub use self::estimator::DiskEstimator;
 use self::flush_backlog::FlushBacklog;
 use self::flush_ramp::FlushRamp;
 
@@ -25,10 +27,10 @@ const CONTROL_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_WRITE_COST_BYTES: u64 = 64 << 10;
 /// Budget that was unused for up to this long is still available, so late wakeups do not lower the rate.
 const MAX_CREDIT: Duration = Duration::from_millis(10);
-/// With faster syncs, the rate of the log is what its writers ask for, and not what the disk allows.
-const MAX_UNCONGESTED_LATENCY: Duration = Duration::from_millis(20);
-/// The time that a flush has to produce its next chunk before a compaction may write.
-const FLUSH_RESERVATION: Duration = Duration::from_millis(20);
+/// While nothing is behind, a flush writes at most this multiple of the log's rate, and the whole engine the second,
+/// which is above its write amplification. Faster work would only take the disk and the core from requests in bursts.
+const FLUSH_RATE_FACTOR: f64 = 1.25;
+const ENGINE_RATE_FACTOR: f64 = 3.0;
 /// A worker keeps its share of the repair budget for this long after it has used it.
 const REPAIR_SHARE_RETENTION: Duration = Duration::from_millis(500);
 
@@ -36,6 +38,8 @@ const REPAIR_SHARE_RETENTION: Duration = Duration::from_millis(500);
 pub enum WriteClass {
     Flush,
     Compaction,
+    /// Is paced like a merge, but pauses while the node receives repair.
+    Scrub,
 }
 
 /// The traffic of one worker's repair since its previous report.
@@ -64,37 +68,69 @@ pub struct RepairShare {
     pub read_bytes_per_second: u64,
 }
 
+/// The time at which the I/O granted so far is paid for.
+#[derive(Clone, Copy, Default)]
+struct RateLimiter(MonotonicTime);
+
+impl RateLimiter {
+    fn charge_bytes(&mut self, now: MonotonicTime, size_bytes: u64, bytes_per_second: f64) {
+        let earliest = MonotonicTime(now.0.saturating_sub(MAX_CREDIT.as_nanos() as u64));
+        // Flushes and repair have minimum rates, whose excess over the budget must not accumulate.
+        self.0 = self.0.clamp(earliest, now + CONTROL_INTERVAL)
+            + Duration::from_secs_f64(size_bytes as f64 / bytes_per_second);
+    }
+
+    fn check_delay(self, now: MonotonicTime) -> Result<(), Duration> {
+        if self.0 > now { Err(self.0 - now) } else { Ok(()) }
+    }
+}
+
 /// `now` must not decrease between calls.
 #[derive(Default)]
 pub struct IoScheduler {
-    budget: BudgetController,
-    read_budget: BudgetController,
-    /// Its latencies are taken from `interval`.
-    read_interval: Interval,
+    estimator: DiskEstimator,
+    budget: Budget,
+    demand: Demand,
+    read_budget: Budget,
+    read_demand: Demand,
+    interval_started_at: MonotonicTime,
+    /// That of the previous interval.
+    urgency: Urgency,
     flush_backlog: FlushBacklog,
     flush_ramp: FlushRamp,
+    /// The start and the size of the latest log sync.
+    log_sync: (MonotonicTime, u64),
     /// A flush may write at this rate even if the budget is lower.
-    log_bytes_per_second: u64,
+    log_bytes_per_second: f64,
     interval_log_bytes: u64,
-    interval: Interval,
-    interval_started_at: MonotonicTime,
-    /// When the I/O granted so far is paid for.
-    available_at: MonotonicTime,
-    flush_reserved_until: MonotonicTime,
-    engine_active_until: MonotonicTime,
+    flush_limiter: RateLimiter,
+    /// Is charged for all background I/O. Merges and the scrubber wait for it.
+    shared_limiter: RateLimiter,
+    /// A flush needs all of the engine's rate until then.
+    flush_exclusive_until: MonotonicTime,
+    merge_active_until: MonotonicTime,
+    receive_active_until: MonotonicTime,
     /// By worker index.
     repair_active_until: Vec<MonotonicTime>,
 }
 
 impl IoScheduler {
+    pub fn get_estimator(&self) -> &DiskEstimator {
+        &self.estimator
+    }
+
     /// Returns the budget of all background I/O.
     pub fn get_bytes_per_second(&self) -> u64 {
-        self.budget.get_bytes_per_second()
+        self.budget.get_bytes_per_second() as u64
     }
 
     /// Returns the rate at which all workers together may repair.
     pub fn get_repair_bytes_per_second(&self, now: MonotonicTime) -> u64 {
-        self.get_bytes_per_second() / if now < self.engine_active_until { 2 } else { 1 }
+        let budget = self.budget.get_bytes_per_second();
+        let flush_rate =
+            if self.flush_backlog.is_flush_unfinished(now) { self.compute_flush_rate(now) } else { 0.0 };
+        let engine_rate = flush_rate.max(if now < self.merge_active_until { budget / 2.0 } else { 0.0 });
+        (budget - engine_rate).max(budget / 4.0) as u64
     }
 
     /// Returns the rate at which one worker may repair. Idle workers get no share, because a shard's snapshot is
@@ -115,7 +151,7 @@ impl IoScheduler {
         let sharer_count = sharers.count() as u64;
         RepairShare {
             write_bytes_per_second: self.get_repair_bytes_per_second(now) / sharer_count,
-            read_bytes_per_second: self.read_budget.get_bytes_per_second() / sharer_count,
+            read_bytes_per_second: self.read_budget.get_bytes_per_second() as u64 / sharer_count,
         }
     }
 
@@ -128,28 +164,42 @@ impl IoScheduler {
         self.flush_backlog.finish_flush();
     }
 
-    pub fn record_log_sync(&mut self, now: MonotonicTime, latency: Duration, size_bytes: u64) {
+    /// Call before the log writes a batch of `size_bytes`, on a node of `worker_count` workers.
+    pub fn start_log_sync(&mut self, now: MonotonicTime, size_bytes: u64, worker_count: usize) {
+        self.log_sync = (now, size_bytes);
+        self.estimator.start_sync(now, size_bytes / worker_count as u64);
+    }
+
+    /// Returns the time since [`IoScheduler::start_log_sync`].
+    pub fn finish_log_sync(&mut self, now: MonotonicTime) -> Duration {
+        let (started_at, size_bytes) = self.log_sync;
+        self.estimator.finish_sync(now, now - started_at);
         self.flush_backlog.record_log_write(now, size_bytes);
         self.interval_log_bytes += size_bytes;
-        self.interval.max_latency = self.interval.max_latency.max(Some(latency));
         self.advance_interval(now);
+        now - started_at
     }
 
     /// Records a read that a request waited for and that reached the disk.
     pub fn record_read(&mut self, now: MonotonicTime, latency: Duration) {
-        self.interval.max_read_latency = self.interval.max_read_latency.max(Some(latency));
+        self.estimator.record_read(latency);
         self.advance_interval(now);
     }
 
     /// Call at least once per 100 ms.
     pub fn record_demand(&mut self, now: MonotonicTime, usage: RepairUsage, urgency: Urgency) {
-        let repair_urgency = if usage.is_receiving { Urgency::Repairing } else { Urgency::None };
-        self.interval.urgency = self.interval.urgency.max(urgency).max(repair_urgency);
-        self.read_interval.is_processor_busy |= usage.is_processor_busy;
-        self.interval.is_limited |= usage.is_limited;
-        self.read_interval.is_limited |= usage.is_read_limited;
-        self.read_interval.background_bytes += usage.read_bytes;
-        self.charge_bytes(now, usage.size_bytes, self.get_bytes_per_second());
+        self.demand.urgency = self.demand.urgency.max(urgency);
+        if usage.is_receiving {
+            self.demand.urgency = self.demand.urgency.max(Urgency::Repairing);
+            self.receive_active_until = now + CONTROL_INTERVAL;
+        }
+        self.demand.is_limited |= usage.is_limited;
+        self.read_demand.is_processor_busy |= usage.is_processor_busy;
+        self.read_demand.is_limited |= usage.is_read_limited;
+        self.read_demand.size_bytes += usage.read_bytes;
+        if usage.size_bytes > 0 {
+            self.charge_budget(now, usage.size_bytes, self.budget.get_bytes_per_second());
+        }
         self.advance_interval(now);
     }
 
@@ -161,60 +211,88 @@ impl IoScheduler {
         size_bytes: u64,
     ) -> Result<(), Duration> {
         self.advance_interval(now);
-        let mut start_at = self.available_at.max(now);
-        self.interval.is_limited |= start_at > now;
-        self.engine_active_until = start_at + CONTROL_INTERVAL;
+        let cost_bytes = size_bytes.max(MIN_WRITE_COST_BYTES);
+        let engine_rate = self.limit_rate(ENGINE_RATE_FACTOR);
+        let (result, rate) = match class {
+            WriteClass::Flush => (self.flush_limiter.check_delay(now), self.compute_flush_rate(now)),
+            WriteClass::Scrub if now < self.receive_active_until => return Err(CONTROL_INTERVAL),
+            _ if now < self.flush_exclusive_until => (Err(self.flush_exclusive_until - now), engine_rate),
+            WriteClass::Compaction | WriteClass::Scrub => (self.shared_limiter.check_delay(now), engine_rate),
+        };
+        if result.is_ok() {
+            self.charge_budget(now, cost_bytes, engine_rate.max(rate));
+        }
         match class {
-            WriteClass::Flush => self.flush_reserved_until = start_at + FLUSH_RESERVATION,
-            WriteClass::Compaction => start_at = start_at.max(self.flush_reserved_until),
+            WriteClass::Flush if result.is_ok() => {
+                self.flush_backlog.record_request(now, cost_bytes);
+                self.flush_limiter.charge_bytes(now, cost_bytes, rate);
+                if rate >= engine_rate {
+                    self.flush_exclusive_until = self.flush_limiter.0 + CONTROL_INTERVAL;
+                }
+            }
+            WriteClass::Flush => self.flush_backlog.record_request(now, 0),
+            WriteClass::Compaction => self.merge_active_until = self.shared_limiter.0 + CONTROL_INTERVAL,
+            WriteClass::Scrub => {}
         }
-        let cost_bytes = if start_at > now { 0 } else { size_bytes.max(MIN_WRITE_COST_BYTES) };
-        let mut bytes_per_second = self.get_bytes_per_second();
-        if class == WriteClass::Flush {
-            self.flush_backlog.record_request(now, cost_bytes);
-            // A table is smaller than the log of its rows. At the log's full rate, a queue might never drain.
-            let min_rate = self.log_bytes_per_second - self.log_bytes_per_second / 32;
-            bytes_per_second = self.flush_ramp.scale_rate(bytes_per_second.max(min_rate));
-        }
-        self.charge_bytes(now, cost_bytes, bytes_per_second);
-        if start_at > now { Err(start_at - now) } else { Ok(()) }
+        self.demand.is_limited |= result.is_err() && self.is_engine_limited(now);
+        result
     }
 
-    fn charge_bytes(&mut self, now: MonotonicTime, size_bytes: u64, bytes_per_second: u64) {
-        self.interval.background_bytes += size_bytes;
-        if size_bytes > 0 && bytes_per_second > 0 {
-            let cost = Duration::from_secs_f64(size_bytes as f64 / bytes_per_second as f64);
-            let earliest = MonotonicTime(now.0.saturating_sub(MAX_CREDIT.as_nanos() as u64));
-            self.available_at = self.available_at.max(earliest) + cost;
-        }
+    /// Returns the budget, or less if nothing is behind and `log_rate_factor` times the log's rate is less.
+    fn limit_rate(&self, log_rate_factor: f64) -> f64 {
+        let required_rate = match self.urgency {
+            Urgency::None => INITIAL_BYTES_PER_SECOND.max(log_rate_factor * self.log_bytes_per_second),
+            _ => f64::INFINITY,
+        };
+        self.budget.get_bytes_per_second().min(required_rate)
+    }
+
+    fn compute_flush_rate(&self, now: MonotonicTime) -> f64 {
+        let share = if now < self.receive_active_until { 0.5 } else { 1.0 };
+        // A table is smaller than the log of its rows. At the log's full rate, a queue might never drain.
+        let min_rate = self.log_bytes_per_second * 31.0 / 32.0;
+        self.flush_ramp.scale_rate((share * self.limit_rate(FLUSH_RATE_FACTOR)).max(min_rate))
+    }
+
+    /// Returns whether the engine has to wait, and a larger budget would shorten that.
+    fn is_engine_limited(&self, now: MonotonicTime) -> bool {
+        let is_limited = |limiter: RateLimiter, log_rate_factor| {
+            now < limiter.0 && self.limit_rate(log_rate_factor) == self.budget.get_bytes_per_second()
+        };
+        is_limited(self.flush_limiter, FLUSH_RATE_FACTOR)
+            || (now < self.merge_active_until && is_limited(self.shared_limiter, ENGINE_RATE_FACTOR))
+    }
+
+    fn charge_budget(&mut self, now: MonotonicTime, size_bytes: u64, bytes_per_second: f64) {
+        self.demand.size_bytes += size_bytes;
+        self.shared_limiter.charge_bytes(now, size_bytes, bytes_per_second);
     }
 
     /// The average follows the end of a burst at once. A flush at the burst's rate would only delay the next writes.
-    fn update_log_rate(&mut self, duration: Duration) {
-        let log_rate = (std::mem::take(&mut self.interval_log_bytes) as f64 / duration.as_secs_f64()) as u64;
-        self.log_bytes_per_second = (self.log_bytes_per_second * 7 + log_rate) / 8;
-        let is_demand_limited = self.interval.urgency != Urgency::RejectingWrites
-            && self.interval.max_latency.is_some_and(|latency| latency <= MAX_UNCONGESTED_LATENCY);
-        if is_demand_limited {
-            self.log_bytes_per_second = self.log_bytes_per_second.min(log_rate + log_rate / 4);
+    fn update_log_rate(&mut self, duration_s: f64) {
+        let log_rate = std::mem::take(&mut self.interval_log_bytes) as f64 / duration_s;
+        self.log_bytes_per_second = (self.log_bytes_per_second * 7.0 + log_rate) / 8.0;
+        if self.urgency != Urgency::RejectingWrites && self.estimator.is_log_delayed() == Some(false) {
+            self.log_bytes_per_second = self.log_bytes_per_second.min(FLUSH_RATE_FACTOR * log_rate);
         }
     }
 
     fn advance_interval(&mut self, now: MonotonicTime) {
-        let duration = now - self.interval_started_at;
-        if duration >= CONTROL_INTERVAL {
-            self.interval_started_at = now;
-            self.update_log_rate(duration);
-            let Interval { max_latency, max_read_latency, .. } = self.interval;
-            // A snapshot that waits is a backlog, so its budget does not rest below the latest stall.
-            let read_interval =
-                Interval { urgency: Urgency::Behind, ..std::mem::take(&mut self.read_interval) };
-            self.read_budget
-                .record_interval(duration, Interval { max_latency, max_read_latency, ..read_interval });
-            self.flush_ramp.record_interval(self.interval.max_latency, self.flush_backlog.is_flushing(now));
-            self.budget.record_interval(duration, std::mem::take(&mut self.interval));
-            // A writer that is still waiting may not ask again within the new interval.
-            self.interval.is_limited = now < self.available_at && now < self.engine_active_until;
+        if now < self.interval_started_at + CONTROL_INTERVAL {
+            return;
         }
+        let duration_s = (now - std::mem::replace(&mut self.interval_started_at, now)).as_secs_f64();
+        let demand = std::mem::take(&mut self.demand);
+        // A snapshot that waits is a backlog, so its budget does not rest below the latest stall.
+        let read_demand = Demand { urgency: Urgency::Behind, ..std::mem::take(&mut self.read_demand) };
+        self.urgency = demand.urgency;
+        self.update_log_rate(duration_s);
+        self.flush_ramp.record_interval(self.estimator.is_log_delayed(), self.flush_backlog.is_flushing(now));
+        let throughput = (demand.size_bytes + read_demand.size_bytes) as f64 / duration_s;
+        let state = self.estimator.finish_interval(throughput, self.urgency == Urgency::RejectingWrites);
+        self.budget.record_interval(duration_s, demand, state);
+        self.read_budget.record_interval(duration_s, read_demand, state);
+        // A writer that is still waiting may not ask again within the new interval.
+        self.demand.is_limited = self.is_engine_limited(now);
     }
 }

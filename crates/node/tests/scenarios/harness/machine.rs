@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zonemeta_node::{
-    Effect, Input, JOIN_INTERVAL, Job, Joiner, Node, NodeSettings, Opened, PeerFrame, open_node,
+    Effect, Input, JOIN_INTERVAL, Job, Joiner, Node, NodeSettings, Opened, PeerFrame, Worker, open_node,
 };
 use zonemeta_protocol::{DiskId, MonotonicTime, Now, ReplicaStatus, Response, SigningKey, codec};
-use zonemeta_storage::{Engine, StorageError, StorageResult};
+use zonemeta_storage::{Engine, IoScheduler, StorageError, StorageResult};
 
 use super::{Kind, Network, Packet, STEP, VirtualDisk};
 
@@ -38,6 +38,8 @@ struct Member {
     queued_commands: Vec<LogCommand>,
     syncing_commands: Vec<LogCommand>,
     sync_started_at: Duration,
+    /// Only estimates the disk. Repair is not paced.
+    scheduler: IoScheduler,
     /// Each with its start time and its worker's index.
     jobs: Vec<(Duration, usize, Job)>,
 }
@@ -188,6 +190,7 @@ impl Machine {
                         queued_commands: Vec::new(),
                         syncing_commands: Vec::new(),
                         sync_started_at: time,
+                        scheduler: IoScheduler::default(),
                         jobs: Vec::new(),
                     }))
                 }
@@ -227,7 +230,7 @@ impl Machine {
         let Process::Member(member) = &mut self.process else { unreachable!() };
         member.receive_packets(now, packets);
         member.run_liveness(now, time, network)?;
-        member.run_log(time, &self.conditions)?;
+        member.run_log(now.monotonic, time, &self.conditions)?;
         member.run_jobs(time, &self.conditions);
         if self.conditions.are_workers_paused {
             return Ok(());
@@ -245,7 +248,10 @@ impl Machine {
                 }
                 Effect::Run(job) => member.jobs.push((time, worker_index, job)),
                 Effect::Forward { worker_index, input } => member.inputs.push((worker_index, input)),
-                Effect::Report(report) => member.node.liveness.handle_report(now, report),
+                Effect::Report(mut report) => {
+                    Worker::add_disk_estimates(&mut report, &member.scheduler, now.monotonic);
+                    member.node.liveness.handle_report(now, report)
+                }
                 // These machines have no client, so their catalog caches stay empty.
                 Effect::RunOperation(_) => {}
             }
@@ -284,7 +290,7 @@ impl Member {
     }
 
     /// A batch reaches the file system only when its sync ends.
-    fn run_log(&mut self, time: Duration, conditions: &Conditions) -> StorageResult<()> {
+    fn run_log(&mut self, now: MonotonicTime, time: Duration, conditions: &Conditions) -> StorageResult<()> {
         let latency = time - self.sync_started_at;
         if latency >= conditions.sync_latency {
             let commands = take(&mut self.syncing_commands);
@@ -295,10 +301,13 @@ impl Member {
             let records: Vec<Bytes> = records.collect();
             let position =
                 if records.is_empty() { Default::default() } else { self.node.log.append(&records)? };
+            if !records.is_empty() {
+                self.scheduler.finish_log_sync(now);
+            }
             for command in commands {
                 match command {
                     LogCommand::Append { worker_index, number, .. } => {
-                        self.inputs.push((worker_index, Input::LogSynced { number, position, latency }));
+                        self.inputs.push((worker_index, Input::LogSynced { number, position }));
                     }
                     LogCommand::Release { worker_index, sequence } => {
                         self.node.log.release(worker_index, sequence)?;
@@ -308,6 +317,13 @@ impl Member {
         }
         if self.syncing_commands.is_empty() {
             (self.syncing_commands, self.sync_started_at) = (take(&mut self.queued_commands), time);
+            let sizes = self.syncing_commands.iter().map(|command| match command {
+                LogCommand::Append { record, .. } => record.len() as u64,
+                LogCommand::Release { .. } => 0,
+            });
+            if let size_bytes @ 1.. = sizes.sum() {
+                self.scheduler.start_log_sync(now, size_bytes, self.node.workers.len());
+            }
         }
         Ok(())
     }
