@@ -166,13 +166,14 @@ impl Measurements {
 
     pub fn get_node_state(&self, now: MonotonicTime, node_id: NodeId, mode: NodeMode) -> NodeState {
         let node = self.nodes.get(&node_id);
-        let NodeReport { worker_count, disk_total_bytes, disk_available_bytes, .. } =
+        let NodeReport { worker_count, core_speed, disk_total_bytes, disk_available_bytes, .. } =
             node.map(|node| node.report).unwrap_or_default();
         let disk = DiskSpace { total_bytes: disk_total_bytes, available_bytes: disk_available_bytes };
         NodeState {
             mode,
             health: self.get_health(now, node_id),
             core_count: worker_count,
+            core_speed,
             disk: (disk_total_bytes > 0).then_some(disk),
             is_overloaded: node.is_some_and(|node| now < node.overloaded_until),
         }

@@ -5,6 +5,7 @@
 
 mod admission;
 mod checkpoint;
+mod core_speed;
 mod disk;
 mod effect;
 mod flow_control;
@@ -23,6 +24,7 @@ mod worker;
 mod worker_assignment;
 
 pub use admission::{AdmissionFilter, AdmissionLimit};
+pub use core_speed::CoreSpeedEstimator;
 pub use disk::Disk;
 pub use effect::*;
 pub use join::{JOIN_INTERVAL, Joiner};

@@ -24,6 +24,8 @@ pub struct NodeState {
     pub health: NodeHealth,
     /// 0 if unknown.
     pub core_count: u16,
+    /// In a unit that all nodes share. 0 if unknown.
+    pub core_speed: u32,
     pub disk: Option<DiskSpace>,
     /// Whether the node rejects requests for lack of capacity, so that its shards' rates understate demand.
     pub is_overloaded: bool,

@@ -9,6 +9,7 @@ mod input;
 mod leaders;
 mod planner;
 mod slots;
+mod speed;
 mod work;
 mod zones;
 

@@ -54,6 +54,8 @@ pub struct NodeReport {
     /// The node's [`crate::WIRE_VERSION`].
     pub max_version: u32,
     pub worker_count: u16,
+    /// The speed of one core, in a unit that all nodes share. 0 until it is measured.
+    pub core_speed: u32,
     /// 0 until it is measured.
     pub disk_total_bytes: u64,
     /// The free space above the level at which the node refuses puts.

@@ -17,7 +17,7 @@ fn main() -> Result<(), String> {
         let (writes, lookups) = (second.writes, second.lookups);
         println!(
             "[{:4} s] second {:2}: {:6} succeeded, {:6} retry_later, {:6} timed_out; {:.2} requests/op, \
-             {:.2} packets/op, {} dials; packet delay median {:.0?}, max {:.0?}",
+             {:.2} packets/op, {} dials, {} transfers; packet delay median {:.0?}, max {:.0?}",
             start.elapsed().as_secs(),
             second.second,
             writes.succeeded + lookups.succeeded,
@@ -26,6 +26,7 @@ fn main() -> Result<(), String> {
             second.request_count as f64 / offered_rate,
             second.packet_count as f64 / offered_rate,
             second.dial_count,
+            second.transfer_count,
             second.median_packet_delay,
             second.max_packet_delay
         );

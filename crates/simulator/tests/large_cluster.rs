@@ -82,11 +82,24 @@ fn serve_many_clients_through_a_zone_cut_on_machines_of_finite_speed() {
     assert!(success_ratio >= 0.999, "success_ratio is {success_ratio}");
 }
 
-/// A machine at half speed cannot carry its share during the cut, and it is one of 12 survivors.
+#[test]
+fn serve_many_clients_through_a_zone_cut_with_a_slow_machine() {
+    for zone in 0..3 {
+        let report = cut_off_zone(&format!("--slow-percent 5 --zone {zone}"));
+        let (writable_after, success_ratio) =
+            (report.writable_after, compute_success_ratio(&report.seconds[8..]));
+        assert!(
+            writable_after.is_some_and(|delay| delay <= Duration::from_secs(2)) && success_ratio >= 0.999,
+            "zone {zone}: writable_after is {writable_after:?} and success_ratio is {success_ratio}"
+        );
+    }
+}
+
+/// A machine that has just dropped to half speed cannot carry its share during the cut, and it is one of 12 survivors.
 #[test]
 fn confine_failures_to_the_shards_of_a_slow_machine() {
     for zone in 0..3 {
-        let report = cut_off_zone(&format!("--slow-percent 5 --zone {zone}"));
+        let report = cut_off_zone(&format!("--slow-percent 5 --sudden-slowdown --zone {zone}"));
         let [cut_ratio, final_ratio] =
             [8..13, 28..33].map(|seconds| compute_success_ratio(&report.seconds[seconds]));
         assert!(

@@ -13,6 +13,7 @@ use zonemeta_protocol::{
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
+use crate::core_speed::CoreSpeedEstimator;
 use crate::effect::JobResult;
 use crate::{ConnectionId, Effect, Job};
 
@@ -27,6 +28,7 @@ pub(super) struct ControlLink {
     /// The node's totals: the latest, and those of the previous measurement.
     traffic: Traffic,
     measured_traffic: (MonotonicTime, Traffic),
+    core_speed: CoreSpeedEstimator,
     report_at: MonotonicTime,
     report_delay: Duration,
     is_awaiting_directives: bool,
@@ -46,6 +48,11 @@ impl Worker {
     /// Gives worker 0 the totals of all workers, for its reports.
     pub fn set_node_traffic(&mut self, traffic: Traffic) {
         self.control.traffic = traffic;
+    }
+
+    /// The host gives its samples to the estimator of worker 0, which reports the result.
+    pub fn get_speed_estimator(&self) -> CoreSpeedEstimator {
+        self.control.core_speed.clone()
     }
 
     fn measure_traffic(&mut self) -> Traffic {
@@ -88,6 +95,7 @@ impl Worker {
             map_version: self.context.map.version,
             max_version: WIRE_VERSION,
             worker_count: self.node.settings.worker_count as u16,
+            core_speed: self.control.core_speed.get_speed(),
             disk_total_bytes: self.space.measured.map_or(0, |space| space.total_bytes),
             disk_available_bytes: self.space.usable_bytes,
             traffic,

@@ -5,6 +5,7 @@ use std::time::Duration;
 use zonemeta_protocol::{ClusterMap, NodeId, NodeMode, ShardDescriptor, ShardId, ShardLoad};
 
 use super::divide_or_zero;
+use crate::speed::{compute_core_weight, find_reference_speed};
 use crate::work::{compute_leader_work, compute_replica_work};
 use crate::{NodeHealth, NodeState, PlannerInput, PlannerSettings, Voters, ZONE_COUNT, zones};
 
@@ -12,12 +13,17 @@ use crate::{NodeHealth, NodeState, PlannerInput, PlannerSettings, Voters, ZONE_C
 const ZONE_SETTLING_DELAY: Duration = Duration::from_secs(30);
 /// With more nodes than this unmeasured, the mean load is unknown too.
 const MAX_UNMEASURED_NODE_SHARE: f64 = 0.25;
+/// Widens the tolerated ranges of an idle cluster, so that a pause in traffic does not undo its placement.
+const IDLE_TOLERANCE: f64 = 0.3;
 
 pub struct Node {
     pub id: NodeId,
     pub zone: usize,
     pub state: NodeState,
+    /// The core count times `core_weight`.
     pub cores: f64,
+    /// Below 1 for slow cores.
+    core_weight: f64,
     /// Whether its replicas must move.
     pub is_leaving: bool,
     /// False if it holds a shard that has a quorum but no measurement, such as half of a hot shard.
@@ -206,6 +212,11 @@ impl<'a> Cluster<'a> {
         }
     }
 
+    /// Returns the extra tolerance for padded work. One shard is a larger part of a slow node's share.
+    pub fn compute_idle_margin(&self, node: usize) -> f64 {
+        IDLE_TOLERANCE * self.padding_share / self.nodes[node].core_weight
+    }
+
     pub fn count_live_voters(&self, shard: &Shard) -> usize {
         shard.voters.iter().filter(|&&node| self.nodes[node].is_live()).count()
     }
@@ -236,11 +247,21 @@ fn build_nodes(input: &PlannerInput, zones: &[Vec<usize>]) -> Vec<Node> {
     let core_counts = input.map.nodes.iter().map(|node| get_state(&node.id).core_count);
     let core_counts = core_counts.filter(|&count| count > 0).map(f64::from);
     let mean_cores = divide_or_zero(core_counts.clone().sum(), core_counts.count() as f64).max(1.0);
+    let reference_speed = find_reference_speed(input.nodes.values());
     let build_node = |id: NodeId| {
         let state = get_state(&id);
-        let cores = if state.core_count > 0 { f64::from(state.core_count) } else { mean_cores };
-        let mut node =
-            Node { id, zone: 0, state, cores, is_leaving: false, is_measured: true, shards: Vec::new() };
+        let core_count = if state.core_count > 0 { f64::from(state.core_count) } else { mean_cores };
+        let core_weight = compute_core_weight(state.core_speed, reference_speed);
+        let mut node = Node {
+            id,
+            zone: 0,
+            state,
+            cores: core_count * core_weight,
+            core_weight,
+            is_leaving: false,
+            is_measured: true,
+            shards: Vec::new(),
+        };
         node.is_leaving = match state.mode {
             NodeMode::Active => node.is_down_for(input.settings.node_repair_delay),
             NodeMode::Drained => false,

@@ -16,8 +16,6 @@ const FIRST_TAKEOVER_COUNT: usize = ZONE_COUNT + 1;
 /// range. The gap between the two absorbs measurement noise.
 const TOLERATED_RANGE: (f64, f64) = (-0.25, 0.10);
 const TARGET_RANGE: (f64, f64) = (-0.10, 0.02);
-/// Widens the tolerated range of an idle cluster, so that a pause in traffic does not undo its placement.
-const IDLE_TOLERANCE: f64 = 0.3;
 /// A takeover count 40% above the mean is as bad as work 10% above it.
 const TAKEOVER_WEIGHT: f64 = 0.25;
 /// With fewer takeovers per node, a single shard would exceed the tolerance.
@@ -145,21 +143,21 @@ impl<'a> LeaderLoads<'a> {
         metrics.flat_map(|(&value, criteria)| criteria.map(|criterion| criterion.compute_deviation(value)))
     }
 
-    fn get_tolerated_range(&self) -> (f64, f64) {
-        let margin = IDLE_TOLERANCE * self.cluster.padding_share;
-        (TOLERATED_RANGE.0 - margin, TOLERATED_RANGE.1 + margin)
+    fn widen_range(&self, node: usize, (low, high): (f64, f64)) -> (f64, f64) {
+        let margin = self.cluster.compute_idle_margin(node);
+        (low - margin, high + margin)
     }
 
     /// Returns how far the node's worst metric is outside the tolerated range, or a value up to 0.
     pub fn compute_violation(&self, node: usize) -> f64 {
-        let (low, high) = self.get_tolerated_range();
+        let (low, high) = self.widen_range(node, TOLERATED_RANGE);
         let deviations = self.iter_deviations(node, METRIC_COUNT);
         deviations.map(|deviation| (deviation - high).max(low - deviation)).fold(f64::MIN, f64::max)
     }
 
     /// Whether the node has too much work, now or after a zone loss, and that is not merely padding.
     pub fn is_too_busy(&self, node: usize) -> bool {
-        let (cluster, (_, high)) = (self.cluster, self.get_tolerated_range());
+        let (cluster, (_, high)) = (self.cluster, self.widen_range(node, TOLERATED_RANGE));
         let min_work = f64::from(cluster.settings.min_balanced_load) * cluster.nodes[node].cores;
         let padding = cluster.padding_share * cluster.mean_node_work;
         self.metrics[node][CURRENT_WORK] + self.replica_work[node] - padding >= min_work
@@ -176,11 +174,12 @@ impl<'a> LeaderLoads<'a> {
                 if others.iter().any(|other| (other.0, other.1) == (node, metric)) {
                     continue;
                 }
+                let (low, high) = self.widen_range(node, TARGET_RANGE);
                 for criterion in self.criteria[node][metric] {
                     let deviation = criterion.compute_deviation(self.metrics[node][metric]);
                     let step = amount * criterion.scale;
-                    gain += compute_penalty(deviation, TARGET_RANGE.0, TARGET_RANGE.1)
-                        - compute_penalty(deviation + sign * step, TARGET_RANGE.0, TARGET_RANGE.1);
+                    gain += compute_penalty(deviation, low, high)
+                        - compute_penalty(deviation + sign * step, low, high);
                     max_step = max_step.max(step);
                 }
             }

@@ -12,6 +12,10 @@ use crate::{Voters, ZONE_COUNT};
 const FREE_PEER_COUNT: f64 = 4.0;
 /// Above this, moves are made only to remove peers.
 const TOLERATED_PEER_COUNT: f64 = 5.0;
+/// An idle cluster tolerates this many more, because a move without known loads may unbalance it.
+const IDLE_PEER_COUNT: f64 = 2.0;
+/// That does not apply above this mean over all nodes, as after the cluster has grown.
+const MAX_IDLE_MEAN_PEER_COUNT: f64 = 4.75;
 /// Only a repair adds a peer beyond this.
 const MAX_PEER_COUNT: f64 = 8.0;
 /// In units of the imbalance that justifies it: this one is paid to fill a node that is 1% short.
@@ -32,6 +36,7 @@ pub struct Peers<'a> {
     peers: Vec<[Vec<Peer>; ZONE_COUNT]>,
     /// By a node's zone and by the peer's: the inverse of the factor on the peer counts above.
     rank_scales: [[f64; ZONE_COUNT]; ZONE_COUNT],
+    tolerated_count: f64,
 }
 
 impl<'a> Peers<'a> {
@@ -40,11 +45,25 @@ impl<'a> Peers<'a> {
             cluster.zones[zone].iter().filter(|&&node| !cluster.nodes[node].is_leaving).count().max(1) as f64
         });
         let rank_scales = zone_sizes.map(|own| zone_sizes.map(|other| divide_or_zero(own, other).min(1.0)));
-        let mut peers = Peers { cluster, peers: vec![Default::default(); cluster.nodes.len()], rank_scales };
+        let mut peers = Peers {
+            cluster,
+            peers: vec![Default::default(); cluster.nodes.len()],
+            rank_scales,
+            tolerated_count: TOLERATED_PEER_COUNT,
+        };
         for &[a, b, c] in cluster.shards.iter().map(|shard| &shard.future_voters) {
             [(a, b), (b, c), (c, a)].into_iter().for_each(|(node, peer)| peers.add_pair(node, peer));
         }
+        if peers.compute_mean_count() <= MAX_IDLE_MEAN_PEER_COUNT {
+            peers.tolerated_count += (IDLE_PEER_COUNT * cluster.padding_share).round();
+        }
         peers
+    }
+
+    /// Returns the mean number of peers per node and other zone.
+    fn compute_mean_count(&self) -> f64 {
+        let peer_count: usize = self.peers.iter().flatten().map(Vec::len).sum();
+        divide_or_zero(peer_count as f64, ((ZONE_COUNT - 1) * self.peers.len()) as f64)
     }
 
     fn get_peers(&self, node: usize, peer: usize) -> &[Peer] {
@@ -155,7 +174,7 @@ impl<'a> Peers<'a> {
     pub fn has_excess_peer(&self, voters: Voters, source: usize) -> bool {
         iter_pairs(voters, source, source).any(|(node, peer)| {
             let rank = Self::find_falling_rank(self.get_peers(node, peer), peer);
-            self.scale_count(node, self.cluster.nodes[peer].zone, rank) >= TOLERATED_PEER_COUNT
+            self.scale_count(node, self.cluster.nodes[peer].zone, rank) >= self.tolerated_count
         })
     }
 
@@ -165,7 +184,7 @@ impl<'a> Peers<'a> {
         for (node, zones) in self.peers.iter().enumerate() {
             for (zone, peers) in zones.iter().enumerate() {
                 for (rank, peer) in peers.iter().enumerate() {
-                    if self.scale_count(node, zone, rank) >= TOLERATED_PEER_COUNT {
+                    if self.scale_count(node, zone, rank) >= self.tolerated_count {
                         (is_marked[node], is_marked[peer.node]) = (true, true);
                     }
                 }

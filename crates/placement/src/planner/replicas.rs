@@ -165,7 +165,8 @@ impl<'a> Replicas<'a> {
     }
 
     pub fn is_above_range(&self, node: usize, index: usize) -> bool {
-        self.get_deviation(node, index) > TOLERATED_RANGES[index].1
+        let margin = if index == WORK { self.cluster.compute_idle_margin(node) } else { 0.0 };
+        self.get_deviation(node, index) > TOLERATED_RANGES[index].1 + margin
     }
 
     pub fn is_below_range(&self, node: usize, index: usize) -> bool {
@@ -173,7 +174,7 @@ impl<'a> Replicas<'a> {
     }
 
     pub fn is_hotspot(&self, node: usize) -> bool {
-        self.get_deviation(node, WORK) > HOTSPOT_DEVIATION
+        self.get_deviation(node, WORK) > HOTSPOT_DEVIATION + self.cluster.compute_idle_margin(node)
     }
 
     /// Whether the node holds too much work, and replicas are leaving it.

@@ -53,6 +53,45 @@ fn balance_work_per_core() {
 }
 
 #[test]
+fn balance_the_other_nodes_when_some_run_at_half_speed() {
+    for (zone_size, seed) in [(20, 0), (20, 1), (20, 2), (200, 0)] {
+        let mut model = build_skewed_model([zone_size; 3], seed);
+        let slow_ids = (1..=3 * zone_size as u16).filter(|id| id * 7 % 60 < 3);
+        slow_ids.for_each(|id| model.get_node(NodeId(id)).core_speed = 500);
+        let round_count = model.run_until_still(300);
+        model.print_figures(&format!("{zone_size} per zone"), round_count);
+        assert!(model.measure_balance().work_ratio <= 1.15, "{:?}", model.measure_balance());
+        model.assert_few_peers();
+        model.scale_load(1e-9);
+        model.run_rounds(20);
+        model.scale_load(1e9);
+        assert!(model.measure_balance().work_ratio <= 1.15, "after a pause: {:?}", model.measure_balance());
+    }
+}
+
+#[test]
+fn move_replicas_off_slow_nodes_and_back() {
+    let (mut model, slow_ids) = (build_skewed_model([10; 3], 2), [1, 2, 15].map(NodeId));
+    for (core_speed, expected_counts) in [(500, 12..=30), (1000, 40..=70)] {
+        slow_ids.into_iter().for_each(|id| model.get_node(id).core_speed = core_speed);
+        model.run_until_still(200);
+        let replica_counts = slow_ids.map(|id| model.iter_replicas(id).count());
+        assert!(replica_counts.iter().all(|count| expected_counts.contains(count)), "{replica_counts:?}");
+        assert!(model.measure_balance().work_ratio <= 1.25, "{:?}", model.measure_balance());
+    }
+}
+
+#[test]
+fn ignore_small_differences_and_unknown_or_high_speeds() {
+    let mut model = Model::new([3; 3], 16, 0);
+    model.shards[1..].iter_mut().for_each(|shard| shard.operation_rate = 600.0);
+    for (id, core_speed) in [(1, 810), (2, 0), (4, 900), (7, u32::MAX)] {
+        model.get_node(NodeId(id)).core_speed = core_speed;
+    }
+    assert_eq!(model.run_rounds(50), 0);
+}
+
+#[test]
 fn spread_one_bucket_within_60_rounds() {
     for (stripe_count, seed) in (0..10).flat_map(|seed| [(1, seed), (16, seed)]) {
         let mut model = build_hot_bucket_model(stripe_count, seed);

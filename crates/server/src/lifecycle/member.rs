@@ -13,6 +13,7 @@ use crate::liveness::heartbeat_codec::HeartbeatCodec;
 use crate::liveness::heartbeat_socket::HeartbeatSocket;
 use crate::liveness::liveness_thread::run_liveness;
 use crate::network::handshakes::{accept_connections, start_handshake_thread};
+use crate::system::core_speed::sample_core_speed;
 use crate::system::time_slice::{LOG_TIME_SLICE, WORKER_TIME_SLICE, set_time_slice};
 use crate::threads::job_pool::JobPool;
 use crate::threads::log_thread::run_log;
@@ -64,6 +65,7 @@ pub(crate) fn run_member(
     })?;
 
     let handshakes = start_handshake_thread()?;
+    handshakes.spawn(sample_core_speed(workers[0].get_speed_estimator()));
     let services = WorkerServices {
         handshakes: handshakes.handle().clone(),
         read_pool: JobPool::start(true, READ_THREADS_PER_WORKER * worker_count, &host, &engine)?,

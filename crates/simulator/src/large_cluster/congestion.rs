@@ -6,9 +6,10 @@ use zonemeta_client::{Options, RetryPolicy};
 use zonemeta_protocol::{Operation, RequestBody};
 
 use super::failover::compute_imbalance;
-use super::{LargeCluster, LargeClusterOptions, LoadBalance};
+use super::{FULL_CORE_SPEED, LargeCluster, LargeClusterOptions, LoadBalance};
 use crate::clients::{Caller, ResultCounts};
 use crate::network::{Channel, Link};
+use crate::random::Random;
 use crate::scenario::get_zone;
 use crate::time::{MICROSECOND, MILLISECOND, Nanos, SECOND};
 use crate::world::{CheckResult, get_node_id};
@@ -45,6 +46,9 @@ pub struct CongestionOptions {
     /// The percentage of machines that handle packets and messages at half speed
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=100))]
     pub slow_percent: u8,
+    /// Those machines slow down only at second 0, so the initial placement gives them full shares
+    #[arg(long)]
+    pub sudden_slowdown: bool,
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..3))]
     pub zone: u8,
     /// Simulated seconds before the cut
@@ -66,6 +70,8 @@ pub struct CongestionSecond {
     pub lookups: ResultCounts,
     pub request_count: u64,
     pub dial_count: u64,
+    /// Leadership transfers, by the planner or by the nodes.
+    pub transfer_count: u64,
     /// A packet between two machines counts at both.
     pub packet_count: u64,
     /// Of the machines' packet queues, at the end of the second.
@@ -98,11 +104,15 @@ pub fn run_congestion(
         is_precomputed: true,
         failovers: Vec::new(),
     };
-    let mut cluster = LargeCluster::start_nodes(&cluster_options, options.clients.into())?;
+    let core_speeds = draw_core_speeds(options);
+    let initial_speeds =
+        if options.sudden_slowdown { vec![FULL_CORE_SPEED; core_speeds.len()] } else { core_speeds.clone() };
+    let mut cluster = LargeCluster::start_nodes(&cluster_options, options.clients.into(), initial_speeds)?;
     cluster.create_buckets()?;
     cluster.connect_clients()?;
     cluster.start_traffic(TRAFFIC_OPTIONS);
     cluster.run_for(WARM_UP_TIME)?;
+    cluster.core_speeds = core_speeds;
     cluster.limit_machines(options);
     cluster.world.clients.has_retransmissions = true;
 
@@ -138,6 +148,14 @@ pub fn run_congestion(
     Ok(CongestionReport { seconds, writable_after, balance, message_ratio })
 }
 
+fn draw_core_speeds(options: &CongestionOptions) -> Vec<u32> {
+    let mut speeds = vec![FULL_CORE_SPEED; options.nodes.into()];
+    let slow_count = (speeds.len() * usize::from(options.slow_percent)).div_ceil(100);
+    speeds[..slow_count].fill(FULL_CORE_SPEED / 2);
+    Random::new(options.seed).shuffle_items(&mut speeds);
+    speeds
+}
+
 impl LargeCluster {
     /// Makes every client cache the buckets and connect to every node, as a long-lived client has.
     fn connect_clients(&mut self) -> CheckResult {
@@ -165,13 +183,12 @@ impl LargeCluster {
     }
 
     fn limit_machines(&mut self, options: &CongestionOptions) {
-        let mut nodes: Vec<usize> = (0..self.world.machines.len()).collect();
-        self.world.random.shuffle_items(&mut nodes);
-        let slow_count = (nodes.len() * usize::from(options.slow_percent)).div_ceil(100);
-        for (index, node) in nodes.into_iter().enumerate() {
+        for (node, &speed) in self.core_speeds.iter().enumerate() {
             // The traffic and the machines are scaled down, but the nodes' load reports are not.
             let is_controller = self.map.controller.nodes.contains(&get_node_id(node));
-            let scale_time = |time: Nanos| time << u8::from(index < slow_count) >> u8::from(is_controller);
+            let scale_time = |time: Nanos| {
+                (time * u64::from(FULL_CORE_SPEED) / u64::from(speed)) >> u8::from(is_controller)
+            };
             self.world.network.interfaces[node]
                 .limit_speed(scale_time(SECOND / options.packet_rate), Nanos::MAX);
             for processor in &mut self.world.machines[node].processors {
@@ -196,14 +213,17 @@ impl LargeCluster {
         self.world.machines.iter().map(|machine| machine.processors[0].total_item_count).collect()
     }
 
-    /// Returns the totals of requests, dials and packets.
-    fn count_traffic(&self) -> [u64; 3] {
+    /// Returns the totals of requests, dials, packets and transfers.
+    fn count_traffic(&self) -> [u64; 4] {
+        let members = self.world.machines.iter().filter_map(|machine| machine.get_member());
+        let workers = members.flat_map(|member| &member.workers);
         let traffic = self.world.clients.traffic.get_traffic();
         let interfaces = &self.world.network.interfaces[..self.world.machines.len()];
         [
             traffic.request_count,
             traffic.dial_count,
             interfaces.iter().map(|queue| queue.total_item_count).sum(),
+            workers.map(|thread| thread.worker.get_statistics().transfer_count).sum(),
         ]
     }
 
@@ -212,8 +232,8 @@ impl LargeCluster {
         self.world.clients.traffic_results = Default::default();
         self.run_for(SECOND)?;
         let (counts, [lookups, writes]) = (self.count_traffic(), self.world.clients.traffic_results);
-        let [request_count, dial_count, packet_count] =
-            [0, 1, 2].map(|index| counts[index] - initial_counts[index]);
+        let [request_count, dial_count, packet_count, transfer_count] =
+            [0, 1, 2, 3].map(|index| counts[index] - initial_counts[index]);
         let interfaces = &self.world.network.interfaces[..self.world.machines.len()];
         let mut delays: Vec<_> =
             interfaces.iter().map(|queue| queue.get_delay(self.world.get_time())).collect();
@@ -226,6 +246,7 @@ impl LargeCluster {
             lookups,
             request_count,
             dial_count,
+            transfer_count,
             packet_count,
             median_packet_delay,
             max_packet_delay,

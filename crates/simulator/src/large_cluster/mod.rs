@@ -25,6 +25,7 @@ use crate::time::{MILLISECOND, Nanos, SECOND};
 use crate::world::{CheckResult, Event, World};
 use traffic::Traffic;
 
+const FULL_CORE_SPEED: u32 = 1000;
 const CLIENT_COUNT: usize = 4;
 const MAX_CLIENT_HOST_COUNT: usize = 60;
 const SHARDS_PER_NODE: usize = 16;
@@ -64,6 +65,9 @@ struct LargeCluster {
     /// Has no retry budget, because it sends one write to every shard at once.
     probe_client: usize,
     key_rates: Vec<(Position, f64)>,
+    /// By node: what its host measures, and the time of the next measurement.
+    core_speeds: Vec<u32>,
+    speed_sample_time: Nanos,
     is_controller_reachable: bool,
     /// Clients find moved shards through the nodes' maps, so these must be current before a failover.
     maps_limited_until: Nanos,
@@ -74,7 +78,8 @@ pub fn run_large_cluster(
     options: LargeClusterOptions,
     report: &mut dyn FnMut(LargeClusterEvent),
 ) -> CheckResult {
-    let mut cluster = LargeCluster::start_nodes(&options, CLIENT_COUNT)?;
+    let mut cluster =
+        LargeCluster::start_nodes(&options, CLIENT_COUNT, vec![FULL_CORE_SPEED; options.node_count])?;
     cluster.create_buckets()?;
     cluster.start_traffic(Options::default());
     let balancing_time = options.balancing_time.as_secs().saturating_mul(SECOND);
@@ -100,7 +105,11 @@ pub fn run_large_cluster(
 }
 
 impl LargeCluster {
-    fn start_nodes(options: &LargeClusterOptions, client_count: usize) -> Result<LargeCluster, String> {
+    fn start_nodes(
+        options: &LargeClusterOptions,
+        client_count: usize,
+        core_speeds: Vec<u32>,
+    ) -> Result<LargeCluster, String> {
         let mut random = Random::new(options.seed);
         let nodes: Vec<_> = (0..options.node_count).map(describe_node).collect();
         let mut map =
@@ -108,7 +117,7 @@ impl LargeCluster {
         let traffic = Traffic::generate(&map, options.shard_rate, &mut random);
         let key_rates = traffic.list_key_rates();
         if options.is_precomputed {
-            map = precompute::balance_map(map, &key_rates)?;
+            map = precompute::balance_map(map, &key_rates, &core_speeds)?;
         }
         let scenario = Scenario {
             initial_node_count: options.node_count,
@@ -144,6 +153,8 @@ impl LargeCluster {
             traffic_options: Options::default(),
             probe_client,
             key_rates,
+            core_speeds,
+            speed_sample_time: 0,
             is_controller_reachable: true,
             maps_limited_until: 0,
         };
@@ -153,6 +164,7 @@ impl LargeCluster {
 
     /// Runs the world's events, with this module's traffic in place of the random workload.
     fn run_for(&mut self, duration: Nanos) -> CheckResult {
+        self.sample_core_speeds();
         self.world.queue.schedule_after(duration, Event::CheckInvariants);
         loop {
             match self.world.queue.pop_event().expect("the end of the interval is scheduled") {
@@ -173,6 +185,17 @@ impl LargeCluster {
                     }
                 }
                 event => self.world.handle_event(event)?,
+            }
+        }
+    }
+
+    fn sample_core_speeds(&mut self) {
+        if self.world.get_time() >= self.speed_sample_time {
+            self.speed_sample_time += SECOND;
+            for (machine, &speed) in self.world.machines.iter().zip(&self.core_speeds) {
+                if let Some(member) = machine.get_member() {
+                    member.workers[0].worker.get_speed_estimator().record_sample(speed);
+                }
             }
         }
     }

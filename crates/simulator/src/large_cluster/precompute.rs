@@ -9,15 +9,20 @@ use super::traffic::{build_load, select_key_rates};
 
 const MAX_ROUND_COUNT: usize = 500;
 
-/// Returns the first map for which the planner has no change.
-pub fn balance_map(mut map: ClusterMap, key_rates: &[(Position, f64)]) -> Result<ClusterMap, String> {
-    let state = NodeState { health: NodeHealth::Live, ..NodeState::default() };
+/// Returns the first map for which the planner has no change. `core_speeds` is by node index.
+pub fn balance_map(
+    mut map: ClusterMap,
+    key_rates: &[(Position, f64)],
+    core_speeds: &[u32],
+) -> Result<ClusterMap, String> {
+    let build_state =
+        |&core_speed| NodeState { health: NodeHealth::Live, core_speed, ..NodeState::default() };
     for _ in 0..MAX_ROUND_COUNT {
         let measure_load =
             |shard: &ShardDescriptor| (shard.id, build_load(select_key_rates(key_rates, &shard.range)));
         let plan = plan_changes(&PlannerInput {
             map: Arc::new(map.clone()),
-            nodes: map.nodes.iter().map(|node| (node.id, state)).collect(),
+            nodes: map.nodes.iter().map(|node| node.id).zip(core_speeds.iter().map(build_state)).collect(),
             loads: map.shards.iter().map(measure_load).collect(),
             is_warming_up: false,
             settings: Default::default(),

@@ -55,6 +55,7 @@ const LIVE_NODE: NodeState = NodeState {
     mode: NodeMode::Active,
     health: NodeHealth::Live,
     core_count: 1,
+    core_speed: 1000,
     disk: None,
     is_overloaded: false,
 };
