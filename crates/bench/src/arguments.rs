@@ -146,6 +146,9 @@ pub struct LoadArguments {
     /// The native addresses of any nodes, separated by commas
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT")]
     pub endpoint: Vec<String>,
+    /// Send the load and the probes through these proxies; each client uses one
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT")]
+    pub proxy: Vec<String>,
     /// A directory with ca.pem, certificate.pem and key.pem; enables TLS
     #[arg(long, value_name = "DIR")]
     pub credentials: Option<PathBuf>,
@@ -154,7 +157,7 @@ pub struct LoadArguments {
     pub bucket_prefix: String,
     #[command(flatten)]
     pub share: Share,
-    /// Time 0 of the schedule, in seconds since 1970 [default: when the preparation ends]
+    /// Time 0 of the schedule, in seconds since 1970 [default: when every process is prepared]
     #[arg(long, value_name = "UNIX_S")]
     pub start_at: Option<u64>,
     /// The interface whose packets are counted

@@ -11,7 +11,7 @@ use crate::measurements::ScheduleMeasurements;
 use crate::report::{FaultReport, REPORT_FILE, Report, Violation};
 use crate::run::{check_history, has_history};
 use crate::share::Share;
-use crate::writability::Outage;
+use crate::writability::{Outage, ShardOutage};
 
 /// The given time of an external fault is approximate. Its outages start in this interval around that time.
 const FAULT_INTERVAL_S: std::ops::Range<f64> = -2.0..5.0;
@@ -83,6 +83,8 @@ fn add_report(mut total: Report, report: Report) -> Report {
     total.violations.extend(report.violations);
     total.errors.extend(report.errors);
     total.placement.extend(report.placement);
+    total.shard_outages.extend(report.shard_outages);
+    ShardOutage::retain_longest(&mut total.shard_outages);
     total.client_count += report.client_count;
     total.probed_shard_count += report.probed_shard_count;
     total.unprobed_shard_count += report.unprobed_shard_count;

@@ -12,6 +12,7 @@ use crate::share::Share;
 use crate::statistics::{ResultCounts, SecondRow, Window, format_latency};
 use crate::target::TargetReport;
 use crate::traffic::TrafficRatios;
+use crate::writability::ShardOutage;
 
 pub const REPORT_FILE: &str = "report.json";
 /// The number of entries of a list that the summary prints.
@@ -46,6 +47,8 @@ pub struct Report {
     pub transfer_count: Option<u64>,
     pub longest_outage_start_s: f64,
     pub longest_outage_s: f64,
+    /// The longest outages, longest first.
+    pub shard_outages: Vec<ShardOutage>,
     /// At the end of the schedule.
     pub probed_shard_count: usize,
     pub unprobed_shard_count: usize,

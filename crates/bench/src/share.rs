@@ -20,7 +20,7 @@ pub struct Share {
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub process_index: usize,
     /// The number of load processes, a divisor of --nodes
-    #[arg(long, default_value_t = 1, value_name = "N", requires = "start_at")]
+    #[arg(long, default_value_t = 1, value_name = "N")]
     pub process_count: usize,
 }
 

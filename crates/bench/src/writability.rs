@@ -5,6 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::ShardId;
 
+/// The length of a report's `shard_outages`.
+const MAX_SHARD_OUTAGE_COUNT: usize = 100;
+/// Bounds the memory of a long run.
+const MAX_FAILURE_COUNT_PER_SHARD: usize = 1000;
+
 /// The acknowledged probes of each shard.
 #[derive(Default)]
 pub struct ProbeLog {
@@ -18,6 +23,8 @@ struct ShardProbes {
     end_s: Option<f64>,
     /// `(sent_s, acknowledged_s)`, in order of acknowledgement.
     probes: Vec<(f64, f64)>,
+    /// `(sent_s, error)` of the probes that failed.
+    failures: Vec<(f64, String)>,
 }
 
 /// The time from one acknowledged probe's submission to the first acknowledgement of a newer probe.
@@ -36,6 +43,44 @@ impl Outage {
     }
 }
 
+/// An outage with what its probes' client reported.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardOutage {
+    pub shard_id: ShardId,
+    #[serde(flatten)]
+    pub outage: Outage,
+    /// The number of probes that were sent during the outage and failed, by error.
+    pub error_counts: BTreeMap<String, usize>,
+}
+
+impl ShardOutage {
+    /// Keeps the longest `outages`, longest first.
+    pub fn retain_longest(outages: &mut Vec<ShardOutage>) {
+        outages.sort_by(|first, second| second.outage.length_s.total_cmp(&first.outage.length_s));
+        outages.truncate(MAX_SHARD_OUTAGE_COUNT);
+    }
+}
+
+impl ShardProbes {
+    /// A shard that never recovers waits until `end_s`.
+    fn iter_outages(&self, end_s: f64) -> impl Iterator<Item = Outage> {
+        let mut previous_s = self.start_s;
+        let probes = self.probes.iter().copied().chain([(f64::INFINITY, self.end_s.unwrap_or(end_s))]);
+        probes.filter_map(move |(sent_s, acknowledged_s)| {
+            let start_s = (sent_s > previous_s).then(|| std::mem::replace(&mut previous_s, sent_s))?;
+            Some(Outage { start_s, length_s: acknowledged_s - start_s })
+        })
+    }
+
+    fn count_errors(&self, outage: Outage) -> BTreeMap<String, usize> {
+        let (times_s, mut counts) = (outage.start_s..outage.start_s + outage.length_s, BTreeMap::new());
+        for (_, error) in self.failures.iter().filter(|(sent_s, _)| times_s.contains(sent_s)) {
+            *counts.entry(error.clone()).or_default() += 1;
+        }
+        counts
+    }
+}
+
 impl ProbeLog {
     /// Records which shards are probed from `time_s` on.
     pub fn set_probed_shards(&mut self, shard_ids: impl Iterator<Item = ShardId>, time_s: f64) {
@@ -45,6 +90,7 @@ impl ProbeLog {
                 start_s: time_s,
                 end_s: None,
                 probes: Vec::new(),
+                failures: Vec::new(),
             });
         }
         for (_, shard) in self.shards.iter_mut().filter(|(shard_id, _)| !shard_ids.contains(shard_id)) {
@@ -58,25 +104,34 @@ impl ProbeLog {
         probes.insert(index, (sent_s, acknowledged_s));
     }
 
-    /// Returns the longest outage of any shard that starts in each second. It needs no fault times. A shard
-    /// that never recovers waits until `end_s`.
+    pub fn record_failure(&mut self, shard_id: ShardId, sent_s: f64, error: String) {
+        let failures = &mut self.shards.get_mut(&shard_id).expect("the shard is probed").failures;
+        if failures.len() < MAX_FAILURE_COUNT_PER_SHARD {
+            failures.push((sent_s, error));
+        }
+    }
+
+    /// Returns the longest outage of any shard that starts in each second before `end_s`. It needs no fault times.
     pub fn list_longest_outages(&self, end_s: f64) -> Vec<Outage> {
         let mut longest = vec![Outage::default(); end_s.ceil() as usize];
-        for shard in self.shards.values() {
-            let mut start_s = shard.start_s;
-            for &(sent_s, acknowledged_s) in
-                shard.probes.iter().chain([&(f64::INFINITY, shard.end_s.unwrap_or(end_s))])
-            {
-                if sent_s > start_s {
-                    if let Some(entry) = longest.get_mut(start_s as usize) {
-                        *entry = Outage::find_longest([
-                            *entry,
-                            Outage { start_s, length_s: acknowledged_s - start_s },
-                        ]);
-                    }
-                    start_s = sent_s;
-                }
+        for outage in self.shards.values().flat_map(|shard| shard.iter_outages(end_s)) {
+            if let Some(entry) = longest.get_mut(outage.start_s as usize) {
+                *entry = Outage::find_longest([*entry, outage]);
             }
+        }
+        longest
+    }
+
+    /// Returns the longest outages of all, longest first.
+    pub fn list_shard_outages(&self, end_s: f64) -> Vec<ShardOutage> {
+        let mut longest = Vec::new();
+        for (&shard_id, shard) in &self.shards {
+            let build_entry = |outage| ShardOutage { shard_id, outage, error_counts: BTreeMap::new() };
+            longest.extend(shard.iter_outages(end_s).map(build_entry));
+            ShardOutage::retain_longest(&mut longest);
+        }
+        for entry in &mut longest {
+            entry.error_counts = self.shards[&entry.shard_id].count_errors(entry.outage);
         }
         longest
     }

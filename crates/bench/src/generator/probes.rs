@@ -68,9 +68,10 @@ async fn wait_until(
 }
 
 fn record_probe(log: &mut ProbeLog, origin: Instant, finished: Finished<ShardId>) {
-    if finished.result.is_ok() {
-        let [sent_s, acknowledged_s] =
-            [finished.invoked_at, finished.completed_at].map(|instant| (instant - origin).as_secs_f64());
-        log.record_acknowledgement(finished.context, sent_s, acknowledged_s);
+    let [sent_s, completed_s] =
+        [finished.invoked_at, finished.completed_at].map(|instant| (instant - origin).as_secs_f64());
+    match finished.result {
+        Ok(_) => log.record_acknowledgement(finished.context, sent_s, completed_s),
+        Err(error) => log.record_failure(finished.context, sent_s, error.to_string()),
     }
 }

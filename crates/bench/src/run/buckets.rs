@@ -18,7 +18,7 @@ const BUCKET_WAIT_TIMEOUT: Duration = Duration::from_secs(300);
 const BUCKET_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The name ends in `.N`, so it differs from the `-N` of every group's bucket.
-fn format_probe_bucket(bucket_prefix: &str, bucket_index: usize) -> String {
+pub(super) fn format_probe_bucket(bucket_prefix: &str, bucket_index: usize) -> String {
     format!("{bucket_prefix}probes.{bucket_index}")
 }
 

@@ -42,7 +42,7 @@ impl Run<'_> {
             plan: self.plan,
             datasets: &self.datasets,
             options: build_options(&workload.clients),
-            origin: compute_origin(self.plan.start_at_unix_s)?,
+            origin: compute_origin(report.start_at_unix_s)?,
             measurements: &measurements,
         };
         let origin = context.origin;
@@ -87,6 +87,7 @@ impl Run<'_> {
             report.faults =
                 build_fault_reports(&workload.faults, &testbed.get_fault_events(), origin, &probe_log);
         }
+        report.shard_outages = probe_log.list_shard_outages(workload.duration_s);
         report.placement = placement;
         report.resizes = resizes.context("a resize failed")?;
         report.probed_shard_count = self.probe_keys.current.len();

@@ -8,6 +8,7 @@ mod monitor;
 mod placement;
 mod preparation;
 mod proxies;
+mod rendezvous;
 mod resizing;
 mod stored_objects;
 mod verification;
@@ -161,7 +162,9 @@ pub fn run_on_existing_cluster(arguments: &LoadArguments) -> Result<Report> {
     ];
     report.unenforced.extend(fields.iter().filter(|(_, is_set)| *is_set).map(|(field, _)| field.to_string()));
     report.unenforced.extend(environment.get_packet_limit().map(|(field, _)| field.to_owned()));
-    execute_plan(&plan, &Cluster::new(config, None)?, &mut report)?;
+    let mut cluster = Cluster::new(config, None)?;
+    cluster.proxies = arguments.proxy.iter().cloned().map(proxies::Proxy::from_address).collect();
+    execute_plan(&plan, &cluster, &mut report)?;
     finish_report(&plan, report)
 }
 
@@ -274,6 +277,11 @@ impl<'a> Run<'a> {
         let status = self.cluster.wait_for_service().context("the cluster is not ready")?;
         report.client_count = self.load_workers.iter().map(|worker| worker.state.clients.len()).sum();
         self.prepare_cluster(&status).context("preparation failed")?;
+        if self.plan.share.process_count > 1 && report.start_at_unix_s.is_none() {
+            let bucket = buckets::format_probe_bucket(&self.plan.bucket_prefix, 0);
+            let agreement = rendezvous::agree_on_start_time(&self.cluster.client, &bucket, self.plan.share);
+            report.start_at_unix_s = Some(self.cluster.runtime.block_on(agreement)?);
+        }
         let start_cpu_time = self.cluster.read_proxy_cpu_time()?;
         let object_counts = self.measure_schedule(&status, report).context("the schedule failed")?;
         let cpu_time = self.cluster.read_proxy_cpu_time()?.saturating_sub(start_cpu_time);

@@ -21,7 +21,8 @@ pub struct Proxy {
     pub address: String,
     /// Set if the scheduled load uses gRPC.
     pub grpc_address: Option<String>,
-    process: Child,
+    /// `None` for a proxy that the run did not start.
+    process: Option<Child>,
 }
 
 /// Gives each proxy the last of the generator's cores, and the calling thread the rest. The proxies end with that
@@ -72,6 +73,10 @@ fn generate_credentials(program: &Path, output_directory: &Path) -> Result<Strin
 }
 
 impl Proxy {
+    pub fn from_address(address: String) -> Proxy {
+        Proxy { address, grpc_address: None, process: None }
+    }
+
     fn spawn_process(mut command: Command, has_grpc: bool) -> Result<Proxy> {
         let listeners = (TcpListener::bind((HOST, 0))?, TcpListener::bind((HOST, 0))?);
         let (address, http_address) =
@@ -80,13 +85,14 @@ impl Proxy {
         command.args(["--listen-address", &address, "--http-address", &http_address]);
         // SAFETY: the closure makes one system call, and neither allocates nor locks.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        Ok(Proxy { address, grpc_address: has_grpc.then_some(http_address), process: command.spawn()? })
+        Ok(Proxy { address, grpc_address: has_grpc.then_some(http_address), process: Some(command.spawn()?) })
     }
 
     fn wait_for_listener(&mut self) -> Result<()> {
         let deadline = Instant::now() + START_TIMEOUT;
         while TcpStream::connect(&self.address).is_err() {
-            let is_starting = self.process.try_wait()?.is_none() && Instant::now() < deadline;
+            let exit_status = self.process.as_mut().map_or(Ok(None), Child::try_wait)?;
+            let is_starting = exit_status.is_none() && Instant::now() < deadline;
             ensure!(is_starting, "the proxy at {} did not start; see its log", self.address);
             std::thread::sleep(Duration::from_millis(10));
         }
@@ -94,17 +100,20 @@ impl Proxy {
     }
 
     pub fn read_cpu_time(&self) -> Result<Duration> {
+        let Some(process) = &self.process else { return Ok(Duration::ZERO) };
         let read_thread = |entry: std::io::Result<fs::DirEntry>| {
             let statistics = fs::read_to_string(entry?.path().join("schedstat"))?;
             Ok(Duration::from_nanos(statistics.split(' ').next().unwrap_or_default().parse()?))
         };
-        fs::read_dir(format!("/proc/{}/task", self.process.id()))?.map(read_thread).sum()
+        fs::read_dir(format!("/proc/{}/task", process.id()))?.map(read_thread).sum()
     }
 }
 
 impl Drop for Proxy {
     fn drop(&mut self) {
-        _ = self.process.kill();
-        _ = self.process.wait();
+        if let Some(process) = &mut self.process {
+            _ = process.kill();
+            _ = process.wait();
+        }
     }
 }

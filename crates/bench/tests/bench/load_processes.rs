@@ -3,7 +3,6 @@
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::time::SystemTime;
 
 use serde_json::{Value, json};
 
@@ -40,25 +39,23 @@ fn start_nodes(directory: &Path) -> (Vec<NodeProcess>, String) {
     ((1..=3).map(start_node).collect(), format!("{subnet}.1:{port}"))
 }
 
-/// Returns false if the preparation took longer than `delay_s`.
-fn run_load_processes(directory: &Path, endpoint: &str, delay_s: u64) -> bool {
-    let start_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + delay_s;
+fn run_load_processes(directory: &Path, endpoint: &str) {
     let run_process = |index| {
         let command = format!(
             "load workload.toml --nodes 3 --ops-per-node 200 --duration-s 3 --endpoint {endpoint} --output-dir {index} \
-             --bucket-prefix d{delay_s}- --start-at {start_at} --process-count 3 --process-index {index} --sample-keys {}",
+             --process-count 3 --process-index {index} --sample-keys {}",
             1 + index
         );
         let output = run_bench(directory, &command.split(' ').collect::<Vec<_>>());
         let text =
             String::from_utf8_lossy(&output.stdout).into_owned() + &String::from_utf8_lossy(&output.stderr);
-        assert!(output.status.success() || text.contains("--start-at is"), "{text}");
-        output.status.success()
+        assert!(output.status.success(), "{text}");
     };
     std::thread::scope(|scope| {
-        let threads = [0, 1, 2].map(|index| scope.spawn(move || run_process(index)));
-        threads.map(|thread| thread.join().unwrap()) == [true; 3]
-    })
+        for index in 0..3 {
+            scope.spawn(move || run_process(index));
+        }
+    });
 }
 
 #[test]
@@ -67,7 +64,12 @@ fn merge_the_results_of_three_load_processes() {
     let directory = directory.path();
     std::fs::write(directory.join("workload.toml"), edit_workload(&[], "")).unwrap();
     let (_nodes, endpoint) = start_nodes(directory);
-    assert!([6, 24, 96].into_iter().any(|delay_s| run_load_processes(directory, &endpoint, delay_s)));
+    run_load_processes(directory, &endpoint);
+    let command = format!(
+        "load workload.toml --nodes 3 --endpoint {endpoint} --output-dir late --bucket-prefix late- --start-at 1"
+    );
+    let output = run_bench(directory, &command.split(' ').collect::<Vec<_>>());
+    assert!(String::from_utf8_lossy(&output.stdout).contains("--start-at is 1"), "{output:?}");
 
     let merge_directories = |names: &[&str]| {
         let flags = ["merge", "--output-dir", "all", "--fault", "{ at_s = 1, zone = 0, action = \"kill\" }"];

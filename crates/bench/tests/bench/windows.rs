@@ -129,3 +129,17 @@ fn count_the_outage_of_a_child_from_its_first_probe() {
     assert_eq!(log.find_writable_time_s(1.0), Some(2.0));
     assert_eq!(log.list_longest_outages(4.0)[3], Outage { start_s: 3.0, length_s: 1.0 });
 }
+
+#[test]
+fn attribute_an_outage_to_its_shard_and_errors() {
+    let mut log = ProbeLog::default();
+    log.set_probed_shards(SHARD_IDS.into_iter(), 0.0);
+    log.record_acknowledgement(SHARD_IDS[0], 2.0, 2.5);
+    log.record_acknowledgement(SHARD_IDS[1], 1.0, 1.5);
+    for (sent_s, error) in [(0.5, "earlier"), (2.0, "timeout"), (3.0, "timeout")] {
+        log.record_failure(SHARD_IDS[1], sent_s, error.to_owned());
+    }
+    let longest = log.list_shard_outages(4.0).remove(0);
+    assert_eq!((longest.shard_id, longest.outage), (SHARD_IDS[1], Outage { start_s: 1.0, length_s: 3.0 }));
+    assert_eq!(longest.error_counts, [("timeout".to_owned(), 2)].into());
+}
