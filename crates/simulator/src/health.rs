@@ -52,8 +52,8 @@ impl World {
             return;
         }
         self.invariants.available_at = self.get_time();
-        self.invariants.is_bootstrapped |=
-            (0..self.scenario.initial_node_count).all(|node| self.is_node_ready(node));
+        self.invariants.is_bootstrapped = self.invariants.is_bootstrapped
+            || (0..self.scenario.initial_node_count).all(|node| self.is_node_ready(node));
         if self.damage.is_repaired()
             && !self.has_latent_damage()
             && self.operator.is_finished()

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use zonemeta_protocol::{ClusterMap, NodeId, ReplicaInspection, ReplicaStatus, ShardDescriptor, ShardId};
 
 use crate::durability::check_reconstruction;
+use crate::health::Replicas;
 use crate::ranges::{check_bounds, check_disjoint_ranges};
 use crate::scenario::{ZONE_COUNT, get_zone};
 use crate::time::{MILLISECOND, Nanos};
@@ -17,6 +18,8 @@ pub struct Invariants {
     /// The merge of every descriptor that a replica has applied.
     pub map: Option<ClusterMap>,
     descriptors: BTreeMap<(ShardId, u64), ShardDescriptor>,
+    /// The node, shard and generation of each replica at the previous check.
+    placements: Vec<(NodeId, ShardId, u64)>,
     leaders: BTreeMap<(ShardId, u64), NodeId>,
     /// The highest term in which each shard has served.
     serving_terms: BTreeMap<ShardId, u64>,
@@ -31,6 +34,17 @@ pub struct Invariants {
 impl Invariants {
     pub fn list_shard_ids(&self) -> impl Iterator<Item = ShardId> {
         self.map.iter().flat_map(|map| map.iter_groups()).map(|shard| shard.id)
+    }
+
+    /// A shard's generation determines its range, which [`World::record_descriptor`] checks.
+    fn check_changed_ranges(&mut self, replicas: &Replicas) -> CheckResult {
+        let statuses = replicas.values().flatten();
+        let placements = statuses.map(|(id, status)| (*id, status.shard_id, status.descriptor.generation));
+        if placements.clone().eq(self.placements.iter().copied()) {
+            return Ok(());
+        }
+        self.placements = placements.collect();
+        check_disjoint_ranges(replicas)
     }
 
     /// Two leases at one instant need either one term with two leaders, or a lease in an overtaken term.
@@ -81,7 +95,7 @@ impl World {
             check_reconstruction(&inspections)?;
         }
         let replicas = self.list_replicas();
-        check_disjoint_ranges(&replicas)?;
+        self.invariants.check_changed_ranges(&replicas)?;
         let mut leases: Vec<_> =
             replicas.values().flatten().filter(|(_, status)| status.is_serving).collect();
         leases.sort_by_key(|(_, status)| std::cmp::Reverse(status.term));

@@ -1,6 +1,7 @@
 //! A [`FileSystem`] that makes nothing durable before the trait's contract requires it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::{OsStr, OsString};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -9,10 +10,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::inode::{FileChange, Inode};
+use super::names::{InodeId, Names};
 use crate::{DiskSpace, File, FileReader, FileSystem};
-
-type InodeId = u64;
-type Names = BTreeMap<PathBuf, InodeId>;
 
 /// Clones refer to the same disk.
 #[derive(Clone)]
@@ -20,13 +19,15 @@ pub struct MemoryFileSystem(Arc<Mutex<State>>);
 
 #[derive(Clone)]
 struct State {
-    directories: BTreeSet<PathBuf>,
+    directories: BTreeSet<OsString>,
     names: Names,
     durable_names: Names,
     unsynced_names: Vec<NameChange>,
     inodes: BTreeMap<InodeId, Inode>,
     next_inode_id: InodeId,
     capacity_bytes: u64,
+    /// The total length of the files in `names`.
+    used_bytes: usize,
     remaining_operation_count: Option<u64>,
     random: SmallRng,
 }
@@ -34,16 +35,9 @@ struct State {
 /// Atomically gives an inode a new name, or none.
 #[derive(Clone)]
 struct NameChange {
-    directory: PathBuf,
+    directory: OsString,
     inode_id: InodeId,
-    path: Option<PathBuf>,
-}
-
-impl NameChange {
-    fn apply_to(&self, names: &mut Names) {
-        names.retain(|_, inode_id| *inode_id != self.inode_id);
-        names.extend(self.path.clone().map(|path| (path, self.inode_id)));
-    }
+    path: Option<Arc<OsStr>>,
 }
 
 fn create_not_found_error(path: &Path) -> io::Error {
@@ -65,35 +59,52 @@ impl State {
     }
 
     fn find_inode_id(&self, path: &Path) -> io::Result<InodeId> {
-        self.names.get(path).copied().ok_or_else(|| create_not_found_error(path))
+        self.names.find_inode_id(path).ok_or_else(|| create_not_found_error(path))
     }
 
     fn check_directory(&self, path: &Path) -> io::Result<()> {
-        if self.directories.contains(path) { Ok(()) } else { Err(create_not_found_error(path)) }
+        if self.directories.contains(path.as_os_str()) { Ok(()) } else { Err(create_not_found_error(path)) }
     }
 
     fn change_name(&mut self, directory: &Path, inode_id: InodeId, path: Option<&Path>) {
-        let change = NameChange { directory: directory.into(), inode_id, path: path.map(Into::into) };
-        change.apply_to(&mut self.names);
-        self.unsynced_names.push(change);
-    }
-
-    fn sync_names(&mut self, is_selected: impl Fn(&Path) -> bool) {
-        for change in self.unsynced_names.extract_if(.., |change| is_selected(&change.directory)) {
-            change.apply_to(&mut self.durable_names);
+        let path = path.map(|path| path.as_os_str().into());
+        self.used_bytes -= self.get_used_bytes(inode_id);
+        if let Some(replaced_id) = self.names.set_name(inode_id, path.as_ref()) {
+            self.used_bytes -= self.inodes[&replaced_id].get_length();
         }
-        self.remove_unreachable_inodes();
+        self.used_bytes += self.get_used_bytes(inode_id);
+        self.unsynced_names.push(NameChange { directory: directory.into(), inode_id, path });
     }
 
-    fn remove_unreachable_inodes(&mut self) {
-        let mut reachable_ids: BTreeSet<_> = self.durable_names.values().copied().collect();
-        reachable_ids.extend(self.unsynced_names.iter().map(|change| change.inode_id));
-        self.inodes.retain(|inode_id, _| reachable_ids.contains(inode_id));
+    fn sync_names(&mut self, is_selected: impl Fn(&OsStr) -> bool) {
+        let mut changed_ids = Vec::new();
+        for change in self.unsynced_names.extract_if(.., |change| is_selected(&change.directory)) {
+            changed_ids.push(change.inode_id);
+            changed_ids.extend(self.durable_names.set_name(change.inode_id, change.path.as_ref()));
+        }
+        for inode_id in changed_ids {
+            let has_unsynced_name = self.unsynced_names.iter().any(|change| change.inode_id == inode_id);
+            if !has_unsynced_name && !self.durable_names.has_inode(inode_id) {
+                self.inodes.remove(&inode_id);
+            }
+        }
+    }
+
+    /// A file without a name takes no space.
+    fn get_used_bytes(&self, inode_id: InodeId) -> usize {
+        if self.names.has_inode(inode_id) { self.inodes[&inode_id].get_length() } else { 0 }
     }
 
     fn get_available_bytes(&self) -> u64 {
-        let used_bytes: usize = self.names.values().map(|inode_id| self.inodes[inode_id].get_length()).sum();
-        self.capacity_bytes.saturating_sub(used_bytes as u64)
+        self.capacity_bytes.saturating_sub(self.used_bytes as u64)
+    }
+
+    /// `update` may change the inode's length.
+    fn update_inode(&mut self, inode_id: InodeId, update: impl FnOnce(&mut Inode)) -> io::Result<()> {
+        self.used_bytes -= self.get_used_bytes(inode_id);
+        update(self.get_inode(inode_id)?);
+        self.used_bytes += self.get_used_bytes(inode_id);
+        Ok(())
     }
 
     fn get_inode(&mut self, inode_id: InodeId) -> io::Result<&mut Inode> {
@@ -113,12 +124,13 @@ impl MemoryFileSystem {
     pub fn new(seed: u64) -> MemoryFileSystem {
         MemoryFileSystem(Arc::new(Mutex::new(State {
             directories: BTreeSet::new(),
-            names: Names::new(),
-            durable_names: Names::new(),
+            names: Names::default(),
+            durable_names: Names::default(),
             unsynced_names: Vec::new(),
             inodes: BTreeMap::new(),
             next_inode_id: 0,
             capacity_bytes: MemoryFileSystem::DEFAULT_CAPACITY_BYTES,
+            used_bytes: 0,
             remaining_operation_count: None,
             random: SmallRng::seed_from_u64(seed),
         })))
@@ -151,7 +163,9 @@ impl MemoryFileSystem {
         state.unsynced_names.retain(|_| state.random.random());
         state.sync_names(|_| true);
         state.names = state.durable_names.clone();
+        state.inodes.retain(|&inode_id, _| state.names.has_inode(inode_id));
         state.inodes.values_mut().for_each(|inode| inode.simulate_power_loss(&mut state.random));
+        state.used_bytes = state.inodes.values().map(Inode::get_length).sum();
     }
 
     /// Returns an independent disk in the same state, with no injected failure.
@@ -164,15 +178,16 @@ impl MemoryFileSystem {
 
     /// Returns the paths of all files, sorted.
     pub fn list_files(&self) -> Vec<PathBuf> {
-        self.lock_state().names.keys().cloned().collect()
+        let mut paths: Vec<PathBuf> = self.lock_state().names.iter_paths().map(Into::into).collect();
+        paths.sort();
+        paths
     }
 
     /// Changes the durable contents of `path`, as media damage does.
     pub fn damage_file(&self, path: &Path, edit: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
         let mut state = self.lock_state();
         let inode_id = state.find_inode_id(path)?;
-        state.get_inode(inode_id)?.edit_durable_contents(edit);
-        Ok(())
+        state.update_inode(inode_id, |inode| inode.edit_durable_contents(edit))
     }
 
     /// Has no effect if `bit_index` is past the end of the durable contents.
@@ -225,7 +240,7 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn create_directory(&self, path: &Path) -> io::Result<()> {
-        self.begin_operation()?.directories.extend(path.ancestors().map(Path::to_owned));
+        self.begin_operation()?.directories.extend(path.ancestors().map(Into::into));
         Ok(())
     }
 
@@ -234,16 +249,16 @@ impl FileSystem for MemoryFileSystem {
             self.remove_file(file_path)?;
         }
         let mut state = self.begin_operation()?;
-        state.sync_names(|directory| directory.starts_with(path));
-        state.directories.retain(|directory| !directory.starts_with(path));
+        state.sync_names(|directory| Path::new(directory).starts_with(path));
+        state.directories.retain(|directory| !Path::new(directory).starts_with(path));
         Ok(())
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
         let state = self.begin_operation()?;
         state.check_directory(path)?;
-        let children =
-            state.names.keys().chain(&state.directories).filter(|child| child.parent() == Some(path));
+        let paths = state.names.iter_paths().chain(state.directories.iter().map(Path::new));
+        let children = paths.filter(|child| child.parent() == Some(path));
         let mut names: Vec<String> =
             children.filter_map(|child| Some(child.file_name()?.to_string_lossy().into_owned())).collect();
         names.sort();
@@ -253,7 +268,7 @@ impl FileSystem for MemoryFileSystem {
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
         let mut state = self.begin_operation()?;
         state.check_directory(path)?;
-        state.sync_names(|directory| directory == path);
+        state.sync_names(|directory| directory == path.as_os_str());
         Ok(())
     }
 
@@ -276,8 +291,7 @@ impl MemoryFile {
         if growth_bytes > 0 && growth_bytes > state.get_available_bytes() {
             return Err(ErrorKind::StorageFull.into());
         }
-        state.get_inode(self.inode_id)?.add_change(change);
-        Ok(())
+        state.update_inode(self.inode_id, |inode| inode.add_change(change))
     }
 }
 

@@ -23,8 +23,10 @@ pub struct Inode {
 }
 
 fn write_bytes(contents: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
-    contents.resize(contents.len().max(offset + bytes.len()), 0);
-    contents[offset..offset + bytes.len()].copy_from_slice(bytes);
+    contents.resize(contents.len().max(offset), 0);
+    let (overwriting, appended) = bytes.split_at(bytes.len().min(contents.len() - offset));
+    contents[offset..offset + overwriting.len()].copy_from_slice(overwriting);
+    contents.extend_from_slice(appended);
 }
 
 impl FileChange {

@@ -3,6 +3,7 @@
 mod engine;
 mod file_system;
 mod inode;
+mod names;
 mod row_transfer;
 
 pub use engine::{EngineFailure, EngineFaults, MemoryEngine};
