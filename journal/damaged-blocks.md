@@ -30,10 +30,21 @@ replica retains its log, and replays the later entries over the peer's rows. The
   would cost the disk. Blocks have no length field, but a running CRC finds each end, and the manifest's checksum confirms the result.
 - **Merges continue above a damaged run.** Otherwise one range without an intact copy would stop the node's writes at 64 runs.
 
-## Not solved
+## Headers and the manifest
 
-Replica headers have no second copy. If a start finds their block damaged before the scrubber does, the node still abandons
-its disk. A second row per applied entry would cost every write.
+No peer has a replica's header, and a start that found its block or the manifest damaged abandoned the disk.
+
+| Option | Verdict |
+|---|---|
+| A second row per applied entry | Costs every write |
+| Abandon only the replicas of the block | One block holds the headers of all replicas |
+| A second manifest file | Three more syncs per save, and two versions after a crash between them |
+| **The manifest holds the header rows, and its file holds it twice** | Chosen: a flush copies the changed headers, and no sync is added |
+
+A deleted or truncated manifest still costs the disk. The simulator now flips bits in header blocks and manifests on several
+nodes, and restarts some before they notice.
+
+## A leader with damage and two incomplete followers
 
 The simulator found one more case: a damaged leader, one follower behind its log, and one with only a tail. No peer could
 reach the leader's index, so the follower with the tail now passes it on.

@@ -145,9 +145,11 @@ impl Store {
         })
     }
 
-    /// Runs the most urgent merge, and returns whether there was one.
+    /// Runs the most urgent merge. Returns whether there was one, or space was freed.
     pub fn run_merge(&self, pace: &mut Pace<'_>) -> StorageResult<bool> {
         self.coordinator.run_unless_failed(|| {
+            // A reader may have released tables since the previous call.
+            let has_freed_space = self.remove_unused_tables()?;
             let space = self.measure_space()?;
             let merge = self.reserve_merge(space);
             let size_bytes = merge.as_ref().map_or(0, Merge::sum_input_bytes);
@@ -169,7 +171,7 @@ impl Store {
                 drop(state);
                 self.save_manifest()?;
             }
-            self.release_unused_resources().map(|()| has_progressed)
+            self.release_unused_resources().map(|()| has_progressed || has_freed_space)
         })
     }
 
@@ -178,6 +180,10 @@ impl Store {
         // A merge publishes its layout before it releases its range, so this layout has every finished merge.
         let layout = self.get_layout();
         space.spare_bytes = space.spare_bytes.saturating_sub(state.busy_bytes);
+        // While a snapshot keeps their inputs, merges free nothing and would take the space of flushes.
+        if space.is_critical && self.sum_pinned_bytes() > space.spare_bytes / 2 {
+            space.spare_bytes = 0;
+        }
         let busy_ranges = &state.busy_ranges;
         let plan_request = || {
             let is_available = |request: &TombstoneRange| {

@@ -54,6 +54,7 @@ pub fn flush_buffer(store: &Store, buffer: &WriteBuffer, pace: &mut Pace<'_>) ->
     }
     let table = flush.writer.finish_table(pace)?.map(Arc::new);
     store.edit_layout(table.as_ref(), true, |layout| {
+        layout.local_rows.iter_mut().for_each(|rows| Arc::make_mut(rows).apply_buffer(buffer));
         delete_ranges(layout);
         table.iter().for_each(|table| layout.add_newest_table(table, |_| true));
         layout.history.next_sequence = buffer.get_end_sequence();

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use crate::EngineOptions;
 use crate::keys::{Bounds, find_floor, get_head};
+use crate::local_rows::LocalRows;
 use crate::table::Table;
 use crate::transfer::{ChangeHistory, Staging};
 
@@ -48,6 +49,8 @@ pub struct Layout {
     pub history: ChangeHistory,
     /// Received tables that are not installed yet.
     pub stagings: BTreeMap<u64, Arc<Staging>>,
+    /// `None` until the tables' rows have been read once.
+    pub local_rows: Option<Arc<LocalRows>>,
 }
 
 impl Default for Layout {
@@ -59,7 +62,13 @@ impl Default for Layout {
 impl Layout {
     pub fn new(partitions: Vec<Partition>) -> Layout {
         let heads = partitions.iter().map(|partition| get_head(&partition.start)).collect();
-        Layout { heads, partitions, history: ChangeHistory::default(), stagings: BTreeMap::new() }
+        Layout {
+            heads,
+            partitions,
+            history: ChangeHistory::default(),
+            stagings: BTreeMap::new(),
+            local_rows: None,
+        }
     }
 
     pub fn get_partitions(&self) -> &[Partition] {

@@ -8,6 +8,7 @@ mod cursor;
 mod flush;
 mod keys;
 mod layout;
+mod local_rows;
 mod manifest;
 mod missed_reads;
 mod options;
@@ -80,7 +81,8 @@ impl TieredEngine {
         directory: &Path,
         options: EngineOptions,
     ) -> StorageResult<TieredEngine> {
-        Ok(TieredEngine { store: Arc::new(Store::open(fs, directory, options)?), threads: None })
+        let engine = TieredEngine { store: Arc::new(Store::open(fs, directory, options)?), threads: None };
+        engine.reconcile_local_rows().map(|()| engine)
     }
 
     /// Starts one thread for flushes, one for scrubbing and `merge_thread_count` for merges.
@@ -98,7 +100,7 @@ impl TieredEngine {
         self.store.run_flush(pace)
     }
 
-    /// Runs the most urgent merge, and returns whether there was one.
+    /// Runs the most urgent merge. Returns whether there was one, or space was freed.
     pub fn run_merge(&self, pace: &mut Pace<'_>) -> StorageResult<bool> {
         self.store.run_merge(pace)
     }

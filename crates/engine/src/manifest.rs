@@ -1,7 +1,8 @@
 //! The manifest: the one file that says which tables make up the engine. It is replaced atomically.
 //!
-//! It holds a magic number, the format version (`u32`), the encoded [`Manifest`] and [`TransferState`], and a CRC-32
-//! of all that.
+//! It holds two equal copies, which share no sector, so that either survives damage to the other. A copy is a magic
+//! number, the format version (`u32`), the encoded [`Manifest`], [`TransferState`] and [`LocalRows`], padding, a CRC-32
+//! of all that, and four spare bytes. The second copy's are a CRC-32 of the file, as in every format version.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -9,17 +10,19 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::codec;
-use zonemeta_storage::{FileSystem, StorageError, StorageResult};
+use zonemeta_storage::{BLOCK_BYTES, FileSystem, StorageError, StorageResult};
 
 use crate::keys::Bounds;
 use crate::layout::{Layout, Partition, Run, sum_run_bytes};
-use crate::table::{Table, TableDescriptor};
+use crate::local_rows::LocalRows;
+use crate::table::{Table, TableDescriptor, read_extent};
 use crate::transfer::{ChangeHistory, Staging};
 
 pub const MANIFEST_NAME: &str = "manifest";
 const MAGIC: &[u8; 8] = b"zmengine";
+const CHECKSUM_BYTES: usize = 4;
 const FORMAT_VERSION: u32 = 4;
-/// Has no [`TransferState`], and no block with sequences.
+/// Has one copy, no [`TransferState`] or [`LocalRows`], and no block with sequences.
 const PREVIOUS_FORMAT_VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
@@ -29,6 +32,11 @@ pub struct Manifest {
     partitions: Vec<PartitionDescriptor>,
     #[serde(skip)]
     transfer: TransferState,
+    #[serde(skip)]
+    local_rows: Option<Arc<LocalRows>>,
+    /// Whether the file that it was read from has only one intact copy.
+    #[serde(skip)]
+    pub is_damaged: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -65,6 +73,14 @@ fn describe_damage(reason: &str) -> StorageError {
     StorageError::Corruption(format!("the engine's manifest {reason}"))
 }
 
+/// Returns the format version and what follows it, if `contents` ends with its checksum.
+fn verify_contents(contents: &[u8]) -> Option<(u32, &[u8])> {
+    let (covered, checksum) = contents.split_last_chunk()?;
+    let (version, body) = covered.strip_prefix(MAGIC)?.split_first_chunk()?;
+    (crc32fast::hash(covered) == u32::from_le_bytes(*checksum))
+        .then_some((u32::from_le_bytes(*version), body))
+}
+
 impl Manifest {
     pub fn new(hash_seed: u64, layout: &Layout) -> Manifest {
         let describe_partition = |partition: &Partition| PartitionDescriptor {
@@ -76,28 +92,45 @@ impl Manifest {
             hash_seed,
             tables: layout.list_stored_tables().values().map(|table| table.descriptor).collect(),
             transfer: TransferState::new(layout),
+            local_rows: layout.local_rows.clone(),
+            is_damaged: false,
             partitions: layout.get_partitions().iter().map(describe_partition).collect(),
         }
     }
 
     pub fn save(&self, fs: &dyn FileSystem, directory: &Path) -> StorageResult<()> {
         let mut contents = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
-        codec::encode_into(&(self, &self.transfer), &mut contents);
+        codec::encode_into(&(self, &self.transfer, &self.local_rows), &mut contents);
+        let copy_bytes = (contents.len() + 2 * CHECKSUM_BYTES).next_multiple_of(BLOCK_BYTES);
+        contents.reserve_exact(2 * copy_bytes - contents.len());
+        contents.resize(copy_bytes - 2 * CHECKSUM_BYTES, 0);
+        contents.extend(crc32fast::hash(&contents).to_le_bytes());
+        contents.resize(copy_bytes, 0);
+        contents.extend_from_within(..copy_bytes - CHECKSUM_BYTES);
         contents.extend(crc32fast::hash(&contents).to_le_bytes());
         Ok(fs.replace_file(&directory.join(MANIFEST_NAME), &contents)?)
     }
 
     pub fn load(fs: &dyn FileSystem, directory: &Path) -> StorageResult<Manifest> {
-        let contents = fs.read_file(&directory.join(MANIFEST_NAME))?;
-        let (version, body) = contents
-            .split_last_chunk()
-            .filter(|(covered, checksum)| crc32fast::hash(covered) == u32::from_le_bytes(**checksum))
-            .and_then(|(covered, _)| covered.strip_prefix(MAGIC)?.split_first_chunk())
-            .ok_or_else(|| describe_damage("fails its checksum"))?;
-        match u32::from_le_bytes(*version) {
+        let reader = fs.open_reader(&directory.join(MANIFEST_NAME))?;
+        let length = reader.get_length()? as usize;
+        for extent in [0..length, 0..length / 2, length / 2..length] {
+            let is_damaged = extent.len() < length;
+            let mut contents = read_extent(&*reader, extent)?.unwrap_or_default();
+            contents.truncate(contents.len().saturating_sub(usize::from(is_damaged) * CHECKSUM_BYTES));
+            if let Some((version, body)) = verify_contents(&contents) {
+                return Ok(Manifest { is_damaged, ..Manifest::decode_body(version, body, directory)? });
+            }
+        }
+        Err(describe_damage("fails its checksum"))
+    }
+
+    fn decode_body(version: u32, body: &[u8], directory: &Path) -> StorageResult<Manifest> {
+        match version {
             FORMAT_VERSION => {
-                let (manifest, transfer) = codec::decode(body)?;
-                Ok(Manifest { transfer, ..manifest })
+                let ((manifest, transfer), remainder) = codec::decode_prefix(body)?;
+                let local_rows = if remainder.is_empty() { None } else { codec::decode_prefix(remainder)?.0 };
+                Ok(Manifest { transfer, local_rows, ..manifest })
             }
             PREVIOUS_FORMAT_VERSION => Ok(codec::decode(body)?),
             version => Err(StorageError::UnsupportedFormat(format!(
@@ -131,6 +164,7 @@ impl Manifest {
             partitions.push(Partition { start: start.clone(), runs, garbage_bytes });
         }
         let mut layout = Layout::new(partitions);
+        layout.local_rows = self.local_rows.clone();
         layout.history = self.transfer.history.clone();
         for (&id, staging) in &self.transfer.stagings {
             let staging = staging.convert_tables(|table_id| tables.get(table_id).cloned());

@@ -76,7 +76,11 @@ fn open_manifest(
         }
         Manifest::new(seed, &Layout::default()).save(fs, directory)?;
     }
-    Manifest::load(fs, directory)
+    let manifest = Manifest::load(fs, directory)?;
+    if manifest.is_damaged {
+        manifest.save(fs, directory)?;
+    }
+    Ok(manifest)
 }
 
 impl Store {
@@ -233,7 +237,7 @@ impl Store {
     /// Rewrites the manifest if the stored one is damaged.
     pub fn scrub_manifest(&self) -> StorageResult<()> {
         let saved_layouts = self.saved_layouts.lock();
-        if Manifest::load(&*self.fs, &self.directory).is_err() {
+        if Manifest::load(&*self.fs, &self.directory).ok().is_none_or(|manifest| manifest.is_damaged) {
             Manifest::new(self.hash_seed, &saved_layouts[0]).save(&*self.fs, &self.directory)?;
         }
         Ok(())
@@ -250,20 +254,33 @@ impl Store {
             let previous_spare = self.spare_buffer.lock().replace(buffer);
             drop(previous_spare);
         }
-        let mut tables = self.tables.lock();
-        let unused_tables: Vec<_> = tables.extract_if(.., |table| Arc::strong_count(table) == 1).collect();
-        let metadata_bytes: usize = tables.iter().map(|table| table.get_memory_bytes()).sum();
-        drop(tables);
+        self.remove_unused_tables()?;
+        let metadata_bytes: usize = self.tables.lock().iter().map(|table| table.get_memory_bytes()).sum();
         let retired_bytes: usize =
             self.retired_buffers.lock().iter().map(|buffer| buffer.get_size_bytes()).sum();
         self.caches.reserve_memory(metadata_bytes + retired_bytes);
-        for table in unused_tables {
+        Ok(())
+    }
+
+    /// Returns whether there was one.
+    pub fn remove_unused_tables(&self) -> StorageResult<bool> {
+        let unused_tables: Vec<_> =
+            self.tables.lock().extract_if(.., |table| Arc::strong_count(table) == 1).collect();
+        for table in &unused_tables {
             self.caches.remove_blocks(table.get_id(), table.get_block_count());
             match self.fs.remove_file(&get_table_path(&self.directory, table.get_id())) {
                 Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
                 result => result?,
             }
         }
-        Ok(())
+        Ok(!unused_tables.is_empty())
+    }
+
+    /// Returns the size of the tables that merges have replaced, but that still have a file.
+    pub fn sum_pinned_bytes(&self) -> u64 {
+        let tables = self.tables.lock();
+        let current_tables = self.get_layout().list_stored_tables();
+        let pinned_tables = tables.iter().filter(|table| !current_tables.contains_key(&table.get_id()));
+        pinned_tables.map(|table| table.descriptor.data_bytes).sum()
     }
 }

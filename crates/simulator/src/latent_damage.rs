@@ -1,15 +1,13 @@
-//! Flips bits in the table blocks of running nodes, on any number of nodes at once. No node may abandon its disk for it.
+//! Flips bits in the table blocks and manifests of running nodes, on any number of nodes at once. Some nodes restart
+//! before they notice. No node may abandon its disk for it.
 //!
-//! Within the limits of the guarantees, the rows stay recoverable:
-//!
-//! - A key is damaged in one zone at a time, and not while another disk is being replaced, because the third replica
-//!   may be waiting for a snapshot.
-//! - A block with replica headers, which no peer has, counts as damage to the whole disk. `damage.rs` covers it.
+//! So that the rows stay recoverable, a key is damaged in one zone at a time, and not while another disk is being
+//! replaced: the third replica may be waiting for a snapshot.
 
 use zonemeta_engine::BlockLocation;
-use zonemeta_replication::row_keys::REPLICA_FAMILY;
-use zonemeta_storage::intersect_spans;
+use zonemeta_storage::{BLOCK_BYTES, intersect_spans};
 
+use crate::process::StopKind;
 use crate::scenario::get_zone;
 use crate::world::{World, get_node_id};
 
@@ -29,10 +27,8 @@ impl World {
         let other_zones = (0..self.machines.len()).filter(|&other| get_zone(other) != get_zone(node));
         let damaged: Vec<_> =
             other_zones.flat_map(|other| self.machines[other].disk.list_latent_damage()).collect();
-        let is_allowed = |block: &BlockLocation| {
-            block.span.0.first() > Some(&REPLICA_FAMILY)
-                && damaged.iter().all(|span| intersect_spans(span, &block.span).is_none())
-        };
+        let is_allowed =
+            |block: &BlockLocation| damaged.iter().all(|span| intersect_spans(span, &block.span).is_none());
         let disk = &self.machines[node].disk;
         let blocks: Vec<_> = disk.list_blocks().into_iter().filter(is_allowed).collect();
         if blocks.is_empty() {
@@ -41,7 +37,16 @@ impl World {
         let block = self.random.choose_item(&blocks);
         tracing::info!("damaging {block:?} on node {}", get_node_id(node));
         let bit_index = block.extent.start * 8 + self.random.draw_index(block.extent.len() * 8);
+        // The bit is in the manifest's first copy.
+        let manifest_bit_index = self.random.draw_log_uniform(1..=8 * BLOCK_BYTES as u64) as usize - 1;
+        if self.random.draw_bool(0.3) {
+            let path = block.path.with_file_name("manifest");
+            disk.fs.flip_bit(&path, manifest_bit_index).expect("an open engine has a manifest");
+        }
         disk.damage_block(block, bit_index);
+        if self.random.draw_bool(0.15) {
+            self.kill_process(node, StopKind::Crash, self.get_time());
+        }
         true
     }
 

@@ -6,6 +6,9 @@ use bytes::Bytes;
 
 use crate::{KeySpan, RowTransfer, StorageResult, WriteBatch};
 
+/// The first byte of the keys of the few rows that no peer can repair. The engine keeps a second copy of them.
+pub const LOCAL_ROW_PREFIX: u8 = 0;
+
 /// What a scan does after a row.
 pub enum ScanStep {
     Continue,

@@ -145,7 +145,7 @@ impl StagingHandle {
         self.store.save_manifest()
     }
 
-    fn write_batch_table(&self, batch: &WriteBatch) -> StorageResult<Option<Arc<Table>>> {
+    fn collect_puts<'a>(&self, batch: &'a WriteBatch) -> StorageResult<BTreeMap<&'a [u8], &'a [u8]>> {
         let mut rows = BTreeMap::new();
         for change in batch.iter_changes() {
             match change? {
@@ -153,6 +153,10 @@ impl StagingHandle {
                 change => panic!("staging {} installs {change:?}; expected a put", self.id),
             };
         }
+        Ok(rows)
+    }
+
+    fn write_table(&self, rows: &BTreeMap<&[u8], &[u8]>) -> StorageResult<Option<Arc<Table>>> {
         let mut writer = TableWriter::new(&*self.store);
         for (key, value) in rows {
             writer.add_row(key, self.store.hash_key(key), Some(value), None, &mut |_| Ok(()))?;
@@ -201,7 +205,8 @@ impl RowStaging for StagingHandle {
     }
 
     fn install_rows(mut self: Box<Self>, engine: &dyn Engine, batch: WriteBatch) -> StorageResult<()> {
-        let (passes, batch_table) = (self.finish_passes(engine)?, self.write_batch_table(&batch)?);
+        let rows = self.collect_puts(&batch)?;
+        let (passes, batch_table) = (self.finish_passes(engine)?, self.write_table(&rows)?);
         let is_in_spans = |partition: Bounds<'_>| self.iter_bounds().any(|bounds| partition.overlaps(bounds));
         self.edit_durably(batch_table.as_ref(), |layout| {
             for pass in &passes {
@@ -212,6 +217,11 @@ impl RowStaging for StagingHandle {
                 pass.garbage.iter().for_each(|(start, &size_bytes)| layout.add_garbage(start, size_bytes));
             }
             batch_table.iter().for_each(|table| layout.add_newest_table(table, is_in_spans));
+            if let Some(local_rows) = layout.local_rows.as_mut().map(Arc::make_mut) {
+                let replaced_spans = passes.iter().flat_map(|pass| &pass.replaced_spans);
+                replaced_spans.for_each(|(start, end)| local_rows.delete_range(Bounds::new(start, end)));
+                rows.iter().for_each(|(key, value)| local_rows.set_row(key, Some(value)));
+            }
             layout.stagings.remove(&self.id);
         })
     }

@@ -7,18 +7,20 @@ use rand::seq::IndexedRandom;
 use zonemeta_engine::TieredEngine;
 use zonemeta_storage::memory::{MemoryEngine, MemoryFileSystem};
 use zonemeta_storage::{
-    CachedRead, Engine, FileSystem, KeySpan, RowReader, StorageError, StorageResult, subtract_spans,
+    BLOCK_BYTES, CachedRead, Engine, FileSystem, KeySpan, LOCAL_ROW_PREFIX, RowReader, StorageError,
+    StorageResult, subtract_spans,
 };
 
 use crate::support::{
     DIRECTORY, Traffic, finish_background_work, list_range, list_rows, open_engine, run_seeds, write_rows,
 };
 
+/// The keys start at 1, so that none is a local row.
 const ROW_COUNT: u8 = 40;
 
 fn flush_rows(engine: &TieredEngine, value: u8) -> StorageResult<()> {
     write_rows(engine, |builder| {
-        (0..ROW_COUNT).for_each(|key| builder.put_row(&[key], &vec![value; key.into()]))
+        (1..=ROW_COUNT).for_each(|key| builder.put_row(&[key], &vec![value; key.into()]))
     });
     engine.flush()
 }
@@ -72,7 +74,7 @@ fn count_damaged_rows(engine: &TieredEngine) -> usize {
         }
         result.is_err()
     };
-    let row_count = (0..ROW_COUNT).filter(is_damaged).count();
+    let row_count = (1..=ROW_COUNT).filter(is_damaged).count();
     assert_eq!(matches!(list_rows(engine), Err(StorageError::DamagedRows(_))), row_count > 0);
     row_count
 }
@@ -86,7 +88,7 @@ fn lose_at_most_one_block_to_any_flipped_bit_of_a_table() {
         fs.flip_bit(&path, bit_index).unwrap();
         let damaged = blocks.iter().filter(|block| block.extent.contains(&(bit_index / 8)));
         let expected_spans: Vec<_> = damaged.map(|block| block.span.clone()).collect();
-        let expected_count = (0..ROW_COUNT).filter(|&key| contains_key(&expected_spans, &[key])).count();
+        let expected_count = (1..=ROW_COUNT).filter(|&key| contains_key(&expected_spans, &[key])).count();
         assert_eq!(count_damaged_rows(&open_engine(&fs).unwrap()), expected_count, "bit {bit_index}");
         let engine = open_engine(&fs).unwrap();
         finish_scrub(&engine);
@@ -95,11 +97,55 @@ fn lose_at_most_one_block_to_any_flipped_bit_of_a_table() {
 }
 
 #[test]
-fn report_every_flipped_bit_and_the_loss_of_the_manifest() {
+fn repair_any_flipped_bit_or_lost_sector_of_the_manifest_at_a_start() {
     let (fs, [_, path]) = create_disk(1);
-    for bit_index in 0..fs.read_file(&path).unwrap().len() * 8 {
+    let expected = fs.read_file(&path).unwrap();
+    let assert_repaired = || {
+        assert_eq!(count_damaged_rows(&open_engine(&fs).unwrap()), 0);
+        assert_eq!(fs.read_file(&path).unwrap(), expected);
+    };
+    for offset in 0..expected.len() {
+        fs.flip_bit(&path, offset * 8 + offset % 8).unwrap();
+        assert_repaired();
+    }
+    for offset in (0..expected.len()).step_by(BLOCK_BYTES) {
+        fs.damage_file(&path, |contents| contents[offset..][..BLOCK_BYTES].fill(0)).unwrap();
+        assert_repaired();
+    }
+}
+
+#[test]
+fn restore_local_rows_from_the_manifest_when_every_table_is_lost() {
+    run_seeds(100, |random| {
+        let (fs, traffic) = (MemoryFileSystem::default(), Traffic::generate(random));
+        let list_local_rows =
+            |engine: &TieredEngine| list_range(engine, &[LOCAL_ROW_PREFIX], &[LOCAL_ROW_PREFIX + 1]).unwrap();
+        let engine = open_engine(&fs).unwrap();
+        for index in 0..100 {
+            engine.write(&[traffic.generate_batch(random)]).unwrap();
+            write_rows(&engine, |builder| {
+                builder.delete_row(&[LOCAL_ROW_PREFIX, index % 7]);
+                builder.put_row(&[LOCAL_ROW_PREFIX, index % 11], &[index]);
+            });
+            if index % 10 == 9 {
+                engine.flush().and_then(|()| finish_background_work(&engine)).unwrap();
+            }
+        }
+        let expected = list_local_rows(&engine);
+        let tables = fs.list_files().into_iter().filter(|path| path.extension().is_some());
+        tables.for_each(|path| fs.remove_file(&path).unwrap());
+        assert_eq!(list_local_rows(&open_engine(&fs).unwrap()), expected);
+    });
+}
+
+#[test]
+fn report_damage_to_both_copies_and_the_loss_of_the_manifest() {
+    let (fs, [_, path]) = create_disk(1);
+    let copy_bytes = fs.read_file(&path).unwrap().len() / 2;
+    for bit_index in 0..(copy_bytes - 4) * 8 {
         let [flipped, truncated] = [(); 2].map(|()| fs.copy_image());
         flipped.flip_bit(&path, bit_index).unwrap();
+        flipped.flip_bit(&path, copy_bytes * 8 + bit_index).unwrap();
         truncated.damage_file(&path, |contents| contents.truncate(bit_index / 8)).unwrap();
         [flipped, truncated].iter().for_each(|fs| assert_corruption(open_engine(fs)));
     }
@@ -227,7 +273,8 @@ fn refuse_other_format_versions() {
 fn survive_arbitrary_manifest_contents() {
     let (fs, [_, manifest_path]) = create_disk(1);
     let mut error_count = 0;
-    for index in 12..fs.read_file(&manifest_path).unwrap().len() - 4 {
+    let padded = fs.read_file(&manifest_path).unwrap()[..BLOCK_BYTES - 8].to_vec();
+    for index in 12..padded.iter().rposition(|&byte| byte != 0).unwrap() + 4 {
         for byte in 0..=u8::MAX {
             let fs = fs.copy_image();
             let set_byte = |contents: &mut Vec<u8>| {

@@ -118,15 +118,19 @@ fn merge_dense_tombstones_without_a_scan() {
 fn merge_the_tombstones_that_a_scan_meets() {
     let fs = MemoryFileSystem::default();
     let engine = open_engine(&fs).unwrap();
-    change_rows(&engine, 0..2_000, true);
-    write_rows(&engine, |builder| (500..600_u32).for_each(|key| builder.delete_row(&key.to_be_bytes())));
+    // A start scans the local rows, so these keys are above them.
+    let (base, start) = (1 << 24, (1 << 24) + 500);
+    change_rows(&engine, base..base + 2_000, true);
+    write_rows(&engine, |builder| {
+        (start..start + 100).for_each(|key: u32| builder.delete_row(&key.to_be_bytes()))
+    });
     engine.flush().unwrap();
     // A restart forgets the merges that the flush requested.
     let engine = open_engine(&fs).unwrap();
     finish_background_work(&engine).unwrap();
-    assert!(count_scan_calls(&engine, 500) > 10);
+    assert!(count_scan_calls(&engine, start) > 10);
     finish_background_work(&engine).unwrap();
-    assert_eq!(count_scan_calls(&engine, 500), 1);
+    assert_eq!(count_scan_calls(&engine, start), 1);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Background work on a disk that is nearly or entirely full.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -70,4 +71,19 @@ fn reclaim_one_large_row_among_many_small_ones() {
     write_rows(&engine, |builder| builder.delete_row(&encode_key(200)));
     engine.request_early_flush().and_then(|()| finish_background_work(&engine)).unwrap();
     assert!(measure_used_bytes(&fs) < used_bytes - 3900);
+}
+
+#[test]
+fn leave_space_for_flushes_while_a_snapshot_keeps_the_inputs_of_merges() {
+    let fs = MemoryFileSystem::default();
+    let engine = Arc::new(open_engine(&fs).unwrap());
+    put_rows(&engine, 0..5000, 200);
+    (0..500).for_each(|index| write_rows(&*engine, |builder| builder.delete_row(&encode_key(index * 10))));
+    engine.flush().unwrap();
+    let (_snapshot, free_bytes) = (engine.clone().create_snapshot(), 256 << 10);
+    fs.set_capacity(measure_used_bytes(&fs) + free_bytes);
+    engine.set_free_space_target(u64::MAX);
+    finish_background_work(&engine).unwrap();
+    put_rows(&engine, 5000..5200, 200);
+    engine.flush().unwrap();
 }
