@@ -124,7 +124,8 @@ impl Machine {
         self.process_start_time <= self.conditions.disk_failing_until
     }
 
-    /// Whether an injected fault explains an I/O error at `time`. Only a pause or a slow disk delays its report.
+    /// Whether an injected fault explains an I/O error at `time`. Only a pause, a slow disk or a slow processor
+    /// delays its report.
     pub fn is_io_error_expected(&self, time: Nanos) -> bool {
         let conditions = &self.conditions;
         let end_times = [
@@ -133,7 +134,10 @@ impl Machine {
             conditions.disk_slow_until,
             conditions.process_paused_until,
         ];
-        let mut end_times = end_times.iter().chain(&conditions.workers_paused_until);
+        let mut end_times = end_times
+            .into_iter()
+            .chain(conditions.workers_paused_until)
+            .chain(self.processors.iter().map(ServiceQueue::get_backlog_end_time));
         self.may_report_io_error() && end_times.any(|end_time| time <= end_time + MAX_IO_ERROR_DELAY)
     }
 
