@@ -51,7 +51,7 @@ fn create_engine() -> TieredEngine {
 /// Returns the number of calls that a scan needs to reach its first row.
 fn count_scan_calls(engine: &TieredEngine, start: u32) -> usize {
     let (mut start, mut call_count) = (start.to_be_bytes().to_vec(), 1);
-    while let ScanEnd::Incomplete(key) = engine.scan(&start, &[1], &mut |_, _| ScanStep::Stop).unwrap() {
+    while let ScanEnd::Incomplete(key) = engine.scan(&start, &[2], &mut |_, _| ScanStep::Stop).unwrap() {
         assert!(key > start, "resume key {key:?} is not above {start:?}");
         (start, call_count) = (key, call_count + 1);
     }
