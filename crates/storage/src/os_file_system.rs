@@ -69,7 +69,7 @@ impl FileSystem for OsFileSystem {
         let reader = OsReader::open(path)?;
         let flags = rustix::fs::fcntl_getfl(&reader.file)?;
         Ok(match rustix::fs::fcntl_setfl(&reader.file, flags | OFlags::DIRECT) {
-            Ok(()) => Box::new(DirectReader(reader)),
+            Ok(()) => Box::new(DirectReader { reader, block_bytes: BLOCK_BYTES }),
             Err(_) => Box::new(reader),
         })
     }
@@ -242,20 +242,33 @@ impl FileReader for OsReader {
 }
 
 /// A reader with `O_DIRECT`.
-struct DirectReader(OsReader);
+struct DirectReader {
+    reader: OsReader,
+    /// Offsets and lengths are extended to multiples of this.
+    block_bytes: usize,
+}
 
 impl FileReader for DirectReader {
     fn get_length(&self) -> io::Result<u64> {
-        self.0.get_length()
+        self.reader.get_length()
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let skipped_bytes = offset as usize % BLOCK_BYTES;
-        let mut allocation = Vec::new();
+        let DirectReader { ref reader, block_bytes } = *self;
+        let (skipped_bytes, mut allocation) = (offset as usize % block_bytes, Vec::new());
         let blocks =
-            align_buffer(&mut allocation, (skipped_bytes + buffer.len()).next_multiple_of(BLOCK_BYTES));
-        let length =
-            self.0.classify_read_error(self.0.file.read_at(blocks, offset - skipped_bytes as u64))?;
+            align_buffer(&mut allocation, (skipped_bytes + buffer.len()).next_multiple_of(block_bytes));
+        let length = match reader.file.read_at(blocks, offset - skipped_bytes as u64) {
+            // The device or the file system needs a larger alignment.
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::INVAL) => {
+                rustix::fs::fcntl_setfl(
+                    &reader.file,
+                    rustix::fs::fcntl_getfl(&reader.file)? - OFlags::DIRECT,
+                )?;
+                return reader.read_at(offset, buffer);
+            }
+            result => reader.classify_read_error(result)?,
+        };
         let bytes = blocks[..length].get(skipped_bytes..skipped_bytes + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
@@ -303,6 +316,17 @@ impl OsReader {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// No device has blocks of 8 bytes, so the kernel refuses the direct read as it does on a device with large ones.
+    #[test]
+    fn read_through_cache_when_device_needs_larger_alignment() {
+        let path = std::env::current_exe().unwrap();
+        let (reader, mut expected, mut actual) = (OsReader::open(&path).unwrap(), [0; 20], [0; 20]);
+        reader.read_at(9, &mut expected).unwrap();
+        _ = rustix::fs::fcntl_setfl(&reader.file, OFlags::DIRECT);
+        DirectReader { reader, block_bytes: 8 }.read_at(9, &mut actual).unwrap();
+        assert_eq!(actual, expected);
+    }
 
     /// Like squashfs and erofs, procfs answers `fsync` with `EINVAL`.
     #[test]

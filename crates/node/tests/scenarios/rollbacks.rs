@@ -17,6 +17,22 @@ fn assert_wait(cluster: &mut Cluster, waiting: NodeId, awaited: NodeId) {
     assert_eq!(cluster.find_replica(waiting, SHARD).unwrap().awaited_nodes, [awaited]);
 }
 
+/// Rolls `restored` back while `partner`, which alone has its later writes, is down.
+#[track_caller]
+fn assert_wait_after_rollback(
+    cluster: &mut Cluster,
+    restored: NodeId,
+    old_disk: VirtualDisk,
+    partner: NodeId,
+) {
+    cluster[partner].power_off();
+    cluster[restored].replace_disk(old_disk);
+    cluster.network.remove_all_rules();
+    assert_wait(cluster, restored, partner);
+    cluster[partner].power_on();
+    cluster.assert_recovery();
+}
+
 fn start_with_node_count(node_count: usize) -> (Cluster, [NodeId; 3]) {
     let (mut cluster, nodes) = Cluster::start_with(0, |settings| settings.worker_count = 2);
     nodes[..node_count - 3].iter().for_each(|&node_id| _ = cluster.add_node(node_id));
@@ -35,12 +51,7 @@ fn rule_14_waits_after_rollback_that_only_an_unreachable_node_has_witnessed() {
             cluster.run_for(isolation_duration);
             let old_disk = cluster[restored].disk.copy_image();
             cluster.put_value(SHARD, "key", 1);
-            cluster[partner].power_off();
-            cluster[restored].replace_disk(old_disk);
-            cluster.network.remove_all_rules();
-            assert_wait(&mut cluster, restored, partner);
-            cluster[partner].power_on();
-            cluster.assert_recovery();
+            assert_wait_after_rollback(&mut cluster, restored, old_disk, partner);
         }
     }
 }
@@ -63,12 +74,7 @@ fn rule_14_trusts_no_revoked_suspension() {
         cluster.run_for(2 * SECOND);
         cluster.put_value(SHARD, "key", 1);
         cluster.is_waiving_nodes = false;
-        cluster[partner].power_off();
-        cluster[restored].replace_disk(old_disk);
-        cluster.network.remove_all_rules();
-        assert_wait(&mut cluster, restored, partner);
-        cluster[partner].power_on();
-        cluster.assert_recovery();
+        assert_wait_after_rollback(&mut cluster, restored, old_disk, partner);
     }
 }
 

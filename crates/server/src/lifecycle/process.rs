@@ -1,13 +1,12 @@
 //! Process-wide concerns: threads, signals, exit and restart.
 
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use anyhow::Context;
-use rustix::process::{Signal, parent_process_death_signal, set_parent_process_death_signal};
+use rustix::process::{parent_process_death_signal, set_parent_process_death_signal};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use zonemeta_liveness::HEARTBEAT_INTERVAL;
@@ -19,21 +18,14 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a drained node keeps redirecting clients and finishing HTTP requests.
 const REDIRECT_TIME: Duration = Duration::from_millis(200);
 
-/// Read at startup, because the link no longer names a file once an upgrade has replaced the executable.
-static EXECUTABLE_PATH: LazyLock<PathBuf> =
-    LazyLock::new(|| std::env::current_exe().unwrap_or_else(|_| "/proc/self/exe".into()));
-
-/// Read at startup, because it belongs to the main thread and any thread may restart the process.
-static PARENT_DEATH_SIGNAL: LazyLock<Option<Signal>> =
-    LazyLock::new(|| parent_process_death_signal().ok().flatten());
+static RESTART_REQUEST: Once = Once::new();
 
 /// Makes a panic in any thread or task abort the process, and SIGTERM and SIGINT end it.
 ///
 /// Everything that a node has acknowledged is durable, so an exit is safe at any time. The first signal runs
 /// `drain`, which spares clients a failover. A second one ends it at once.
 pub(crate) fn install_handlers(drain: impl Future<Output = ()> + Send + 'static) -> anyhow::Result<()> {
-    LazyLock::force(&EXECUTABLE_PATH);
-    LazyLock::force(&PARENT_DEATH_SIGNAL);
+    start_restart_thread()?;
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report_panic(panic);
@@ -102,11 +94,55 @@ fn exit_process(status: i32) -> ! {
 
 /// Runs the same command under the same process ID. Sockets and the directory lock close on exec.
 pub(crate) fn restart_process() -> ! {
-    _ = set_parent_process_death_signal(*PARENT_DEATH_SIGNAL);
-    let mut arguments = std::env::args_os();
-    let error = std::process::Command::new(&*EXECUTABLE_PATH)
-        .arg0(arguments.next().unwrap_or_default())
-        .args(arguments)
-        .exec();
-    exit_with_error(anyhow::Error::from(error).context(format!("cannot execute {:?}", *EXECUTABLE_PATH)))
+    RESTART_REQUEST.call_once(|| {});
+    loop {
+        std::thread::park();
+    }
+}
+
+/// `execve` passes the nice value and the time slice of its caller to every thread of the new program. Only a thread
+/// that still has those of the main thread may therefore call it.
+fn start_restart_thread() -> anyhow::Result<()> {
+    // The link no longer names a file once an upgrade has replaced the executable.
+    let executable_path = std::env::current_exe().unwrap_or_else(|_| "/proc/self/exe".into());
+    // A new thread does not inherit it.
+    let parent_death_signal = parent_process_death_signal().ok().flatten();
+    spawn_thread("restart".into(), move || {
+        RESTART_REQUEST.wait();
+        _ = set_parent_process_death_signal(parent_death_signal);
+        let mut arguments = std::env::args_os();
+        let mut command = std::process::Command::new(&executable_path);
+        let error = command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
+        Err(error).with_context(|| format!("cannot execute {executable_path:?}"))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::process::{getpriority_process, setpriority_process};
+
+    use super::*;
+
+    /// Runs itself in a child process, which appends its nice value to a file before and after one restart.
+    #[test]
+    fn keep_priority_when_background_thread_restarts_process() {
+        const PATH_VARIABLE: &str = "ZONEMETA_TEST_NICE_VALUES";
+        let line = format!("{}\n", getpriority_process(None).unwrap());
+        let Some(path) = std::env::var_os(PATH_VARIABLE) else {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+            command
+                .arg("keep_priority_when_background_thread_restarts_process")
+                .env(PATH_VARIABLE, file.path());
+            assert!(command.output().unwrap().status.success());
+            return assert_eq!(std::fs::read_to_string(&file).unwrap(), line.repeat(2));
+        };
+        let earlier_lines = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(path, format!("{earlier_lines}{line}")).unwrap();
+        if earlier_lines.is_empty() {
+            install_handlers(async {}).unwrap();
+            setpriority_process(None, 19).unwrap();
+            restart_process();
+        }
+    }
 }

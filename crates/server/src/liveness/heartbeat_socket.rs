@@ -17,6 +17,7 @@ use zonemeta_transport::{find_cached_addresses, read_monotonic_clock};
 use crate::host::ProcessState;
 use crate::lifecycle::process::spawn_thread;
 use crate::liveness::heartbeat_codec::HeartbeatCodec;
+use crate::liveness::peer_sender::PeerSender;
 use crate::network::listener::bind_socket;
 
 const MAX_DATAGRAM_BYTES: usize = 1 << 16;
@@ -33,6 +34,7 @@ const MAX_QUEUED_WARNINGS: usize = 16;
 const GET_ARRIVAL_TIME: libc::Ioctl = 0x8907;
 
 struct Destination {
+    sender: PeerSender,
     address: SocketAddr,
     delay: Duration,
     /// When the registry and the name were last consulted.
@@ -47,7 +49,7 @@ pub(crate) struct HeartbeatSocket {
     /// Another thread logs them, because standard error may block.
     warnings: Sender<String>,
     /// In order of send time, because every injected delay is the same.
-    delayed: VecDeque<(MonotonicTime, SocketAddr, Vec<u8>)>,
+    delayed: VecDeque<(MonotonicTime, NodeId, Vec<u8>)>,
     buffer: Vec<u8>,
     has_unread_datagrams: bool,
 }
@@ -83,11 +85,11 @@ impl HeartbeatSocket {
         })
     }
 
-    /// Returns the address of a peer and the delay to inject, or `None` while the address is unknown.
-    fn find_destination(&mut self, now: MonotonicTime, peer_id: NodeId) -> Option<(SocketAddr, Duration)> {
+    /// Returns the delay to inject, or `None` while the peer's address is unknown.
+    fn refresh_destination(&mut self, now: MonotonicTime, peer_id: NodeId) -> Option<Duration> {
         let known = self.destinations.get(&peer_id);
         if let Some(known) = known.filter(|known| now - known.refreshed_at < RESOLUTION_INTERVAL) {
-            return Some((known.address, known.delay));
+            return Some(known.delay);
         }
         let peer = self.process.find_node(peer_id)?;
         let delay = self.process.config.get_send_delay(&peer.zone);
@@ -100,8 +102,9 @@ impl HeartbeatSocket {
             })
             .ok()?;
         self.destinations.retain(|_, destination| now - destination.refreshed_at < DESTINATION_TIMEOUT);
-        self.destinations.insert(peer_id, Destination { address, delay, refreshed_at: now });
-        Some((address, delay))
+        let sender = self.destinations.remove(&peer_id).map(|known| known.sender).unwrap_or_default();
+        self.destinations.insert(peer_id, Destination { sender, address, delay, refreshed_at: now });
+        Some(delay)
     }
 
     /// Passes the authentic heartbeats that have arrived to `handle_heartbeat`.
@@ -124,18 +127,24 @@ impl HeartbeatSocket {
     pub fn send_heartbeats(&mut self, heartbeats: &[Heartbeat]) {
         let now = read_monotonic_clock();
         for heartbeat in heartbeats {
-            let Some((address, delay)) = self.find_destination(now, heartbeat.to) else {
+            let Some(delay) = self.refresh_destination(now, heartbeat.to) else {
                 continue;
             };
             let datagram = self.codec.encode_datagram(heartbeat);
             if delay.is_zero() {
-                _ = self.socket.send_to(&datagram, address);
+                self.send_datagram(heartbeat.to, &datagram);
             } else {
-                self.delayed.push_back((now + delay, address, datagram));
+                self.delayed.push_back((now + delay, heartbeat.to, datagram));
             }
         }
-        while let Some((_, address, datagram)) = self.delayed.pop_front_if(|(send_at, ..)| *send_at <= now) {
-            _ = self.socket.send_to(&datagram, address);
+        while let Some((_, peer_id, datagram)) = self.delayed.pop_front_if(|(send_at, ..)| *send_at <= now) {
+            self.send_datagram(peer_id, &datagram);
+        }
+    }
+
+    fn send_datagram(&mut self, peer_id: NodeId, datagram: &[u8]) {
+        if let Some(Destination { sender, address, .. }) = self.destinations.get_mut(&peer_id) {
+            sender.send_datagram(&self.socket, datagram, *address);
         }
     }
 
