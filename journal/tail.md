@@ -28,6 +28,19 @@ shard for 102 s, with two zones up. The returning voter acknowledged nothing unt
 
 In 1,000 seeds, 489 tails started in processes that a fault later stopped.
 
+## The replacement of a wiped voter
+
+It was a learner until it had its rows: a minute at 50 million records, during which a second failure stopped its shards.
+
+| Option | Result |
+|---|---|
+| Promote it when the second voter fails | Impossible: the promotion needs a majority of the old half, which is then gone |
+| A new role for incomplete voters | Not built. It changes a stored type, and every quorum rule |
+| Promote it at once, and delay only `ConfirmPromotion` | Chosen, in 30 lines. Both other voters have every entry up to the promotion, so the argument for tails holds unchanged. The unconfirmed promotion already meant "list it as a learner, erase nothing, do not split" |
+
+The cost: if a node starts once without its disk and then has it again, all its replicas are copied. Before, only those
+were that had completed meanwhile.
+
 ## Runs
 
 `second-zone-loss.toml` on 3 nodes and 10 reserved cores of a busy machine, one run each, without a violation:

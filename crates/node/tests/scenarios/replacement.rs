@@ -16,6 +16,9 @@ fn rule_3_counts_no_learner_toward_lease() {
     let (mut cluster, [leader, successor, third]) = Cluster::start();
     cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
     cluster[third].wipe_disk();
+    wait_for_learner(&mut cluster, leader);
+    // The learner's promotion does not commit.
+    cluster.network.hold_messages(SHARD, Kind::AppendResponse);
     cluster.wait_for_message(SHARD, Kind::SnapshotChunk);
     cluster.run_for(500 * MILLISECOND);
     cluster.network.isolate_node(successor);
@@ -30,6 +33,11 @@ fn rule_3_needs_both_halves_of_joint_configuration_for_lease() {
     cluster[third].wipe_disk();
     wait_for_learner(&mut cluster, leader);
     let joint_index = cluster.get_applied_index(leader) + 1;
+    let responses = cluster.network.hold_packets(move |header| {
+        header.is_message(SHARD, Kind::AppendResponse) && header.from == successor
+    });
+    cluster.wait_until("the learner has its rows", |cluster| cluster.get_applied_index(third) > 0);
+    cluster.network.remove_rule(responses);
     cluster
         .wait_until("the configuration is joint", |cluster| cluster.get_applied_index(leader) == joint_index);
     // The leader and the new replica are a majority of the new half only.

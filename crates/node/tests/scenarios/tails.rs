@@ -102,3 +102,26 @@ fn commit_on_incomplete_voter_that_missed_a_split() {
     cluster[leader].power_on();
     cluster.assert_recovery();
 }
+
+#[test]
+fn commit_on_replacement_of_wiped_voter_before_it_has_rows() {
+    for (failed_index, held_kind) in [
+        (0, Kind::SnapshotOffer),
+        (1, Kind::SnapshotOffer),
+        (0, Kind::SnapshotChunk),
+        (1, Kind::SnapshotChunk),
+    ] {
+        let (mut cluster, nodes @ [leader, _, third]) = Cluster::start();
+        cluster.put_values(SHARD, 30, 1);
+        cluster.network.hold_packets(move |header| header.kind == held_kind);
+        cluster[third].wipe_disk();
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.find_replica(leader, SHARD).unwrap().learners, [third]);
+        cluster[nodes[failed_index]].power_off();
+        assert_writable_within_two_seconds(&mut cluster, 1);
+        cluster.network.remove_all_rules();
+        cluster.wait_until("the voter is complete", |cluster| cluster.has_record(third, "tail"));
+        cluster[nodes[failed_index]].power_on();
+        cluster.assert_recovery();
+    }
+}

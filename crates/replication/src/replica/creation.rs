@@ -1,12 +1,12 @@
 //! Creates a replica without rows.
 //!
-//! A learner is created by its first snapshot offer. So is the child of a split that the node's parent replica has
-//! skipped through a snapshot. That child is a voter, and may be needed to elect the leader that sends the offer,
-//! so a candidate can create it too.
+//! A new member is created by its first snapshot offer or tail grant. So is the child of a split that the node's
+//! parent replica has skipped through a snapshot. A voter may be needed to elect the leader that sends those, so a
+//! candidate can create it too.
 
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
-use super::{JobOutput, JobResult, Replica};
+use super::{JobOutput, JobResult, Replica, TailMessage};
 use crate::change_history::ChangeHistory;
 use crate::log_record::VoteState;
 use crate::log_store::LogStore;
@@ -42,6 +42,14 @@ impl Replica {
                     Body::SnapshotRefusal { snapshot_id: offer.snapshot_id, committed_entries: Vec::new() }
                 }
             },
+            Body::Tail(ref tail_message) => {
+                let TailMessage::Grant(offer) = &**tail_message else { return Ok(None) };
+                let Some(mut replica) = Self::create_empty(context, previous, to, &offer.header)? else {
+                    return Ok(None);
+                };
+                replica.handle_message(context, ShardMessage { shard_id, from, to, body })?;
+                return Ok(Some(replica));
+            }
             Body::CreateVoter(header) => return Self::create_empty(context, previous, to, &header),
             Body::Raft(RaftMessage { kind: Kind::Append | Kind::Heartbeat, .. }) => Body::RequestSnapshot,
             Body::Raft(RaftMessage { kind: Kind::PreVote | Kind::Vote, .. }) => Body::MissingVoter,

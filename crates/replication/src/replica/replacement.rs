@@ -1,8 +1,9 @@
 //! Makes the membership follow the descriptor and the disks of its nodes. The leader does this without the
 //! controller, and the next leader continues from the replicated state.
 //!
-//! A move and a disk replacement take the same steps: add a learner, enter the joint configuration once it has
-//! caught up, leave it, and confirm the promotion.
+//! A move and a disk replacement take the same steps: add a learner, enter the joint configuration, leave it, and
+//! confirm the promotion. A move waits for the learner's rows before the second step. A disk replacement waits before
+//! the last, because an empty voter can commit by its [tail](super::tail), and the voter that it replaces cannot.
 
 use zonemeta_protocol::{DiskId, NodeId};
 
@@ -16,7 +17,9 @@ impl Replica {
     /// Proposes the next step. Returns whether one is due, or will be without a change of the liveness view.
     pub(super) fn tick_membership(&mut self, context: &mut ReplicaContext) -> bool {
         let Some(change) = self.plan_membership_change(context) else {
-            return self.iter_promotions(context).next().is_some();
+            let is_live = |voter| Self::find_live_member(context, voter).is_some();
+            return self.iter_promotions(context).next().is_some()
+                || self.find_rebuilding_voter().is_some_and(is_live);
         };
         if self.is_serving(context, context.now.monotonic)
             && !self.is_transferring()
@@ -27,21 +30,39 @@ impl Replica {
         true
     }
 
-    /// raft-rs leaves a removed leader in office, so a step that would remove this replica waits for a transfer.
+    /// A rebuild delays the confirmation of its promotion, unless that would delay another change too.
     fn plan_membership_change(&self, context: &ReplicaContext) -> Option<MembershipChange> {
-        let (membership, local_id) = (&self.header.membership, self.header.replica_id);
-        if membership.promotion.is_some() {
-            return Some(MembershipChange::ConfirmPromotion);
+        let change = self.plan_member_change(context);
+        if self.header.membership.promotion.is_none() {
+            return change;
         }
+        (change.is_some() || self.find_rebuilding_voter().is_none())
+            .then_some(MembershipChange::ConfirmPromotion)
+    }
+
+    /// Returns the voter that has replaced a lost disk, until it has caught up.
+    fn find_rebuilding_voter(&self) -> Option<&Member> {
+        let membership = &self.header.membership;
+        let id = membership.promotion?.promoted;
+        let is_complete = membership.find_retained_move_source().is_some()
+            || id == self.header.replica_id
+            || self.is_caught_up(id);
+        membership.find_member(id).filter(|_| !is_complete)
+    }
+
+    /// raft-rs leaves a removed leader in office, so a step that would remove this replica waits for a transfer.
+    fn plan_member_change(&self, context: &ReplicaContext) -> Option<MembershipChange> {
+        let (membership, local_id) = (&self.header.membership, self.header.replica_id);
         if let Some(outgoing) = membership.find_role(Role::Outgoing) {
             return (outgoing.id != local_id).then_some(MembershipChange::LeaveJoint);
         }
         if let Some(learner) = membership.iter_learners().find(|learner| !self.is_needed(context, learner)) {
             return Some(MembershipChange::RemoveLearner(learner.id));
         }
-        let promotion = self
-            .iter_promotions(context)
-            .find(|(learner, voter)| voter.id != local_id && self.is_caught_up(learner.id));
+        let promotion = self.iter_promotions(context).find(|(learner, voter)| {
+            let is_disk_lost = voter.id.get_node_id() == learner.id.get_node_id();
+            voter.id != local_id && (is_disk_lost || self.is_caught_up(learner.id))
+        });
         match promotion {
             Some((learner, voter)) => {
                 Some(MembershipChange::EnterJoint { learner: learner.id, voter: voter.id })
