@@ -9,8 +9,8 @@ use zonemeta_protocol::{ClusterId, MonotonicTime, NodeId, Now};
 use crate::network_health::NetworkHealth;
 use crate::peer::{Grantor, Peer};
 use crate::{
-    DiskCondition, DiskHistory, HEARTBEAT_INTERVAL, Heartbeat, LivenessView, MAX_PEER_COUNT, STALL_TIMEOUT,
-    SUPPORT_DURATION, Witness, WitnessList, WorkerReport,
+    DATA_TIMEOUT, DiskCondition, DiskHistory, HEARTBEAT_INTERVAL, Heartbeat, LivenessView, MAX_PEER_COUNT,
+    STALL_TIMEOUT, SUPPORT_DURATION, Witness, WitnessList, WorkerReport,
 };
 
 /// A node starts after this many heartbeat intervals, which exceeds [`SUPPORT_DURATION`] by more than the
@@ -145,6 +145,7 @@ impl Liveness {
         }
         let mut output = LivenessOutput::default();
         self.exclude_pause(now.monotonic);
+        self.detect_shared_outage(now.monotonic);
         self.peers.values_mut().for_each(|peer| peer.check_deadlines(now.monotonic));
         if now.monotonic >= self.next_round_at {
             self.next_round_at = now.monotonic + HEARTBEAT_INTERVAL;
@@ -172,6 +173,20 @@ impl Liveness {
         if self.round_count > 0 && now > self.next_round_at {
             let duration = now - std::mem::replace(&mut self.next_round_at, now);
             self.peers.values_mut().for_each(|peer| peer.exclude_pause(duration));
+        }
+    }
+
+    /// If a third of the peers have just become silent while another third is heard, the cause is neither a pause of
+    /// one host nor this node's link. The longest timeout in the cluster would otherwise decide a zone's failover.
+    fn detect_shared_outage(&mut self, now: MonotonicTime) {
+        let is_silent = |peer: &Peer| {
+            (SUPPORT_DURATION - 2 * HEARTBEAT_INTERVAL..DATA_TIMEOUT).contains(&peer.get_silence(now))
+        };
+        let silent_count = self.peers.values().filter(|peer| is_silent(peer)).count();
+        let heard_count =
+            self.peers.values().filter(|peer| peer.get_silence(now) < 3 * HEARTBEAT_INTERVAL).count();
+        if silent_count > 1 && 3 * silent_count.min(heard_count) >= self.peers.len() {
+            self.peers.values_mut().filter(|peer| is_silent(peer)).for_each(Peer::ignore_earlier_silences);
         }
     }
 

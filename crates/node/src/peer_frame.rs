@@ -27,7 +27,7 @@ pub(crate) enum FrameBody {
     },
     Join(JoinMessage),
     Arbitration(ArbitrationMessage),
-    Relay(Box<RelayMessage>, RelayId),
+    Relay(Vec<(RelayId, RelayMessage)>),
     Fence(FenceMessage),
 }
 
@@ -54,8 +54,14 @@ impl PeerFrame {
                     .map(|(index, messages)| (index, PeerFrame(FrameBody::Replication { sender, messages })))
                     .collect()
             }
-            body @ FrameBody::Relay(_, id) => {
-                vec![(assignment.find_shard_worker(id.shard_id), PeerFrame(body))]
+            FrameBody::Relay(messages) if worker_count > 1 => {
+                let build_part = |(id, message): (RelayId, _)| {
+                    (
+                        assignment.find_shard_worker(id.shard_id),
+                        PeerFrame(FrameBody::Relay(vec![(id, message)])),
+                    )
+                };
+                messages.into_iter().map(build_part).collect()
             }
             body => vec![(0, PeerFrame(body))],
         }

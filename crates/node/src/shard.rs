@@ -1,6 +1,7 @@
 //! One shard on one worker: its replica, its service while it leads, and requests that wait for a leader.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use zonemeta_protocol::{MonotonicTime, Rejection, ShardLoad, ShardRequest};
@@ -8,19 +9,43 @@ use zonemeta_replication::row_sizes::estimate_range_bytes;
 use zonemeta_replication::{ConfirmationRound, LeaderHint, ReadOutput, Replica, ReplicaContext, RoundStatus};
 use zonemeta_storage::StorageResult;
 
-use crate::admission::{Caller, EffectBuffer};
+use crate::admission::{Arrival, Caller, EffectBuffer};
 use crate::redirect::check_range;
 use crate::service::Service;
 use crate::worker::NodeContext;
 
 /// A request waits this long for an election before its client tries another replica, because an election
-/// that this replica expects may be one that it cannot take part in.
-pub(crate) const MAX_HOLD_TIME: Duration = Duration::from_millis(250);
+/// that this replica expects may be one that it cannot take part in. Just after a leader's failure, it waits for its
+/// whole timeout: repeating the requests of a lost zone would multiply the load of the survivors.
+const MAX_HOLD_TIME: Duration = Duration::from_millis(250);
+/// A leader that has been silent for this long has probably failed, and its successor may not serve yet.
+const FAILOVER_SILENCES: Range<Duration> = Duration::from_millis(150)..Duration::from_secs(2);
+/// A held request is rejected this long before its timeout, so that its client knows that it was not executed. It
+/// covers a tick and the round trip.
+const REJECTION_MARGIN: Duration = Duration::from_millis(75);
 
 pub(crate) struct AdmittedRequest {
     pub caller: Caller,
     pub request: ShardRequest,
-    pub hold_until: MonotonicTime,
+    hold_until: MonotonicTime,
+    failover_hold_until: MonotonicTime,
+}
+
+impl AdmittedRequest {
+    pub fn new(caller: Caller, Arrival { request, received_at, timeout, .. }: Arrival) -> AdmittedRequest {
+        let failover_hold_until = received_at + timeout.saturating_sub(REJECTION_MARGIN);
+        let hold_until = failover_hold_until.min(received_at + MAX_HOLD_TIME);
+        AdmittedRequest { caller, request, hold_until, failover_hold_until }
+    }
+
+    /// Returns whether the request may wait for a leader, after extending `hold_until` if one has just failed.
+    fn extend_hold(&mut self, now: MonotonicTime, leader_silence: Option<Duration>) -> bool {
+        if let Some(silence) = leader_silence.filter(|silence| FAILOVER_SILENCES.contains(silence)) {
+            self.hold_until =
+                (now + (FAILOVER_SILENCES.end - silence)).clamp(self.hold_until, self.failover_hold_until);
+        }
+        now < self.hold_until
+    }
 }
 
 pub(crate) struct Shard {
@@ -89,7 +114,7 @@ impl Shard {
         &mut self,
         context: &ReplicaContext,
         effect_buffer: &mut EffectBuffer,
-        admitted: AdmittedRequest,
+        mut admitted: AdmittedRequest,
         is_confirmed: bool,
     ) -> StorageResult<()> {
         self.drop_stale_service(effect_buffer);
@@ -126,7 +151,9 @@ impl Shard {
         }
         let leader = match self.replica.get_leader_hint(context) {
             LeaderHint::Known(node_id) => Some(node_id),
-            LeaderHint::Pending if context.now.monotonic < admitted.hold_until => {
+            LeaderHint::Pending
+                if admitted.extend_hold(context.now.monotonic, self.replica.find_leader_silence(context)) =>
+            {
                 self.held.push_back(admitted);
                 return Ok(());
             }
@@ -173,6 +200,7 @@ impl Shard {
     /// Returns whether the shard needs the next tick too.
     pub fn handle_tick(&mut self, context: &mut ReplicaContext, effect_buffer: &mut EffectBuffer) -> bool {
         let has_timer = self.replica.handle_tick(context);
+        self.held.make_contiguous().sort_by_key(|admitted| context.now.monotonic < admitted.hold_until);
         let Some(service) = self.service.as_mut().filter(|service| service.has_callers()) else {
             return has_timer || !self.held.is_empty() || !self.unconfirmed.is_empty();
         };
@@ -208,7 +236,7 @@ impl Shard {
         self.is_dirty = false;
         self.apply_entries(node, context, effect_buffer)?;
         self.serve_confirmed_requests(context, effect_buffer)?;
-        // Held requests share one fate, apart from their deadlines, so the first that is held again ends this.
+        // Each tick moves the expired requests to the front, so the first that is held again ends this.
         while let Some(admitted) = self.held.pop_front() {
             let held_count = self.held.len();
             self.handle_request(context, effect_buffer, admitted)?;

@@ -26,6 +26,8 @@ pub(super) struct FailureDetector {
     silent_since: Option<MonotonicTime>,
     peak_silence: Duration,
     timeout: Duration,
+    /// The timeout that the round trip alone requires.
+    min_timeout: Duration,
     heard_at: MonotonicTime,
     /// `None` while the peer is not live, or is lossy or congested.
     healthy_since: Option<MonotonicTime>,
@@ -64,8 +66,8 @@ impl FailureDetector {
         let silence = now - self.silent_since.filter(|&time| time < echoed_time).unwrap_or(now);
         self.peak_silence = decay_duration(self.peak_silence, now - self.heard_at, SILENCE_DECAY_TIME)
             .max(silence.min(MAX_PEAK_SILENCE));
-        self.timeout =
-            (2 * self.peak_silence.max(expected_silence)).clamp(SUPPORT_DURATION, MAX_FAILURE_TIMEOUT);
+        self.min_timeout = (2 * expected_silence).clamp(SUPPORT_DURATION, MAX_FAILURE_TIMEOUT);
+        self.timeout = self.min_timeout.max(2 * self.peak_silence);
         self.heard_at = now;
         self.silent_since = self.silent_since.max(Some(echoed_time));
         self.check_deadline(now);
@@ -74,6 +76,11 @@ impl FailureDetector {
         } else if self.silent_since.is_some() {
             self.healthy_since.get_or_insert(now);
         }
+    }
+
+    /// The present silence is not of the kind that the peer has recovered from.
+    pub fn ignore_earlier_silences(&mut self) {
+        self.timeout = self.min_timeout;
     }
 
     /// The local process did not run for `duration`, so the peer had nothing to echo.

@@ -133,6 +133,15 @@ impl Peer {
         self.frame_received_at = self.frame_received_at + duration;
     }
 
+    /// Returns the time since the latest heartbeat that showed the peer to be live.
+    pub fn get_silence(&self, now: MonotonicTime) -> Duration {
+        now - self.detector.get_heard_time()
+    }
+
+    pub fn ignore_earlier_silences(&mut self) {
+        self.detector.ignore_earlier_silences();
+    }
+
     pub fn record_need(&mut self, now: MonotonicTime) {
         self.needed_at = now;
     }

@@ -17,6 +17,12 @@ pub(super) struct Pacing {
     pub release_at: Option<MonotonicTime>,
 }
 
+impl Pacing {
+    pub fn schedule_release(&mut self, time: MonotonicTime) {
+        self.release_at = Some(self.release_at.unwrap_or(time).min(time));
+    }
+}
+
 impl Worker {
     /// Call with each [`crate::Effect::Report`]. `runnable_time` is the total time for which the worker has run or
     /// waited for a core.
@@ -38,7 +44,8 @@ impl Worker {
         self.effect_buffer.request_interval_ms
     }
 
-    /// Messages stay queued while their path is congested, their peer has just had a frame, and they are few.
+    /// Messages stay queued while their path is congested, their peer has just had a frame, and they are few. An
+    /// election does not wait.
     pub(super) fn send_due_frames(&mut self) {
         let now = self.context.now.monotonic;
         let mut delayed = Vec::new();
@@ -47,11 +54,9 @@ impl Worker {
             let Some(&sent_at) = self.frame_sent_at.get(&peer.node_id) else { continue };
             let release_at = sent_at + compute_network_interval(peer.queueing_delay);
             let messages = &mut self.context.messages;
-            if now < release_at && (1..MAX_DELAYED_BYTES).contains(&sum_message_bytes(messages, peer.node_id))
-            {
+            if now < release_at && can_delay_messages(messages, peer.node_id) {
                 delayed.extend(messages.extract_if(.., |(to, _)| *to == peer.node_id));
-                self.pacing.release_at =
-                    Some(self.pacing.release_at.map_or(release_at, |time| time.min(release_at)));
+                self.pacing.schedule_release(release_at);
             }
         }
         self.send_frames();
@@ -59,6 +64,8 @@ impl Worker {
     }
 }
 
-fn sum_message_bytes(messages: &[(NodeId, ShardMessage)], peer_id: NodeId) -> usize {
-    messages.iter().filter(|(to, _)| *to == peer_id).map(|(_, message)| message.estimate_size_bytes()).sum()
+fn can_delay_messages(messages: &[(NodeId, ShardMessage)], peer_id: NodeId) -> bool {
+    let mut messages = messages.iter().filter(|(to, _)| *to == peer_id).map(|(_, message)| message);
+    (1..MAX_DELAYED_BYTES).contains(&messages.clone().map(ShardMessage::estimate_size_bytes).sum::<usize>())
+        && !messages.any(ShardMessage::is_part_of_election)
 }

@@ -35,7 +35,9 @@ impl Worker {
                 self.effect_buffer.effects.push(Effect::Send { to: from, frame });
             }
             FrameBody::Join(_) => {}
-            FrameBody::Relay(message, id) => self.handle_relay_message(from, id, *message)?,
+            FrameBody::Relay(messages) => messages
+                .into_iter()
+                .try_for_each(|(id, message)| self.handle_relay_message(from, id, message))?,
             FrameBody::Arbitration(message) => self.handle_arbitration_message(from, message),
         }
         Ok(())

@@ -1,4 +1,5 @@
-//! Carries a request from a follower to its leader, for a client that reaches only the follower.
+//! Carries a request from a follower to its leader, for a client that reaches only the follower or has found the
+//! leader congested. On a congested path, the requests of all clients share packets, as do their responses.
 //!
 //! The leader treats the request like any other, so its rejection still means that this copy was not executed. That
 //! needs each copy to arrive at most once, although frames may be duplicated.
@@ -8,18 +9,21 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
-    MonotonicTime, NodeId, Rejection, Reply, Request, RequestBody, ShardId, ShardRequest,
+    MAX_DELAYED_BYTES, MonotonicTime, NodeId, Rejection, Reply, Request, RequestBody, ShardId, ShardRequest,
 };
 use zonemeta_replication::LeaderHint;
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
-use crate::admission::{AdmissionLimit, Arrival, Caller};
+use crate::admission::{Arrival, Caller};
+use crate::flow_control::compute_network_interval;
 use crate::peer_frame::FrameBody;
 use crate::{ConnectionId, Effect, PeerFrame};
 
 /// Limits how long a lost frame delays a request with a long timeout.
 const MAX_RELAY_TIME: Duration = Duration::from_secs(3);
+/// Covers a [`RelayId`] and a reply without a record.
+const MESSAGE_OVERHEAD_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RelayId {
@@ -45,6 +49,21 @@ struct SentRequest {
     deadline: MonotonicTime,
 }
 
+/// The messages that wait for the next frame to one peer.
+#[derive(Default)]
+struct Batch {
+    messages: Vec<(RelayId, RelayMessage)>,
+    size_bytes: usize,
+    sent_at: MonotonicTime,
+}
+
+impl Batch {
+    fn take_frame(&mut self, now: MonotonicTime, to: NodeId) -> Effect {
+        let Batch { messages, .. } = std::mem::replace(self, Batch { sent_at: now, ..Batch::default() });
+        Effect::Send { to, frame: PeerFrame(FrameBody::Relay(messages)) }
+    }
+}
+
 /// Admission bounds both maps of requests.
 #[derive(Default)]
 pub(super) struct Relay {
@@ -55,15 +74,12 @@ pub(super) struct Relay {
     received: BTreeMap<u64, (NodeId, RelayId)>,
     /// The highest sequence received for each follower, its nonce and a shard.
     received_sequences: BTreeMap<(NodeId, u64, ShardId), u64>,
+    batches: BTreeMap<NodeId, Batch>,
 }
 
 impl ConnectionId {
     /// Reserved for the requests that followers relay.
     const RELAY: ConnectionId = ConnectionId(u64::MAX - 1);
-}
-
-fn build_effect(to: NodeId, id: RelayId, message: RelayMessage) -> Effect {
-    Effect::Send { to, frame: PeerFrame(FrameBody::Relay(Box::new(message), id)) }
 }
 
 impl Worker {
@@ -81,10 +97,6 @@ impl Worker {
 
     pub(super) fn relay_request(&mut self, (leader, leader_nonce): (NodeId, u64), arrival: Arrival) {
         let now = self.context.now.monotonic;
-        // Its clients take a congested leader for unreachable. Their requests would keep its queue from draining.
-        if self.context.view.find_peer(leader).is_some_and(|peer| peer.is_congested) {
-            return self.effect_buffer.reject_request(&arrival, AdmissionLimit::Queue);
-        }
         let Some(caller) = self.effect_buffer.admit_request(now, || 0.0, &arrival) else { return };
         self.relay.last_sequence += 1;
         let id = RelayId {
@@ -100,7 +112,20 @@ impl Worker {
             size_bytes: arrival.size_bytes as u32,
             timeout_ms: (deadline - now).as_millis() as u32,
         };
-        self.effect_buffer.effects.push(build_effect(leader, id, message));
+        self.queue_relay_message(leader, id, message);
+    }
+
+    fn queue_relay_message(&mut self, to: NodeId, id: RelayId, message: RelayMessage) {
+        let batch = self.relay.batches.entry(to).or_default();
+        batch.size_bytes += MESSAGE_OVERHEAD_BYTES
+            + match &message {
+                RelayMessage::Request { size_bytes, .. } => *size_bytes as usize,
+                RelayMessage::Response(result) => result.as_ref().map_or(0, Reply::estimate_read_bytes),
+            };
+        batch.messages.push((id, message));
+        if batch.size_bytes >= MAX_DELAYED_BYTES {
+            self.effect_buffer.effects.push(batch.take_frame(self.context.now.monotonic, to));
+        }
     }
 
     pub(super) fn handle_relay_message(
@@ -127,7 +152,13 @@ impl Worker {
                 for (_, sent) in
                     self.relay.sent.extract_if(id.sequence..=id.sequence, |_, sent| sent.id == id)
                 {
+                    let effect_index = self.effect_buffer.effects.len();
                     self.effect_buffer.answer_caller(sent.caller, result.clone());
+                    if let Some(Effect::Respond { response, .. }) =
+                        self.effect_buffer.effects.get_mut(effect_index)
+                    {
+                        response.leader_hints = Box::new([(id.shard_id, Some(from))]);
+                    }
                 }
             }
         }
@@ -148,17 +179,39 @@ impl Worker {
         is_new
     }
 
-    /// Turns the responses to relayed requests into frames.
+    /// Queues the responses to relayed requests, and sends the batches that are due.
     pub(super) fn return_relayed_responses(&mut self) {
-        if self.relay.received.is_empty() {
-            return;
+        if !self.relay.received.is_empty() {
+            self.queue_relayed_responses();
         }
-        for effect in &mut self.effect_buffer.effects {
-            if let Effect::Respond { connection: ConnectionId::RELAY, response } = effect {
+        let (view, now) = (&self.context.view, self.context.now.monotonic);
+        self.relay.batches.retain(|&to, batch| {
+            let interval = compute_network_interval(
+                view.find_peer(to).map_or(Duration::ZERO, |peer| peer.queueing_delay),
+            );
+            if batch.messages.is_empty() {
+                return now < batch.sent_at + interval;
+            }
+            // A frame of replication that leaves now shares its packet.
+            let frame_sent_at = self.frame_sent_at.get(&to).copied().unwrap_or_default();
+            let release_at = batch.sent_at.max(frame_sent_at) + interval;
+            if frame_sent_at == now || release_at <= now {
+                self.effect_buffer.effects.push(batch.take_frame(now, to));
+            } else {
+                self.pacing.schedule_release(release_at);
+            }
+            true
+        });
+    }
+
+    fn queue_relayed_responses(&mut self) {
+        let is_relayed =
+            |effect: &mut Effect| matches!(effect, Effect::Respond { connection: ConnectionId::RELAY, .. });
+        for effect in Vec::from_iter(self.effect_buffer.effects.extract_if(.., is_relayed)) {
+            if let Effect::Respond { response, .. } = effect {
                 let (follower, id) =
                     self.relay.received.remove(&response.id).expect("a request has one response");
-                let result = std::mem::replace(&mut response.result, Ok(Reply::Done));
-                *effect = build_effect(follower, id, RelayMessage::Response(result));
+                self.queue_relay_message(follower, id, RelayMessage::Response(response.result));
             }
         }
     }

@@ -11,7 +11,7 @@ use super::Worker;
 use crate::ConnectionId;
 use crate::admission::{AdmissionFilter, AdmissionLimit, Arrival, QueueDecision};
 use crate::redirect::{build_map_page, reject_missing_shard};
-use crate::shard::{AdmittedRequest, MAX_HOLD_TIME, Shard};
+use crate::shard::{AdmittedRequest, Shard};
 
 impl Worker {
     /// Whether requests wait for another round, which is then due at once.
@@ -146,9 +146,7 @@ impl Worker {
             let Some(caller) = effect_buffer.admit_request(now, get_write_pressure, &arrival) else {
                 return Ok(());
             };
-            let hold_until = arrival.received_at + arrival.timeout.min(MAX_HOLD_TIME);
-            let admitted = AdmittedRequest { caller, request: arrival.request, hold_until };
-            shard.handle_request(context, effect_buffer, admitted)
+            shard.handle_request(context, effect_buffer, AdmittedRequest::new(caller, arrival))
         });
         result.expect("the worker has the shard")
     }

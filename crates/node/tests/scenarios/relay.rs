@@ -34,15 +34,35 @@ fn report_unknown_outcome_only_of_write_whose_answer_is_lost() {
 }
 
 #[test]
-fn relay_nothing_to_congested_leader() {
+fn share_frames_among_requests_for_congested_leader() {
     let (mut cluster, [leader, follower, _]) = Cluster::start();
     cluster.network.hold_messages(SHARD, Kind::AppendResponse);
     cluster.submit_put(leader, SHARD, "prevents-transfer", 1);
     (cluster.network.delay, cluster.network.delayed_node) = (100 * MILLISECOND, Some(leader));
     cluster.run_for(2 * SECOND);
-    let put = build_relayed_put(&mut cluster, 1);
-    let result = cluster.call_worker(follower, put);
-    assert!(matches!(result, Err(Rejection::Overloaded { .. })), "got {result:?}");
+    let (start, get) = (cluster.time, RequestBody::Relay(SHARD, cluster.build_get(SHARD, "key").into()));
+    let request_ids = [(); 100].map(|()| {
+        cluster.run_for(10 * MILLISECOND);
+        cluster.submit_body(follower, get.clone())
+    });
+    for request_id in request_ids {
+        assert_eq!(cluster.wait_for_response(request_id), Ok(Reply::Record(None)));
+    }
+    let frame_count = cluster.list_packets(start, |header| header.kind == Kind::Relay).len();
+    assert!(frame_count <= 50, "100 requests and their responses took {frame_count} frames");
+}
+
+#[test]
+fn hold_request_through_slow_election_after_failure_of_leader() {
+    let (mut cluster, [leader, successor, _]) = Cluster::start();
+    let acknowledgements = cluster.network.hold_messages(SHARD, Kind::AppendResponse);
+    cluster[leader].power_off();
+    cluster.run_for(200 * MILLISECOND);
+    let request_id = cluster.submit_request(successor, SHARD, cluster.build_get(SHARD, "key"));
+    cluster.run_for(700 * MILLISECOND);
+    assert!(!cluster.has_response(request_id));
+    cluster.network.release_packets(acknowledgements);
+    assert_eq!(cluster.wait_for_response(request_id), Ok(Reply::Record(None)));
 }
 
 #[test]
