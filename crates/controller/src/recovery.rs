@@ -21,5 +21,5 @@ pub fn skip_lost_values(machine_state: &[u8], era_count: u64) -> StorageResult<V
     }
     let bucket_id = u64::from(*last_bucket_id) + era_count * MAX_LOST_BUCKET_COUNT;
     *last_bucket_id = bucket_id.try_into().unwrap_or(u32::MAX);
-    Ok(codec::encode(&counters))
+    Ok(codec::encode_stored(&counters))
 }

@@ -1,10 +1,15 @@
 //! The controller's rows. All are in the shard family; the first byte of the suffix names the kind.
 
-use zonemeta_protocol::{CatalogEntry, ClusterSettings, RequestFences, ShardId, codec};
+use zonemeta_protocol::{
+    CatalogEntry, ClusterSettings, NodeMode, RequestFences, ShardId, codec, declare_stored_types,
+};
 use zonemeta_replication::row_keys::encode_shard_key;
 use zonemeta_storage::{RowReader, ScanStep, StorageResult};
 
-use crate::topology::MapChange;
+use crate::catalog::Counters;
+use crate::topology::{MapChange, Subject};
+
+declare_stored_types!("rows", [Counters, MapChange, Subject], nested_enums = [NodeMode]);
 
 const SETTINGS_KIND: u8 = 1;
 /// The latest change of each node and shard, with its version.
@@ -32,9 +37,9 @@ fn encode_row_key(kind: u8, name: &[u8]) -> Vec<u8> {
 /// The fences are stored only if there are any.
 pub(crate) fn encode_entry(entry: &CatalogEntry) -> Row {
     let CatalogEntry { name, version, current, deleted, purged, fences, signature: _ } = entry;
-    let mut value = codec::encode(&(name, version, current, deleted, purged));
+    let mut value = codec::encode_stored(&(name, version, current, deleted, purged));
     if *fences != RequestFences::default() {
-        codec::encode_into(fences, &mut value);
+        codec::encode_stored_into(fences, &mut value);
     }
     (encode_row_key(CATALOG_KIND, name.as_bytes()), value)
 }
@@ -47,19 +52,22 @@ fn decode_entry(value: &[u8]) -> Result<CatalogEntry, codec::DecodeError> {
 }
 
 pub(crate) fn encode_fences(name: &str, fences: &RequestFences) -> Row {
-    (encode_row_key(PENDING_FENCES_KIND, name.as_bytes()), codec::encode(&(name, fences)))
+    (encode_row_key(PENDING_FENCES_KIND, name.as_bytes()), codec::encode_stored(&(name, fences)))
 }
 
 pub(crate) fn encode_settings(settings: &ClusterSettings) -> Row {
-    (encode_row_key(SETTINGS_KIND, &[]), codec::encode(settings))
+    (encode_row_key(SETTINGS_KIND, &[]), codec::encode_stored(settings))
 }
 
 pub(crate) fn encode_cluster_version(version: u32) -> Row {
-    (encode_row_key(CLUSTER_VERSION_KIND, &[]), codec::encode(&version))
+    (encode_row_key(CLUSTER_VERSION_KIND, &[]), codec::encode_stored(&version))
 }
 
 pub(crate) fn encode_map_change(change: &(u64, MapChange)) -> Row {
-    (encode_row_key(MAP_CHANGE_KIND, &codec::encode(&change.1.get_subject())), codec::encode(change))
+    (
+        encode_row_key(MAP_CHANGE_KIND, &codec::encode_stored(&change.1.get_subject())),
+        codec::encode_stored(change),
+    )
 }
 
 pub(crate) fn load_state(reader: &dyn RowReader) -> StorageResult<StoredState> {

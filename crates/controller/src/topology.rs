@@ -22,7 +22,7 @@ pub(crate) enum MapChange {
 }
 
 /// A change replaces the previous one with the same subject.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Subject {
     Node(NodeId),
     Shard(ShardId),

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::codec;
+use zonemeta_protocol::{codec, declare_stored_types};
 use zonemeta_storage::{BLOCK_BYTES, FileSystem, StorageError, StorageResult};
 
 use crate::keys::Bounds;
@@ -24,6 +24,8 @@ const CHECKSUM_BYTES: usize = 4;
 const FORMAT_VERSION: u32 = 4;
 /// Has one copy, no [`TransferState`] or [`LocalRows`], and no block with sequences.
 const PREVIOUS_FORMAT_VERSION: u32 = 3;
+
+declare_stored_types!("manifest", [LocalRows, Manifest, TransferState]);
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
@@ -100,7 +102,7 @@ impl Manifest {
 
     pub fn save(&self, fs: &dyn FileSystem, directory: &Path) -> StorageResult<()> {
         let mut contents = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
-        codec::encode_into(&(self, &self.transfer, &self.local_rows), &mut contents);
+        codec::encode_stored_into(&(self, &self.transfer, self.local_rows.as_deref()), &mut contents);
         let copy_bytes = (contents.len() + 2 * CHECKSUM_BYTES).next_multiple_of(BLOCK_BYTES);
         contents.reserve_exact(2 * copy_bytes - contents.len());
         contents.resize(copy_bytes - 2 * CHECKSUM_BYTES, 0);

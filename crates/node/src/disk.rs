@@ -12,7 +12,9 @@ use std::sync::Arc;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zonemeta_liveness::{DiskHistory, Incarnation};
-use zonemeta_protocol::{ClusterMap, DiskId, MIN_WIRE_VERSION, NodeId, SUPPORTED_VERSIONS, codec};
+use zonemeta_protocol::{
+    ClusterMap, DiskId, MIN_WIRE_VERSION, NodeId, SUPPORTED_VERSIONS, codec, declare_stored_types,
+};
 use zonemeta_storage::{DiskSpace, FileSystem, StorageError, StorageResult};
 
 /// Covers the identity and map files, the log records and the rows.
@@ -23,6 +25,8 @@ const IDENTITY_FILE_NAME: &str = "identity";
 const MAP_FILE_NAME: &str = "map";
 const VERSION_FILE_NAME: &str = "cluster-version";
 const DISK_DIRECTORY_PREFIX: &str = "disk-";
+
+declare_stored_types!("identity", [Identity]);
 
 /// The outcome of the cluster's one bootstrap.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,8 +122,8 @@ impl Disk {
         Ok(codec::decode(encoded_value)?)
     }
 
-    fn write_file(&self, name: &str, value: &impl Serialize) -> StorageResult<()> {
-        let body = codec::encode(&(FORMAT_VERSION, value));
+    fn write_file(&self, name: &str, value: &impl codec::Stored) -> StorageResult<()> {
+        let body = codec::encode_stored(&(FORMAT_VERSION, value));
         let bytes = [&crc32fast::hash(&body).to_le_bytes()[..], &body].concat();
         Ok(self.fs.replace_file(&self.directory.join(name), &bytes)?)
     }

@@ -77,7 +77,7 @@ impl ObjectMachine {
         let current = self.buckets.get_status(bucket_id).value;
         if current.state != BucketState::Deleted && status > current {
             let (sequence, batch) = self.pipeline.open_proposal();
-            let value = codec::encode(&(bucket_id, status));
+            let value = codec::encode_stored(&(bucket_id, status));
             for part in layout.iter_stripe_ranges().filter_map(|stripe| stripe.intersect(&self.range)) {
                 batch.put_row(&encode_position_key(BUCKET_FAMILY, &part.start), &value);
             }
@@ -92,7 +92,7 @@ impl ObjectMachine {
         let status = self.buckets.get_status(bucket_id).value;
         if status != BucketStatus::INITIAL {
             let key = encode_position_key(BUCKET_FAMILY, start);
-            self.pipeline.open_proposal().1.put_row(&key, &codec::encode(&(bucket_id, status)));
+            self.pipeline.open_proposal().1.put_row(&key, &codec::encode_stored(&(bucket_id, status)));
         }
     }
 

@@ -20,7 +20,7 @@ const ROW_KEY_SUFFIX: u8 = 0;
 type StripePrefix = [u8; STRIPE_PREFIX_BYTES];
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct CollectedBounds {
+pub(crate) struct CollectedBounds {
     /// At most the modification time of every record whose released locations were acknowledged.
     min_modified_at: Timestamp,
     /// At least the version of every such record.
@@ -101,7 +101,7 @@ impl ObjectMachine {
         if let Some(row) = self.buckets.collected.0.get_key_value(&get_stripe_prefix(start)) {
             let mut key = encode_position_key(BUCKET_FAMILY, start);
             key.push(ROW_KEY_SUFFIX);
-            self.pipeline.open_proposal().1.put_row(&key, &codec::encode(&row));
+            self.pipeline.open_proposal().1.put_row(&key, &codec::encode_stored(&row));
         }
     }
 }

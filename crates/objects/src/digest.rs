@@ -11,15 +11,15 @@ pub(crate) fn hash_write(condition: Condition, mutation: &Mutation) -> RequestDi
         Mutation::Put(content) => hash_put(condition, content),
         Mutation::Import(_) => {
             // Stored digests do not cover the last field, `restore_deleted`.
-            let bytes = codec::encode(&(false, condition, mutation));
+            let bytes = codec::encode_stored(&(false, condition, mutation));
             hash_bytes(&bytes[..bytes.len() - 1], true)
         }
-        _ => hash_bytes(&codec::encode(&(false, condition, mutation)), false),
+        _ => hash_bytes(&codec::encode_stored(&(false, condition, mutation)), false),
     }
 }
 
 pub(crate) fn hash_put(condition: Condition, content: &ObjectContent) -> RequestDigest {
-    hash_bytes(&codec::encode(&(true, condition, content)), false)
+    hash_bytes(&codec::encode_stored(&(true, condition, content)), false)
 }
 
 pub(crate) fn is_import(digest: RequestDigest) -> bool {

@@ -14,7 +14,7 @@
 //! | `scan`, `version_reads`, `upload_reads` | Bounded scans of a stripe, and reads of versions and parts |
 //! | `pipeline`, `in_flight` | Unapplied proposals, their rows, and the responses that wait for them |
 //! | `shard_time`, `used_times`, `sweep` | Request ID expiry, and the purge of expired outcomes |
-//! | `rows`, `record_row`, `digest`, `machine_state` | Stored formats |
+//! | `rows`, `record_row`, `digest`, `machine_state`, `stored_types` | Stored formats |
 //! | `memory` | The budgets for large results and large replaced rows |
 //! | `outcome_filter`, `empty_ranges`, `directory_cache` | Avoidable lookups and scans |
 
@@ -38,6 +38,7 @@ mod related_rows;
 pub mod rows;
 mod scan;
 mod shard_time;
+mod stored_types;
 mod sweep;
 mod upload_reads;
 mod uploads;

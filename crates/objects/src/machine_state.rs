@@ -40,7 +40,7 @@ impl MachineState {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(self, &self.time.wall, self.legacy_version_counter))
+        codec::encode_stored(&(self, &self.time.wall, self.legacy_version_counter))
     }
 }
 

@@ -29,7 +29,7 @@ pub(crate) enum StoredDigest {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Trailer {
+pub(crate) struct Trailer {
     /// The UUID's time minus `modified_at`, modulo 2^64. It is the request's latency plus the clock skew.
     time_offset_ms: i64,
     uuid_suffix: [u8; 16 - UUID_TIME_BYTES],
@@ -57,7 +57,7 @@ pub(crate) fn encode_record(
     let record_length = value.len();
     let time_offset_ms = get_uuid_time_ms(uuid).wrapping_sub(stamp.modified_at.0).cast_signed();
     let uuid_suffix = *uuid.as_bytes().last_chunk().expect("a UUID has 16 bytes");
-    codec::encode_into(&Trailer { time_offset_ms, uuid_suffix, digest }, &mut value);
+    codec::encode_stored_into(&Trailer { time_offset_ms, uuid_suffix, digest }, &mut value);
     value[record_length..].reverse();
     value.into()
 }

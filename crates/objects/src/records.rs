@@ -126,10 +126,10 @@ impl ObjectMachine {
     ) {
         let (family, value) = if released.is_empty() {
             self.sweep.record_row(uuid);
-            (OUTCOME_FAMILY, codec::encode(&outcome))
+            (OUTCOME_FAMILY, codec::encode_stored(&outcome))
         } else {
             let garbage = Garbage { superseded_at_ms: self.clock.time.now_ms, locations: released };
-            (GARBAGE_FAMILY, codec::encode(&(outcome, garbage)))
+            (GARBAGE_FAMILY, codec::encode_stored(&(outcome, garbage)))
         };
         let (sequence, batch) = self.pipeline.open_proposal();
         batch.put_row(&rows::encode_outcome_key(family, position, uuid), &value);

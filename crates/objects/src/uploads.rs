@@ -58,7 +58,7 @@ impl ObjectMachine {
         }
         self.write_upload_row(evaluation.position, &UploadRow { location_count, size, ..upload.clone() });
         let key = rows::encode_part_key(evaluation.position, upload.upload_id, part.part_number);
-        self.pipeline.open_proposal().1.put_row(&key, &codec::encode(part));
+        self.pipeline.open_proposal().1.put_row(&key, &codec::encode_stored(part));
         exclude_retained(&mut released, &part.locations);
         self.record_outcome(evaluation, build_outcome(upload.upload_id), released)
     }
@@ -113,7 +113,7 @@ impl ObjectMachine {
 
     fn write_upload_row(&mut self, position: &Position, upload: &UploadRow) {
         let key = rows::encode_upload_key(position, upload.upload_id);
-        self.pipeline.open_proposal().1.put_row(&key, &codec::encode(upload));
+        self.pipeline.open_proposal().1.put_row(&key, &codec::encode_stored(upload));
     }
 
     fn delete_upload_rows(&mut self, position: &Position, upload_id: u64, parts: &[Part]) {

@@ -3,9 +3,13 @@
 //! It is postcard, which is positional: a change to a serialized type needs a new format version,
 //! except for an enum variant appended at the end.
 
+mod stored;
+
 use std::convert::Infallible;
 
 use serde::{Deserialize, Serialize};
+
+pub use self::stored::{Stored, encode_stored, encode_stored_into};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("cannot decode {type_name}: {reason}")]

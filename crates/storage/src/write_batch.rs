@@ -25,6 +25,8 @@ pub enum RowChange<'a> {
     },
 }
 
+zonemeta_protocol::declare_stored_types!("write-batch", [RowChange<'_>]);
+
 /// Concatenated encoded [`RowChange`]s. Cloning is cheap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteBatch(pub Bytes);
@@ -49,15 +51,15 @@ pub struct WriteBatchBuilder(Vec<u8>);
 
 impl WriteBatchBuilder {
     pub fn put_row(&mut self, key: &[u8], value: &[u8]) {
-        codec::encode_into(&RowChange::Put { key, value }, &mut self.0);
+        codec::encode_stored_into(&RowChange::Put { key, value }, &mut self.0);
     }
 
     pub fn delete_row(&mut self, key: &[u8]) {
-        codec::encode_into(&RowChange::Delete { key }, &mut self.0);
+        codec::encode_stored_into(&RowChange::Delete { key }, &mut self.0);
     }
 
     pub fn delete_range(&mut self, start: &[u8], end: &[u8]) {
-        codec::encode_into(&RowChange::DeleteRange { start, end }, &mut self.0);
+        codec::encode_stored_into(&RowChange::DeleteRange { start, end }, &mut self.0);
     }
 
     pub fn get_size_bytes(&self) -> usize {

@@ -10,7 +10,7 @@
 //! | Rows | Per row, the start of its key's suffix, the digit pairs of the remainder, and the end of its value |
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::codec;
+use zonemeta_protocol::{codec, declare_stored_types};
 
 use super::entries::{Entry, MalformedError, encode_entry_header};
 use crate::keys::count_common_bytes;
@@ -38,6 +38,8 @@ struct Header<'a> {
     /// Ends the suffix of every key.
     ending: &'a [u8],
 }
+
+declare_stored_types!("packed-block", [Header<'_>]);
 
 impl Header<'_> {
     fn count_row_bits(&self) -> usize {
@@ -158,7 +160,7 @@ impl BlockPacker {
         });
         let header = Header { row_count: self.fields.len(), minimums, bit_counts, digits, ending };
         if header.is_within_limits() {
-            codec::encode_into(&header, output);
+            codec::encode_stored_into(&header, output);
             header.append_fields(&self.fields, output);
             output.extend_from_slice(&self.rows);
         }

@@ -15,7 +15,7 @@ pub fn append_trailer(sequences: &[Option<u64>], encoding: u8, output: &mut Vec<
     let codes: Vec<u64> =
         sequences.iter().map(|sequence| sequence.map_or(0, |sequence| sequence - min_sequence + 1)).collect();
     let start = output.len();
-    codec::encode_into(&(min_sequence, codes), output);
+    codec::encode_stored_into(&(min_sequence, codes), output);
     output.extend(((output.len() - start) as u32).to_le_bytes());
     output.push(encoding | SEQUENCES_FLAG);
 }

@@ -7,7 +7,7 @@ use super::{NodeContext, Worker};
 impl NodeContext {
     /// The initial disk IDs are random, and every node stores them, so no key has to be distributed.
     pub fn derive_signing_key(&self) -> SigningKey {
-        SigningKey::from_secret(&codec::encode(&self.initial_cluster.disk_ids))
+        SigningKey::from_secret(&codec::encode_stored(&self.initial_cluster.disk_ids))
     }
 }
 
