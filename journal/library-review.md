@@ -1,7 +1,8 @@
 # Review against libraries and Linux
 
 The simulator replaces the clock, the disk and the network by models, so it cannot find a wrong model. The code that uses
-each dependency was read against that dependency's source or manual. Three mismatches were found and fixed.
+each dependency was read against that dependency's source or manual. Three mismatches were found and fixed before
+0.1.0, and [the second review](#the-second-review) found four more.
 
 ## Mismatches
 
@@ -90,3 +91,68 @@ Source: man-pages 6.03 for `fsync`, `sync_file_range`, `posix_fadvise`, `preadv2
 
 A read error, which is how btrfs and ZFS report a failed checksum, ends the process and does not abandon the disk. The
 operator must empty it.
+
+## The second review
+
+It read the code added between 0.1.0 and `47b4042`: the event loop, the frame socket, the heartbeat socket, the HTTP
+front end, the reserve file, the scrub's reads, and the uses of raft-rs by tails and rollback checks.
+
+### Dead peers blocked the heartbeats to live ones
+
+A datagram counts toward its socket's send buffer until it leaves the host. For a dead host of the local subnet it waits
+in the neighbor table, and ARP takes 3 s to fail. All heartbeats shared one non-blocking socket, so `send_to` then failed
+for every peer, and the error was ignored as a lost heartbeat. Neither the simulator nor the testbed could show it: a
+killed node's host still answers ARP.
+
+In a network namespace, one socket with the default 208 KiB sent 150 bytes to each peer every 50 ms, for 6 s:
+
+| Dead peers | Failed sends to the live peer, of 120 | Longest gap |
+|--:|--:|--:|
+| 2 or 4 | 0 | |
+| 8 | 58 | 1.5 s |
+| 20 | 96 | 2.45 s |
+
+Support expires well within such a gap. Where zones share a subnet, the survivors of a zone loss would thus have lost
+each other once their neighbor entries expired, some seconds after a successful failover.
+
+| Option | Cost |
+|---|---|
+| A larger `SO_SNDBUF` | `net.core.wmem_max` caps it, and the need grows with the number of peers |
+| Fewer heartbeats to silent peers | It delays their return, and only moves the limit |
+| **One sending socket per peer** | A descriptor per peer, and an ephemeral source port |
+
+### A restart changed the priority of the whole node
+
+`execve` keeps the nice value and the time slice of the calling thread, and every new thread inherits them. A node
+restarts itself from whichever thread finds the damage, so it came back at nice 5 from a background job, or at −15 from
+the liveness thread. Flushes and handshakes then had the priority of the workers, or the workers that of heartbeats. A
+thread that keeps the main thread's settings now makes the call.
+
+### A direct read can fail although `O_DIRECT` was accepted
+
+`fcntl` accepts the flag whatever the alignment that the device needs. Writes fell back to the page cache on `EINVAL`, but
+the scrub's reads returned it as an I/O error, on any device with blocks above 4 KiB. They now fall back too. The test
+misaligns the read, and uses no such device.
+
+### h2 closed a connection after 21 cancelled calls
+
+h2 0.4.21 answers with `GOAWAY` once more than 20 streams were reset before the server accepted them (`recv_reset`). It
+reads every buffered frame before it accepts a stream. A busy or paused node whose callers reach their deadlines
+therefore lost the connection, with every write in flight on it. The limit is now above that of concurrent streams.
+
+### Checked without a finding
+
+| Behavior | The code |
+|---|---|
+| raft-rs: `term` is 0 outside the log, so `match_term` holds there for term 0 | No caller passed such an entry. `RaftNode::contains_entry` now excludes it |
+| raft-rs: `maybe_append` panics on a conflict with a committed entry, and lowers `persisted` | `can_copy_entries` precedes it, or the entries are committed in the current term |
+| raft-rs: `become_follower` accepts a lower term, and then clears the vote | No caller passed one. It is now asserted |
+| raft-rs: `ready` hands out each committed entry once | A replica that drops them while it lacks rows gets a new node with its snapshot |
+| rustls: `read_tls` fails while 16 KiB of plaintext is unread, and returns 0 after `close_notify` | Plaintext is moved out after each call; 0 closes the socket |
+| rustls: `process_new_packets` consumes every complete record; a write refreshes the keys at their limit | No record stays behind when a connection leaves tokio-rustls. All pending records are written with each chunk |
+| epoll: an edge-triggered short read can hide the end of the stream | The server reads again after `EPOLLRDHUP`. For the client, tokio never clears `READ_CLOSED` |
+| `SIOCGSTAMPNS` uses the wall clock | A step distorts one sample of the delay estimate, and no lease |
+| Without `fallocate`, or with it failing | The node runs without a reserve |
+
+One guess was wrong. We expected hyper-util to wait without limit on a partial HTTP/2 preface, because our own timeout
+covered only the first byte. Version 0.1.23 applies `header_read_timeout` there.

@@ -41,3 +41,16 @@ Reading old entries back from the shared log needs an index and asynchronous fet
 ## A wrong guess
 
 The first snapshot sender waited until the leader had applied an entry of its own term, so that a later leader's snapshot was always newer than an interrupted one. Review found the deadlock: if the old leader dies while the third replica needs a snapshot, the new leader can commit nothing without that replica. Snapshots now go out at once, and the receiver keeps any acknowledged entries that follow an older snapshot.
+
+## One adapter
+
+Sixteen files used the fields of raft-rs directly. Four forced its commit index and one appended to its log, each with
+its own checks. All of that is now in `consensus/`, behind `RaftNode`, and a test keeps the library's name out of the rest.
+A separate crate would let the compiler enforce that, but it would need the entry, message and membership types to be public.
+
+Two of the forced commits turned out to be one operation, `commit_known_entry`. The Raft configuration was built twice,
+as a state at startup and as steps for each change. The steps are now the difference between two states, and the result
+is asserted to equal the membership.
+
+The change was meant to alter no behavior. Every counter of seeds 0 to 299 was equal before and after, and so were five
+full traces. None of the new assertions failed in those seeds or in the 218 scenario tests.

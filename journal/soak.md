@@ -40,3 +40,12 @@ No operation failed, and the longest write outage of a shard was at most 0.96 s.
 ## Ten minutes of peak load on the tiered engine
 
 One run of `f19cdcc` (`peak.toml --duration-s 600 --seed 11 --sample-keys 16`) on 14 cores that simulator runs and builds also used, at a load average of 70 to 150. It had no election apart from 14 transfers, no violation, and at most 614 MiB resident. For 290 s every sampled second succeeded fully. From then on all three operation types had the same latency of seconds, which is the generator's lag; its p99 reached 60 s. 236,475 operations failed (0.5%), mostly in the last minute, and one shard was unwritable for 3.0 s. The run cannot tell whether the nodes would have held the load. It needs repeating on an idle machine.
+
+## Commands and faults of the last two runs before 0.1.0
+
+Faults overlap or hit all zones at times, so 2 to 6% of operations timed out.
+
+| Setup | Faults | Events checked |
+|---|---|---|
+| One busy machine, commit `303a66d`: `zonemeta-bench run workloads/soak.toml --seed 7 --random-faults 8` | 41 power losses, 25 wipes, 33 restarts, 32 pauses, 28 partitions, 26 slow disks | 15.1 million |
+| Nine virtual machines with mutual TLS, commit `2db94b6`: `zonemeta-bench load workloads/soak.toml --seed 42 --ops-per-node 300 --duration-s 1840 --probe-interval-ms 500` from another | Applied from outside: 46 power losses of a node, a zone or all nodes; 34 full, partial and one-way partitions; 20 pauses; 15 wipes; and steps of one zone's clocks from −3 to +26 hours | 7.0 million |
