@@ -1,6 +1,8 @@
 //! The asynchronous client.
 
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
@@ -12,10 +14,10 @@ use zonemeta_protocol::{
 use zonemeta_transport::{read_clocks, read_monotonic_clock};
 
 use crate::config::{ClientConfig, Completion};
-use crate::driver::{Driver, Recipient, Submission};
+use crate::driver::{Driver, Recipient, SharedState, Submission};
 use crate::errors::build_protocol_error;
 use crate::options::{AttemptCounts, Options};
-use crate::traffic::{Traffic, TrafficCounter};
+use crate::traffic::Traffic;
 
 /// Clones share one driver task, with its connections and caches. The task stops when the last clone is
 /// dropped and its operations have finished. Dropping a future does not cancel its operation.
@@ -24,7 +26,7 @@ pub struct Client {
     /// The driver drains this queue continuously, and applies `max_outstanding_bytes`.
     submissions: mpsc::UnboundedSender<Submission>,
     pub(crate) options: Options,
-    traffic: Arc<TrafficCounter>,
+    pub(crate) shared: Arc<SharedState>,
 }
 
 /// Executes an operation with the default options, and unwraps the variant of its output.
@@ -48,19 +50,20 @@ impl Client {
         validate_endpoints(&config.core.endpoints)?;
         let (submissions, receiver) = mpsc::unbounded_channel();
         let options = config.options;
-        let traffic = Arc::<TrafficCounter>::default();
-        let mut driver = Driver::new(config, receiver, Arc::clone(&traffic))
+        let max_queued_bytes = config.core.max_outstanding_bytes;
+        let shared = Arc::new(SharedState { max_queued_bytes, ..SharedState::default() });
+        let mut driver = Driver::new(config, receiver, Arc::clone(&shared))
             .map_err(|error| Error::new(ErrorCode::RetryLater, format!("cannot create a timer: {error}")))?;
         // Each iteration is bounded, and must read every ready socket before it runs the timeouts.
         tokio::spawn(tokio::task::unconstrained(std::future::poll_fn(move |context| {
             driver.poll_inputs(context)
         })));
-        Ok(Client { submissions, options, traffic })
+        Ok(Client { submissions, options, shared })
     }
 
     /// Returns what this client and its clones have sent.
     pub fn get_traffic(&self) -> Traffic {
-        self.traffic.get_traffic()
+        self.shared.traffic.get_traffic()
     }
 
     /// Returns a clone whose typed methods have another timeout.
@@ -69,10 +72,22 @@ impl Client {
     }
 
     pub async fn execute(&self, operation: Operation, options: Options) -> Result<Output, Error> {
-        let (sender, receiver) = oneshot::channel();
+        self.start_operation(operation, options).await
+    }
+
+    /// Like [`Client::execute`], but starts `operation` before the future is polled. The future holds one pointer.
+    pub fn start_operation(
+        &self,
+        operation: Operation,
+        options: Options,
+    ) -> impl Future<Output = Result<Output, Error>> + use<> {
+        let (sender, mut receiver) = oneshot::channel();
+        let code = if operation.is_read() { ErrorCode::RetryLater } else { ErrorCode::OutcomeUnknown };
         self.send_submission(operation, options, Recipient::Future(sender));
-        receiver.await.unwrap_or_else(|_| {
-            Err(Error::new(ErrorCode::OutcomeUnknown, "the client's runtime stopped during the operation"))
+        std::future::poll_fn(move |context| {
+            Poll::Ready(ready!(Pin::new(&mut receiver).poll(context)).unwrap_or_else(|_| {
+                Err(Error::new(code, "the client's runtime stopped during the operation"))
+            }))
         })
     }
 
@@ -163,11 +178,15 @@ impl Client {
         execute_typed!(self, Operation::VerifyShard { shard_id }, Output::Verification)
     }
 
-    fn send_submission(&self, operation: Operation, options: Options, recipient: Recipient) {
+    pub(crate) fn send_submission(&self, operation: Operation, options: Options, recipient: Recipient) {
         let submission = Submission { operation, options, recipient, submitted_at: read_monotonic_clock() };
         if let Err(mpsc::error::SendError(submission)) = self.submissions.send(submission) {
             let error = Error::new(ErrorCode::RetryLater, "the client's runtime has stopped");
-            submission.recipient.deliver_result(Err(error), AttemptCounts::default());
+            submission.recipient.deliver_result(
+                submission.submitted_at,
+                Err(error),
+                AttemptCounts::default(),
+            );
         }
     }
 }

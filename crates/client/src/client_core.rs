@@ -56,11 +56,25 @@ impl ClientCore {
 
     /// Starts `operation`. Its result, a validation error included, arrives as [`Effect::Finished`].
     pub fn submit(&mut self, now: Now, operation: Operation, options: Options) -> OperationId {
+        self.start_operation(now, operation, options, false)
+    }
+
+    /// With `is_forwarded`, the output of `GetObject` may be the reply of the node.
+    pub(crate) fn start_operation(
+        &mut self,
+        now: Now,
+        operation: Operation,
+        options: Options,
+        is_forwarded: bool,
+    ) -> OperationId {
         self.router.set_time(now);
         self.router.record_attempt_timeout(options.attempt_timeout);
         let validation = validate_operation(&operation, &options);
         let size_bytes = estimate_size_bytes(&operation);
-        let task = Task::new(operation, &mut self.router);
+        let mut task = Task::new(operation, &mut self.router);
+        if is_forwarded && let Task::Object(task) = &mut task {
+            task.keep_record_packed();
+        }
         let progress = Progress::new(options, now.monotonic);
         let key = self.operations.insert(RunningOperation { task, progress, size_bytes });
         self.outstanding_bytes += size_bytes;

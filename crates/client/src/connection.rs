@@ -83,6 +83,7 @@ impl Connection {
         now: MonotonicTime,
         request: &Request,
         is_concurrent: bool,
+        min_interval_ms: u8,
     ) -> Result<Option<MonotonicTime>, Disconnect> {
         let blocked_bytes = self.socket.as_ref().map_or(0, |socket| socket.frames.count_queued_bytes());
         let start = self.output.len();
@@ -93,8 +94,12 @@ impl Connection {
         encode_frame(request, &mut self.output);
         let size_bytes = self.output.len() - start;
         // A ping decides whether the node is suspect, so it never waits.
-        let pacing_delay =
-            self.pacer.compute_delay(now, request, is_concurrent && request.id != PING_REQUEST_ID);
+        let pacing_delay = self.pacer.compute_delay(
+            now,
+            request,
+            is_concurrent && request.id != PING_REQUEST_ID,
+            min_interval_ms,
+        );
         let write_time = now + pacing_delay + self.delay;
         let Some(batch) = self.batches.back_mut().filter(|batch| batch.write_time >= now + self.delay) else {
             self.batches.push_back(Batch { write_time, size_bytes });

@@ -14,8 +14,8 @@ use crate::connection::{Connection, ConnectionSettings};
 use crate::effects::{ConnectionId, Disconnect};
 use crate::ready_queue::ReadyQueue;
 
-/// A record grows up to 80 times when it is decoded, so its recipient runs before more than this is decoded.
-const MAX_DECODED_BYTES: usize = 128 << 10;
+/// The effects of this many bytes of responses stay in the processor's cache.
+pub(crate) const RESPONSE_BYTES_PER_PASS: usize = 8 << 10;
 
 thread_local! {
     /// Shared by the clients of a thread, so that it stays in the processor's cache.
@@ -24,6 +24,8 @@ thread_local! {
 
 #[derive(Default)]
 pub(crate) struct Connections {
+    /// See [`crate::Client::set_min_request_interval`].
+    pub min_interval_ms: u8,
     connections: FxHashMap<ConnectionId, Box<Connection>>,
     ready_queue: ReadyQueue,
     ready_ids: VecDeque<ConnectionId>,
@@ -50,16 +52,16 @@ impl Connections {
         is_concurrent: bool,
     ) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        match connection.queue_request(now.monotonic, request, is_concurrent) {
+        match connection.queue_request(now.monotonic, request, is_concurrent, self.min_interval_ms) {
             Ok(write_time) => self.write_times.extend(write_time.map(|time| Reverse((time, id)))),
             Err(disconnect) => self.end_connection(now, core, id, disconnect),
         }
     }
 
-    /// Passes responses and disconnects to `core`. Further ones wake `task_waker`.
-    pub fn poll_sockets(&mut self, now: Now, core: &mut ClientCore, task_waker: &Waker) {
+    /// Passes responses and disconnects to `core`. Further ones wake `task_waker`. Returns whether the pass was full.
+    pub fn poll_sockets(&mut self, now: Now, core: &mut ClientCore, task_waker: &Waker) -> bool {
         self.ready_queue.take_ids(task_waker, &mut self.ready_ids);
-        let mut remaining_bytes = MAX_DECODED_BYTES;
+        let mut remaining_bytes = RESPONSE_BYTES_PER_PASS;
         while remaining_bytes > 0
             && let Some(id) = self.ready_ids.pop_front()
         {
@@ -74,6 +76,7 @@ impl Connections {
         if !self.ready_ids.is_empty() {
             task_waker.wake_by_ref();
         }
+        remaining_bytes == 0
     }
 
     pub fn get_write_time(&self) -> Option<MonotonicTime> {

@@ -4,6 +4,7 @@
 //! idle connection has no task and no timer.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 
 use rustc_hash::FxHashMap;
@@ -20,19 +21,37 @@ use crate::options::{AttemptCounts, Options};
 use crate::traffic::TrafficCounter;
 use crate::wakeup_timer::WakeupTimer;
 
-/// The submissions that one iteration handles, so that they do not starve the sockets.
-const MAX_BATCH_LENGTH: usize = 1024;
+/// A pass handles this many submissions and then their effects, which are still in the processor's cache.
+const SUBMISSIONS_PER_PASS: usize = 32;
+/// One iteration makes this many passes over the submissions and over the sockets, so that neither starves the other.
+const MAX_PASS_COUNT: usize = 256;
+/// A record grows up to 80 times when it is decoded, so its recipient runs before more than this is delivered.
+const MAX_DELIVERED_BYTES: usize = 8 << 20;
+
+/// What the driver shares with the clones of its client.
+#[derive(Debug, Default)]
+pub(crate) struct SharedState {
+    pub traffic: TrafficCounter,
+    /// The sum of `size_bytes` over the submissions in the channel.
+    pub queued_bytes: AtomicUsize,
+    pub max_queued_bytes: usize,
+    pub min_request_interval_ms: AtomicU8,
+}
+
+type Callback = Box<dyn FnOnce(Result<Output, Error>, MonotonicTime) + Send>;
 
 pub(crate) enum Recipient {
     Future(oneshot::Sender<Result<Output, Error>>),
     Channel { tag: u64, completions: mpsc::UnboundedSender<Completion> },
+    Forwarder { size_bytes: usize, callback: Callback },
 }
 
 impl Recipient {
     /// A caller that has dropped its receiver does not need the result.
-    pub fn deliver_result(self, result: Result<Output, Error>, attempts: AttemptCounts) {
+    pub fn deliver_result(self, now: MonotonicTime, result: Result<Output, Error>, attempts: AttemptCounts) {
         match self {
             Recipient::Future(sender) => drop(sender.send(result)),
+            Recipient::Forwarder { callback, .. } => callback(result, now),
             Recipient::Channel { tag, completions } => {
                 drop(completions.send(Completion {
                     tag,
@@ -61,14 +80,16 @@ pub(crate) struct Driver {
     recipients: FxHashMap<OperationId, Recipient>,
     core_timer: WakeupTimer,
     write_timer: WakeupTimer,
-    traffic: Arc<TrafficCounter>,
+    shared: Arc<SharedState>,
+    /// The estimated memory of the outputs of this iteration.
+    delivered_bytes: usize,
 }
 
 impl Driver {
     pub fn new(
         config: ClientConfig,
         submissions: mpsc::UnboundedReceiver<Submission>,
-        traffic: Arc<TrafficCounter>,
+        shared: Arc<SharedState>,
     ) -> std::io::Result<Driver> {
         Ok(Driver {
             core: ClientCore::new(config.core.clone(), rand::random()),
@@ -82,24 +103,34 @@ impl Driver {
                 false => WakeupTimer::new_precise()?,
             },
             config,
-            traffic,
+            shared,
+            delivered_bytes: 0,
         })
     }
 
     /// Ready once the submission channel is closed and every operation has finished.
     pub fn poll_inputs(&mut self, context: &mut Context) -> Poll<()> {
-        let is_open = self.receive_submissions(context);
-        let now = read_clocks();
+        let mut is_open = self.receive_submissions(context);
+        let mut now = read_clocks();
         if let Some(oldest) = self.submission_batch.first() {
             self.core.record_scheduling_delay(now.monotonic - oldest.submitted_at);
         }
         // Responses that have arrived precede the timeouts of their requests.
-        self.connections.poll_sockets(now, &mut self.core, context.waker());
+        self.handle_responses(now, context);
         self.core.handle_timers(now);
-        for Submission { operation, options, recipient, .. } in self.submission_batch.drain(..) {
-            self.recipients.insert(self.core.submit(now, operation, options), recipient);
+        for pass_number in 1.. {
+            let has_more = self.submission_batch.len() == SUBMISSIONS_PER_PASS;
+            self.start_operations(now);
+            if !has_more {
+                break;
+            } else if pass_number == MAX_PASS_COUNT {
+                context.waker().wake_by_ref();
+                break;
+            }
+            is_open = self.receive_submissions(context);
+            now = read_clocks();
         }
-        self.apply_effects(now);
+        self.write_requests(now);
         if !is_open && self.recipients.is_empty() {
             return Poll::Ready(());
         }
@@ -108,30 +139,55 @@ impl Driver {
         Poll::Pending
     }
 
-    /// Returns whether more may follow. If so, they wake `context`.
+    fn handle_responses(&mut self, now: Now, context: &mut Context) {
+        self.delivered_bytes = 0;
+        for _ in 0..MAX_PASS_COUNT {
+            let has_more = self.connections.poll_sockets(now, &mut self.core, context.waker());
+            self.apply_effects(now);
+            if !has_more || self.delivered_bytes >= MAX_DELIVERED_BYTES {
+                break;
+            }
+        }
+    }
+
+    /// Returns whether more may follow. They wake `context` unless `submission_batch` is full.
     fn receive_submissions(&mut self, context: &mut Context) -> bool {
-        while self.submission_batch.len() < MAX_BATCH_LENGTH {
-            match self.submissions.poll_recv_many(context, &mut self.submission_batch, MAX_BATCH_LENGTH) {
-                Poll::Pending => return true,
+        while let missing_count @ 1.. = SUBMISSIONS_PER_PASS - self.submission_batch.len() {
+            match self.submissions.poll_recv_many(context, &mut self.submission_batch, missing_count) {
+                Poll::Pending => break,
                 Poll::Ready(0) => return false,
                 Poll::Ready(_) => {}
             }
         }
-        context.waker().wake_by_ref();
         true
     }
 
+    fn start_operations(&mut self, now: Now) {
+        for Submission { operation, options, recipient, .. } in self.submission_batch.drain(..) {
+            if let Recipient::Forwarder { size_bytes, .. } = recipient {
+                self.shared.queued_bytes.fetch_sub(size_bytes, Ordering::Relaxed);
+            }
+            let is_forwarded = matches!(recipient, Recipient::Forwarder { .. });
+            self.recipients
+                .insert(self.core.start_operation(now, operation, options, is_forwarded), recipient);
+        }
+        self.apply_effects(now);
+    }
+
     /// All requests for one connection share a write. A failed write causes further effects.
-    fn apply_effects(&mut self, now: Now) {
-        loop {
-            while let Some(effect) = self.core.poll_effect() {
-                self.traffic.record_effect(&effect);
-                self.apply_effect(now, effect);
-            }
-            if self.connections.get_write_time().is_none_or(|time| time > now.monotonic) {
-                return;
-            }
+    fn write_requests(&mut self, now: Now) {
+        self.apply_effects(now);
+        while self.connections.get_write_time().is_some_and(|time| time <= now.monotonic) {
             self.connections.write_due_requests(now, &mut self.core);
+            self.apply_effects(now);
+        }
+    }
+
+    fn apply_effects(&mut self, now: Now) {
+        self.connections.min_interval_ms = self.shared.min_request_interval_ms.load(Ordering::Relaxed);
+        while let Some(effect) = self.core.poll_effect() {
+            self.shared.traffic.record_effect(&effect);
+            self.apply_effect(now, effect);
         }
     }
 
@@ -150,7 +206,8 @@ impl Driver {
             Effect::Close { connection } => self.connections.close_connection(connection),
             Effect::Finished { operation, result, attempts } => {
                 let recipient = self.recipients.remove(&operation).expect("an operation finishes once");
-                recipient.deliver_result(result, attempts);
+                self.delivered_bytes += result.as_ref().map_or(0, estimate_output_bytes);
+                recipient.deliver_result(now.monotonic, result, attempts);
             }
         }
     }
@@ -166,5 +223,15 @@ impl Driver {
             queue_capacity_bytes: self.config.core.max_outstanding_bytes,
         };
         self.connections.open_connection(connection, settings);
+    }
+}
+
+fn estimate_output_bytes(output: &Output) -> usize {
+    match output {
+        Output::Record(record) => record.content.estimate_size_bytes(),
+        Output::Versions(_) | Output::Uploads(_) | Output::Parts(_) | Output::Garbage(_) => {
+            crate::listing::MAX_PAGE_CONTENT_BYTES
+        }
+        _ => 0,
     }
 }

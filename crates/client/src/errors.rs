@@ -14,6 +14,10 @@ pub(crate) fn build_protocol_error(expected_type: &str) -> Error {
     build_retry_later(format!("a node sent a malformed reply; expected {expected_type}"), None)
 }
 
+pub(crate) fn build_no_such_key(bucket: &str, key: &str) -> Error {
+    Error::new(ErrorCode::NoSuchKey, format!("key {key:?} does not exist in bucket {bucket:?}"))
+}
+
 pub(crate) fn build_no_such_bucket(name: &str) -> Error {
     Error::new(ErrorCode::NoSuchBucket, format!("bucket {name:?} does not exist"))
 }

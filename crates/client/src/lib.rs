@@ -15,6 +15,7 @@ mod driver;
 mod effects;
 mod errors;
 mod flow;
+mod forwarding;
 mod keys;
 mod listing;
 mod object_model;

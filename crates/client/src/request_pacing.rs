@@ -13,11 +13,17 @@ pub(crate) struct RequestPacer {
 
 impl RequestPacer {
     /// A caller that is not concurrent has no second request to wait for.
-    pub fn compute_delay(&mut self, now: MonotonicTime, request: &Request, is_concurrent: bool) -> Duration {
+    pub fn compute_delay(
+        &mut self,
+        now: MonotonicTime,
+        request: &Request,
+        is_concurrent: bool,
+        min_interval_ms: u8,
+    ) -> Duration {
         self.pacer.compute_delay(
             now,
             DelayClass::from_request(request),
-            self.max_delay_ms,
+            self.max_delay_ms.max(min_interval_ms),
             request.timeout_ms,
             is_concurrent,
         )

@@ -1,12 +1,11 @@
 //! Reads request bodies in bounded time and memory.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::http::StatusCode;
 use http_body_util::BodyExt;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
 use zonemeta_protocol::{Error, ErrorCode};
 
@@ -28,15 +27,15 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct BufferedBody<'a> {
     pub bytes: Vec<u8>,
     /// The body's share of the memory budget.
-    pub reservation: SemaphorePermit<'a>,
+    pub reservation: Option<SemaphorePermit<'a>>,
     /// One of [`MAX_REQUEST_COUNT`].
-    pub permit: OwnedSemaphorePermit,
+    pub permit: SemaphorePermit<'a>,
 }
 
 pub struct BodyReader {
     /// One permit per byte.
     budget: Semaphore,
-    request_permits: Arc<Semaphore>,
+    request_permits: Semaphore,
     timeout: Duration,
 }
 
@@ -44,7 +43,7 @@ impl Default for BodyReader {
     fn default() -> BodyReader {
         BodyReader {
             budget: Semaphore::new(MAX_RESERVED_BYTES),
-            request_permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)),
+            request_permits: Semaphore::new(MAX_REQUEST_COUNT),
             timeout: READ_TIMEOUT,
         }
     }
@@ -67,21 +66,30 @@ impl BodyReader {
         result
     }
 
+    /// Reads the body of a request that is rejected whatever it holds.
+    pub async fn skip_body(&self, mut body: Body) {
+        _ = tokio::time::timeout(self.timeout, discard_body(&mut body)).await;
+    }
+
     async fn buffer_body(&self, body: &mut Body) -> Result<BufferedBody<'_>, Failure> {
         validate_size(body.size_hint().lower())?;
-        let permit = self.request_permits.clone().try_acquire_owned().map_err(|_| {
+        let permit = self.request_permits.try_acquire().map_err(|_| {
             Error::new(
                 ErrorCode::RetryLater,
                 format!("requests in progress reached the limit of {MAX_REQUEST_COUNT}"),
             )
         })?;
         let mut buffer = Vec::new();
-        let mut reservation = self.reserve_bytes(0)?;
+        let mut reservation: Option<SemaphorePermit> = None;
         while let Some(chunk) = read_chunk(body).await? {
             let size_bytes = buffer.len() + chunk.len();
             validate_size(size_bytes as u64)?;
-            let missing_bytes = size_bytes.saturating_sub(UNRESERVED_BYTES + reservation.num_permits());
-            reservation.merge(self.reserve_bytes(missing_bytes)?);
+            let reserved_bytes = reservation.as_ref().map_or(0, SemaphorePermit::num_permits);
+            if let missing_bytes @ 1.. = size_bytes.saturating_sub(UNRESERVED_BYTES + reserved_bytes) {
+                let mut permits = self.reserve_bytes(missing_bytes)?;
+                reservation.into_iter().for_each(|earlier| permits.merge(earlier));
+                reservation = Some(permits);
+            }
             buffer.extend_from_slice(&chunk);
         }
         Ok(BufferedBody { bytes: buffer, reservation, permit })

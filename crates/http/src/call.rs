@@ -9,16 +9,16 @@ use zonemeta_transport::Role;
 use crate::response::{BatchResult, SuccessBody};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-#[expect(clippy::large_enum_variant, reason = "most calls are single")]
 pub enum Call {
-    Single(Operation),
+    /// Boxed, because every future on a call's path holds a copy of its arguments.
+    Single(Box<Operation>),
     /// Each operation has a result of its own.
     Batch(Vec<Operation>),
 }
 
 impl From<Operation> for Call {
     fn from(operation: Operation) -> Call {
-        Call::Single(operation)
+        Call::Single(Box::new(operation))
     }
 }
 
@@ -46,12 +46,13 @@ pub async fn execute_call(
         Call::Single(operation) => {
             role.authorize_operation(&operation)?;
             let key = get_read_key(&operation);
-            Ok(SuccessBody::from_output(client.execute(operation, options).await?, key))
+            let output = client.start_operation(*{ operation }, options);
+            Ok(SuccessBody::from_output(output.await?, key))
         }
         Call::Batch(operations) => {
             operations.iter().try_for_each(|operation| role.authorize_operation(operation))?;
             let keys: Vec<String> = operations.iter().map(get_read_key).collect();
-            let results = client.execute_batch(operations, options).await?.into_iter().zip(keys);
+            let results = Box::pin(client.execute_batch(operations, options)).await?.into_iter().zip(keys);
             let results = results.map(|(result, key)| match result {
                 Ok(output) => BatchResult::Success(SuccessBody::from_output(output, key)),
                 Err(error) => BatchResult::Failure(error.into()),

@@ -70,6 +70,17 @@ impl CallMemory {
         if size_bytes < MIN_RESERVED_BYTES {
             return Ok(Vec::new());
         }
+        // Boxed, so that the futures of small calls stay small.
+        Box::pin(self.acquire_permits(bucket, request_bytes, size_bytes, timeout)).await
+    }
+
+    async fn acquire_permits(
+        &self,
+        bucket: &str,
+        request_bytes: usize,
+        size_bytes: usize,
+        timeout: &mut Duration,
+    ) -> Result<Vec<OwnedSemaphorePermit>, Error> {
         let (start_time, permit_count) = (Instant::now(), size_bytes.min(MAX_BUCKET_BYTES) as u32);
         let mut permits = Vec::new();
         for budget in [self.get_bucket_budget(bucket), self.total.clone()] {

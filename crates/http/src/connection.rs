@@ -1,19 +1,21 @@
 //! What the requests of one connection share: the caller's role, their queueing delay and their unsent responses.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::convert::Infallible;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use axum::body::{Body, Bytes};
-use axum::http::Extensions;
-use axum::response::Response;
-use http_body_util::{BodyExt, Full};
-use tokio::sync::OwnedSemaphorePermit;
+use axum::body::{Body, Bytes, HttpBody};
+use axum::http::{Extensions, HeaderMap};
+use hyper::body::{Frame, SizeHint};
+use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 use zonemeta_client::Client;
 use zonemeta_protocol::{Error, ErrorCode};
-use zonemeta_transport::Role;
+use zonemeta_transport::{Role, read_monotonic_clock};
 
 /// Two of the largest responses.
 const MAX_CONNECTION_UNSENT_BYTES: usize = 32 << 20;
@@ -22,12 +24,17 @@ const MAX_NODE_UNSENT_BYTES: usize = 4 * MAX_CONNECTION_UNSENT_BYTES;
 const MAX_SMALL_RESPONSE_BYTES: usize = 16 << 10;
 /// An HTTP/2 client can answer pings and still never open its window, so TCP's timeouts do not detect it.
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
+/// After a queueing delay of zero, the next requests skip its system call for this long.
+const QUEUE_DELAY_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The host inserts an `Arc` of it into each request, as an extension.
 pub struct Connection {
     pub(crate) client: Client,
     pub(crate) role: Role,
     read_queue_delay: Box<dyn Fn() -> Duration + Send + Sync>,
+    /// When `read_queue_delay` is next due, in nanoseconds of the monotonic clock.
+    queue_delay_due_ns: AtomicU64,
+    is_admitted: fn() -> bool,
     unsent: Mutex<UnsentResponses>,
 }
 
@@ -39,18 +46,36 @@ struct UnsentResponses {
     deadlines: BTreeMap<u64, Instant>,
 }
 
-/// The extension of a response whose request changed nothing, so that `retry_later` may replace it.
-#[derive(Clone, Copy)]
-pub(crate) struct ReadResponse;
+/// The body of a successful response.
+pub(crate) struct EncodedBody {
+    pub data: Vec<u8>,
+    /// Whether the request changed nothing, so that `retry_later` may replace the response.
+    pub is_read: bool,
+}
 
 impl Connection {
-    /// `read_queue_delay` returns at most the time since the connection last received data.
+    /// `read_queue_delay` returns at most the time since the connection last received data. `is_admitted` is called
+    /// once for each request, and returns whether the thread has the processor time for it.
     pub fn new(
         client: Client,
         role: Role,
         read_queue_delay: impl Fn() -> Duration + Send + Sync + 'static,
+        is_admitted: fn() -> bool,
     ) -> Connection {
-        Connection { client, role, read_queue_delay: Box::new(read_queue_delay), unsent: Mutex::default() }
+        Connection {
+            client,
+            role,
+            read_queue_delay: Box::new(read_queue_delay),
+            queue_delay_due_ns: AtomicU64::new(0),
+            is_admitted,
+            unsent: Mutex::default(),
+        }
+    }
+
+    pub(crate) fn admit_request(&self) -> Result<(), Error> {
+        let build_error =
+            || Error::new(ErrorCode::RetryLater, "requests exceed the processor time of this server");
+        (self.is_admitted)().then_some(()).ok_or_else(build_error)
     }
 
     pub(crate) fn from_extensions(extensions: &Extensions) -> Result<Arc<Connection>, Error> {
@@ -62,7 +87,14 @@ impl Connection {
     /// Returns what remains of the `timeout` of a request that has arrived completely. A node that was paused or
     /// short of CPU thus answers its backlog at once, and does not execute it for callers that have left.
     pub(crate) fn compute_remaining_time(&self, timeout: Duration) -> Result<Duration, Error> {
+        let now = read_monotonic_clock();
+        if now.0 < self.queue_delay_due_ns.load(Ordering::Relaxed) {
+            return Ok(timeout);
+        }
         let delay = (self.read_queue_delay)();
+        if delay.is_zero() {
+            self.queue_delay_due_ns.store((now + QUEUE_DELAY_INTERVAL).0, Ordering::Relaxed);
+        }
         timeout.checked_sub(delay).filter(|remaining| !remaining.is_zero()).ok_or_else(|| {
             let message =
                 format!("the request waited {delay:?} at this node; timeout_ms is {}", timeout.as_millis());
@@ -84,8 +116,8 @@ impl Connection {
 }
 
 /// Counts the bytes of all responses of a node that are not written to their sockets yet.
-#[derive(Clone, Default)]
-pub(crate) struct ResponseBudget(Arc<AtomicUsize>);
+#[derive(Default)]
+pub(crate) struct ResponseBudget(AtomicUsize);
 
 impl ResponseBudget {
     pub fn check_capacity(&self, connection: &Connection) -> Result<(), Error> {
@@ -100,44 +132,67 @@ impl ResponseBudget {
         Err(Error::new(ErrorCode::RetryLater, message))
     }
 
-    /// Returns `response` with a body that counts toward the limits, and holds `permit`, until it is sent.
-    pub async fn admit_response(
-        &self,
+    /// Returns a body that counts toward the limits, and holds `permit`, until it is sent.
+    pub fn admit_response(
+        &'static self,
         connection: Arc<Connection>,
-        permit: OwnedSemaphorePermit,
-        response: Response,
-    ) -> Result<Response, Error> {
-        let (parts, body) = response.into_parts();
-        let collected = body.collect().await.expect("a response body is in memory");
-        let trailers = collected.trailers().cloned();
-        let data = collected.to_bytes();
-        if data.len() > MAX_SMALL_RESPONSE_BYTES && parts.extensions.get::<ReadResponse>().is_some() {
+        permit: SemaphorePermit<'static>,
+        EncodedBody { data, is_read }: EncodedBody,
+        build_trailers: Option<fn() -> HeaderMap>,
+    ) -> Result<Body, Error> {
+        if data.len() > MAX_SMALL_RESPONSE_BYTES && is_read {
             self.check_capacity(&connection)?;
         }
-        let body = Full::new(Bytes::from_owner(UnsentBody::new(data, connection, self.clone(), permit)));
-        let body = match trailers {
-            Some(trailers) => Body::new(body.with_trailers(std::future::ready(Some(Ok(trailers))))),
-            None => Body::new(body),
-        };
-        Ok(Response::from_parts(parts, body))
+        let data = Some(Bytes::from_owner(UnsentBody::new(data, connection, self, permit)));
+        Ok(Body::new(ResponseFrames { data, build_trailers }))
+    }
+}
+
+struct ResponseFrames {
+    data: Option<Bytes>,
+    build_trailers: Option<fn() -> HeaderMap>,
+}
+
+impl HttpBody for ResponseFrames {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        let frame = self.data.take().map(Frame::data);
+        Poll::Ready(frame.or_else(|| Some(Frame::trailers(self.build_trailers.take()?()))).map(Ok))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.data.is_none() && self.build_trailers.is_none()
+    }
+
+    /// An exact size becomes the `content-length` header, which gRPC does not need.
+    fn size_hint(&self) -> SizeHint {
+        match self.build_trailers {
+            Some(_) => SizeHint::default(),
+            None => SizeHint::with_exact(self.data.as_ref().map_or(0, |data| data.len() as u64)),
+        }
     }
 }
 
 /// hyper drops it after it has written the last byte, or with the connection.
 struct UnsentBody {
-    data: Bytes,
+    data: Vec<u8>,
     number: u64,
     connection: Arc<Connection>,
-    budget: ResponseBudget,
-    _permit: OwnedSemaphorePermit,
+    budget: &'static ResponseBudget,
+    _permit: SemaphorePermit<'static>,
 }
 
 impl UnsentBody {
     fn new(
-        data: Bytes,
+        data: Vec<u8>,
         connection: Arc<Connection>,
-        budget: ResponseBudget,
-        permit: OwnedSemaphorePermit,
+        budget: &'static ResponseBudget,
+        permit: SemaphorePermit<'static>,
     ) -> UnsentBody {
         budget.0.fetch_add(data.len(), Ordering::Relaxed);
         let mut unsent = connection.unsent.lock().unwrap();
@@ -175,21 +230,18 @@ mod tests {
         // No test executes an operation, so the client never dials.
         let client =
             Client::new(zonemeta_client::ClientConfig::new(vec!["unused.invalid:1".into()])).unwrap();
-        Arc::new(Connection::new(client, Role::ReadWrite, || Duration::from_millis(300)))
+        Arc::new(Connection::new(client, Role::ReadWrite, || Duration::from_millis(300), || true))
     }
 
-    async fn admit_bytes(
-        budget: &ResponseBudget,
+    fn admit_bytes(
+        budget: &'static ResponseBudget,
         connection: &Arc<Connection>,
         size_bytes: usize,
         is_read: bool,
-    ) -> Result<Response, Error> {
-        let mut response = Response::new(Body::from(vec![0; size_bytes]));
-        if is_read {
-            response.extensions_mut().insert(ReadResponse);
-        }
-        let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-        budget.admit_response(connection.clone(), permit, response).await
+    ) -> Result<Body, Error> {
+        static PERMITS: Semaphore = Semaphore::const_new(100);
+        let body = EncodedBody { data: vec![0; size_bytes], is_read };
+        budget.admit_response(connection.clone(), PERMITS.try_acquire().unwrap(), body, None)
     }
 
     #[tokio::test]
@@ -205,20 +257,19 @@ mod tests {
 
     #[tokio::test]
     async fn refuse_only_large_reads_at_the_limits() {
-        let (budget, mut responses) = (ResponseBudget::default(), Vec::new());
+        let (budget, mut responses) = (&*Box::leak(Box::<ResponseBudget>::default()), Vec::new());
         let large_bytes = MAX_SMALL_RESPONSE_BYTES + 1;
         for _ in 0..MAX_NODE_UNSENT_BYTES / MAX_CONNECTION_UNSENT_BYTES {
             let connection = build_connection();
-            responses
-                .push(admit_bytes(&budget, &connection, MAX_CONNECTION_UNSENT_BYTES, true).await.unwrap());
-            let error = admit_bytes(&budget, &connection, large_bytes, true).await.unwrap_err();
+            responses.push(admit_bytes(&budget, &connection, MAX_CONNECTION_UNSENT_BYTES, true).unwrap());
+            let error = admit_bytes(&budget, &connection, large_bytes, true).unwrap_err();
             assert!(error.code == ErrorCode::RetryLater && error.message.contains("connection"), "{error:?}");
         }
         let connection = build_connection();
-        let error = admit_bytes(&budget, &connection, large_bytes, true).await.unwrap_err();
+        let error = admit_bytes(&budget, &connection, large_bytes, true).unwrap_err();
         assert!(error.message.contains("node"), "{error:?}");
-        admit_bytes(&budget, &connection, large_bytes, false).await.unwrap();
-        admit_bytes(&budget, &connection, MAX_SMALL_RESPONSE_BYTES, true).await.unwrap();
+        admit_bytes(&budget, &connection, large_bytes, false).unwrap();
+        admit_bytes(&budget, &connection, MAX_SMALL_RESPONSE_BYTES, true).unwrap();
 
         responses.clear();
         assert_eq!(budget.0.load(Ordering::Relaxed), 0);
@@ -226,10 +277,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn time_out_only_while_a_response_is_unsent() {
-        let (budget, connection) = (ResponseBudget::default(), build_connection());
-        admit_bytes(&budget, &connection, 1, true).await.unwrap();
+        let (budget, connection) = (&*Box::leak(Box::<ResponseBudget>::default()), build_connection());
+        admit_bytes(&budget, &connection, 1, true).unwrap();
         tokio::time::timeout(3 * SEND_TIMEOUT, connection.wait_for_send_timeout()).await.unwrap_err();
-        let _response = admit_bytes(&budget, &connection, 1, true).await.unwrap();
+        let _response = admit_bytes(&budget, &connection, 1, true).unwrap();
         let queued_at = Instant::now();
         connection.wait_for_send_timeout().await;
         assert_eq!(queued_at.elapsed(), SEND_TIMEOUT);

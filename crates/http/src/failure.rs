@@ -6,7 +6,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use zonemeta_protocol::{Error, ErrorCode};
 
-use crate::response::{ErrorBody, build_response};
+use crate::response::{ErrorBody, build_json_response, encode_json};
 
 /// The most characters of a request that an error message repeats.
 const MAX_QUOTED_CHARACTERS: usize = 400;
@@ -32,7 +32,7 @@ impl From<Error> for Failure {
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let body = ErrorBody::from(self.error);
-        let mut response = build_response(self.status, &body);
+        let mut response = build_json_response(self.status, encode_json(&body).into());
         if let Some(retry_after_ms) = body.error.retry_after_ms {
             let retry_after_seconds = retry_after_ms.div_ceil(1000).max(1);
             response.headers_mut().insert(header::RETRY_AFTER, retry_after_seconds.into());

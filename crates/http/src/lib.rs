@@ -15,12 +15,11 @@ mod origin;
 mod request;
 mod response;
 
-use std::sync::Arc;
+use std::sync::LazyLock;
 use std::time::Duration;
 
-use axum::extract::{Request, State};
-use axum::http::request::Parts;
-use axum::http::{Extensions, Method, StatusCode};
+use axum::extract::Request;
+use axum::http::{Method, StatusCode};
 use axum::response::Response;
 use axum::routing::any;
 use axum::{Router, middleware};
@@ -30,16 +29,20 @@ use crate::body::{BodyReader, BufferedBody};
 pub use crate::call::{Call, execute_call};
 use crate::call_memory::CallMemory;
 pub use crate::connection::Connection;
-use crate::connection::{ReadResponse, ResponseBudget};
+use crate::connection::{EncodedBody, ResponseBudget};
 use crate::failure::{Failure, truncate_text};
-pub use crate::grpc::{MetadataService, proto};
+pub use crate::grpc::{MetadataService, ResponseFuture, proto};
 pub use crate::origin::reject_foreign_origin;
 pub use crate::request::{DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS, parse_request};
 pub use crate::response::{BatchResult, ErrorBody, ErrorDetail, RecordBody, SuccessBody, VersionBody};
 
 const PATH_PREFIX: &str = "/v1/";
 
-struct Service {
+static BUDGETS: LazyLock<Budgets> = LazyLock::new(Budgets::default);
+
+/// Bounds the memory of all requests and responses of the process.
+#[derive(Default)]
+struct Budgets {
     body_reader: BodyReader,
     call_memory: CallMemory,
     response_budget: ResponseBudget,
@@ -51,76 +54,50 @@ pub fn build_router(
     is_loopback: bool,
     is_ready: impl Fn() -> bool + Send + 'static,
 ) -> (Router, MetadataService) {
-    let service = Arc::new(Service {
-        body_reader: BodyReader::default(),
-        call_memory: CallMemory::default(),
-        response_budget: ResponseBudget::default(),
-    });
     let router = Router::new()
         .route("/v1/{operation}", any(handle_operation))
-        .with_state(service.clone())
         .merge(dashboard::build_router())
         .merge(grpc::build_router(is_ready))
         .fallback(reject_unknown_path)
         .layer(middleware::from_fn_with_state(is_loopback, reject_foreign_origin));
-    (router, MetadataService { service, is_loopback })
+    (router, MetadataService { is_loopback })
 }
 
-async fn handle_operation(
-    State(service): State<Arc<Service>>,
-    request: Request,
-) -> Result<Response, Failure> {
-    let handle_body = async |parts: Parts, body: Vec<u8>| {
-        validate_method(&parts.method)?;
-        let name = parts.uri.path().strip_prefix(PATH_PREFIX).unwrap_or_default();
-        let (call, timeout) = request::parse_request(name, &body)?;
-        drop(body);
-        let (body, extensions) = service.serve_call(&parts.extensions, call, timeout).await?;
-        let mut response = response::build_response(StatusCode::OK, &body);
-        *response.extensions_mut() = extensions;
-        Ok(response)
-    };
-    service.serve_within_budgets(request, handle_body).await
+async fn handle_operation(request: Request) -> Result<Response, Failure> {
+    let (parts, body) = request.into_parts();
+    // The body is read before any rejection: closing a connection with unread data resets it, and the reset
+    // can discard the response.
+    let BufferedBody { bytes, reservation: _reservation, permit } =
+        BUDGETS.body_reader.read_body(body).await?;
+    let connection = Connection::from_extensions(&parts.extensions)?;
+    connection.admit_request()?;
+    validate_method(&parts.method)?;
+    let name = parts.uri.path().strip_prefix(PATH_PREFIX).unwrap_or_default();
+    let parse_call = |bytes: &[u8]| request::parse_request(name, bytes);
+    let body = serve_call(&connection, bytes, parse_call, |body| Ok(response::encode_json(&body))).await?;
+    let body = BUDGETS.response_budget.admit_response(connection, permit, body, None)?;
+    Ok(response::build_json_response(StatusCode::OK, body))
 }
 
-impl Service {
-    /// Bounds the memory of `request` and of the response that `handle_body` returns for it.
-    async fn serve_within_budgets<F: Future<Output = Result<Response, Failure>>>(
-        &self,
-        request: Request,
-        handle_body: impl FnOnce(Parts, Vec<u8>) -> F,
-    ) -> Result<Response, Failure> {
-        let (parts, body) = request.into_parts();
-        // The body is read before any rejection: closing a connection with unread data resets it, and the reset
-        // can discard the response. The reservation also covers the parsed operation.
-        let BufferedBody { bytes, reservation, permit } = self.body_reader.read_body(body).await?;
-        let connection = Connection::from_extensions(&parts.extensions)?;
-        self.call_memory.check_body_size(bytes.len())?;
-        let response = handle_body(parts, bytes).await?;
-        drop(reservation);
-        Ok(self.response_budget.admit_response(connection, permit, response).await?)
+/// The caller holds the reservation of `request_body`, which also covers the parsed call.
+async fn serve_call(
+    connection: &Connection,
+    request_body: Vec<u8>,
+    parse_call: impl FnOnce(&[u8]) -> Result<(Call, Duration), Error>,
+    encode_body: fn(SuccessBody) -> Result<Vec<u8>, Error>,
+) -> Result<EncodedBody, Error> {
+    BUDGETS.call_memory.check_body_size(request_body.len())?;
+    let (call, timeout) = parse_call(&request_body)?;
+    drop(request_body);
+    let mut timeout = connection.compute_remaining_time(timeout)?;
+    let _permits = BUDGETS.call_memory.reserve_memory(&call, &mut timeout).await?;
+    // The response to a batch of writes can be large, and cannot be refused once they are executed.
+    if matches!(call, Call::Batch(_)) {
+        BUDGETS.response_budget.check_capacity(connection)?;
     }
-
-    /// Returns the body and the extensions of the response.
-    async fn serve_call(
-        &self,
-        request_extensions: &Extensions,
-        call: Call,
-        timeout: Duration,
-    ) -> Result<(SuccessBody, Extensions), Error> {
-        let connection = Connection::from_extensions(request_extensions)?;
-        let mut timeout = connection.compute_remaining_time(timeout)?;
-        let _permits = self.call_memory.reserve_memory(&call, &mut timeout).await?;
-        // The response to a batch of writes can be large, and cannot be refused once they are executed.
-        if matches!(call, Call::Batch(_)) {
-            self.response_budget.check_capacity(&connection)?;
-        }
-        let mut extensions = Extensions::new();
-        if call.is_read() {
-            extensions.insert(ReadResponse);
-        }
-        Ok((execute_call(&connection.client, connection.role, call, timeout).await?, extensions))
-    }
+    let is_read = call.is_read();
+    let body = execute_call(&connection.client, connection.role, call, timeout).await?;
+    Ok(EncodedBody { data: encode_body(body)?, is_read })
 }
 
 fn validate_method(method: &Method) -> Result<(), Failure> {

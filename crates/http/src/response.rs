@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use axum::http::{StatusCode, header};
+use axum::body::Body;
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use zonemeta_protocol::{
@@ -15,10 +16,14 @@ use zonemeta_protocol::{
 const DEFAULT_RETRY_AFTER_MS: u32 = 100;
 
 /// The body ends with a newline, so that it does not run into a terminal's prompt.
-pub fn build_response(status: StatusCode, body: &impl Serialize) -> Response {
+pub fn encode_json(body: &impl Serialize) -> Vec<u8> {
     let mut json = serde_json::to_vec(body).expect("every map in a response has string keys");
     json.push(b'\n');
-    (status, [(header::CONTENT_TYPE, "application/json")], json).into_response()
+    json
+}
+
+pub fn build_json_response(status: StatusCode, json: Body) -> Response {
+    (status, [(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], json).into_response()
 }
 
 #[derive(Debug, Serialize)]

@@ -59,12 +59,12 @@ pub fn validate_key(key: &str) -> Result<(), Error> {
 /// Applies the bucket naming rules of S3.
 pub fn validate_bucket_name(name: &str) -> Result<(), Error> {
     validate_range("bucket name length in bytes", name.len(), 3, 63)?;
-    let is_alphanumeric = |character: char| character.is_ascii_lowercase() || character.is_ascii_digit();
-    let is_valid = name.chars().all(|character| is_alphanumeric(character) || matches!(character, '.' | '-'))
-        && name.starts_with(is_alphanumeric)
-        && name.ends_with(is_alphanumeric)
-        && !name.contains("..")
-        && name.parse::<std::net::Ipv4Addr>().is_err();
+    let is_alphanumeric = |byte: &u8| byte.is_ascii_lowercase() || byte.is_ascii_digit();
+    let bytes = name.as_bytes();
+    let is_valid = bytes.iter().all(|byte| is_alphanumeric(byte) || matches!(byte, b'.' | b'-'))
+        && bytes.first().is_some_and(is_alphanumeric)
+        && bytes.last().is_some_and(is_alphanumeric)
+        && !(bytes.contains(&b'.') && (name.contains("..") || name.parse::<std::net::Ipv4Addr>().is_ok()));
     if !is_valid {
         return Err(Error::invalid_argument(format!(
             "bucket is {name:?}; expected only a-z, 0-9, '.' and '-', a letter or digit at both ends, \

@@ -20,7 +20,16 @@ pub struct Position(pub bytes::Bytes);
 
 /// Encodes a key or key prefix as it appears in a [`Position`].
 pub fn encode_key(key: &str) -> Vec<u8> {
-    key.bytes().map(|byte| byte + 1).collect()
+    key.bytes().map(encode_byte).collect()
+}
+
+/// No byte of UTF-8 wraps, and an overflow check would prevent vectorization.
+fn encode_byte(byte: u8) -> u8 {
+    byte.wrapping_add(1)
+}
+
+fn concatenate_fields(slot: u16, bucket_id: BucketId, key: &[u8]) -> Vec<u8> {
+    [&slot.to_be_bytes()[..], &bucket_id.0.to_be_bytes(), key].concat()
 }
 
 /// Inverts [`encode_key`]. Returns `None` for bytes that no key encodes to.
@@ -33,7 +42,7 @@ impl Position {
     pub const MAX_BOUNDARY_BYTES: usize = STRIPE_PREFIX_BYTES + crate::limits::MAX_KEY_BYTES;
 
     pub fn new(slot: u16, bucket_id: BucketId, encoded_key: &[u8]) -> Position {
-        Position([&slot.to_be_bytes()[..], &bucket_id.0.to_be_bytes(), encoded_key].concat().into())
+        Position(concatenate_fields(slot, bucket_id, encoded_key).into())
     }
 
     /// Returns the lowest position of `slot`, or a bound above all positions for [`SLOT_COUNT`].
@@ -138,7 +147,9 @@ impl BucketLayout {
 
     pub fn locate_key(&self, key: &str) -> Position {
         let stripe_index = self.find_directory_stripe(key).unwrap_or_else(|| self.select_stripe(key));
-        Position::new(self.get_slot(stripe_index), self.bucket_id, &encode_key(key))
+        let mut bytes = concatenate_fields(self.get_slot(stripe_index), self.bucket_id, key.as_bytes());
+        bytes[STRIPE_PREFIX_BYTES..].iter_mut().for_each(|byte| *byte = encode_byte(*byte));
+        Position(bytes.into())
     }
 
     /// Returns the range of each stripe, in stripe order.

@@ -3,14 +3,13 @@
 use std::fmt;
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 pub use uuid::Uuid;
 
 use crate::{Error, limits};
 
 /// Identifies one write across its retries. The ID alone routes an outcome lookup.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RequestId {
     pub uuid: Uuid,
     pub bucket: String,
@@ -50,6 +49,25 @@ impl FromStr for RequestId {
         limits::validate_bucket_name(bucket)?;
         limits::validate_key(key)?;
         Ok(RequestId { uuid, bucket: bucket.to_owned(), key: key.to_owned() })
+    }
+}
+
+/// Text in JSON, and its three fields in the binary encoding. The client validates those with the operation.
+impl Serialize for RequestId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match serializer.is_human_readable() {
+            true => serializer.collect_str(self),
+            false => (&self.uuid, &self.bucket, &self.key).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for RequestId {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<RequestId, D::Error> {
+        if deserializer.is_human_readable() {
+            return String::deserialize(deserializer)?.try_into().map_err(de::Error::custom);
+        }
+        Deserialize::deserialize(deserializer).map(|(uuid, bucket, key)| RequestId { uuid, bucket, key })
     }
 }
 

@@ -60,7 +60,7 @@ pub enum RequestBody {
     ListCachedBuckets {
         start_after: String,
     },
-    /// For a proxy. Returns `Executed`.
+    /// For a proxy. Returns `Executed`, or the node's `Record` for `GetObject`.
     Execute(crate::EncodedOperation),
 }
 

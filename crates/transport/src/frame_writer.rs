@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
@@ -118,13 +119,25 @@ pub struct FrameWriter(Arc<Queue>);
 
 impl FrameWriter {
     /// Writes until `sink` fails. Each write carries everything that was queued since the previous one.
-    pub async fn write_frames(self, mut sink: impl AsyncWrite + Unpin) -> Result<Infallible, TransportError> {
+    pub async fn write_frames(self, sink: impl AsyncWrite + Unpin) -> Result<Infallible, TransportError> {
+        self.write_paced_frames(sink, || None).await
+    }
+
+    /// Like [`FrameWriter::write_frames`], and after each write waits for the result of `get_interval`.
+    pub async fn write_paced_frames(
+        self,
+        mut sink: impl AsyncWrite + Unpin,
+        get_interval: impl Fn() -> Option<Duration>,
+    ) -> Result<Infallible, TransportError> {
         let mut buffer = Vec::new();
         loop {
             self.take_frames(&mut buffer).await;
             self.write_buffer(&mut sink, &buffer).await?;
             buffer.clear();
             buffer.shrink_to(RETAINED_BUFFER_BYTES);
+            if let Some(interval) = get_interval() {
+                tokio::time::sleep(interval).await;
+            }
         }
     }
 

@@ -7,8 +7,9 @@ use zonemeta_protocol::{
 
 use super::context::Context;
 use super::event::{Event, Step};
+use super::object::unpack_record;
 use crate::effects::CoreContext;
-use crate::errors::{build_outcome_unknown, build_protocol_error};
+use crate::errors::{build_no_such_key, build_outcome_unknown, build_protocol_error};
 use crate::options::Options;
 use crate::routing::call::{CallRequest, CallResult};
 
@@ -44,6 +45,9 @@ fn assign_request_id(operation: &mut Operation, core_context: &mut CoreContext) 
 }
 
 fn convert_result(operation: &mut Operation, result: CallResult) -> Result<Output, Error> {
+    if let (Operation::GetObject { bucket, key }, Ok(Reply::Record(record))) = (&operation, &result.reply) {
+        return unpack_record(record.as_ref().ok_or_else(|| build_no_such_key(bucket, key))?);
+    }
     let (answer, has_other_copy) = match result.reply {
         Ok(Reply::Executed(answer)) => (*answer, result.is_ambiguous),
         Ok(_) => (Err(build_protocol_error("Executed")), true),

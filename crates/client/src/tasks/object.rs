@@ -12,7 +12,7 @@ use super::replies::expect_entry;
 use super::resolver::{BucketResolver, History};
 use super::write_result::{build_no_such_upload, convert_outcome};
 use crate::effects::CoreContext;
-use crate::errors::{build_no_such_bucket, build_outcome_unknown, build_protocol_error};
+use crate::errors::{build_no_such_bucket, build_no_such_key, build_outcome_unknown, build_protocol_error};
 use crate::keys::Source;
 use crate::routing::call::{CallRequest, Failure};
 
@@ -20,6 +20,8 @@ const FENCE_TAG: u32 = 1;
 
 enum Action {
     Get,
+    /// A get whose output is the reply of the node.
+    GetPacked,
     Query(KeyQuery),
     GetOutcome,
     Write(Condition, Mutation),
@@ -71,6 +73,12 @@ impl ObjectTask {
         ObjectTask { resolver, key, uuid, action: Action::Write(condition, mutation) }
     }
 
+    pub fn keep_record_packed(&mut self) {
+        if matches!(self.action, Action::Get) {
+            self.action = Action::GetPacked;
+        }
+    }
+
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
         match event {
             Event::CallFinished { tag: FENCE_TAG, result } => {
@@ -117,7 +125,7 @@ impl ObjectTask {
         let (position, uuid, entry) =
             (bucket.layout.locate_key(&self.key), self.uuid, self.resolver.get_entry());
         match &self.action {
-            Action::Get => ShardRequest::Get { position },
+            Action::Get | Action::GetPacked => ShardRequest::Get { position },
             Action::Query(query) => ShardRequest::Query { position, query: query.clone() },
             Action::GetOutcome => ShardRequest::GetOutcome { position, uuid },
             // The shard answers that the ID is aborted or expired.
@@ -148,15 +156,9 @@ impl ObjectTask {
                 let request_id = RequestId { uuid: self.uuid, bucket, key };
                 convert_write_reply(reply, is_ambiguous, *condition, mutation, request_id)
             }
-            (Action::Get | Action::Query(_), Ok(Reply::Record(Some(record)))) => {
-                Record::unpack_bytes(&record)
-                    .map(Output::Record)
-                    .map_err(|_| build_protocol_error("a record"))
-            }
-            (Action::Get, Ok(Reply::Record(None))) => Err(Error::new(
-                ErrorCode::NoSuchKey,
-                format!("key {:?} does not exist in bucket {:?}", self.key, self.resolver.name),
-            )),
+            (Action::GetPacked, Ok(reply @ Reply::Record(_))) => Ok(Output::Reply(Box::new(reply))),
+            (Action::Get | Action::Query(_), Ok(Reply::Record(Some(record)))) => unpack_record(&record),
+            (Action::Get, Ok(Reply::Record(None))) => Err(build_no_such_key(&self.resolver.name, &self.key)),
             (Action::Query(KeyQuery::Version(version)), Ok(Reply::Record(None))) => Err(Error::new(
                 ErrorCode::NoSuchKey,
                 format!("version {version} of key {:?} does not exist or is a delete marker", self.key),
@@ -175,6 +177,10 @@ impl ObjectTask {
             (_, Err(error)) => Err(error),
         }
     }
+}
+
+pub(super) fn unpack_record(record: &[u8]) -> Result<Output, Error> {
+    Record::unpack_bytes(record).map(Output::Record).map_err(|_| build_protocol_error("a record"))
 }
 
 /// A recorded outcome covers every copy of the write. Any other answer covers only the answered copy.

@@ -16,7 +16,7 @@ use axum::Router;
 use tonic_health::ServingStatus;
 
 pub(crate) use self::convert::{Convert, convert_fields};
-pub use self::unary::MetadataService;
+pub use self::unary::{MetadataService, ResponseFuture};
 use self::unary::{Method, decode_call, encode_message};
 use crate::SuccessBody;
 use crate::request::{self, objects, uploads};

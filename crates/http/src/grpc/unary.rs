@@ -4,16 +4,15 @@
 //! only added allocations; journal/proxy.md has the figures.
 
 use std::convert::Infallible;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::{Body, Bytes};
+use axum::body::Body;
 use axum::extract::Request;
 use axum::http::header::CONTENT_TYPE;
-use axum::http::request::Parts;
 use axum::http::{HeaderMap, HeaderValue};
-use axum::response::{IntoResponse, Response};
-use http_body_util::{BodyExt, Full};
+use axum::response::Response;
 use prost::Message;
 use tonic::Status;
 use tonic::metadata::GRPC_CONTENT_TYPE;
@@ -22,21 +21,23 @@ use zonemeta_protocol::Error;
 use super::size_limit::{FRAME_HEADER_BYTES, get_single_message, validate_field_counts};
 use super::status::build_status;
 use super::{Convert, SERVICE_NAME, find_method};
+use crate::body::BufferedBody;
 use crate::origin::check_origin;
 use crate::request::{ApiRequest, build_call};
-use crate::{Call, Service, SuccessBody};
+use crate::{BUDGETS, Call, Connection, SuccessBody, serve_call};
+
+pub type ResponseFuture = Pin<Box<dyn Future<Output = Result<Response, Infallible>> + Send>>;
 
 pub(super) struct Method {
     pub decode_request: fn(&[u8]) -> Result<TimedCall, Error>,
-    pub encode_response: fn(SuccessBody) -> Result<Bytes, Error>,
+    pub encode_response: fn(SuccessBody) -> Result<Vec<u8>, Error>,
 }
 
 /// A call and its timeout.
 type TimedCall = (Call, Duration);
 
-#[derive(Clone)]
+#[derive(Clone, Copy)]
 pub struct MetadataService {
-    pub(crate) service: Arc<Service>,
     pub(crate) is_loopback: bool,
 }
 
@@ -46,37 +47,61 @@ impl MetadataService {
         path.strip_prefix('/')?.strip_prefix(SERVICE_NAME)?.strip_prefix('/')
     }
 
-    pub async fn serve_request(self, request: Request) -> Result<Response, Infallible> {
-        if let Err(error) = check_origin(&request, self.is_loopback) {
-            return Ok(build_status(error).into_http());
+    /// Thousands of these futures wait at once, so each holds neither the headers nor the request.
+    pub fn serve_request(self, connection: &Arc<Connection>, request: Request) -> ResponseFuture {
+        let (method, connection) = (self.admit_request(connection, &request), connection.clone());
+        let body = request.into_body();
+        match method {
+            Ok((method, is_batch)) => Box::pin(async move {
+                let result = serve_method(connection, method, is_batch, body).await;
+                Ok(result.unwrap_or_else(|error| build_status(error).into_http()))
+            }),
+            Err(status) => Box::pin(async move {
+                BUDGETS.body_reader.skip_body(body).await;
+                Ok(status.into_http())
+            }),
         }
+    }
+
+    /// Returns the method, and whether it is a batch.
+    fn admit_request(self, connection: &Connection, request: &Request) -> Result<(Method, bool), Status> {
+        check_origin(request, self.is_loopback).map_err(build_status)?;
         let name = Self::find_method_name(request.uri().path()).unwrap_or_default();
-        let is_batch = name.starts_with("Batch");
-        let Some(method) = find_method(name) else {
-            return Ok(Status::unimplemented("unknown method").into_http());
-        };
+        let method = find_method(name).ok_or_else(|| Status::unimplemented("unknown method"))?;
         if request.headers().get("grpc-encoding").is_some_and(|encoding| encoding != "identity") {
-            return Ok(Status::unimplemented("grpc-encoding is not supported; expected identity").into_http());
+            return Err(Status::unimplemented("grpc-encoding is not supported; expected identity"));
         }
-        let handle_body = async |parts: Parts, frame: Vec<u8>| {
-            let message = get_single_message(&frame)?;
-            validate_field_counts(message, is_batch)?;
-            let (call, timeout) = (method.decode_request)(message)?;
-            drop((frame, parts.headers, parts.uri));
-            let (body, extensions) = self.service.serve_call(&parts.extensions, call, timeout).await?;
-            let mut response = build_success((method.encode_response)(body)?);
-            *response.extensions_mut() = extensions;
-            Ok(response)
-        };
-        let result = self.service.serve_within_budgets(request, handle_body).await;
-        Ok(result.unwrap_or_else(|failure| build_status(failure.error).into_http()))
+        connection.admit_request().map_err(build_status)?;
+        Ok((method, name.starts_with("Batch")))
     }
 }
 
-fn build_success(frame: Bytes) -> Response {
-    let trailers = HeaderMap::from_iter([(Status::GRPC_STATUS, HeaderValue::from_static("0"))]);
-    let body = Full::new(frame).with_trailers(std::future::ready(Some(Ok(trailers))));
-    ([(CONTENT_TYPE, GRPC_CONTENT_TYPE)], Body::new(body)).into_response()
+async fn serve_method(
+    connection: Arc<Connection>,
+    method: Method,
+    is_batch: bool,
+    body: Body,
+) -> Result<Response, Error> {
+    let BufferedBody { bytes, reservation: _reservation, permit } =
+        BUDGETS.body_reader.read_body(body).await.map_err(|failure| failure.error)?;
+    let parse_call = |frame: &[u8]| {
+        let message = get_single_message(frame)?;
+        validate_field_counts(message, is_batch)?;
+        (method.decode_request)(message)
+    };
+    let body = serve_call(&connection, bytes, parse_call, method.encode_response).await?;
+    let mut response = Response::new(BUDGETS.response_budget.admit_response(
+        connection,
+        permit,
+        body,
+        Some(build_trailers),
+    )?);
+    response.headers_mut().insert(CONTENT_TYPE, GRPC_CONTENT_TYPE);
+    Ok(response)
+}
+
+fn build_trailers() -> HeaderMap {
+    HeaderMap::from_iter([(Status::GRPC_STATUS, const { HeaderValue::from_static("0") })])
 }
 
 pub(super) fn decode_call<M: Message + Default + Convert<T>, T: ApiRequest>(
@@ -85,11 +110,11 @@ pub(super) fn decode_call<M: Message + Default + Convert<T>, T: ApiRequest>(
     build_call(M::decode(bytes).map_err(|error| Error::invalid_argument(error.to_string()))?.convert()?)
 }
 
-pub(super) fn encode_message<M: Message>(message: M) -> Bytes {
+pub(super) fn encode_message<M: Message>(message: M) -> Vec<u8> {
     let size_bytes = message.encoded_len();
     let mut frame = Vec::with_capacity(FRAME_HEADER_BYTES + size_bytes);
     frame.push(0);
     frame.extend((size_bytes as u32).to_be_bytes());
     message.encode(&mut frame).expect("a Vec has room for any message");
-    frame.into()
+    frame
 }

@@ -163,7 +163,7 @@ fn build_batch(requests: Vec<impl ApiRequest>) -> Result<Call, Error> {
             return Err(describe_error("timeout_ms is set; expected it only beside requests"));
         }
         match request.into_call().map_err(|error| describe_error(&error.message))? {
-            Call::Single(operation) => Ok(operation),
+            Call::Single(operation) => Ok(*operation),
             Call::Batch(_) => unreachable!("no batch type holds batches"),
         }
     });

@@ -11,14 +11,12 @@ mod processor;
 use std::time::Duration;
 
 use zonemeta_liveness::LivenessView;
+pub(crate) use zonemeta_protocol::LoadEstimator;
+use zonemeta_protocol::compute_level;
 
 pub(crate) use self::cycle::Batching;
-pub(crate) use self::processor::{LoadEstimator, WorkerLoads};
+pub(crate) use self::processor::WorkerLoads;
 
-/// The level rises from 0 to 1 between these loads. A load includes the worker's waits for the log thread, flushes
-/// and merges, so these need no margin of their own.
-const LOW_LOAD: f64 = 0.7;
-const HIGH_LOAD: f64 = 0.92;
 /// The replication cycle at level 1.
 const MAX_CYCLE_INTERVAL: Duration = Duration::from_millis(5);
 /// Workers share a grid, and so their syncs, only if their cycles are exactly equal.
@@ -31,12 +29,6 @@ const INTERVAL_PER_QUEUEING_DELAY: u32 = 2;
 const MAX_CONGESTED_CLIENT_DELAY: Duration = Duration::from_millis(36);
 /// A write waits for up to one interval in each direction between its leader and a follower.
 const MAX_NETWORK_INTERVAL: Duration = Duration::from_millis(72);
-
-/// Short intervals delay requests without batching them, so the level starts slowly.
-fn compute_level(load: f64) -> f64 {
-    let excess = ((load - LOW_LOAD) / (HIGH_LOAD - LOW_LOAD)).clamp(0.0, 1.0);
-    excess * excess
-}
 
 pub(crate) fn compute_cycle_interval(load: f64) -> Duration {
     CYCLE_STEP * MAX_CYCLE_INTERVAL.mul_f64(compute_level(load)).div_duration_f64(CYCLE_STEP) as u32

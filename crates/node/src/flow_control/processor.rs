@@ -1,30 +1,6 @@
-//! The estimator of processor load: the fraction of time for which a worker runs or waits for its core.
+//! Shares the processor loads of a node's workers.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
-
-use zonemeta_protocol::MonotonicTime;
-
-/// The time constant of the moving average.
-const SMOOTHING_TIME: Duration = Duration::from_millis(200);
-
-#[derive(Default)]
-pub(crate) struct LoadEstimator {
-    runnable_time: Duration,
-    measured_at: MonotonicTime,
-    load: f64,
-}
-
-impl LoadEstimator {
-    /// `runnable_time` is the total since the worker started. Returns the load, from 0 to 1.
-    pub fn record_sample(&mut self, now: MonotonicTime, runnable_time: Duration) -> f64 {
-        let elapsed = now - std::mem::replace(&mut self.measured_at, now);
-        let used = runnable_time.saturating_sub(std::mem::replace(&mut self.runnable_time, runnable_time));
-        self.load = (SMOOTHING_TIME.mul_f64(self.load) + used.min(elapsed))
-            .div_duration_f64(SMOOTHING_TIME + elapsed);
-        self.load
-    }
-}
 
 /// The load of each worker of a node, as the bits of an `f64`.
 #[derive(Debug)]

@@ -1,16 +1,14 @@
 //! Serves HTTP/1 and HTTP/2 connections: the API, health and metrics.
 
-use std::convert::Infallible;
 use std::net::TcpListener;
 use std::os::fd::{AsRawFd, RawFd};
-use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Router, middleware};
 use hyper::service::{Service, service_fn};
@@ -19,22 +17,22 @@ use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use zonemeta_client::Client;
-use zonemeta_http::{Connection, MetadataService};
+use zonemeta_http::{Connection, MetadataService, ResponseFuture};
 use zonemeta_transport::accept_stream;
 
-use super::Frontend;
+use super::write_half::CoalescingWriteHalf;
+use super::{Frontend, RequestWeight, load};
 use crate::network::listener::AcceptedSocket;
 
 /// Also closes an idle HTTP/1 connection, and is the interval of pings on an idle HTTP/2 connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Limits the request line and headers.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
-const MAX_STREAM_COUNT: u32 = 256;
+/// Enough for one connection to overload a thread. Its calls then get `retry_later`, and do not wait at the caller.
+const MAX_STREAM_COUNT: u32 = 4096;
 /// The kernel counts in ticks of at most this length, so it can overstate a delay by that much.
 const MAX_KERNEL_TICK: Duration = Duration::from_millis(10);
 const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
-
-type ResponseFuture = Pin<Box<dyn Future<Output = Result<Response, Infallible>> + Send>>;
 
 /// What `/health`, `/health/live` and `/metrics` report.
 pub(crate) trait Monitored: Send + Sync {
@@ -62,7 +60,7 @@ impl Frontend {
             .merge(api_router);
         let frontend = self.clone();
         self.serve_listener(listener, move |socket, client| {
-            frontend.clone().serve_http_connection(socket, client, router.clone(), grpc.clone())
+            frontend.clone().serve_http_connection(socket, client, router.clone(), grpc)
         });
         Ok(())
     }
@@ -78,22 +76,28 @@ impl Frontend {
         let admission = self.admit_connection(socket, |socket| accept_stream(socket, self.get_tls()));
         let Some((stream, _permit)) = admission.await else { return };
         // A request that outlives `descriptor` has no caller, so its delay does not matter.
-        let connection =
-            Arc::new(Connection::new(client, stream.get_role(), move || read_queue_delay(descriptor)));
+        let connection = Arc::new(Connection::new(
+            client,
+            stream.get_role(),
+            move || read_queue_delay(descriptor),
+            || load::admit_request(RequestWeight::Http),
+        ));
         let router = TowerToHyperService::new(router);
         let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
             self.settings.http_requests.inc();
-            request.extensions_mut().insert(connection.clone());
-            let response: ResponseFuture = match MetadataService::find_method_name(request.uri().path()) {
-                Some(_) => Box::pin(grpc.clone().serve_request(request.map(Body::new))),
-                None => Box::pin(router.call(request)),
-            };
+            let response: ResponseFuture =
+                if MetadataService::find_method_name(request.uri().path()).is_some() {
+                    grpc.serve_request(&connection, request.map(Body::new))
+                } else {
+                    request.extensions_mut().insert(connection.clone());
+                    Box::pin(router.call(request))
+                };
             response
         });
         // The builder waits without a timeout for the bytes that tell the HTTP version.
         let mut read_half = BufReader::with_capacity(64, stream.read_half);
         let Ok(Ok(_)) = tokio::time::timeout(HEADER_TIMEOUT, read_half.fill_buf()).await else { return };
-        let stream = TokioIo::new(tokio::io::join(read_half, stream.write_half));
+        let stream = TokioIo::new(tokio::io::join(read_half, CoalescingWriteHalf(stream.write_half)));
         let builder = configure_connection();
         let result = tokio::select! {
             result = builder.serve_connection(stream, service) => result,
@@ -137,6 +141,7 @@ fn configure_connection() -> auto::Builder<TokioExecutor> {
         .http2()
         .timer(TokioTimer::new())
         .keep_alive_interval(HEADER_TIMEOUT)
+        .auto_date_header(false)
         .max_concurrent_streams(MAX_STREAM_COUNT);
     builder
 }

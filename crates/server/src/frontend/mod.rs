@@ -3,8 +3,11 @@
 //! Each thread has its own runtime and client, and a connection stays on one thread. A request therefore crosses no
 //! thread, and the requests of a thread's callers share its packets to each node.
 
+mod backlog;
 mod http;
+pub(crate) mod load;
 mod node;
+mod write_half;
 
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -15,6 +18,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use zonemeta_client::{Client, ClientConfig};
 use zonemeta_transport::{TlsContext, TransportError};
 
+pub(crate) use self::backlog::RequestWeight;
 pub(crate) use self::http::Monitored;
 pub(crate) use self::node::start_node_frontend;
 use crate::lifecycle::process::{build_runtime, exit_with_error, spawn_thread};
@@ -50,8 +54,11 @@ impl Frontend {
         let start_thread = |index| {
             let runtime = build_runtime()?;
             let client = runtime.block_on(async { Client::new(settings.client.clone()) })?;
-            let handle = runtime.handle().clone();
-            spawn_thread(format!("frontend-{index}"), move || runtime.block_on(std::future::pending()))?;
+            let (handle, thread_client) = (runtime.handle().clone(), client.clone());
+            spawn_thread(format!("frontend-{index}"), move || {
+                load::initialize_thread(thread_client);
+                runtime.block_on(std::future::pending())
+            })?;
             anyhow::Ok(FrontendThread { runtime: handle, client, connection_token: Arc::default() })
         };
         Ok(Arc::new(Frontend {

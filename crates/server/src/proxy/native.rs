@@ -1,18 +1,21 @@
 //! Serves the native protocol: a caller sends whole operations, and needs neither the map nor the catalog.
 
 use std::convert::Infallible;
-use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
-use slotmap::{DefaultKey, Key, KeyData, SlotMap};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use zonemeta_client::{Client, Completion, Options};
+use zonemeta_client::{Client, Options};
 use zonemeta_http::MAX_TIMEOUT_MS;
-use zonemeta_protocol::{Hello, Operation, Rejection, Reply, Request, RequestBody, Response};
-use zonemeta_transport::{FrameReader, FrameSender, Role, TransportError, accept, create_frame_queue};
+use zonemeta_protocol::{
+    EncodedOperation, Hello, MonotonicTime, Rejection, Reply, Request, RequestBody, Response,
+};
+use zonemeta_transport::{
+    FrameReader, FrameSender, Role, TransportError, accept, create_frame_queue, read_monotonic_clock,
+};
 
 use super::Proxy;
-use crate::frontend::Monitored;
+use crate::frontend::{Monitored, RequestWeight, load};
+use crate::network::client_connections::OVERLOADED;
 use crate::network::listener::AcceptedSocket;
 
 /// Beyond it, the connection's requests stay unread, and the results of its reads are refused.
@@ -22,20 +25,12 @@ const MAX_RESPONSE_MARGIN: Duration = Duration::from_millis(50);
 /// Sends the caller to its next proxy.
 const REFUSAL: Rejection = Rejection::Overloaded { retry_after_ms: 1 };
 
-struct PendingRequest {
-    id: u64,
-    received_at: Instant,
-    is_read: bool,
-}
-
 struct CallerConnection {
     proxy: Arc<Proxy>,
     client: Client,
     role: Role,
-    responses: FrameSender,
-    /// The client's `max_outstanding_bytes` bounds these, and with them `completions`. Only one task takes the lock.
-    pending: Mutex<SlotMap<DefaultKey, PendingRequest>>,
-    completions: UnboundedSender<Completion>,
+    /// Each unanswered request holds a clone.
+    responses: Arc<FrameSender>,
 }
 
 impl Proxy {
@@ -46,13 +41,15 @@ impl Proxy {
             frontend.admit_connection(socket, |socket| accept(socket, &hello, frontend.get_tls()));
         let Some((stream, _permit)) = admission.await else { return };
         let (responses, writer) = create_frame_queue(MAX_UNSENT_BYTES);
-        let (completions, receiver) = unbounded_channel();
-        let (role, pending) = (stream.remote_role, Mutex::default());
-        let connection = CallerConnection { proxy: self, client, role, responses, pending, completions };
+        let connection = CallerConnection {
+            proxy: self,
+            client,
+            role: stream.remote_role,
+            responses: Arc::new(responses),
+        };
         let Err(error) = tokio::select! {
             biased;
-            result = connection.send_results(receiver) => result,
-            result = writer.write_frames(stream.write_half) => result,
+            result = writer.write_paced_frames(stream.write_half, || connection.get_write_interval()) => result,
             result = connection.read_requests(stream.reader) => result,
         };
         tracing::debug!("the connection with {remote_address} ended: {error}");
@@ -64,7 +61,7 @@ impl CallerConnection {
         loop {
             self.responses.wait_for_capacity().await.map_err(|_| TransportError::Closed)?;
             reader.wait_for_frame().await?;
-            let (received_at, mut request_count) = (Instant::now(), 0);
+            let (received_at, mut request_count) = (read_monotonic_clock(), 0);
             while let Some((request, _)) = reader.take_message()? {
                 self.handle_request(request, received_at);
                 request_count += 1;
@@ -73,53 +70,59 @@ impl CallerConnection {
         }
     }
 
-    fn handle_request(&self, Request { id, timeout_ms, body }: Request, received_at: Instant) {
+    /// A caller without another request in progress never waits.
+    fn get_write_interval(&self) -> Option<Duration> {
+        // The runtime's timers round up by a millisecond.
+        let interval_ms = load::get_max_delay_ms().checked_sub(1)?;
+        (Arc::strong_count(&self.responses) > 1).then_some(Duration::from_millis(interval_ms.into()))
+    }
+
+    fn handle_request(&self, Request { id, timeout_ms, body }: Request, received_at: MonotonicTime) {
         let result = match body {
             RequestBody::Ping => Ok(Reply::Pong),
             RequestBody::GetMap { .. } => Ok(Reply::Proxy),
             RequestBody::Execute(_) if !self.proxy.is_ready() => Err(REFUSAL),
-            RequestBody::Execute(encoded) => match encoded.decode_operation() {
-                Ok(operation) => match self.role.authorize_operation(&operation) {
-                    Ok(()) => return self.submit_operation(operation, id, timeout_ms, received_at),
-                    Err(error) => Err(Rejection::PermissionDenied(error.message)),
-                },
-                Err(error) => Err(Rejection::InvalidArgument(error.to_string())),
-            },
+            RequestBody::Execute(_) if !load::admit_request(RequestWeight::Native) => Err(OVERLOADED),
+            RequestBody::Execute(encoded) => {
+                match self.start_operation(&encoded, id, timeout_ms, received_at) {
+                    Ok(()) => return,
+                    Err(rejection) => Err(rejection),
+                }
+            }
             _ => Err(Rejection::InvalidArgument("the request is for a node; this is a proxy".into())),
         };
-        _ = self.responses.force_message(&Response::new(id, result));
+        _ = self.responses.force_message(&build_response(id, result));
     }
 
-    fn submit_operation(&self, operation: Operation, id: u64, timeout_ms: u32, received_at: Instant) {
+    fn start_operation(
+        &self,
+        encoded: &EncodedOperation,
+        id: u64,
+        timeout_ms: u32,
+        received_at: MonotonicTime,
+    ) -> Result<(), Rejection> {
+        let operation =
+            encoded.decode_operation().map_err(|error| Rejection::InvalidArgument(error.to_string()))?;
+        self.role
+            .authorize_operation(&operation)
+            .map_err(|error| Rejection::PermissionDenied(error.message))?;
         let timeout = Duration::from_millis(MAX_TIMEOUT_MS.min(timeout_ms.into()));
         let options = Options::with_timeout(timeout - MAX_RESPONSE_MARGIN.min(timeout / 20));
-        let pending = PendingRequest { id, received_at, is_read: operation.is_read() };
-        let tag = self.pending.lock().unwrap().insert(pending).data().as_ffi();
-        self.client.submit(operation, options, tag, &self.completions);
-    }
-
-    async fn send_results(
-        &self,
-        mut receiver: UnboundedReceiver<Completion>,
-    ) -> Result<Infallible, TransportError> {
-        let mut batch = Vec::new();
-        loop {
-            receiver.recv_many(&mut batch, usize::MAX).await;
-            batch.drain(..).for_each(|completion| self.send_result(completion));
-        }
-    }
-
-    fn send_result(&self, completion: Completion) {
-        let pending = self.pending.lock().unwrap().remove(KeyData::from_ffi(completion.tag).into());
-        let PendingRequest { id, received_at, is_read } = pending.expect("an operation completes once");
-        let mut response = Response::new(id, Ok(Reply::Executed(Box::new(completion.result))));
-        response.service_time_ms =
-            (completion.completed_at - received_at).as_millis().try_into().unwrap_or(u16::MAX);
-        if self.responses.send_message(&response).is_err() {
-            if is_read {
-                response.result = Err(REFUSAL);
+        let (responses, is_read) = (self.responses.clone(), operation.is_read());
+        let send_reply = move |reply, now: MonotonicTime| {
+            let mut response = build_response(id, Ok(reply));
+            response.service_time_ms = (now - received_at).as_millis().try_into().unwrap_or(u16::MAX);
+            if responses.send_message(&response).is_err() {
+                if is_read {
+                    response.result = Err(REFUSAL);
+                }
+                _ = responses.force_message(&response);
             }
-            _ = self.responses.force_message(&response);
-        }
+        };
+        self.client.forward_operation(operation, options, send_reply).map_err(|_| OVERLOADED)
     }
+}
+
+fn build_response(id: u64, result: Result<Reply, Rejection>) -> Response {
+    Response { request_interval_ms: load::get_max_delay_ms(), ..Response::new(id, result) }
 }
