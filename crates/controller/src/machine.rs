@@ -225,7 +225,12 @@ impl ControlMachine {
 
     fn insert_entry(&mut self, now: MonotonicTime, mut entry: CatalogEntry) {
         let sign_bucket = |bucket: &BucketInfo| {
-            self.signing_key.sign_bucket(bucket.layout.bucket_id, bucket.version_base, bucket.is_versioned)
+            self.signing_key.sign_bucket(
+                bucket.layout.bucket_id,
+                bucket.layout.into(),
+                bucket.version_base,
+                bucket.is_versioned,
+            )
         };
         entry.signature = entry.current.as_ref().map(sign_bucket).unwrap_or_default();
         self.resumptions.update_entry(now, &entry);

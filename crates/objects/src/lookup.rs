@@ -56,8 +56,10 @@ pub(crate) struct KeyWrite {
     pub mutation: Mutation,
     pub version_base: u64,
     pub is_versioned: bool,
-    /// Whether the signature of the request covers its bucket ID, `version_base` and `is_versioned`.
+    /// Whether the signature of the request covers its bucket ID, stripes, `version_base` and `is_versioned`.
     pub is_signed: bool,
+    /// Whether the position is in the stripe that its key selects.
+    pub is_in_stripe: bool,
     pub is_recreated: bool,
     pub bucket_created_at_ms: u64,
 }

@@ -225,13 +225,19 @@ impl ObjectMachine {
                 bucket_created_at_s,
             }) => {
                 let is_signed = signature
-                    == self.signing_key.sign_bucket(get_bucket_id(&position), version_base, is_versioned);
+                    == self.signing_key.sign_bucket(
+                        get_bucket_id(&position),
+                        signature.stripes,
+                        version_base,
+                        is_versioned,
+                    );
                 let action = KeyAction::Write(KeyWrite {
                     condition,
                     mutation,
                     version_base,
                     is_versioned,
                     is_signed,
+                    is_in_stripe: is_signed && signature.stripes.contains_position(&position),
                     is_recreated,
                     bucket_created_at_ms: u64::from(bucket_created_at_s) * 1000,
                 });

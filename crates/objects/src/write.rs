@@ -133,6 +133,10 @@ impl ObjectMachine {
                  bucket's catalog entry",
                 write.version_base, write.is_versioned
             )),
+            (_, Some(write)) if !write.is_in_stripe => Rejection::InvalidArgument(format!(
+                "position is {:?}; expected the slot of the stripe that its key selects",
+                request.position.0
+            )),
             (_, Some(write)) if write.version_base.saturating_add(self.version_counter) >= MAX_INTEGER => {
                 Rejection::InvalidArgument(format!(
                     "version_base is {} and the shard's next counter is {}; expected a sum of at most \

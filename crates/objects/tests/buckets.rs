@@ -122,6 +122,30 @@ fn reject_bucket_properties_that_the_signature_does_not_cover() {
 }
 
 #[test]
+fn reject_write_outside_the_stripe_of_its_key() {
+    let mut shard = Shard::new();
+    for (stripe_depth, key) in [(0, "a/é"), (1, "a/é"), (2, "a/é"), (1, "b/c/d")] {
+        let layout = BucketLayout { stripe_depth, ..LAYOUT };
+        let signature = SigningKey::default().sign_bucket(layout.bucket_id, layout.into(), 0, false);
+        for slot in (0..layout.stripe_count).map(|index| layout.get_slot(index)).chain([5]) {
+            let position = Position::new(slot, layout.bucket_id, &encode_key(key));
+            let ShardRequest::Write(write) = build_put(key, shard.generate_uuid(), &[]) else {
+                unreachable!()
+            };
+            let mut write = WriteRequest { position, signature, ..write };
+            let result = shard.execute_request(ShardRequest::Write(write.clone()));
+            if write.position == layout.locate_key(key) {
+                get_version(result);
+                continue;
+            }
+            assert_invalid(result, "stripe");
+            write.signature.stripes = Stripes { first_slot: slot, count: 1, depth: 0 };
+            assert_invalid(shard.execute_request(ShardRequest::Write(write)), "signature");
+        }
+    }
+}
+
+#[test]
 fn add_version_base_without_changing_the_counter_or_the_digest() {
     let mut shard = Shard::new();
     let put = build_put("key", shard.generate_uuid(), &[]);

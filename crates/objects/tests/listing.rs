@@ -96,8 +96,10 @@ impl Cluster {
 
     fn execute_write(&mut self, position: Position, mutation: Mutation) -> u64 {
         let shard = self.find_shard(&position);
+        let (first_slot, bucket_id, _) = position.split().unwrap();
+        let stripes = Stripes { first_slot, count: 1, depth: 0 };
         let write = WriteRequest {
-            signature: SigningKey::default().sign_bucket(position.split().unwrap().1, 0, false),
+            signature: SigningKey::default().sign_bucket(bucket_id, stripes, 0, false),
             is_recreated: false,
             bucket_created_at_s: 0,
             position,
@@ -334,6 +336,7 @@ fn list_exactly_the_applied_records_while_writes_race_with_cached_scans() {
                     unreachable!()
                 };
                 shard.submit_request(ShardRequest::Write(WriteRequest {
+                    signature: SigningKey::default().sign_bucket(layout.bucket_id, layout.into(), 0, false),
                     position: layout.locate_key(key),
                     ..write
                 }));

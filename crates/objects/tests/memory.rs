@@ -90,6 +90,7 @@ fn bound_the_content_of_each_round_of_a_listing_and_list_every_version() {
             unreachable!()
         };
         get_version(shard.execute_request(ShardRequest::Write(WriteRequest {
+            signature: SigningKey::default().sign_bucket(layout.bucket_id, layout.into(), 0, false),
             position: layout.locate_key(key),
             ..write
         })));

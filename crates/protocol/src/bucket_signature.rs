@@ -6,10 +6,38 @@
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher24;
 
-use crate::BucketId;
+use crate::{BucketId, BucketLayout, Position, decode_key};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BucketSignature([u8; 8]);
+pub struct BucketSignature {
+    pub stripes: Stripes,
+    digest: [u8; 8],
+}
+
+/// The slots of a bucket, and how a key selects one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stripes {
+    pub first_slot: u16,
+    pub count: u16,
+    pub depth: u8,
+}
+
+impl From<BucketLayout> for Stripes {
+    fn from(layout: BucketLayout) -> Stripes {
+        Stripes { first_slot: layout.get_slot(0), count: layout.stripe_count, depth: layout.stripe_depth }
+    }
+}
+
+impl Stripes {
+    /// Returns whether `position` has the slot that its key selects. Requires a `count` of at least 1.
+    pub fn contains_position(self, position: &Position) -> bool {
+        let Some((slot, bucket_id, encoded_key)) = position.split() else { return false };
+        let layout = BucketLayout { bucket_id, stripe_count: self.count, stripe_depth: self.depth };
+        decode_key(encoded_key).is_some_and(|key| {
+            slot.wrapping_sub(self.first_slot) == layout.get_slot_offset(layout.find_key_stripe(&key))
+        })
+    }
+}
 
 /// The same on every node of a cluster, and never sent to a client.
 #[derive(Clone, Copy, Debug, Default)]
@@ -20,9 +48,18 @@ impl SigningKey {
         SigningKey(SipHasher24::new_with_key(&xxhash_rust::xxh3::xxh3_128(secret).to_le_bytes()))
     }
 
-    pub fn sign_bucket(&self, bucket_id: BucketId, version_base: u64, is_versioned: bool) -> BucketSignature {
-        let message =
-            u128::from(is_versioned) << 96 | u128::from(bucket_id.0) << 64 | u128::from(version_base);
-        BucketSignature(self.0.hash(&message.to_le_bytes()).to_le_bytes())
+    pub fn sign_bucket(
+        &self,
+        bucket_id: BucketId,
+        stripes: Stripes,
+        version_base: u64,
+        is_versioned: bool,
+    ) -> BucketSignature {
+        let mut buffer = [0; 32];
+        let message = postcard::to_slice(&(bucket_id, stripes, version_base, is_versioned), &mut buffer);
+        BucketSignature {
+            stripes,
+            digest: self.0.hash(message.expect("the fields have at most 23 bytes")).to_le_bytes(),
+        }
     }
 }

@@ -142,11 +142,19 @@ impl BucketLayout {
     /// Stripes are spaced evenly over the slots, from an offset hashed from the bucket ID.
     pub fn get_slot(&self, stripe_index: u16) -> u16 {
         let offset = xxh3_64(&self.bucket_id.0.to_be_bytes()) as u16;
-        offset.wrapping_add((u32::from(stripe_index) * SLOT_COUNT / u32::from(self.stripe_count)) as u16)
+        offset.wrapping_add(self.get_slot_offset(stripe_index))
+    }
+
+    pub(crate) fn get_slot_offset(&self, stripe_index: u16) -> u16 {
+        (u32::from(stripe_index) * SLOT_COUNT / u32::from(self.stripe_count)) as u16
+    }
+
+    pub(crate) fn find_key_stripe(&self, key: &str) -> u16 {
+        self.find_directory_stripe(key).unwrap_or_else(|| self.select_stripe(key))
     }
 
     pub fn locate_key(&self, key: &str) -> Position {
-        let stripe_index = self.find_directory_stripe(key).unwrap_or_else(|| self.select_stripe(key));
+        let stripe_index = self.find_key_stripe(key);
         let mut bytes = concatenate_fields(self.get_slot(stripe_index), self.bucket_id, key.as_bytes());
         bytes[STRIPE_PREFIX_BYTES..].iter_mut().for_each(|byte| *byte = encode_byte(*byte));
         Position(bytes.into())

@@ -300,8 +300,11 @@ fn pass_fences_and_a_signature_to_every_later_bucket_of_the_name() {
         controller.change_leader(3);
         let entry = controller.fetch_entry(GetBucket { name: "photos".to_owned() });
         assert!(entry.fences.contains(fenced) && !entry.fences.contains(with_stale_version));
-        let version_base = entry.current.unwrap().version_base;
-        assert_eq!(entry.signature, SigningKey::default().sign_bucket(bucket_id, version_base, false));
+        let bucket = entry.current.unwrap();
+        assert_eq!(
+            entry.signature,
+            SigningKey::default().sign_bucket(bucket_id, bucket.layout.into(), bucket.version_base, false)
+        );
         controller.run_deletion("photos", bucket_id, true);
     }
     assert!(!controller.fetch_entry(build_create("videos", 1)).fences.contains(fenced));

@@ -219,14 +219,8 @@ fn answer_requests_with_extreme_fields() {
         for _ in 0..ROUND_COUNT {
             let request_ids = [(); REQUESTS_PER_ROUND].map(|()| {
                 let (shard_id, mut request) = generator.draw_request();
-                if let ShardRequest::Write(write) = &mut request
-                    && let Some((_, bucket_id, _)) = write.position.split()
-                {
-                    write.signature = cluster.get_signing_key().sign_bucket(
-                        bucket_id,
-                        write.version_base,
-                        write.is_versioned,
-                    );
+                if let ShardRequest::Write(write) = &mut request {
+                    cluster.sign_write(write);
                 }
                 cluster.submit_request(cluster.find_leader(shard_id).unwrap_or(leader), shard_id, request)
             });

@@ -273,7 +273,7 @@ pub fn build_write(key: &str, uuid: Uuid, condition: Condition, mutation: Mutati
         mutation,
         version_base: 0,
         is_versioned: false,
-        signature: SigningKey::default().sign_bucket(LAYOUT.bucket_id, 0, false),
+        signature: SigningKey::default().sign_bucket(LAYOUT.bucket_id, LAYOUT.into(), 0, false),
         is_recreated: false,
         bucket_created_at_s: 0,
     })
@@ -282,7 +282,8 @@ pub fn build_write(key: &str, uuid: Uuid, condition: Condition, mutation: Mutati
 /// Returns `request` with signed bucket properties.
 pub fn set_bucket_properties(request: ShardRequest, version_base: u64, is_versioned: bool) -> ShardRequest {
     let ShardRequest::Write(write) = request else { panic!("request is {request:?}; expected a write") };
-    let signature = SigningKey::default().sign_bucket(LAYOUT.bucket_id, version_base, is_versioned);
+    let signature =
+        SigningKey::default().sign_bucket(LAYOUT.bucket_id, LAYOUT.into(), version_base, is_versioned);
     ShardRequest::Write(WriteRequest { version_base, is_versioned, signature, ..write })
 }
 

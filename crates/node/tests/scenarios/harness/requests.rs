@@ -38,17 +38,27 @@ impl Cluster {
     pub fn build_put(&mut self, shard_id: ShardId, key: &str, value: u64) -> WriteRequest {
         self.request_count += 1;
         let random = u128::from(self.request_count).to_be_bytes()[6..].try_into().unwrap();
-        WriteRequest {
+        let mut write = WriteRequest {
             position: self.locate_key(shard_id, key),
             uuid: build_uuid(START_WALL_MS + self.time.as_millis() as u64, random),
             condition: Condition::None,
             version_base: 0,
             mutation: Mutation::Put(ObjectContent { size: value, ..ObjectContent::default() }),
             is_versioned: false,
-            signature: self.get_signing_key().sign_bucket(BucketId(1), 0, false),
+            signature: Default::default(),
             is_recreated: false,
             bucket_created_at_s: 0,
-        }
+        };
+        self.sign_write(&mut write);
+        write
+    }
+
+    /// Signs `write` for a bucket whose only stripe holds its position.
+    pub fn sign_write(&self, write: &mut WriteRequest) {
+        let Some((first_slot, bucket_id, _)) = write.position.split() else { return };
+        let stripes = zonemeta_protocol::Stripes { first_slot, count: 1, depth: 0 };
+        write.signature =
+            self.get_signing_key().sign_bucket(bucket_id, stripes, write.version_base, write.is_versioned);
     }
 
     /// Returns the request's ID. The network's rules do not apply to clients.
