@@ -261,15 +261,15 @@ mod tests {
         let large_bytes = MAX_SMALL_RESPONSE_BYTES + 1;
         for _ in 0..MAX_NODE_UNSENT_BYTES / MAX_CONNECTION_UNSENT_BYTES {
             let connection = build_connection();
-            responses.push(admit_bytes(&budget, &connection, MAX_CONNECTION_UNSENT_BYTES, true).unwrap());
-            let error = admit_bytes(&budget, &connection, large_bytes, true).unwrap_err();
+            responses.push(admit_bytes(budget, &connection, MAX_CONNECTION_UNSENT_BYTES, true).unwrap());
+            let error = admit_bytes(budget, &connection, large_bytes, true).unwrap_err();
             assert!(error.code == ErrorCode::RetryLater && error.message.contains("connection"), "{error:?}");
         }
         let connection = build_connection();
-        let error = admit_bytes(&budget, &connection, large_bytes, true).unwrap_err();
+        let error = admit_bytes(budget, &connection, large_bytes, true).unwrap_err();
         assert!(error.message.contains("node"), "{error:?}");
-        admit_bytes(&budget, &connection, large_bytes, false).unwrap();
-        admit_bytes(&budget, &connection, MAX_SMALL_RESPONSE_BYTES, true).unwrap();
+        _ = admit_bytes(budget, &connection, large_bytes, false).unwrap();
+        _ = admit_bytes(budget, &connection, MAX_SMALL_RESPONSE_BYTES, true).unwrap();
 
         responses.clear();
         assert_eq!(budget.0.load(Ordering::Relaxed), 0);
@@ -278,9 +278,9 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn time_out_only_while_a_response_is_unsent() {
         let (budget, connection) = (&*Box::leak(Box::<ResponseBudget>::default()), build_connection());
-        admit_bytes(&budget, &connection, 1, true).unwrap();
+        _ = admit_bytes(budget, &connection, 1, true).unwrap();
         tokio::time::timeout(3 * SEND_TIMEOUT, connection.wait_for_send_timeout()).await.unwrap_err();
-        let _response = admit_bytes(&budget, &connection, 1, true).unwrap();
+        let _response = admit_bytes(budget, &connection, 1, true).unwrap();
         let queued_at = Instant::now();
         connection.wait_for_send_timeout().await;
         assert_eq!(queued_at.elapsed(), SEND_TIMEOUT);

@@ -18,6 +18,7 @@ use crate::world::{CheckResult, Event, World, get_node_id, get_node_index};
 
 /// What a machine receives from the network.
 #[derive(Clone)]
+#[allow(clippy::large_enum_variant, reason = "most messages are requests and responses")]
 pub enum Message {
     Heartbeat(Box<Heartbeat>),
     Frame { from: NodeId, bytes: Vec<u8> },

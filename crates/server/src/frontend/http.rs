@@ -15,7 +15,6 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
-use tokio::io::{AsyncBufReadExt, BufReader};
 use zonemeta_client::Client;
 use zonemeta_http::{Connection, MetadataService, ResponseFuture};
 use zonemeta_transport::accept_stream;
@@ -94,10 +93,7 @@ impl Frontend {
                 };
             response
         });
-        // The builder waits without a timeout for the bytes that tell the HTTP version.
-        let mut read_half = BufReader::with_capacity(64, stream.read_half);
-        let Ok(Ok(_)) = tokio::time::timeout(HEADER_TIMEOUT, read_half.fill_buf()).await else { return };
-        let stream = TokioIo::new(tokio::io::join(read_half, CoalescingWriteHalf(stream.write_half)));
+        let stream = TokioIo::new(tokio::io::join(stream.read_half, CoalescingWriteHalf(stream.write_half)));
         let builder = configure_connection();
         let result = tokio::select! {
             result = builder.serve_connection(stream, service) => result,
@@ -142,6 +138,8 @@ fn configure_connection() -> auto::Builder<TokioExecutor> {
         .timer(TokioTimer::new())
         .keep_alive_interval(HEADER_TIMEOUT)
         .auto_date_header(false)
+        // Otherwise 21 calls that time out during a pause close the connection.
+        .max_pending_accept_reset_streams(4 * MAX_STREAM_COUNT as usize)
         .max_concurrent_streams(MAX_STREAM_COUNT);
     builder
 }
