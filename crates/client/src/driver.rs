@@ -111,25 +111,28 @@ impl Driver {
     /// Ready once the submission channel is closed and every operation has finished.
     pub fn poll_inputs(&mut self, context: &mut Context) -> Poll<()> {
         let mut is_open = self.receive_submissions(context);
-        let mut now = read_clocks();
+        let now = read_clocks();
         if let Some(oldest) = self.submission_batch.first() {
             self.core.record_scheduling_delay(now.monotonic - oldest.submitted_at);
         }
-        // Responses that have arrived precede the timeouts of their requests.
-        self.handle_responses(now, context);
-        self.core.handle_timers(now);
+        self.delivered_bytes = 0;
+        // The passes alternate, so that new operations reuse the memory of finished ones while it is in the cache.
         for pass_number in 1.. {
-            let has_more = self.submission_batch.len() == SUBMISSIONS_PER_PASS;
+            let has_more_responses = self.delivered_bytes < MAX_DELIVERED_BYTES
+                && self.connections.poll_sockets(now, &mut self.core, context.waker());
+            let has_more_submissions = self.submission_batch.len() == SUBMISSIONS_PER_PASS;
             self.start_operations(now);
-            if !has_more {
+            if !has_more_responses && !has_more_submissions {
                 break;
             } else if pass_number == MAX_PASS_COUNT {
                 context.waker().wake_by_ref();
                 break;
             }
             is_open = self.receive_submissions(context);
-            now = read_clocks();
         }
+        // Responses that have arrived precede the timeouts of their requests.
+        self.core.handle_timers(now);
+        let now = read_clocks();
         self.write_requests(now);
         if !is_open && self.recipients.is_empty() {
             return Poll::Ready(());
@@ -137,17 +140,6 @@ impl Driver {
         self.core_timer.request_wakeup(now.monotonic, self.core.get_deadline(), context);
         self.write_timer.request_wakeup(now.monotonic, self.connections.get_write_time(), context);
         Poll::Pending
-    }
-
-    fn handle_responses(&mut self, now: Now, context: &mut Context) {
-        self.delivered_bytes = 0;
-        for _ in 0..MAX_PASS_COUNT {
-            let has_more = self.connections.poll_sockets(now, &mut self.core, context.waker());
-            self.apply_effects(now);
-            if !has_more || self.delivered_bytes >= MAX_DELIVERED_BYTES {
-                break;
-            }
-        }
     }
 
     /// Returns whether more may follow. They wake `context` unless `submission_batch` is full.

@@ -34,7 +34,7 @@ pub struct Connection {
     read_queue_delay: Box<dyn Fn() -> Duration + Send + Sync>,
     /// When `read_queue_delay` is next due, in nanoseconds of the monotonic clock.
     queue_delay_due_ns: AtomicU64,
-    is_admitted: fn() -> bool,
+    pub(crate) is_admitted: fn() -> bool,
     unsent: Mutex<UnsentResponses>,
 }
 
@@ -70,12 +70,6 @@ impl Connection {
             is_admitted,
             unsent: Mutex::default(),
         }
-    }
-
-    pub(crate) fn admit_request(&self) -> Result<(), Error> {
-        let build_error =
-            || Error::new(ErrorCode::RetryLater, "requests exceed the processor time of this server");
-        (self.is_admitted)().then_some(()).ok_or_else(build_error)
     }
 
     pub(crate) fn from_extensions(extensions: &Extensions) -> Result<Arc<Connection>, Error> {

@@ -23,7 +23,7 @@ use axum::http::{Method, StatusCode};
 use axum::response::Response;
 use axum::routing::any;
 use axum::{Router, middleware};
-use zonemeta_protocol::Error;
+use zonemeta_protocol::{Error, ErrorCode};
 
 use crate::body::{BodyReader, BufferedBody};
 pub use crate::call::{Call, execute_call};
@@ -70,7 +70,9 @@ async fn handle_operation(request: Request) -> Result<Response, Failure> {
     let BufferedBody { bytes, reservation: _reservation, permit } =
         BUDGETS.body_reader.read_body(body).await?;
     let connection = Connection::from_extensions(&parts.extensions)?;
-    connection.admit_request()?;
+    if !(connection.is_admitted)() {
+        return Err(build_overload_error().into());
+    }
     validate_method(&parts.method)?;
     let name = parts.uri.path().strip_prefix(PATH_PREFIX).unwrap_or_default();
     let parse_call = |bytes: &[u8]| request::parse_request(name, bytes);
@@ -98,6 +100,10 @@ async fn serve_call(
     let is_read = call.is_read();
     let body = execute_call(&connection.client, connection.role, call, timeout).await?;
     Ok(EncodedBody { data: encode_body(body)?, is_read })
+}
+
+fn build_overload_error() -> Error {
+    Error::new(ErrorCode::RetryLater, "requests exceed the processor time of this server")
 }
 
 fn validate_method(method: &Method) -> Result<(), Failure> {

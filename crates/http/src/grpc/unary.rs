@@ -5,7 +5,7 @@
 
 use std::convert::Infallible;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -24,7 +24,7 @@ use super::{Convert, SERVICE_NAME, find_method};
 use crate::body::BufferedBody;
 use crate::origin::check_origin;
 use crate::request::{ApiRequest, build_call};
-use crate::{BUDGETS, Call, Connection, SuccessBody, serve_call};
+use crate::{BUDGETS, Call, Connection, SuccessBody, build_overload_error, serve_call};
 
 pub type ResponseFuture = Pin<Box<dyn Future<Output = Result<Response, Infallible>> + Send>>;
 
@@ -56,22 +56,32 @@ impl MetadataService {
                 let result = serve_method(connection, method, is_batch, body).await;
                 Ok(result.unwrap_or_else(|error| build_status(error).into_http()))
             }),
-            Err(status) => Box::pin(async move {
+            Err(response) => Box::pin(async move {
                 BUDGETS.body_reader.skip_body(body).await;
-                Ok(status.into_http())
+                Ok(response.map(|()| Body::empty()))
             }),
         }
     }
 
     /// Returns the method, and whether it is a batch.
-    fn admit_request(self, connection: &Connection, request: &Request) -> Result<(Method, bool), Status> {
-        check_origin(request, self.is_loopback).map_err(build_status)?;
-        let name = Self::find_method_name(request.uri().path()).unwrap_or_default();
-        let method = find_method(name).ok_or_else(|| Status::unimplemented("unknown method"))?;
-        if request.headers().get("grpc-encoding").is_some_and(|encoding| encoding != "identity") {
-            return Err(Status::unimplemented("grpc-encoding is not supported; expected identity"));
+    fn admit_request(
+        self,
+        connection: &Connection,
+        request: &Request,
+    ) -> Result<(Method, bool), Response<()>> {
+        static OVERLOAD: LazyLock<Response<()>> =
+            LazyLock::new(|| build_status(build_overload_error()).into_http());
+        if !(connection.is_admitted)() {
+            return Err(OVERLOAD.clone());
         }
-        connection.admit_request().map_err(build_status)?;
+        check_origin(request, self.is_loopback).map_err(|error| build_status(error).into_http())?;
+        let name = Self::find_method_name(request.uri().path()).unwrap_or_default();
+        let method = find_method(name).ok_or_else(|| Status::unimplemented("unknown method").into_http())?;
+        if request.headers().get("grpc-encoding").is_some_and(|encoding| encoding != "identity") {
+            return Err(
+                Status::unimplemented("grpc-encoding is not supported; expected identity").into_http()
+            );
+        }
         Ok((method, name.starts_with("Batch")))
     }
 }

@@ -12,19 +12,20 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Router, middleware};
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use zonemeta_client::Client;
 use zonemeta_http::{Connection, MetadataService, ResponseFuture};
 use zonemeta_transport::accept_stream;
 
-use super::write_half::CoalescingWriteHalf;
+use super::chunked_stream::{ChunkedStream, EagerExecutor};
 use super::{Frontend, RequestWeight, load};
 use crate::network::listener::AcceptedSocket;
 
 /// Also closes an idle HTTP/1 connection, and is the interval of pings on an idle HTTP/2 connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 /// Limits the request line and headers.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// Enough for one connection to overload a thread. Its calls then get `retry_later`, and do not wait at the caller.
@@ -93,12 +94,15 @@ impl Frontend {
                 };
             response
         });
-        let stream = TokioIo::new(tokio::io::join(stream.read_half, CoalescingWriteHalf(stream.write_half)));
+        let stream = ChunkedStream::new(stream.read_half, stream.write_half);
         let builder = configure_connection();
+        let serving = builder.serve_connection(TokioIo::new(stream.clone()), service);
         let result = tokio::select! {
-            result = builder.serve_connection(stream, service) => result,
+            result = stream.run_connection(serving) => result.unwrap_or_else(|error| Err(error.into())),
             () = connection.wait_for_send_timeout() => Err("the client does not read a response".into()),
         };
+        // The response to a malformed request is still in the buffer.
+        _ = tokio::time::timeout(FLUSH_TIMEOUT, stream.flush_output()).await;
         if let Err(error) = result {
             tracing::debug!("the HTTP connection with {remote_address} ended: {error}");
         }
@@ -124,8 +128,8 @@ fn read_queue_delay(descriptor: RawFd) -> Duration {
     Duration::from_millis(delay_ms.into()).saturating_sub(MAX_KERNEL_TICK)
 }
 
-fn configure_connection() -> auto::Builder<TokioExecutor> {
-    let mut builder = auto::Builder::new(TokioExecutor::new());
+fn configure_connection() -> auto::Builder<EagerExecutor> {
+    let mut builder = auto::Builder::new(EagerExecutor);
     builder
         .http1()
         .timer(TokioTimer::new())

@@ -4,10 +4,10 @@
 //! thread, and the requests of a thread's callers share its packets to each node.
 
 mod backlog;
+mod chunked_stream;
 mod http;
 pub(crate) mod load;
 mod node;
-mod write_half;
 
 use std::net::TcpListener;
 use std::sync::Arc;
