@@ -187,7 +187,7 @@ impl Worker {
         }
         self.messaged_shards.clear();
         self.submit_log_write();
-        self.return_relayed_responses();
+        self.send_relay_frames();
         self.attach_leader_hints();
         self.effect_buffer.take_effects(effects);
         Ok(())

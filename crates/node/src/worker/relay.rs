@@ -180,7 +180,7 @@ impl Worker {
     }
 
     /// Queues the responses to relayed requests, and sends the batches that are due.
-    pub(super) fn return_relayed_responses(&mut self) {
+    pub(super) fn send_relay_frames(&mut self) {
         if !self.relay.received.is_empty() {
             self.queue_relayed_responses();
         }

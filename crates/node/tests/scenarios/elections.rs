@@ -38,6 +38,20 @@ fn rule_1_elects_third_voter_when_successor_cannot_campaign() {
 }
 
 #[test]
+fn split_no_vote_when_successor_detects_failure_last() {
+    for delay_ms in [200, 400, 700] {
+        let (mut cluster, [leader, successor, third]) = Cluster::start();
+        let start = cluster.time;
+        cluster.network.cut_link(leader, third);
+        cluster.run_for(delay_ms * MILLISECOND);
+        cluster[leader].power_off();
+        assert!(cluster.wait_for_failover(SHARD, leader) < 600 * MILLISECOND, "delay_ms={delay_ms}");
+        let votes = cluster.list_packets(start, |header| header.is_message(SHARD, Kind::Vote));
+        assert!(votes.iter().all(|header| header.from == successor), "{votes:?}");
+    }
+}
+
+#[test]
 fn rule_1_retries_campaigns_with_jitter() {
     let (mut cluster, [leader, successor, third]) = Cluster::start();
     let rule = cluster.network.hold_messages(SHARD, Kind::PreVote);

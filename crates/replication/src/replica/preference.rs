@@ -3,8 +3,8 @@
 use zonemeta_protocol::NodeId;
 
 use super::Replica;
-use crate::ReplicaContext;
 use crate::membership::{Member, Role};
+use crate::{ReplicaContext, ReplicaId};
 
 /// The lower rank is preferred. Fields are compared in order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +47,11 @@ impl Replica {
     pub(super) fn is_successor(&self, context: &ReplicaContext, failed_node: Option<NodeId>) -> bool {
         let mut ids = self.rank_voters(context).into_iter().map(|(_, voter)| voter.id);
         ids.find(|id| Some(id.get_node_id()) != failed_node) == Some(self.header.replica_id)
+    }
+
+    pub(super) fn is_outranked_by(&self, context: &ReplicaContext, other: ReplicaId) -> bool {
+        let ids = self.rank_voters(context).into_iter().map(|(_, voter)| voter.id);
+        ids.take_while(|&id| id != self.header.replica_id).any(|id| id == other)
     }
 
     /// Whether this leader is about to stop or to be removed, so that any other voter is better.

@@ -124,11 +124,20 @@ impl Replica {
         }
         let is_candidate_behind = (message.log_term, message.index) < self.raft.get_log_end();
         let is_pre_vote = message.kind == Kind::PreVote;
+        let is_for_next_term = message.term > self.raft.get_term();
         self.step_raft(context, from, message);
-        // A candidate with a shorter log cannot win this vote, so waiting for it would only lose time.
-        let is_undecided = self.raft.get_role() == RaftRole::Follower && self.count_campaigns() == 0;
-        if is_pre_vote && is_candidate_behind && is_undecided {
-            self.start_campaign(context);
+        match self.raft.get_role() {
+            _ if !is_pre_vote => {}
+            // A candidate with a shorter log cannot win this vote, so waiting for it would only lose time.
+            RaftRole::Follower if is_candidate_behind && self.count_campaigns() == 0 => {
+                self.start_campaign(context)
+            }
+            RaftRole::PreCandidate if is_candidate_behind => self.start_campaign(context),
+            // Two replicas that grant each other's pre-vote would split the vote, and then wait for their backoff.
+            RaftRole::PreCandidate if is_for_next_term && self.is_outranked_by(context, from) => {
+                self.step_down(context)
+            }
+            _ => {}
         }
     }
 
