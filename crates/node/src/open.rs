@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zonemeta_liveness::{Liveness, Suspensions};
 use zonemeta_replication::{
-    LogReplay, RangeClaims, ReplicaContext, RollbackChecks, Tombstones, UnsplitRanges,
+    LogReplay, RangeClaims, ReplicaContext, RollbackChecks, Standbys, SurveyedShards, Tombstones,
     create_initial_replicas, has_replicas,
 };
 use zonemeta_storage::{Engine, FileSystem, SharedLog, StorageError, StorageResult};
@@ -112,6 +112,10 @@ fn recover_node(
     let coverage = Arc::new(std::mem::take(&mut replay.coverage));
     let assignment = Arc::new(WorkerAssignment::balance_shards(&map.get_map(), node_id, worker_count));
     let mut replicas: Vec<Vec<_>> = (0..worker_count).map(|_| Vec::new()).collect();
+    let mut standbys: Vec<Standbys> = (0..worker_count).map(|_| Standbys::default()).collect();
+    for standby in replay.take_standbys()? {
+        standbys[assignment.find_standby_worker(standby.get_shard_id())].insert_recovered(standby);
+    }
     for replica in replay.recover_replicas(&*engine)? {
         replicas[assignment.find_shard_worker(replica.get_shard_id())].push(replica);
     }
@@ -126,7 +130,7 @@ fn recover_node(
         worker_count,
     );
     let suspensions = Suspensions::new(node_id, incarnation.nonce, stored_suspensions);
-    let (suspension_view, unsplit_ranges) = (suspensions.build_view(), Arc::<UnsplitRanges>::default());
+    let (suspension_view, surveyed_shards) = (suspensions.build_view(), Arc::<SurveyedShards>::default());
     let node = Arc::new(NodeContext {
         settings: settings.clone(),
         initial_cluster,
@@ -141,18 +145,18 @@ fn recover_node(
         incomplete_worker_count: AtomicUsize::new(worker_count),
         request_memory: Default::default(),
     });
-    let create_worker = |(index, replicas)| {
+    let create_worker = |(index, (replicas, standbys))| {
         let mut context = create_context(liveness.get_view(), rng.random());
         context.claims = claims.clone();
         context.tombstones = tombstones.clone();
         context.rollback = RollbackChecks::new(
             incarnation.nonce,
             suspension_view.clone(),
-            unsplit_ranges.clone(),
+            surveyed_shards.clone(),
             coverage.clone(),
         );
-        Worker::new(index, node.clone(), context, position, replicas)
+        Worker::new(index, node.clone(), context, position, replicas, standbys)
     };
-    let workers = replicas.into_iter().enumerate().map(create_worker).collect();
+    let workers = replicas.into_iter().zip(standbys).enumerate().map(create_worker).collect();
     Ok(Node { map, liveness, workers, assignment, log: LogWriter::new(log, worker_count), engine, disk })
 }

@@ -47,7 +47,11 @@ impl PeerFrame {
             FrameBody::Replication { sender, messages } if worker_count > 1 && !messages.is_empty() => {
                 let mut parts = vec![Vec::new(); worker_count];
                 for message in messages {
-                    parts[assignment.find_shard_worker(message.shard_id)].push(message);
+                    let worker_index = match message.to.is_standby() {
+                        true => assignment.find_standby_worker(message.shard_id),
+                        false => assignment.find_shard_worker(message.shard_id),
+                    };
+                    parts[worker_index].push(message);
                 }
                 let parts = parts.into_iter().enumerate().filter(|(_, messages)| !messages.is_empty());
                 parts

@@ -54,6 +54,10 @@ impl WorkerAssignment {
         worker_index.unwrap_or_else(|| (shard_id.0 % self.worker_count as u64) as usize)
     }
 
+    pub(crate) fn find_standby_worker(&self, shard_id: ShardId) -> usize {
+        (shard_id.0 % self.worker_count as u64) as usize
+    }
+
     /// Returns the index of the worker that serves `body`.
     pub fn find_request_worker(&self, body: &RequestBody) -> usize {
         match body {

@@ -38,6 +38,9 @@ pub struct ReplicaInspection {
     pub is_replacing_rows: bool,
     /// The old and the new half of the configuration. They are equal unless it is joint.
     pub voter_halves: [Vec<VoterIdentity>; 2],
+    /// While standbys vote, these replace the halves. A quorum has a majority of the votes of each rule, and a
+    /// majority of a vote's members casts it.
+    pub standby_rules: Vec<Vec<Vec<VoterIdentity>>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +48,16 @@ pub struct VoterIdentity {
     pub node_id: NodeId,
     pub disk_id: DiskId,
     pub replica_id: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StandbyInspection {
+    pub shard_id: ShardId,
+    pub replica_id: u64,
+    /// The entry before the first retained one.
+    pub log_base_index: u64,
+    /// The term and the index of the last log entry.
+    pub last_entry: (u64, u64),
 }
 
 /// Makes one replica the first voter of a new configuration that shares no Raft ID with any earlier one.

@@ -18,6 +18,8 @@ pub struct ReplicaStatus {
     /// Excludes a voter whose disk is known to be replaced.
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+    /// The nodes of the standbys, once they vote.
+    pub standbys: Vec<NodeId>,
     /// Nodes that are down, and without which the replica cannot rule out a lost write.
     pub awaited_nodes: Vec<NodeId>,
     /// From a leader: an upper estimate of what its live followers lack.
@@ -52,6 +54,8 @@ pub struct ShardStatus {
     pub successor: Option<NodeId>,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+    /// While a voter is down: the nodes whose standbys let the shard lose one more node.
+    pub standbys: Vec<NodeId>,
     /// Without a leader: the down nodes that the shard waits for, to rule out a lost write.
     pub awaited_nodes: Vec<NodeId>,
     /// An upper estimate of what the leader has yet to copy to live replicas.

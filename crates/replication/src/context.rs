@@ -27,6 +27,8 @@ pub struct ReplicationSettings {
     pub repair_bytes_per_second: u64,
     /// How long a preferred node must have been live before leadership returns to it.
     pub leader_return_delay: Duration,
+    /// How long a voter is down before its shard gets standbys. The default exceeds a restart.
+    pub standby_delay: Duration,
 }
 
 impl Default for ReplicationSettings {
@@ -36,6 +38,7 @@ impl Default for ReplicationSettings {
             snapshot_commit_bytes: 16 << 20,
             repair_bytes_per_second: u64::MAX,
             leader_return_delay: Duration::from_secs(3),
+            standby_delay: Duration::from_secs(15),
         }
     }
 }
@@ -94,7 +97,7 @@ pub struct ReplicaContext {
     pub transfer_count: u64,
     /// Tails that this worker's replicas have started.
     pub tail_count: u64,
-    /// Whether incomplete replicas hold as many entries as memory allows. They refuse more until their rows arrive.
+    /// Whether incomplete replicas and standbys hold as many entries as memory allows.
     pub are_tails_full: bool,
 
     pub(crate) rng: SmallRng,

@@ -6,6 +6,7 @@
 //! - Raft never ticks. Node-level support from `zonemeta-liveness` replaces heartbeats and election timeouts.
 //! - Reads use a lease built from that support. ReadIndex and the lease of raft-rs are unused, because the
 //!   first can return a stale index and the second checks no clock.
+//! - Quorums are computed outside raft-rs, because [standbys](Standbys) share one vote.
 //! - Snapshots are streamed outside raft-rs, which only learns that one has ended.
 //! - Messages and entries have their own encoding, so protobuf never parses network input.
 
@@ -17,6 +18,7 @@ mod log_record;
 mod log_store;
 mod membership;
 mod message;
+mod quorum;
 mod range_claims;
 mod recovery;
 mod repair;
@@ -27,6 +29,7 @@ pub mod row_keys;
 pub mod row_sizes;
 mod shared_flush;
 mod snapshot;
+mod standby;
 mod state_machine;
 mod tombstones;
 
@@ -39,6 +42,7 @@ pub use recovery::{LogReplay, RecoveredReplica};
 pub use repair::RepairPacer;
 pub use replica::{ChildReplica, ConfirmationRound, JobOutput, LeaderHint, Replica, RoundStatus};
 pub use replica_rows::{create_initial_replicas, has_replicas};
-pub use rollback::{CoveredReplicas, RollbackChecks, UnsplitRanges};
+pub use rollback::{CoveredReplicas, RollbackChecks, SurveyedShards};
+pub use standby::{Standby, Standbys};
 pub use state_machine::*;
 pub use tombstones::Tombstones;

@@ -58,4 +58,6 @@ pub enum LogRecord {
     Suspensions(StoredSuspensions),
     /// Earlier records hold all that these replicas have sent on the suspended link.
     Coverage(SuspensionKey, Vec<((ShardId, ReplicaId), PositionRange)>),
+    /// Replaces the previous record of this kind for its shard. The standby's log is in `Replica` records.
+    Standby(crate::standby::StandbyHeader),
 }

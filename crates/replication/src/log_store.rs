@@ -29,6 +29,10 @@ impl LogStore {
         self.base.index + self.entries.len() as u64
     }
 
+    pub fn get_end(&self) -> crate::rollback::LogEnd {
+        (self.entries.back().map_or(self.base.term, |entry| entry.term), self.get_last_index())
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.size_bytes
     }

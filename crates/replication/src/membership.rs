@@ -3,6 +3,12 @@
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{DiskId, NodeId};
 
+use crate::quorum::{SharedVote, StandbyPhase};
+
+/// Marks the ID of a standby. A node can have a standby and a replica of one shard. No number has this bit: it lies
+/// between the era and all that is counted within one.
+const STANDBY_FLAG: u64 = 1 << (16 + zonemeta_protocol::ERA_SHIFT - 1);
+
 /// A Raft ID: a number that the shard never reuses, above the node ID in the low 16 bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ReplicaId(pub(crate) u64);
@@ -17,8 +23,12 @@ impl ReplicaId {
         ReplicaId(node_id.0.into())
     }
 
+    pub fn is_standby(self) -> bool {
+        self.0 & STANDBY_FLAG != 0
+    }
+
     fn get_number(self) -> u64 {
-        self.0 >> 16
+        (self.0 & !STANDBY_FLAG) >> 16
     }
 }
 
@@ -30,6 +40,8 @@ pub(crate) enum Role {
     Incoming,
     /// Votes only in the old half of a joint configuration.
     Outgoing,
+    /// Has no rows. See [`crate::standby`].
+    Standby(SharedVote),
 }
 
 /// A replica lives on one disk. A node that lost the disk has lost the replica's votes and
@@ -63,6 +75,14 @@ pub(crate) enum MembershipChange {
     LeaveJoint,
     /// Its commit shows that a majority has synced the commit of `LeaveJoint`.
     ConfirmPromotion,
+    /// One on each of `nodes`, which are in the zones of the other two voters.
+    AddStandbys {
+        absent: ReplicaId,
+        nodes: [(NodeId, DiskId); 2],
+    },
+    SetStandbyPhase(StandbyPhase),
+    /// Its commit shows that a majority knows that the standbys do not vote.
+    RemoveStandbys,
 }
 
 /// A replica that does not know that the joint configuration has ended still needs a quorum of the old half.
@@ -74,11 +94,38 @@ pub(crate) struct Promotion {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedMembership", into = "EncodedMembership")]
 pub(crate) struct Membership {
+    /// The replicas, which have rows.
     pub members: Vec<Member>,
+    /// None, or two with the same role.
+    pub standbys: Vec<Member>,
     /// Set from `LeaveJoint` until `ConfirmPromotion`.
     pub promotion: Option<Promotion>,
     last_replica_number: u64,
+}
+
+/// Lists the standbys among the members, so that a membership without any is encoded as in disk format 4.
+#[derive(Serialize, Deserialize)]
+struct EncodedMembership {
+    members: Vec<Member>,
+    promotion: Option<Promotion>,
+    last_replica_number: u64,
+}
+
+impl From<Membership> for EncodedMembership {
+    fn from(Membership { mut members, standbys, promotion, last_replica_number }: Membership) -> Self {
+        members.extend(standbys);
+        EncodedMembership { members, promotion, last_replica_number }
+    }
+}
+
+impl From<EncodedMembership> for Membership {
+    fn from(EncodedMembership { members, promotion, last_replica_number }: EncodedMembership) -> Self {
+        let (standbys, members) =
+            members.into_iter().partition(|member| matches!(member.role, Role::Standby(_)));
+        Membership { members, standbys, promotion, last_replica_number }
+    }
 }
 
 impl Membership {
@@ -87,15 +134,23 @@ impl Membership {
         Membership { last_replica_number, ..Membership::default() }
     }
 
-    pub fn add_member(&mut self, node_id: NodeId, disk_id: DiskId, role: Role) -> ReplicaId {
+    fn allocate_id(&mut self, node_id: NodeId) -> ReplicaId {
         self.last_replica_number += 1;
-        let id = ReplicaId(self.last_replica_number << 16 | u64::from(node_id.0));
+        ReplicaId(self.last_replica_number << 16 | u64::from(node_id.0))
+    }
+
+    pub fn add_member(&mut self, node_id: NodeId, disk_id: DiskId, role: Role) -> ReplicaId {
+        let id = self.allocate_id(node_id);
         self.members.push(Member { id, disk_id, role });
         id
     }
 
     pub fn find_member(&self, id: ReplicaId) -> Option<&Member> {
         self.members.iter().find(|member| member.id == id)
+    }
+
+    pub fn find_standby(&self, id: ReplicaId) -> Option<&Member> {
+        self.standbys.iter().find(|standby| standby.id == id)
     }
 
     pub fn find_role(&self, role: Role) -> Option<&Member> {
@@ -116,10 +171,16 @@ impl Membership {
         self.iter_voters().filter(move |member| member.role != excluded)
     }
 
+    /// Whether `id` is or was a member.
+    pub fn has_allocated(&self, id: ReplicaId) -> bool {
+        id.get_number() <= self.last_replica_number
+    }
+
     /// Whether `id` was a member, and no quorum can need it again.
     pub fn is_removed(&self, id: ReplicaId) -> bool {
         self.find_member(id).is_none()
-            && id.get_number() <= self.last_replica_number
+            && self.find_standby(id).is_none()
+            && self.has_allocated(id)
             && self.promotion.is_none_or(|promotion| promotion.replaced != id)
     }
 
@@ -133,16 +194,6 @@ impl Membership {
     pub fn find_retained_move_source(&self) -> Option<NodeId> {
         let Promotion { promoted, replaced } = self.promotion?;
         Some(replaced.get_node_id()).filter(|&node_id| node_id != promoted.get_node_id())
-    }
-
-    /// Returns the highest value that a majority of each half of the configuration reaches.
-    pub fn find_quorum_value<T: Ord + Copy>(&self, get_value: impl Fn(&Member) -> T) -> T {
-        let find_in_half = |excluded: Role| {
-            let mut values: Vec<T> = self.iter_half(excluded).map(&get_value).collect();
-            values.sort_unstable();
-            values[(values.len() - 1) / 2]
-        };
-        find_in_half(Role::Incoming).min(find_in_half(Role::Outgoing))
     }
 
     pub fn is_joint(&self) -> bool {
@@ -164,9 +215,30 @@ impl Membership {
                 self.promotion = halves.map(|(new, old)| Promotion { promoted: new.id, replaced: old.id });
                 self.members.retain(|member| member.role != Role::Outgoing);
                 self.set_role(|member| member.role == Role::Incoming, Role::Voter);
+                if let (Some(vote), Some(promotion)) = (self.get_shared_vote(), self.promotion)
+                    && vote.absent == promotion.replaced
+                {
+                    self.set_shared_vote(SharedVote { absent: promotion.promoted, ..vote });
+                }
             }
             MembershipChange::ConfirmPromotion => self.promotion = None,
+            MembershipChange::AddStandbys { absent, nodes } => {
+                let role = Role::Standby(SharedVote { absent, phase: StandbyPhase::Preparing });
+                for (node_id, disk_id) in nodes {
+                    let id = ReplicaId(self.allocate_id(node_id).0 | STANDBY_FLAG);
+                    self.standbys.push(Member { id, disk_id, role });
+                }
+            }
+            MembershipChange::SetStandbyPhase(phase) => self
+                .get_shared_vote()
+                .into_iter()
+                .for_each(|vote| self.set_shared_vote(SharedVote { phase, ..vote })),
+            MembershipChange::RemoveStandbys => self.standbys.clear(),
         }
+    }
+
+    fn set_shared_vote(&mut self, vote: SharedVote) {
+        self.standbys.iter_mut().for_each(|standby| standby.role = Role::Standby(vote));
     }
 
     fn set_role(&mut self, is_selected: impl Fn(&Member) -> bool, role: Role) {
@@ -185,6 +257,13 @@ impl Membership {
             }
             MembershipChange::LeaveJoint => self.is_joint(),
             MembershipChange::ConfirmPromotion => self.promotion.is_some(),
+            MembershipChange::AddStandbys { absent, .. } => {
+                self.standbys.is_empty() && has_role(absent, Role::Voter)
+            }
+            MembershipChange::SetStandbyPhase(next) => {
+                self.get_standby_phase().is_some_and(|phase| phase as u8 + 1 == next as u8)
+            }
+            MembershipChange::RemoveStandbys => !self.standbys.is_empty() && !self.are_standbys_voting(),
         };
         assert!(is_applicable, "{change:?} does not apply to {self:?}");
     }

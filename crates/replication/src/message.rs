@@ -10,6 +10,7 @@ use crate::replica::{RowRequest, SpanRows};
 use crate::replica_rows::ReplicaHeader;
 use crate::rollback::RollbackMessage;
 use crate::snapshot::{SnapshotAcceptance, SnapshotChunk, SnapshotOffer};
+use crate::standby::{StandbyAppend, StandbyResponse};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardMessage {
@@ -49,6 +50,10 @@ impl ShardMessage {
             Body::CreateVoter(_) => 4096,
             Body::SnapshotChunk(chunk) => {
                 chunk.table.blocks.len() + chunk.table.start.len() + chunk.table.end.len()
+            }
+            Body::StandbyAppend(append) => {
+                let entry_bytes: usize = append.entries.iter().map(|entry| entry.data.len() + 16).sum();
+                entry_bytes + append.configuration.as_ref().map_or(0, |_| 4096)
             }
             Body::Tail(message) => match &**message {
                 TailMessage::Entries(tail) => tail.entries.iter().map(|entry| entry.data.len() + 16).sum(),
@@ -115,6 +120,8 @@ pub(crate) enum Body {
     CreateVoter(Box<ReplicaHeader>),
     Rollback(Box<RollbackMessage>),
     Tail(Box<TailMessage>),
+    StandbyAppend(Box<StandbyAppend>),
+    StandbyResponse(StandbyResponse),
 }
 
 /// The raft-rs messages that cross the network. Proposals are not among them: a write is evaluated in one

@@ -12,6 +12,7 @@ use crate::command::Command;
 use crate::log_record::{LogChange, LogRecord, ReplicaRecord, VoteState};
 use crate::log_store::LogStore;
 use crate::replica_rows::{self, AppliedState, ReplicaHeader};
+use crate::standby::{Standby, StandbyHeader};
 use crate::{CoveredReplicas, RangeClaims, Replica, ReplicaContext, ReplicaId, Tombstones};
 
 /// No log gets this long, and index arithmetic below it cannot overflow.
@@ -69,6 +70,7 @@ impl RecoveredReplica {
 #[derive(Default)]
 pub struct LogReplay {
     replicas: BTreeMap<(ShardId, ReplicaId), (VoteState, LogStore)>,
+    standbys: BTreeMap<ShardId, StandbyHeader>,
     witnesses: BTreeMap<NodeId, WitnessList>,
     pub suspensions: StoredSuspensions,
     pub coverage: CoveredReplicas,
@@ -82,12 +84,26 @@ impl LogReplay {
             match record {
                 LogRecord::Replica(record) => self.replay_record(record)?,
                 LogRecord::Witnesses(witnesses) => self.witnesses = witnesses.into_iter().collect(),
+                LogRecord::Standby(header) => _ = self.standbys.insert(header.shard_id, header),
                 LogRecord::Probe => {}
                 LogRecord::Suspensions(suspensions) => self.suspensions = suspensions,
                 LogRecord::Coverage(key, replicas) => self.coverage.entry(key).or_default().extend(replicas),
             }
         }
         Ok(())
+    }
+
+    /// Call before [`LogReplay::recover_replicas`].
+    pub fn take_standbys(&mut self) -> StorageResult<Vec<Standby>> {
+        let mut logs: BTreeMap<_, _> = self.replicas.extract_if(.., |(_, id), _| id.is_standby()).collect();
+        let recover_standby = |header: StandbyHeader| match logs.remove(&(header.shard_id, header.replica_id))
+        {
+            Some((vote_state, log)) => Ok(Standby::new(header, vote_state, log)),
+            None => {
+                Err(StorageError::Corruption(format!("the standby of shard {} has no log", header.shard_id)))
+            }
+        };
+        std::mem::take(&mut self.standbys).into_values().map(recover_standby).collect()
     }
 
     pub fn take_witnesses(&mut self) -> BTreeMap<NodeId, WitnessList> {

@@ -157,6 +157,7 @@ class ShardStatus(Struct):
     successor: int | None
     voters: list[int]
     learners: list[int]
+    standbys: list[int]
     awaited_nodes: list[int]
     repair_bytes: int
     repair_time_s: int | None

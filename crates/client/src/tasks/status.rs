@@ -150,6 +150,7 @@ impl StatusTask {
             successor,
             voters,
             learners,
+            standbys: source.map_or(Vec::new(), |(_, replica)| replica.standbys.clone()),
             awaited_nodes,
             repair_bytes,
             repair_time_s,

@@ -10,6 +10,7 @@ fn build_replica(shard_id: u64, term: u64, is_serving: bool, voters: &[u16]) -> 
         applied_index: 10 * term,
         voters: voters.iter().copied().map(NodeId).collect(),
         learners: Vec::new(),
+        standbys: Vec::new(),
         awaited_nodes: Vec::new(),
         repair_bytes: 0,
         repair_time_s: None,

@@ -116,7 +116,7 @@ convert_fields! {
     GarbagePage => proto::GarbagePage { entries, next_continuation_token }
     NodeStatus => proto::NodeStatus { id, zone, address, is_live }
     ShardStatus => proto::ShardStatus {
-        id, leader, successor, voters, learners, awaited_nodes, repair_bytes, repair_time_s
+        id, leader, successor, voters, learners, standbys, awaited_nodes, repair_bytes, repair_time_s
     }
     ClusterStatus => proto::ClusterStatus { nodes, controller, shards }
     ErrorDetail => proto::Error { code, message, retry_after_ms, request_id }

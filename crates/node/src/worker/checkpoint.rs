@@ -22,18 +22,26 @@ impl Worker {
             self.write_witnesses();
         }
         // A replica that is created later states itself.
-        let is_first_part = self.log.begin_checkpoint(self.shards.keys().copied());
+        let is_first_part = self.log.begin_checkpoint(
+            self.shards
+                .keys()
+                .copied()
+                .chain(self.standbys.iter_shard_ids().filter(|id| !self.shards.contains_key(id))),
+        );
         let Some(shard_ids) = self.log.begin_checkpoint_part(self.context.log_write_number) else {
             return;
         };
         let part_bytes = (self.node.settings.checkpoint_bytes / PART_SIZE_DIVISOR) as usize;
         let start_offset = self.context.log_buffer.len();
         let end_offset = start_offset + part_bytes;
-        let max_remaining_count = shard_ids.len().saturating_sub(self.shards.len().div_ceil(MAX_PART_COUNT));
+        let max_remaining_count = shard_ids.len().saturating_sub(
+            (self.shards.len() + self.standbys.iter_shard_ids().count()).div_ceil(MAX_PART_COUNT),
+        );
         while (shard_ids.len() > max_remaining_count || self.context.log_buffer.len() <= end_offset)
             && let Some(shard_id) = shard_ids.pop()
         {
             self.shards.get(&shard_id).inspect(|shard| shard.replica.write_checkpoint(&mut self.context));
+            self.standbys.write_checkpoint(&mut self.context, shard_id);
         }
         if shard_ids.is_empty() {
             let job = Job::new(false, |engine| engine.flush().map(|()| JobResult::CheckpointFlushed));

@@ -29,6 +29,7 @@ impl Worker {
     pub fn get_deadline(&self) -> MonotonicTime {
         let release_at = self.context.repair.get_deadline().into_iter().chain(self.pacing.release_at).min();
         let has_work = !self.dirty_shards.is_empty()
+            || !self.context.messages.is_empty() && self.pacing.release_at.is_none()
             || release_at.is_some_and(|time| time <= self.context.now.monotonic);
         let release_at = release_at.filter(|&time| time > self.context.now.monotonic);
         self.batching
@@ -52,6 +53,7 @@ impl Worker {
         if self.context.view.is_started {
             self.tick_damage()?;
             self.tick_shards()?;
+            self.standbys.handle_tick(&mut self.context);
             self.tick_control();
         }
         self.limit_retained_log();
@@ -146,7 +148,7 @@ impl Worker {
     fn limit_retained_log(&mut self) {
         let max_bytes = self.node.settings.retained_log_bytes / self.node.settings.worker_count;
         let tail_bytes: usize = self.shards.values().map(|shard| shard.replica.get_tail_size_bytes()).sum();
-        self.context.are_tails_full = tail_bytes > max_bytes.max(16 << 20);
+        self.context.are_tails_full = tail_bytes + self.standbys.get_size_bytes() > max_bytes.max(16 << 20);
         let mut size_bytes: usize =
             self.shards.values().map(|shard| shard.replica.get_log_size_bytes()).sum();
         if size_bytes <= max_bytes {

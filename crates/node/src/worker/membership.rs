@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
-use zonemeta_protocol::{NodeId, ReplicaInspection, ShardId};
+use zonemeta_protocol::{NodeId, ReplicaInspection, ShardId, StandbyInspection};
 use zonemeta_replication::Replica;
 use zonemeta_storage::StorageResult;
 
@@ -21,11 +21,18 @@ impl Worker {
         self.iter_replicas().map(|replica| replica.inspect_replica(&self.context))
     }
 
+    pub fn inspect_standbys(&self) -> impl Iterator<Item = StandbyInspection> {
+        self.standbys.inspect_standbys()
+    }
+
     /// Returns the nodes that the replicas need as peers, if they may have changed since the last call.
     pub(super) fn take_peer_update(&mut self) -> Option<BTreeSet<NodeId>> {
         std::mem::take(&mut self.context.are_peers_stale).then(|| {
             let node_ids = self.iter_replicas().flat_map(|replica| replica.iter_peer_nodes(&self.context));
-            node_ids.filter(|&node_id| node_id != self.context.node_id).collect()
+            node_ids
+                .chain(self.standbys.iter_peer_nodes(&self.context))
+                .filter(|&node_id| node_id != self.context.node_id)
+                .collect()
         })
     }
 

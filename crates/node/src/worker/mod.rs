@@ -29,7 +29,7 @@ use rustc_hash::FxHashMap;
 use zonemeta_controller::CatalogCache;
 use zonemeta_liveness::{Incarnation, LivenessView, Suspensions, Witness};
 use zonemeta_protocol::{MonotonicTime, NodeId, Now, ReplicaStatus, ShardId};
-use zonemeta_replication::{RecoveredReplica, Replica, ReplicaContext, ShardMessage};
+use zonemeta_replication::{RecoveredReplica, Replica, ReplicaContext, ShardMessage, Standbys};
 use zonemeta_storage::{LogPosition, StorageResult};
 
 use self::control::ControlLink;
@@ -78,6 +78,7 @@ pub struct Worker {
     effect_buffer: EffectBuffer,
     relay: Relay,
     shards: FxHashMap<ShardId, Shard>,
+    standbys: Standbys,
     /// Shards that have had an input since they last advanced.
     dirty_shards: Vec<ShardId>,
     /// Shards that have had a peer message in this round.
@@ -112,6 +113,7 @@ impl Worker {
         mut context: ReplicaContext,
         position: LogPosition,
         replicas: Vec<RecoveredReplica>,
+        standbys: Standbys,
     ) -> Worker {
         let shards = replicas
             .into_iter()
@@ -134,6 +136,7 @@ impl Worker {
             context,
             effect_buffer: EffectBuffer::new(),
             shards,
+            standbys,
             dirty_shards: Vec::new(),
             messaged_shards: Vec::new(),
             active_shards: BTreeSet::new(),
@@ -231,6 +234,7 @@ impl Worker {
         self.batching.handle_log_synced();
         self.release_children(number);
         self.release_arbitration_messages(number);
+        self.standbys.handle_log_synced(&mut self.context, number);
         for shard_id in std::mem::take(&mut self.unsynced_shards) {
             let is_unsynced = self.update_shard(shard_id, |shard, context, _| {
                 shard.replica.handle_log_synced(context, number);

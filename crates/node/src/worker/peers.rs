@@ -58,12 +58,16 @@ impl Worker {
         if message.from.get_node_id() != from || message.to.get_node_id() != self.context.node_id {
             return Ok(());
         }
+        if message.to.is_standby() {
+            self.standbys.handle_message(&mut self.context, message);
+            return Ok(());
+        }
         let shard_id = message.shard_id;
         let replica = self.shards.get(&shard_id).map(|shard| &shard.replica);
         if replica.is_some_and(|replica| replica.reject_removed_sender(&mut self.context, &message)) {
             return Ok(());
         }
-        let Some(message) = self.context.handle_survey_message(replica, message) else {
+        let Some(message) = Replica::handle_survey_message(&mut self.context, replica, message) else {
             self.advance_survey(shard_id);
             return Ok(());
         };

@@ -69,6 +69,7 @@ impl Worker {
         self.delegate_states();
         let mut checks = std::mem::take(&mut self.context.rollback);
         checks.retain_replicas(|shard_id, replica_id| match self.shards.get(&shard_id) {
+            _ if self.standbys.has_standby(shard_id, replica_id) => true,
             Some(shard) => shard.replica.get_replica_id() <= replica_id,
             None => {
                 let mapped = self.context.find_mapped_shard(shard_id);
@@ -108,7 +109,8 @@ impl Worker {
         }
         let view = self.node.lock_suspensions().build_view();
         let previous = std::mem::replace(&mut self.context.rollback.suspensions, view);
-        if previous.links.len() < self.context.rollback.suspensions.links.len() {
+        let is_known = |key| previous.links.iter().any(|link| link.suspension.key == key);
+        if !self.context.rollback.suspensions.links.iter().all(|link| is_known(link.suspension.key)) {
             self.delegate_states();
         }
     }

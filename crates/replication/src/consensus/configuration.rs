@@ -1,65 +1,135 @@
-//! Keeps the configuration of raft-rs equal to the replica's [`Membership`].
+//! Makes raft-rs follow the [quorums](crate::quorum) of the replica's [`Membership`], which its own configurations
+//! cannot express.
+//!
+//! raft-rs sees two voters: this replica, and [`QUORUM_ID`], which stands for a quorum. Every other replica is a learner
+//! to it, so it replicates to them, but neither wins an election nor commits an entry by itself.
 
-use raft::prelude::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
+use raft::prelude::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, Message};
 
-use super::RaftNode;
-use crate::membership::{Member, Membership, Role};
+use super::{OutgoingMessage, RaftNode, RaftRole, conversion};
+use crate::ReplicaId;
+use crate::membership::Membership;
+use crate::message::{Kind, RaftMessage};
 
-pub(super) fn build_conf_state(membership: &Membership) -> ConfState {
-    let get_id = |member: &Member| member.id.0;
-    let old_voters = membership.iter_half(Role::Incoming).filter(|_| membership.is_joint());
-    ConfState {
-        voters: membership.iter_half(Role::Outgoing).map(get_id).collect(),
-        voters_outgoing: old_voters.map(get_id).collect(),
-        learners: membership.iter_learners().map(get_id).collect(),
-        ..ConfState::default()
-    }
-}
+/// No replica has this ID, because its number would be the last of the last era.
+pub(super) const QUORUM_ID: u64 = u64::MAX;
 
-fn sort_ids(mut state: ConfState) -> ConfState {
-    for ids in [&mut state.voters, &mut state.voters_outgoing, &mut state.learners] {
-        ids.sort_unstable();
-    }
-    state
-}
-
-/// A change without steps leaves the joint configuration.
-fn build_conf_change(old: &ConfState, new: &ConfState) -> ConfChangeV2 {
-    let added_voters = new.voters.iter().filter(|id| !old.voters.contains(id));
-    let added_learners = new.learners.iter().filter(|id| !old.learners.contains(id));
-    let old_ids = old.voters.iter().chain(&old.learners);
-    let removed_ids = old_ids.filter(|id| !new.voters.contains(id) && !new.learners.contains(id));
-    let changes = added_voters
-        .map(|id| (ConfChangeType::AddNode, id))
-        .chain(added_learners.map(|id| (ConfChangeType::AddLearnerNode, id)))
-        .chain(removed_ids.map(|id| (ConfChangeType::RemoveNode, id)))
-        .map(|(change_type, &node_id)| ConfChangeSingle { change_type, node_id, ..Default::default() });
-    let is_joint = !new.voters_outgoing.is_empty();
-    let transition = if is_joint { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
-    ConfChangeV2 { transition, changes: changes.collect(), ..ConfChangeV2::default() }
+pub(super) fn build_conf_state(id: ReplicaId, membership: &Membership) -> ConfState {
+    let others = membership.members.iter().map(|member| member.id.0).filter(|&other| other != id.0);
+    ConfState { voters: vec![id.0, QUORUM_ID], learners: others.collect(), ..ConfState::default() }
 }
 
 impl RaftNode {
-    /// Call when an entry has changed `membership`. One entry may enter a joint configuration, leave one, or make
-    /// one other change outside it; anything else panics.
+    pub(super) fn get_replica_id(&self) -> ReplicaId {
+        ReplicaId(self.node.raft.id)
+    }
+
+    /// Call when an entry has changed `membership`.
     pub fn set_membership(&mut self, membership: &Membership) {
-        let old = sort_ids(self.node.raft.prs().conf().to_conf_state());
-        let new = sort_ids(build_conf_state(membership));
-        if old != new {
-            let result = self.node.apply_conf_change(&build_conf_change(&old, &new));
-            assert_eq!(result.map(sort_ids), Ok(new), "{membership:?} is not one step from {old:?}");
+        let [old, new] = [&self.membership, membership]
+            .map(|membership| build_conf_state(self.get_replica_id(), membership).learners);
+        let added = new.iter().filter(|id| !old.contains(id)).map(|&id| (ConfChangeType::AddLearnerNode, id));
+        let removed = old.iter().filter(|id| !new.contains(id)).map(|&id| (ConfChangeType::RemoveNode, id));
+        for (change_type, node_id) in added.chain(removed) {
+            let changes = vec![ConfChangeSingle { change_type, node_id, ..Default::default() }];
+            let result =
+                self.node.apply_conf_change(&ConfChangeV2 { changes: changes.into(), ..Default::default() });
+            result.expect("adding or removing a learner is valid in any configuration");
         }
+        self.membership = membership.clone();
+        self.standby_matches.retain(|&id, _| membership.find_standby(id).is_some());
+        self.commit_by_quorum();
+    }
+
+    /// The standby has the leader's log up to `index`.
+    pub fn record_standby_match(&mut self, id: ReplicaId, index: u64) {
+        let (term, matched) = (self.get_term(), self.standby_matches.entry(id).or_default());
+        *matched = (term, index).max(*matched);
+        self.commit_by_quorum();
+    }
+
+    /// Call when a member's matched index may have risen.
+    pub(super) fn commit_by_quorum(&mut self) {
+        if self.get_role() != RaftRole::Leader || self.get_commit_index() == self.get_last_index() {
+            return;
+        }
+        let raft = &mut self.node.raft;
+        let term = raft.term;
+        let index = self.membership.find_quorum_value(|member| match raft.prs().get(member.id.0) {
+            Some(progress) => progress.matched,
+            None => self
+                .standby_matches
+                .get(&member.id)
+                .filter(|matched| matched.0 == term)
+                .map_or(0, |matched| matched.1),
+        });
+        if raft.raft_log.maybe_commit(index, term) && raft.should_bcast_commit() {
+            raft.bcast_append();
+        }
+    }
+
+    /// Call after each response to a vote request. Casts the vote of [`QUORUM_ID`] once the result is certain.
+    pub(super) fn tally_votes(&mut self) {
+        let (kind, request_term) = match self.get_role() {
+            RaftRole::PreCandidate => (Kind::PreVoteResponse, self.get_term() + 1),
+            RaftRole::Candidate => (Kind::VoteResponse, self.get_term()),
+            RaftRole::Follower | RaftRole::Leader => return,
+        };
+        let votes = self.node.raft.prs().votes();
+        let has_quorum = |is_missing_granted| {
+            self.membership
+                .find_quorum_value(|member| votes.get(&member.id.0).copied().unwrap_or(is_missing_granted))
+        };
+        let (term, reject_hint) = match (has_quorum(false), has_quorum(true)) {
+            (true, _) => (request_term, None),
+            (false, false) => (self.get_term(), Some(0)),
+            (false, true) => return,
+        };
+        self.step_message(
+            ReplicaId(QUORUM_ID),
+            RaftMessage { kind, term, reject_hint, ..RaftMessage::default() },
+        );
+    }
+
+    pub(super) fn step_message(&mut self, from: ReplicaId, message: RaftMessage) {
+        let message = conversion::build_message(from, self.get_replica_id(), message);
+        // The only possible error is a response from a replica without a progress, which a standby never has.
+        let _ = match self.membership.find_standby(from) {
+            Some(_) => self.node.raft.step(message),
+            None => self.node.step(message),
+        };
+    }
+
+    /// Sends the vote requests for [`QUORUM_ID`] to the members that it stands for, and drops its other messages.
+    pub(super) fn address_messages(&self, messages: Vec<Message>) -> Vec<OutgoingMessage> {
+        let mut addressed = Vec::with_capacity(messages.len());
+        for message in messages {
+            let (to, message) = (message.to, RaftMessage::from(message));
+            if to != QUORUM_ID {
+                addressed.push((ReplicaId(to), message));
+            } else if matches!(message.kind, Kind::PreVote | Kind::Vote) {
+                let others =
+                    self.membership.iter_quorum_members().filter(|member| member.id != self.get_replica_id());
+                addressed.extend(others.map(|member| (member.id, message.clone())));
+            }
+        }
+        addressed
     }
 
     /// Whether this replica votes in either half of its configuration.
     pub fn is_voter(&self) -> bool {
-        self.node.raft.promotable()
+        self.membership.iter_voters().any(|voter| voter.id == self.get_replica_id())
     }
 
-    /// Returns the index of the leader's latest reconfiguration, unless it is applied. A new leader takes the last
-    /// entry of the earlier terms for one.
+    /// Returns the index of the leader's latest reconfiguration. A new leader takes the last entry of the earlier
+    /// terms for one.
+    pub fn get_reconfiguration_index(&self) -> u64 {
+        self.node.raft.pending_conf_index
+    }
+
+    /// Returns that index, unless its entry is applied.
     pub fn find_pending_reconfiguration(&self) -> Option<u64> {
-        self.has_pending_reconfiguration().then_some(self.node.raft.pending_conf_index)
+        self.has_pending_reconfiguration().then(|| self.get_reconfiguration_index())
     }
 
     pub fn has_pending_reconfiguration(&self) -> bool {

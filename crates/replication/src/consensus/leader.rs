@@ -67,7 +67,8 @@ impl RaftNode {
 
     /// Returns the last committed entry that every member has.
     pub fn compute_replicated_index(&self) -> u64 {
-        let matched_index = self.node.raft.prs().iter().map(|(_, progress)| progress.matched).min();
+        let matched_index =
+            self.membership.members.iter().map(|member| self.get_progress(member.id).matched_index).min();
         matched_index.unwrap_or(0).min(self.get_commit_index())
     }
 

@@ -10,6 +10,8 @@ mod overrides;
 mod ready;
 mod storage;
 
+use std::collections::BTreeMap;
+
 use raft::{Config, RaftState, RawNode, StateRole};
 
 pub(crate) use self::leader::FollowerProgress;
@@ -20,7 +22,7 @@ use crate::ReplicaId;
 use crate::log_record::VoteState;
 use crate::log_store::LogStore;
 use crate::membership::Membership;
-use crate::message::RaftMessage;
+use crate::message::{Kind, RaftMessage};
 
 /// A busy shard proposes up to one entry per millisecond. A window shorter than the commit latency adds a round
 /// trip to every write, so this one covers a write that waits for two syncs of 300 ms.
@@ -38,6 +40,9 @@ pub(crate) enum RaftRole {
 /// One replica's Raft state machine. It never ticks.
 pub(crate) struct RaftNode {
     node: RawNode<RaftStorage>,
+    membership: Membership,
+    /// The term and the index of each standby's latest acknowledgement.
+    standby_matches: BTreeMap<ReplicaId, (u64, u64)>,
 }
 
 impl RaftNode {
@@ -61,10 +66,15 @@ impl RaftNode {
             skip_bcast_commit: true,
             ..Config::default()
         };
-        let initial_state = RaftState::new(vote_state.into(), configuration::build_conf_state(membership));
+        let initial_state =
+            RaftState::new(vote_state.into(), configuration::build_conf_state(id, membership));
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let node = RawNode::new(&config, RaftStorage::new(initial_state, log), &logger);
-        RaftNode { node: node.expect("the Raft configuration is valid") }
+        RaftNode {
+            node: node.expect("the Raft configuration is valid"),
+            membership: membership.clone(),
+            standby_matches: BTreeMap::new(),
+        }
     }
 
     pub fn get_term(&self) -> u64 {
@@ -91,9 +101,16 @@ impl RaftNode {
     }
 
     pub fn handle_message(&mut self, from: ReplicaId, message: RaftMessage) {
-        let to = ReplicaId(self.node.raft.id);
-        // The only possible error is a response from a replica that has left the configuration.
-        let _ = self.node.step(conversion::build_message(from, to, message));
+        let kind = message.kind;
+        if from.0 == configuration::QUORUM_ID || kind == Kind::TimeoutNow && !self.is_voter() {
+            return;
+        }
+        self.step_message(from, message);
+        match kind {
+            Kind::AppendResponse => self.commit_by_quorum(),
+            Kind::PreVoteResponse | Kind::VoteResponse => self.tally_votes(),
+            _ => {}
+        }
     }
 
     /// Keeps the vote if `term` is the current one.
@@ -112,12 +129,17 @@ impl RaftNode {
         self.node.raft.campaign(raft::CAMPAIGN_ELECTION);
     }
 
-    /// Returns the state for the node that replaces this one, which must get no further input.
-    pub fn take_stored_state(&mut self) -> (VoteState, LogStore) {
+    /// Returns the state that matches [`RaftNode::get_stored_log`].
+    pub fn get_stored_vote_state(&self) -> VoteState {
         let mut vote_state = self.get_vote_state();
         // The store still has the entries that those since the last `take_ready` replace.
         vote_state.commit_index = vote_state.commit_index.min(self.node.raft.raft_log.unstable.offset - 1);
-        (vote_state, std::mem::take(&mut self.node.mut_store().log))
+        vote_state
+    }
+
+    /// Returns the state for the node that replaces this one, which must get no further input.
+    pub fn take_stored_state(&mut self) -> (VoteState, LogStore) {
+        (self.get_stored_vote_state(), std::mem::take(&mut self.node.mut_store().log))
     }
 }
 

@@ -1,7 +1,5 @@
 //! The output of raft-rs, and the completion of its writes.
 
-use raft::prelude::Message;
-
 use super::{LogEntry, RaftNode};
 use crate::ReplicaId;
 use crate::log_record::{LogChange, StoredEntry};
@@ -23,10 +21,6 @@ pub(crate) struct Ready {
     pub committed_entries: Vec<LogEntry>,
 }
 
-fn convert_messages(messages: Vec<Message>) -> Vec<OutgoingMessage> {
-    messages.into_iter().map(|message| (ReplicaId(message.to), message.into())).collect()
-}
-
 impl RaftNode {
     pub fn has_ready(&self) -> bool {
         self.node.has_ready()
@@ -43,8 +37,8 @@ impl RaftNode {
         });
         let ready = Ready {
             number: raft_ready.number(),
-            leader_messages: convert_messages(raft_ready.take_messages()),
-            dependent_messages: convert_messages(raft_ready.take_persisted_messages()),
+            leader_messages: self.address_messages(raft_ready.take_messages()),
+            dependent_messages: self.address_messages(raft_ready.take_persisted_messages()),
             change,
             committed_entries: raft_ready.take_committed_entries().into_iter().map(LogEntry::from).collect(),
         };
@@ -55,6 +49,7 @@ impl RaftNode {
     /// The changes of every [`Ready`] up to `number` are durable.
     pub fn handle_ready_synced(&mut self, number: u64) {
         self.node.on_persist_ready(number);
+        self.commit_by_quorum();
     }
 
     pub fn set_applied_index(&mut self, index: u64) {

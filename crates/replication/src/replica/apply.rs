@@ -78,19 +78,22 @@ impl Replica {
         change: MembershipChange,
     ) -> WriteBatch {
         tracing::debug!(shard_id = self.get_shard_id().0, ?change, "applying a membership change");
-        let removed_id = match change {
-            MembershipChange::RemoveLearner(id) => Some(id),
+        let removed_ids = match change {
+            MembershipChange::RemoveLearner(id) => vec![id],
+            MembershipChange::RemoveStandbys => {
+                self.header.membership.standbys.iter().map(|standby| standby.id).collect()
+            }
             MembershipChange::ConfirmPromotion => {
                 self.complete_move();
-                self.header.membership.promotion.map(|promotion| promotion.replaced)
+                self.header.membership.promotion.iter().map(|promotion| promotion.replaced).collect()
             }
-            _ => None,
+            _ => Vec::new(),
         };
         self.header.membership.assert_applicable(change);
         self.header.membership.apply_change(change);
         self.header.membership.assert_invariants();
         self.raft.set_membership(&self.header.membership);
-        if let Some(id) = removed_id.filter(|_| self.leadership.is_some()) {
+        for id in removed_ids.into_iter().filter(|_| self.leadership.is_some()) {
             self.announce_removal(context, id);
         }
         self.step_down_if_removed(context);

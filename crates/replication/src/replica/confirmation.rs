@@ -116,7 +116,7 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else { return };
         leadership.rounds.sent_at = context.now.monotonic;
         let (term, round_number) = (self.raft.get_term(), leadership.rounds.get_started_number());
-        for voter in self.header.membership.iter_voters() {
+        for voter in self.header.membership.iter_quorum_members() {
             if Self::find_live_member(context, voter).is_some() {
                 self.send_body(context, voter.id, Body::ConfirmLeader { term, round_number });
             }
@@ -150,11 +150,16 @@ impl Replica {
         if let Some(follower) = leadership.find_follower_mut(from) {
             follower.confirmed_round = follower.confirmed_round.max(round_number);
         }
+        for standby in leadership.standbys.iter_mut().filter(|standby| standby.member.id == from) {
+            standby.confirmed_round = standby.confirmed_round.max(round_number);
+        }
         let confirmed_number = self.header.membership.find_quorum_value(|member| {
             if member.id == self.header.replica_id {
                 return u64::MAX;
             }
-            leadership.find_follower(member.id).map_or(0, |follower| follower.confirmed_round)
+            let standby_round =
+                leadership.find_standby(member.id).map_or(0, |standby| standby.confirmed_round);
+            leadership.find_follower(member.id).map_or(standby_round, |follower| follower.confirmed_round)
         });
         leadership.rounds.confirm_rounds(confirmed_number);
     }

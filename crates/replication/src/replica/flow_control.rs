@@ -32,6 +32,9 @@ impl Replica {
     /// Returns the pressure by which this shard's writes are paced. Two thirds of a node's entries come from other
     /// leaders, so its own admission cannot relieve it. A follower that has fallen behind no longer counts.
     pub fn compute_write_pressure(&self, context: &ReplicaContext) -> f64 {
+        if self.are_standbys_full(context) {
+            return MAX_FOLLOWER_WRITE_PRESSURE;
+        }
         self.iter_live_voters(context)
             .filter(|peer| !peer.disk.is_repairing)
             .map(|peer| f64::from(peer.disk.write_pressure_percent) / 100.0)

@@ -7,6 +7,7 @@ use zonemeta_protocol::MonotonicTime;
 use super::Replica;
 use super::catch_up::CatchUp;
 use super::confirmation::Rounds;
+use super::standby_replication::StandbyProgress;
 use super::tail::TailGrant;
 use super::transfer::TransferPhase;
 use crate::membership::Member;
@@ -31,12 +32,19 @@ pub(super) struct Follower {
     pub tail_grant: Option<TailGrant>,
 }
 
+/// Returns when the member's promise not to vote ends, or `None` if it is not bound to its node's latest support.
+pub(super) fn find_promise_expiry(
+    context: &ReplicaContext,
+    id: ReplicaId,
+    bound_epoch: Option<u64>,
+) -> Option<MonotonicTime> {
+    let support = context.view.find_peer(id.get_node_id())?.received_support?;
+    (bound_epoch == Some(support.epoch)).then_some(support.expires_at)
+}
+
 impl Follower {
-    /// Returns when the follower's promise not to vote ends, or `None` if it is not bound to its node's
-    /// latest support.
     pub fn find_promise_expiry(&self, context: &ReplicaContext) -> Option<MonotonicTime> {
-        let support = context.view.find_peer(self.member.id.get_node_id())?.received_support?;
-        (self.bound_epoch == Some(support.epoch)).then_some(support.expires_at)
+        find_promise_expiry(context, self.member.id, self.bound_epoch)
     }
 }
 
@@ -45,6 +53,10 @@ impl Follower {
 pub(super) struct Leadership {
     term: u64,
     pub followers: Vec<Follower>,
+    pub standbys: Vec<StandbyProgress>,
+    pub elected_at: MonotonicTime,
+    /// Present while standbys are due, and have no nodes yet.
+    pub standby_search_started_at: Option<MonotonicTime>,
     /// A cached lower bound. Promises only get longer, so only a membership change resets it.
     lease_expires_at: MonotonicTime,
     pub rounds: Rounds,
@@ -52,8 +64,8 @@ pub(super) struct Leadership {
 }
 
 impl Leadership {
-    pub fn new(term: u64) -> Leadership {
-        Leadership { term, ..Leadership::default() }
+    pub fn new(term: u64, elected_at: MonotonicTime) -> Leadership {
+        Leadership { term, elected_at, ..Leadership::default() }
     }
 
     /// Bindings, rounds and the lease are void in any other term.
@@ -63,6 +75,10 @@ impl Leadership {
 
     pub fn find_follower(&self, id: ReplicaId) -> Option<&Follower> {
         self.followers.iter().find(|follower| follower.member.id == id)
+    }
+
+    pub fn find_standby(&self, id: ReplicaId) -> Option<&StandbyProgress> {
+        self.standbys.iter().find(|standby| standby.member.id == id)
     }
 
     pub fn find_follower_mut(&mut self, id: ReplicaId) -> Option<&mut Follower> {
@@ -96,14 +112,19 @@ impl Replica {
             if member.id == self.header.replica_id {
                 return MonotonicTime(u64::MAX);
             }
-            let follower = leadership.find_follower(member.id);
-            follower.and_then(|follower| follower.find_promise_expiry(context)).unwrap_or_default()
+            let expires_at = match leadership.find_follower(member.id) {
+                Some(follower) => follower.find_promise_expiry(context),
+                None => leadership
+                    .find_standby(member.id)
+                    .and_then(|standby| standby.find_promise_expiry(context)),
+            };
+            expires_at.unwrap_or_default()
         })
     }
 
     /// Returns the longest round trip to a live voter.
     pub(super) fn estimate_round_trip(&self, context: &ReplicaContext) -> Duration {
-        self.iter_live_voters(context).map(|peer| peer.round_trip).max().unwrap_or_default()
+        self.iter_live_quorum_members(context).map(|peer| peer.round_trip).max().unwrap_or_default()
     }
 
     pub(super) fn compute_retransmission_timeout(&self, context: &ReplicaContext) -> Duration {
@@ -128,6 +149,9 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else { return };
         let membership = &self.header.membership;
         leadership.lease_expires_at = MonotonicTime::default();
+        if leadership.standbys.len() != membership.standbys.len() {
+            leadership.standbys = membership.standbys.iter().copied().map(StandbyProgress::new).collect();
+        }
         leadership.followers.retain(|follower| membership.find_member(follower.member.id).is_some());
         for &member in membership.members.iter().filter(|member| member.id != self.header.replica_id) {
             match leadership.find_follower_mut(member.id) {

@@ -25,6 +25,8 @@ mod snapshot_receiver;
 mod snapshot_sender;
 mod snapshot_staging;
 mod split;
+mod standby_membership;
+mod standby_replication;
 mod status;
 mod tail;
 mod tail_handoff;
@@ -40,6 +42,7 @@ use zonemeta_storage::{RowStaging, StorageResult};
 pub use self::confirmation::{ConfirmationRound, RoundStatus};
 use self::creation::HeaderState;
 use self::election::Election;
+pub(crate) use self::election::{Binding, find_granted_epoch};
 use self::flow_control::MAX_FOLLOWER_WRITE_PRESSURE;
 use self::leadership::Leadership;
 use self::persistence::UnsyncedReady;
@@ -50,7 +53,8 @@ use self::snapshot_staging::SnapshotReceiver;
 pub use self::split::ChildReplica;
 pub use self::status::LeaderHint;
 use self::tail::Tail;
-pub(crate) use self::tail::TailMessage;
+pub(crate) use self::tail::{RETRANSMISSION_INTERVAL as TAIL_RETRANSMISSION_INTERVAL, TailMessage};
+pub(crate) use self::tail_handoff::TailSource;
 use crate::change_history::ChangeHistory;
 use crate::command::Command;
 use crate::consensus::{RaftNode, RaftRole};
@@ -200,6 +204,8 @@ impl Replica {
             Body::RowRequest(request) => self.handle_row_request(from, request),
             Body::RowResponse(response) => self.handle_row_response(response),
             Body::Tail(message) => self.handle_tail_message(context, from, *message)?,
+            Body::StandbyResponse(response) => self.handle_standby_response(context, from, response),
+            Body::StandbyAppend(_) => {}
             Body::MissingVoter => self.handle_missing_voter(context, from),
             Body::Rollback(_) => unreachable!("ReplicaContext::handle_survey_message takes these"),
             // The worker handles these, because they concern the replica's existence.
@@ -283,7 +289,7 @@ impl Replica {
                 tracing::debug!(shard_id, term, "became leader");
                 context.election_count += 1;
                 self.election = Election::default();
-                self.leadership = Some(Leadership::new(term));
+                self.leadership = Some(Leadership::new(term, context.now.monotonic));
                 self.update_followers(context);
             }
             (true, true) => self.leadership.iter().for_each(|leadership| leadership.assert_term(term)),
@@ -313,6 +319,7 @@ impl Replica {
         }
         self.retransmit_entries(context)
             | self.retransmit_round(context)
+            | self.retransmit_to_standbys(context)
             | self.tick_snapshots(context)
             | self.tick_tail_grant(context)
             | self.tick_membership(context)

@@ -44,6 +44,7 @@ impl Replica {
             }
             proposal_count += self.apply_entries(context, ready.committed_entries)?;
         }
+        self.replicate_to_standbys(context);
         self.advance_row_repair(context)?;
         self.collect_snapshot_requests(context);
         self.truncate_replicated_entries();

@@ -15,7 +15,7 @@ use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::{ChildReplica, Replica};
 use crate::log_record::EntryId;
-use crate::membership::{Membership, Role};
+use crate::membership::{Member, Membership, Role};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
 use crate::{ReplicaContext, row_keys};
 
@@ -40,14 +40,17 @@ impl Replica {
     }
 
     pub fn inspect_replica(&self, context: &ReplicaContext) -> ReplicaInspection {
-        let list_voters = |excluded| {
-            let voters = self.header.membership.iter_half(excluded).map(|voter| VoterIdentity {
-                node_id: voter.id.get_node_id(),
-                disk_id: voter.disk_id,
-                replica_id: voter.id.0,
-            });
-            voters.collect()
+        let membership = &self.header.membership;
+        let identify_voter = |voter: &Member| VoterIdentity {
+            node_id: voter.id.get_node_id(),
+            disk_id: voter.disk_id,
+            replica_id: voter.id.0,
         };
+        let list_voters = |excluded| membership.iter_half(excluded).map(identify_voter).collect();
+        let standby_rules = membership
+            .iter_quorum_rules()
+            .filter(|_| membership.are_standbys_voting())
+            .map(|rule| rule.iter_votes().map(|vote| vote.map(identify_voter).collect()).collect());
         ReplicaInspection {
             replica_id: self.header.replica_id.0,
             descriptor: self.header.descriptor.clone(),
@@ -58,6 +61,7 @@ impl Replica {
             commit_index: self.raft.get_commit_index(),
             is_replacing_rows: self.is_installation_running(),
             voter_halves: [Role::Incoming, Role::Outgoing].map(list_voters),
+            standby_rules: standby_rules.collect(),
         }
     }
 

@@ -96,6 +96,7 @@ impl Replica {
             .chain(self.header.descriptor.iter_replica_nodes())
             .chain(mapped.copied())
             .chain(self.iter_surveyed_nodes(context))
+            .chain(self.iter_standby_nodes(context))
     }
 
     /// Replaces the replica's rows by a tombstone. Its log records stay until the next checkpoint, which flushes

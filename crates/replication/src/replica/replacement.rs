@@ -16,7 +16,9 @@ use crate::replica_rows::ReplicaHeader;
 impl Replica {
     /// Proposes the next step. Returns whether one is due, or will be without a change of the liveness view.
     pub(super) fn tick_membership(&mut self, context: &mut ReplicaContext) -> bool {
-        let Some(change) = self.plan_membership_change(context) else {
+        self.update_standby_search(context);
+        let Some(change) = self.plan_membership_change(context).or_else(|| self.plan_standby_change(context))
+        else {
             let is_live = |voter| Self::find_live_member(context, voter).is_some();
             return self.iter_promotions(context).next().is_some()
                 || self.find_rebuilding_voter().is_some_and(is_live);
@@ -36,7 +38,10 @@ impl Replica {
         if self.header.membership.promotion.is_none() {
             return change;
         }
-        (change.is_some() || self.find_rebuilding_voter().is_none())
+        // With standbys, the replaced voter may still have one of only two copies of their base entry.
+        let is_replicated = !self.header.membership.are_standbys_voting()
+            || self.compute_released_index() >= self.raft.get_reconfiguration_index();
+        (is_replicated && (change.is_some() || self.find_rebuilding_voter().is_none()))
             .then_some(MembershipChange::ConfirmPromotion)
     }
 
@@ -121,7 +126,7 @@ impl Replica {
         voter.role == Role::Outgoing || (is_source && (!is_leader || is_replaceable()))
     }
 
-    /// Whether each node of the descriptor has at most one replica, and no voter is being replaced.
+    /// Whether each node of the descriptor has at most one replica, no voter is being replaced, and there is no standby.
     pub fn is_membership_settled(&self) -> bool {
         let ReplicaHeader { descriptor, membership, .. } = &self.header;
         let is_settled = |member: &Member| {
@@ -130,6 +135,7 @@ impl Replica {
         };
         descriptor.pending_move.is_none()
             && membership.promotion.is_none()
+            && membership.standbys.is_empty()
             && membership.members.iter().all(is_settled)
     }
 

@@ -1,22 +1,42 @@
 //! A replica's part in the [rollback check](crate::rollback).
 
-use std::time::Duration;
-
 use zonemeta_liveness::Suspension;
 use zonemeta_protocol::{NodeId, codec};
 
 use super::Replica;
-use crate::ReplicaContext;
 use crate::command::Command;
 use crate::message::{Body, Kind};
 use crate::rollback::{
-    Bound, Configuration, DelegatedState, LogEnd, ReplicaKey, RollbackMessage, VoterState,
+    Bound, Configuration, DelegatedState, LocalVoter, ReplicaKey, RollbackMessage, VoterState,
 };
+use crate::{ReplicaContext, ReplicaId, ShardMessage};
 
-/// A leader may since have replaced the entry that set a bound. A new survey delays a vote, so this exceeds an election.
-const BOUND_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+impl LocalVoter for Replica {
+    fn get_replica_id(&self) -> ReplicaId {
+        self.header.replica_id
+    }
+
+    fn build_voter_state(&self, context: &ReplicaContext) -> VoterState {
+        VoterState {
+            nonce: context.rollback.nonce,
+            term: self.raft.get_term(),
+            log_end: self.raft.get_log_end(),
+            configuration: Some(self.build_configuration()),
+        }
+    }
+}
 
 impl Replica {
+    /// Call with each message before its dispatch. `local` is the worker's replica of the shard, with any ID.
+    /// Returns the message unless it belongs to a survey.
+    pub fn handle_survey_message(
+        context: &mut ReplicaContext,
+        local: Option<&Replica>,
+        message: ShardMessage,
+    ) -> Option<ShardMessage> {
+        context.handle_survey_message(local, message)
+    }
+
     pub(crate) fn get_key(&self) -> ReplicaKey {
         (self.get_shard_id(), self.header.replica_id)
     }
@@ -31,9 +51,7 @@ impl Replica {
     }
 
     fn has_reached_bound(&self, bound: Bound) -> bool {
-        let log = self.raft.get_stored_log();
-        let log_end: LogEnd = (log.find_term(log.get_last_index()).unwrap_or(0), log.get_last_index());
-        log_end >= bound.log_end && self.raft.get_term() >= bound.term
+        self.raft.get_stored_log().get_end() >= bound.log_end && self.raft.get_term() >= bound.term
     }
 
     /// Returns whether the replica may handle `body`.
@@ -72,31 +90,13 @@ impl Replica {
         self.handle_liveness_change(context);
     }
 
-    /// Discards a bound that no log may satisfy any more: its source has restarted or is waived, or the bound is old.
+    /// Call at each tick.
     pub fn discard_stale_bound(&self, context: &mut ReplicaContext) {
-        let (checks, key) = (&mut context.rollback, self.get_key());
-        if self.election.get_bound_leader().is_some() {
-            return;
-        }
-        let Some(bound) = checks.find_bound(key).filter(|&bound| !self.has_reached_bound(bound)) else {
-            return;
-        };
-        let incarnation = context.view.find_live_peer(bound.source).and_then(|peer| peer.incarnation);
-        let is_old = context.now.monotonic - bound.computed_at >= BOUND_REFRESH_INTERVAL;
-        if incarnation.is_some_and(|incarnation| is_old || incarnation.nonce != bound.source_nonce)
-            || bound.source == context.node_id
-            || checks.suspensions.waived_nodes.contains(&bound.source)
+        if self.election.get_bound_leader().is_none()
+            && let Some(bound) =
+                context.rollback.find_bound(self.get_key()).filter(|&bound| !self.has_reached_bound(bound))
         {
-            checks.discard_answer(key, bound.source);
-        }
-    }
-
-    pub(crate) fn build_voter_state(&self, context: &ReplicaContext) -> VoterState {
-        VoterState {
-            nonce: context.rollback.nonce,
-            term: self.raft.get_term(),
-            log_end: self.raft.get_log_end(),
-            configuration: Some(self.build_configuration()),
+            context.discard_stale_bound(self.get_key(), bound);
         }
     }
 
@@ -144,7 +144,7 @@ impl Replica {
         let mut node_ids: Vec<NodeId> = checks.iter_awaited_nodes(self.get_key()).collect();
         let bound = checks.find_bound(self.get_key()).filter(|&bound| !self.has_reached_bound(bound));
         node_ids.extend(bound.map(|bound| bound.source));
-        let voters = self.header.membership.iter_voters();
+        let voters = self.header.membership.iter_quorum_members();
         let links = voters.filter_map(|voter| checks.suspensions.find_link(voter.id.get_node_id()));
         node_ids.extend(links.flat_map(|link| &link.awaited_arbiters));
         node_ids.retain(|&id| id != context.node_id && context.view.find_live_peer(id).is_none());

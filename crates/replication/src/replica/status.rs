@@ -28,7 +28,7 @@ impl Replica {
         let leader = self.find_expected_leader(context).map(|leader| leader.get_node_id());
         match leader.and_then(|node_id| context.view.find_live_peer(node_id)) {
             Some(peer) if is_responsive(peer) => LeaderHint::Known(peer.node_id),
-            _ if self.iter_live_voters(context).any(is_responsive) => LeaderHint::Pending,
+            _ if self.iter_live_quorum_members(context).any(is_responsive) => LeaderHint::Pending,
             // No election is possible, so a leader that is only slow remains the best guess.
             Some(peer) => LeaderHint::Known(peer.node_id),
             None => LeaderHint::Unknown,
@@ -55,6 +55,17 @@ impl Replica {
         self.header.membership.iter_voters().filter_map(|voter| Self::find_live_member(context, voter))
     }
 
+    /// Like [`Replica::iter_live_voters`], with the standbys that vote.
+    pub(super) fn iter_live_quorum_members<'a>(
+        &'a self,
+        context: &'a ReplicaContext,
+    ) -> impl Iterator<Item = &'a PeerView> {
+        self.header
+            .membership
+            .iter_quorum_members()
+            .filter_map(|member| Self::find_live_member(context, member))
+    }
+
     /// Ignores disk IDs: a replica that has not applied a replacement yet learns of it by campaigning.
     pub(super) fn has_live_quorum(&self, context: &ReplicaContext) -> bool {
         self.header.membership.find_quorum_value(|member| {
@@ -74,8 +85,14 @@ impl Replica {
         let is_incoming = self.find_local_role() == Some(Role::Incoming);
         let voters =
             self.header.membership.iter_half(if is_incoming { Role::Outgoing } else { Role::Incoming });
-        let mut peer_clocks = voters
-            .filter_map(|voter| Self::find_live_member(context, voter))
+        let mut peers = voters.filter_map(|voter| Self::find_live_member(context, voter)).peekable();
+        let find_zone = |node_id| context.map.find_node(node_id).map(|node| &node.zone);
+        let standby = peers.peek().is_none().then(|| {
+            self.iter_live_quorum_members(context)
+                .find(|peer| find_zone(peer.node_id) != find_zone(context.node_id))
+        });
+        let mut peer_clocks = peers
+            .chain(standby.flatten())
             .map(|peer| monotonic_ms.saturating_add_signed(peer.wall_offset_ms));
         match (peer_clocks.next(), peer_clocks.next()) {
             (Some(first_ms), Some(second_ms)) => {
@@ -109,7 +126,7 @@ impl Replica {
         })
     }
 
-    fn is_follower_current(&self, member: &Member) -> bool {
+    pub(super) fn is_follower_current(&self, member: &Member) -> bool {
         let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(member.id));
         follower.is_some_and(|follower| !follower.catch_up.is_lagging() && follower.tail_grant.is_none())
             && self.get_matched_index(member.id) >= self.raft.get_log_base().index
@@ -150,11 +167,18 @@ impl Replica {
             applied_index: self.applied.entry.index,
             voters,
             learners,
+            standbys: self.list_voting_standbys(),
             awaited_nodes: self.list_awaited_nodes(context),
             verification: self.verification,
             repair_bytes: self.estimate_repair_bytes(context),
             repair_time_s: context.repair.remaining_time_s,
         }
+    }
+
+    fn list_voting_standbys(&self) -> Vec<NodeId> {
+        let membership = &self.header.membership;
+        let is_voting = membership.get_standby_phase() == Some(crate::quorum::StandbyPhase::Voting);
+        membership.standbys.iter().filter(|_| is_voting).map(|standby| standby.id.get_node_id()).collect()
     }
 
     /// Omits members whose disk was replaced. A replacement leaves a learner in the result until its promotion is
@@ -168,7 +192,7 @@ impl Replica {
                 if move_source.is_some() { member.role } else { membership.get_confirmed_role(member) };
             match role {
                 Role::Voter | Role::Outgoing => voters.push(member.id.get_node_id()),
-                Role::Learner | Role::Incoming => learners.push(member.id.get_node_id()),
+                Role::Learner | Role::Incoming | Role::Standby(_) => learners.push(member.id.get_node_id()),
             }
         }
         voters.sort_unstable();

@@ -27,7 +27,7 @@ use crate::replica_rows::{AppliedState, ReplicaHeader};
 use crate::snapshot::SnapshotOffer;
 use crate::{RecoveredReplica, ReplicaContext, ReplicaId};
 
-pub(super) const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(200);
+pub(crate) const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(200);
 /// A follower that lacks fewer retained bytes receives them sooner than it could start a tail.
 const MIN_SKIPPED_LOG_BYTES: usize = 1 << 20;
 
@@ -169,6 +169,7 @@ impl Replica {
         let has_pending_split = || self.build_configuration().unsplit_range != self.header.descriptor.range;
         let is_third_complete = self.is_known_complete(third.member.id);
         (self.header.membership.find_role(Role::Outgoing).is_none()
+            && self.is_applied_entry_on_two_voters()
             && self.get_matched_index(id) < raft.get_last_index()
             && (follower.tail_grant.is_some()
                 || is_third_complete && is_far_behind() && !has_pending_split()))

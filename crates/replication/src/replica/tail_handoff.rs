@@ -10,11 +10,13 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use super::tail::{RETRANSMISSION_INTERVAL, TailMessage};
-use crate::log_record::{EntryId, StoredEntry};
+use crate::log_record::{EntryId, StoredEntry, VoteState};
+use crate::log_store::LogStore;
+use crate::message::Body;
 use crate::rollback::LogEnd;
 use crate::{ReplicaContext, ReplicaId};
 
-const MAX_HANDOFF_BYTES: u64 = 256 << 10;
+const MAX_HANDOFF_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TailEntries {
@@ -24,6 +26,43 @@ pub(crate) struct TailEntries {
     commit_index: u64,
     previous: EntryId,
     pub entries: Vec<StoredEntry>,
+}
+
+/// The log of an incomplete replica or of a standby.
+pub(crate) struct TailSource<'a> {
+    pub log: &'a LogStore,
+    pub vote_state: VoteState,
+}
+
+impl TailSource<'_> {
+    pub fn build_announcement(&self) -> Body {
+        self.build_entries(self.log.get_last_index())
+    }
+
+    pub fn answer_request(&self, last_entry: EntryId, matched_index: u64) -> Option<Body> {
+        let (base_index, is_prefix) = (self.log.get_base().index, self.log.contains_entry(last_entry));
+        let index = if is_prefix { last_entry.index } else { matched_index.max(base_index) };
+        ((base_index..self.log.get_last_index()).contains(&index) && index <= last_entry.index)
+            .then(|| self.build_entries(index))
+    }
+
+    fn build_entries(&self, previous_index: u64) -> Body {
+        let mut size_bytes = 0;
+        let entries = self.log.iter_entries_after(previous_index).take_while(|entry| {
+            size_bytes += entry.data.len();
+            size_bytes <= MAX_HANDOFF_BYTES.max(entry.data.len())
+        });
+        Body::Tail(Box::new(TailMessage::Entries(TailEntries {
+            term: self.vote_state.term,
+            log_end: self.log.get_end(),
+            commit_index: self.vote_state.commit_index,
+            previous: EntryId {
+                index: previous_index,
+                term: self.log.find_term(previous_index).expect("it is retained"),
+            },
+            entries: entries.cloned().collect(),
+        })))
+    }
 }
 
 impl Replica {
@@ -50,7 +89,7 @@ impl Replica {
 
     pub(super) fn announce_tail(&self, context: &mut ReplicaContext, to: ReplicaId) {
         if self.header.is_installing {
-            self.send_tail_entries(context, to, self.raft.get_last_index());
+            self.send_body(context, to, self.get_tail_source().build_announcement());
         }
     }
 
@@ -61,25 +100,13 @@ impl Replica {
         last_entry: EntryId,
         matched_index: u64,
     ) {
-        let (base_index, is_prefix) = (self.raft.get_log_base().index, self.raft.contains_entry(last_entry));
-        let index = if is_prefix { last_entry.index } else { matched_index.max(base_index) };
-        if (base_index..self.raft.get_last_index()).contains(&index) && index <= last_entry.index {
-            self.send_tail_entries(context, from, index);
+        if let Some(entries) = self.get_tail_source().answer_request(last_entry, matched_index) {
+            self.send_body(context, from, entries);
         }
     }
 
-    fn send_tail_entries(&self, context: &mut ReplicaContext, to: ReplicaId, previous_index: u64) {
-        let message = TailEntries {
-            term: self.raft.get_term(),
-            log_end: self.raft.get_log_end(),
-            commit_index: self.raft.get_commit_index(),
-            previous: EntryId {
-                index: previous_index,
-                term: self.raft.find_entry_term(previous_index).expect("it is retained"),
-            },
-            entries: self.raft.list_entries_after(previous_index, Some(MAX_HANDOFF_BYTES)),
-        };
-        self.send_tail_message(context, to, TailMessage::Entries(message));
+    fn get_tail_source(&self) -> TailSource<'_> {
+        TailSource { log: self.raft.get_stored_log(), vote_state: self.raft.get_stored_vote_state() }
     }
 
     pub(super) fn handle_tail_entries(

@@ -5,9 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{DiskId, NodeId, ShardId};
 
-use super::{DelegatedState, ReplicaKey, VoterState};
+use super::{DelegatedState, LocalVoter, ReplicaKey, VoterState};
 use crate::message::Body;
-use crate::{Replica, ReplicaContext, ReplicaId, ShardMessage};
+use crate::{ReplicaContext, ReplicaId, ShardMessage};
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -28,16 +28,18 @@ pub(crate) struct Query {
 }
 
 impl ReplicaContext {
-    /// Call with each message before its dispatch. `local` is the worker's replica of the shard, with any ID.
+    /// Call with each message before its dispatch. `local` is the worker's replica of the shard, with any ID,
+    /// or its standby if the message is for one.
     /// Returns the message unless it belongs to a survey.
-    pub fn handle_survey_message(
+    pub(crate) fn handle_survey_message(
         &mut self,
-        local: Option<&Replica>,
+        local: Option<&impl LocalVoter>,
         message: ShardMessage,
     ) -> Option<ShardMessage> {
         let (key, from) = ((message.shard_id, message.to), message.from);
-        let is_missing = local.map(Replica::get_replica_id) < Some(message.to)
+        let is_missing = local.map(LocalVoter::get_replica_id) < Some(message.to)
             && message.to != ReplicaId::address_any(self.node_id)
+            && !message.to.is_standby()
             && !self.tombstones.is_removed(key.0, key.1);
         if is_missing && self.rollback.find_bound(key).is_none() {
             self.rollback.surveys.entry(key).or_default();
@@ -60,7 +62,7 @@ impl ReplicaContext {
 
     fn handle_rollback_message(
         &mut self,
-        local: Option<&Replica>,
+        local: Option<&impl LocalVoter>,
         key: ReplicaKey,
         from: ReplicaId,
         message: RollbackMessage,
@@ -72,6 +74,7 @@ impl ReplicaContext {
                     self.rollback.surveys.get_mut(&key).filter(|_| nonce == self.rollback.nonce)
                 {
                     survey.states.insert(from, state);
+                    survey.delegating_ids.remove(&from);
                     let delegated = delegated_states.into_iter().map(|state| (state.replica_id, state));
                     survey.delegated_states.extend(delegated);
                     survey.delegated_states.retain(|id, _| !survey.states.contains_key(id));
@@ -90,7 +93,13 @@ impl ReplicaContext {
         }
     }
 
-    fn answer_query(&mut self, local: Option<&Replica>, key: ReplicaKey, from: ReplicaId, query: Query) {
+    fn answer_query(
+        &mut self,
+        local: Option<&impl LocalVoter>,
+        key: ReplicaKey,
+        from: ReplicaId,
+        query: Query,
+    ) {
         let (shard_id, asking_node) = (key.0, from.get_node_id());
         let delegated_states = &mut self.rollback.delegated_states;
         // The asking node may have forgotten its suspensions.
@@ -111,7 +120,7 @@ impl ReplicaContext {
     /// A replica that has left knows nothing of the later voters, so its answer would hide them.
     fn may_have_left_shard(&self, (shard_id, replica_id): ReplicaKey, query: Query) -> bool {
         if query.disk_id.is_none_or(|disk_id| disk_id == self.disk_id) {
-            return self.tombstones.is_removed(shard_id, replica_id);
+            return !replica_id.is_standby() && self.tombstones.is_removed(shard_id, replica_id);
         }
         self.find_mapped_shard(shard_id)
             .is_some_and(|shard| shard.generation > query.generation && !shard.nodes.contains(&self.node_id))
@@ -141,12 +150,13 @@ impl ReplicaContext {
         let membership =
             configuration.map(|configuration| configuration.membership.clone()).unwrap_or_default();
         let mut queries = Vec::new();
-        for id in membership.members.iter().map(|member| member.id).chain(survey.senders.iter().copied()) {
+        let members = || membership.members.iter().chain(&membership.standbys);
+        for id in members().map(|member| member.id).chain(survey.senders.iter().copied()) {
             let is_due =
                 survey.queried_at.get(&id).is_none_or(|&queried_at| now - queried_at >= QUERY_INTERVAL);
             if is_due && self.view.find_live_peer(id.get_node_id()).is_some() {
                 survey.queried_at.insert(id, now);
-                let disk_id = membership.find_member(id).map(|member| member.disk_id);
+                let disk_id = members().find(|member| member.id == id).map(|member| member.disk_id);
                 queries.push((id, Query { nonce, disk_id, generation }));
             }
         }

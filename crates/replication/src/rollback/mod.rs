@@ -25,22 +25,40 @@ use zonemeta_protocol::{MonotonicTime, NodeId, PositionRange, ShardDescriptor, S
 pub(crate) use self::messages::RollbackMessage;
 use self::survey::Survey;
 pub(crate) use self::survey::{Bound, Configuration, DelegatedState, LogEnd, VoterState};
-use crate::membership::Member;
+use crate::membership::{Member, Membership};
 use crate::{LogRecord, Replica, ReplicaContext, ReplicaId};
 
 pub(crate) type ReplicaKey = (ShardId, ReplicaId);
+
+/// A leader may since have replaced the entry that set a bound. A new survey delays a vote, so this exceeds an election.
+const BOUND_REFRESH_INTERVAL: std::time::Duration = std::time::Duration::from_secs(5);
+
+/// A replica or a standby, as it answers the surveys of others.
+pub(crate) trait LocalVoter {
+    fn get_replica_id(&self) -> ReplicaId;
+    fn build_voter_state(&self, context: &ReplicaContext) -> VoterState;
+}
 
 /// The replicas that were current during each suspension by this node, with their ranges. The children of their
 /// later splits are covered too.
 pub type CoveredReplicas = BTreeMap<SuspensionKey, BTreeMap<ReplicaKey, PositionRange>>;
 
-/// Ranges that no split had divided when the process started. The workers of a node share them.
+/// What completed surveys have shown about shards at the start of the process. The workers of a node share it.
 #[derive(Default)]
-pub struct UnsplitRanges(Mutex<BTreeMap<ShardId, PositionRange>>);
+pub struct SurveyedShards {
+    /// Ranges that no split had divided.
+    unsplit_ranges: Mutex<BTreeMap<ShardId, PositionRange>>,
+    /// From the surveys of standbys.
+    memberships: Mutex<BTreeMap<ShardId, Membership>>,
+}
 
-impl UnsplitRanges {
+impl SurveyedShards {
     fn lock_ranges(&self) -> MutexGuard<'_, BTreeMap<ShardId, PositionRange>> {
-        self.0.lock().expect("a panic aborts the process")
+        self.unsplit_ranges.lock().expect("a panic aborts the process")
+    }
+
+    fn lock_memberships(&self) -> MutexGuard<'_, BTreeMap<ShardId, Membership>> {
+        self.memberships.lock().expect("a panic aborts the process")
     }
 }
 
@@ -52,7 +70,7 @@ fn is_split_from(child: &PositionRange, parent: &PositionRange) -> bool {
 #[derive(Default)]
 pub struct RollbackChecks {
     pub suspensions: SuspensionView,
-    unsplit_ranges: Arc<UnsplitRanges>,
+    surveyed_shards: Arc<SurveyedShards>,
     /// Of the incarnation.
     pub(crate) nonce: u64,
     surveys: BTreeMap<ReplicaKey, Survey>,
@@ -68,14 +86,14 @@ impl RollbackChecks {
     pub fn new(
         nonce: u64,
         suspensions: SuspensionView,
-        unsplit_ranges: Arc<UnsplitRanges>,
+        surveyed_shards: Arc<SurveyedShards>,
         recovered_coverage: Arc<CoveredReplicas>,
     ) -> RollbackChecks {
         let logged_coverage = CoveredReplicas::clone(&recovered_coverage);
         RollbackChecks {
             nonce,
             suspensions,
-            unsplit_ranges,
+            surveyed_shards,
             recovered_coverage,
             logged_coverage,
             ..RollbackChecks::default()
@@ -90,13 +108,22 @@ impl RollbackChecks {
     /// A shard that a split created after the process started has no past to forget.
     pub(crate) fn register_replica(&mut self, descriptor: &ShardDescriptor, replica_id: ReplicaId) {
         let key = (descriptor.id, replica_id);
-        let ranges = self.unsplit_ranges.lock_ranges();
+        let ranges = self.surveyed_shards.lock_ranges();
         if ranges.values().any(|range| is_split_from(&descriptor.range, range)) {
             self.surveys.remove(&key);
             self.bounds.insert(key, Bound::default());
         } else if !self.bounds.contains_key(&key) {
             self.surveys.entry(key).or_default();
         }
+    }
+
+    /// `sender` may know a later membership.
+    pub(crate) fn start_survey(&mut self, key: ReplicaKey, sender: ReplicaId) {
+        self.surveys.entry(key).or_default().senders.insert(sender);
+    }
+
+    pub(crate) fn has_survey(&self, key: ReplicaKey) -> bool {
+        self.surveys.contains_key(&key)
     }
 
     pub fn list_surveyed_shards(&self) -> Vec<ShardId> {
@@ -114,6 +141,15 @@ impl RollbackChecks {
     fn list_awaited_voters(&self, key: ReplicaKey) -> Option<Vec<Member>> {
         let survey = self.surveys.get(&key)?;
         let range = survey.find_unsplit_range()?;
+        // A replica that was added after the start has never voted. It cannot ask the standby on its own node.
+        if self
+            .surveyed_shards
+            .lock_memberships()
+            .get(&key.0)
+            .is_some_and(|known| !known.has_allocated(key.1))
+        {
+            return Some(Vec::new());
+        }
         let is_covered = |node_id| {
             self.recovered_coverage.iter().any(|(suspension, replicas)| {
                 suspension.peer_id == node_id
@@ -136,7 +172,10 @@ impl RollbackChecks {
         }
         let survey = self.surveys.remove(&key).expect("only a survey has awaited voters");
         if let Some(range) = survey.find_unsplit_range() {
-            self.unsplit_ranges.lock_ranges().entry(key.0).or_insert_with(|| range.clone());
+            self.surveyed_shards.lock_ranges().entry(key.0).or_insert_with(|| range.clone());
+        }
+        if let Some(latest) = survey.find_latest_configuration().filter(|_| key.1.is_standby()) {
+            self.surveyed_shards.lock_memberships().entry(key.0).or_insert_with(|| latest.membership.clone());
         }
         self.bounds.insert(key, survey.compute_bound(now));
         self.completed_surveys.insert(key, survey);
@@ -162,6 +201,18 @@ impl RollbackChecks {
 }
 
 impl ReplicaContext {
+    /// Discards a bound that no log may satisfy any more: its source has restarted or is waived, or the bound is old.
+    pub(crate) fn discard_stale_bound(&mut self, key: ReplicaKey, bound: Bound) {
+        let incarnation = self.view.find_live_peer(bound.source).and_then(|peer| peer.incarnation);
+        let is_old = self.now.monotonic - bound.computed_at >= BOUND_REFRESH_INTERVAL;
+        if incarnation.is_some_and(|incarnation| is_old || incarnation.nonce != bound.source_nonce)
+            || bound.source == self.node_id
+            || self.rollback.suspensions.waived_nodes.contains(&bound.source)
+        {
+            self.rollback.discard_answer(key, bound.source);
+        }
+    }
+
     /// Logs which of `replicas` are current during each suspension. The worker must have stopped sending to the
     /// suspended peers.
     pub fn record_coverage<'a>(&mut self, replicas: impl Iterator<Item = &'a Replica> + Clone) {

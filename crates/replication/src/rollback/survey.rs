@@ -7,7 +7,7 @@ use zonemeta_liveness::{Suspension, SuspensionKey, SuspensionView};
 use zonemeta_protocol::{MonotonicTime, NodeId, PositionRange};
 
 use crate::ReplicaId;
-use crate::membership::{Member, Membership, Role};
+use crate::membership::{Member, Membership};
 
 /// The term and the index of a log's last entry. The higher log is the more up to date.
 pub(crate) type LogEnd = (u64, u64);
@@ -57,6 +57,8 @@ pub(super) struct Survey {
     pub states: BTreeMap<ReplicaId, VoterState>,
     /// Those whose suspension is not confirmed yet.
     pub delegated_states: BTreeMap<ReplicaId, DelegatedState>,
+    /// The voters whose entry in `states` is delegated. It covers only what passed between the two nodes.
+    pub delegating_ids: BTreeSet<ReplicaId>,
     /// Replicas that have sent a message. They may know a later membership.
     pub senders: BTreeSet<ReplicaId>,
     pub queried_at: BTreeMap<ReplicaId, MonotonicTime>,
@@ -67,7 +69,10 @@ impl Survey {
         let confirmed =
             self.delegated_states.extract_if(.., |_, state| confirmed_keys.contains(&state.suspension.key));
         for (replica_id, delegated) in confirmed {
-            self.states.entry(replica_id).or_insert(delegated.state);
+            self.states.entry(replica_id).or_insert_with(|| {
+                self.delegating_ids.insert(replica_id);
+                delegated.state
+            });
         }
     }
 
@@ -86,8 +91,9 @@ impl Survey {
 
     /// Returns the voters whose state is still needed, or `None` while no membership is known.
     ///
-    /// Each majority of each half must contain another voter whose state is known. `is_covered` selects the
-    /// nodes to which the replica has sent nothing that its disk lacks.
+    /// Each quorum must contain another member whose state is known, unless it cannot have formed: a quorum passes
+    /// messages only between its leader and each other member. `is_covered` selects the nodes to which the replica has
+    /// sent nothing that its disk lacks.
     pub fn list_awaited_voters(
         &self,
         local_id: ReplicaId,
@@ -96,20 +102,26 @@ impl Survey {
     ) -> Option<Vec<Member>> {
         let membership = &self.find_latest_configuration()?.membership;
         let mut awaited = Vec::new();
-        for excluded in [Role::Incoming, Role::Outgoing] {
-            let half: Vec<Member> = membership.iter_half(excluded).copied().collect();
-            let is_local_voter = half.iter().any(|voter| voter.id == local_id);
-            let is_known = |voter: &Member| {
-                let node_id = voter.id.get_node_id();
-                voter.id == local_id
-                    || !voter.has_disk()
-                    || self.states.contains_key(&voter.id)
-                    || suspensions.waived_nodes.contains(&node_id)
-                    || is_local_voter && is_covered(node_id)
+        for rule in membership.iter_quorum_rules() {
+            let is_local_member = rule.iter_members().any(|member| member.id == local_id);
+            let has_answer = |member: &Member| {
+                member.id == local_id
+                    || !member.has_disk()
+                    || suspensions.waived_nodes.contains(&member.id.get_node_id())
+                    || self.states.contains_key(&member.id)
+                        && !(is_local_member && self.delegating_ids.contains(&member.id))
             };
-            let unknown: Vec<Member> = half.iter().copied().filter(|voter| !is_known(voter)).collect();
-            if unknown.len() + usize::from(is_local_voter) > half.len() / 2 {
-                awaited.extend(unknown);
+            let is_awaited = |member: &Member| {
+                let is_link_known = self.states.contains_key(&member.id)
+                    || is_local_member && is_covered(member.id.get_node_id());
+                !has_answer(member) && !is_link_known
+            };
+            let may_have_led = rule.find_value(|member| member.id == local_id || is_awaited(member));
+            let may_have_followed =
+                rule.iter_members().any(|member| is_awaited(member) && !member.id.is_standby())
+                    && rule.find_value(|member| member.id == local_id || !has_answer(member));
+            if may_have_led || may_have_followed {
+                awaited.extend(rule.iter_members().filter(|member| is_awaited(member)));
             }
         }
         Some(awaited)
@@ -118,8 +130,10 @@ impl Survey {
     pub fn compute_bound(&self, computed_at: MonotonicTime) -> Bound {
         let term = self.states.values().map(|state| state.term).max().unwrap_or(0);
         // A learner's log may end in entries that no voter has.
-        let voters =
-            self.find_latest_configuration().into_iter().flat_map(|latest| latest.membership.iter_voters());
+        let voters = self
+            .find_latest_configuration()
+            .into_iter()
+            .flat_map(|latest| latest.membership.iter_quorum_members());
         let log_ends = voters
             .filter_map(|voter| self.states.get_key_value(&voter.id))
             .map(|(id, state)| (state.log_end, id.get_node_id(), state.nonce));

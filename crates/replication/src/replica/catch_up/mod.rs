@@ -19,7 +19,7 @@ impl Replica {
             follower.catch_up.update_lag(is_live, progress, log, commit_index);
         }
         let has_current_quorum = leadership.followers.iter().all(|follower| !follower.catch_up.is_lagging())
-            || self.header.membership.find_quorum_value(|member| {
+            || self.header.membership.find_voter_majority_value(|member| {
                 leadership.find_follower(member.id).is_none_or(|follower| !follower.catch_up.is_lagging())
             });
         for follower in &mut leadership.followers {

@@ -12,8 +12,9 @@ use rand::RngExt;
 use zonemeta_liveness::SUPPORT_DURATION;
 use zonemeta_protocol::NodeId;
 
+pub(crate) use self::state::Binding;
+use self::state::DeferredVote;
 pub(super) use self::state::Election;
-use self::state::{Binding, DeferredVote};
 use super::Replica;
 use crate::consensus::RaftRole;
 use crate::message::{Body, Kind, RaftMessage};
@@ -24,7 +25,7 @@ const CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 const MAX_JITTER_FACTOR: f64 = 1.5;
 
-fn find_granted_epoch(context: &ReplicaContext, replica_id: ReplicaId) -> Option<u64> {
+pub(crate) fn find_granted_epoch(context: &ReplicaContext, replica_id: ReplicaId) -> Option<u64> {
     context.view.find_peer(replica_id.get_node_id())?.granted_epoch
 }
 
@@ -261,7 +262,7 @@ impl Replica {
 
     /// The pre-vote and the vote take a round trip each, and a vote can wait for one sync before its own.
     pub(super) fn estimate_election_time(&self, context: &ReplicaContext) -> Duration {
-        let peer_latencies = self.iter_live_voters(context).map(|peer| peer.disk.sync_latency);
+        let peer_latencies = self.iter_live_quorum_members(context).map(|peer| peer.disk.sync_latency);
         let sync_latency = peer_latencies.fold(context.view.disk.sync_latency, Duration::max);
         2 * (sync_latency.min(Duration::from_secs(5)) + self.estimate_round_trip(context))
     }

@@ -10,7 +10,7 @@ use crate::consensus::RaftRole;
 use crate::message::RaftMessage;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Binding {
+pub(crate) struct Binding {
     pub leader: ReplicaId,
     pub term: u64,
     pub epoch: u64,

@@ -1,0 +1,209 @@
+//! The quorums of a membership. Every election, commit, lease and survey uses these rules.
+//!
+//! A quorum is a majority of the three voters. While a shard has [standbys](crate::standby), the absent voter and the
+//! two standbys share that voter's vote: any two of them cast it. The quorums are then both other voters, or one of
+//! them with the shared vote. No zone holds one, and any two zones do.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::ReplicaId;
+use crate::membership::{Member, Membership, Role};
+
+/// One log entry enters each phase, in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum StandbyPhase {
+    /// The leader creates the standbys. They do not vote.
+    Preparing,
+    /// Joint: a quorum must hold both with and without the shared vote.
+    Joining,
+    Voting,
+    /// Joint, like `Joining`.
+    Leaving,
+    /// They do not vote, but a replica that has not learned so still needs them.
+    Retired,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SharedVote {
+    /// The voter whose vote is shared.
+    pub absent: ReplicaId,
+    pub phase: StandbyPhase,
+}
+
+/// One of the conditions that a quorum meets.
+#[derive(Clone, Copy)]
+pub(crate) struct QuorumRule<'a> {
+    membership: &'a Membership,
+    /// Selects a half of the configuration.
+    excluded: Role,
+    /// The voter of that half whose vote is shared.
+    absent: Option<ReplicaId>,
+}
+
+/// Returns the highest of `values` that a majority reaches.
+fn find_majority_value<T: Ord + Copy>(values: impl Iterator<Item = T>) -> T {
+    let mut values: SmallVec<[T; 3]> = values.collect();
+    values.sort_unstable();
+    values[(values.len() - 1) / 2]
+}
+
+impl<'a> QuorumRule<'a> {
+    pub fn iter_members(self) -> impl Iterator<Item = &'a Member> {
+        let standbys = self.membership.standbys.iter().filter(move |_| self.absent.is_some());
+        self.membership.iter_half(self.excluded).chain(standbys)
+    }
+
+    /// Iterates over the votes, each with the members of which a majority casts it.
+    pub fn iter_votes(self) -> impl Iterator<Item = impl Iterator<Item = &'a Member>> {
+        self.membership.iter_half(self.excluded).map(move |voter| {
+            let standbys = if Some(voter.id) == self.absent { &self.membership.standbys[..] } else { &[] };
+            std::iter::once(voter).chain(standbys)
+        })
+    }
+
+    /// Returns the highest value that a quorum reaches.
+    pub fn find_value<T: Ord + Copy>(self, get_value: impl Fn(&Member) -> T) -> T {
+        match self.absent {
+            None => find_majority_value(self.membership.iter_half(self.excluded).map(get_value)),
+            Some(_) => {
+                find_majority_value(self.iter_votes().map(|vote| find_majority_value(vote.map(&get_value))))
+            }
+        }
+    }
+}
+
+impl Membership {
+    pub fn get_shared_vote(&self) -> Option<SharedVote> {
+        match self.standbys.first()?.role {
+            Role::Standby(vote) => Some(vote),
+            role => unreachable!("a standby has role {role:?}"),
+        }
+    }
+
+    pub fn get_standby_phase(&self) -> Option<StandbyPhase> {
+        self.get_shared_vote().map(|vote| vote.phase)
+    }
+
+    pub fn are_standbys_voting(&self) -> bool {
+        matches!(
+            self.get_standby_phase(),
+            Some(StandbyPhase::Joining | StandbyPhase::Voting | StandbyPhase::Leaving)
+        )
+    }
+
+    /// Iterates over the voters of both halves, and the standbys if they vote.
+    pub fn iter_quorum_members(&self) -> impl Iterator<Item = &Member> {
+        self.iter_voters().chain(self.standbys.iter().filter(|_| self.are_standbys_voting()))
+    }
+
+    /// Returns the rule of the half that lacks `excluded`, without standbys.
+    pub fn get_voter_rule(&self, excluded: Role) -> QuorumRule<'_> {
+        QuorumRule { membership: self, excluded, absent: None }
+    }
+
+    fn iter_voter_rules(&self) -> impl Iterator<Item = QuorumRule<'_>> {
+        let halves = std::iter::once(Role::Outgoing).chain(self.is_joint().then_some(Role::Incoming));
+        halves.map(|excluded| self.get_voter_rule(excluded))
+    }
+
+    pub fn iter_quorum_rules(&self) -> impl Iterator<Item = QuorumRule<'_>> {
+        let vote = self.get_shared_vote().filter(|_| self.are_standbys_voting());
+        self.iter_voter_rules().flat_map(move |rule| {
+            let shared_rule = vote.map(|vote| {
+                // The replacement of the absent voter shares the vote in the new half.
+                let is_replaced =
+                    self.find_member(vote.absent).is_some_and(|voter| voter.role == rule.excluded);
+                let replacement = self.find_role(Role::Incoming).filter(|_| is_replaced);
+                QuorumRule { absent: Some(replacement.map_or(vote.absent, |voter| voter.id)), ..rule }
+            });
+            let voter_rule = vote.is_none_or(|vote| vote.phase != StandbyPhase::Voting).then_some(rule);
+            voter_rule.into_iter().chain(shared_rule)
+        })
+    }
+
+    /// Returns the highest value that a quorum reaches.
+    pub fn find_quorum_value<T: Ord + Copy>(&self, get_value: impl Fn(&Member) -> T) -> T {
+        if self.standbys.is_empty() {
+            return self.find_voter_majority_value(get_value);
+        }
+        self.iter_quorum_rules().map(|rule| rule.find_value(&get_value)).min().expect("each half has a rule")
+    }
+
+    /// Returns the highest value that a majority of the voters of each half reaches, whatever the standbys do.
+    pub fn find_voter_majority_value<T: Ord + Copy>(&self, get_value: impl Fn(&Member) -> T) -> T {
+        self.iter_voter_rules().map(|rule| rule.find_value(&get_value)).min().expect("there is a half")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zonemeta_protocol::{DiskId, NodeId};
+
+    use super::*;
+    use crate::membership::MembershipChange;
+
+    /// Nodes 0 to 2 hold the voters, 3 and 4 the standbys, and 5 a learner. The zone is the ID modulo 3.
+    const NODE_COUNT: u16 = 6;
+
+    fn list_quorums(membership: &Membership) -> Vec<u8> {
+        let is_quorum =
+            |&nodes: &u8| membership.find_quorum_value(|member| nodes >> member.id.get_node_id().0 & 1 == 1);
+        (0..1 << NODE_COUNT).filter(is_quorum).collect()
+    }
+
+    /// Returns the quorums at each step of adding standbys for node 2, moving its voter, and removing them.
+    fn list_quorums_by_step() -> Vec<Vec<u8>> {
+        let (mut membership, disk_id) = (Membership::default(), DiskId::default());
+        let [_, _, absent] = [0, 1, 2].map(|id| membership.add_member(NodeId(id), disk_id, Role::Voter));
+        let learner = membership.add_member(NodeId(5), disk_id, Role::Learner);
+        let mut steps = vec![list_quorums(&membership)];
+        for change in [
+            MembershipChange::AddStandbys { absent, nodes: [3, 4].map(|id| (NodeId(id), disk_id)) },
+            MembershipChange::SetStandbyPhase(StandbyPhase::Joining),
+            MembershipChange::SetStandbyPhase(StandbyPhase::Voting),
+            MembershipChange::EnterJoint { learner, voter: absent },
+            MembershipChange::LeaveJoint,
+            MembershipChange::ConfirmPromotion,
+            MembershipChange::SetStandbyPhase(StandbyPhase::Leaving),
+            MembershipChange::SetStandbyPhase(StandbyPhase::Retired),
+            MembershipChange::RemoveStandbys,
+        ] {
+            membership.apply_change(change);
+            steps.push(list_quorums(&membership));
+        }
+        steps
+    }
+
+    #[test]
+    fn quorums_intersect_within_each_step_and_with_the_next() {
+        for steps in list_quorums_by_step().windows(2) {
+            let quorums = steps.concat();
+            for left in &quorums {
+                assert!(
+                    quorums.iter().all(|right| left & right != 0),
+                    "{left:06b} is disjoint from a quorum"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn no_zone_is_a_quorum_and_any_two_zones_are() {
+        for quorums in list_quorums_by_step() {
+            for zone in [0b001_001, 0b010_010, 0b100_100] {
+                assert!(!quorums.contains(&zone));
+                assert!(quorums.contains(&(0b111_111 ^ zone)));
+            }
+        }
+    }
+
+    #[test]
+    fn voting_standbys_tolerate_the_absent_voter_and_any_other_node() {
+        let (quorums, survivors) = (&list_quorums_by_step()[3], 0b011_011);
+        for failed_node in [0, 1, 3, 4] {
+            assert!(quorums.contains(&(survivors ^ 1 << failed_node)));
+        }
+        assert!(quorums.contains(&0b000_011));
+    }
+}

@@ -1,0 +1,143 @@
+//! When a leader adds and removes [standbys](crate::standby), and on which nodes. The controller plays no part, so
+//! its own shard is protected like any other.
+
+use std::time::Duration;
+
+use zonemeta_protocol::{DiskFullness, DiskId, MonotonicTime, NodeId};
+
+use super::Replica;
+use crate::ReplicaContext;
+use crate::membership::{Member, MembershipChange};
+use crate::quorum::{SharedVote, StandbyPhase};
+
+/// A voter's standbys are spread over this many nodes. More would divide the retained entries further, but each
+/// adds about ten peers to every node.
+const PREFERRED_CANDIDATE_COUNT: usize = 2;
+const MAX_CANDIDATE_COUNT: usize = 8;
+/// A search contacts one more candidate per zone at this interval.
+const CANDIDATE_INTERVAL: Duration = Duration::from_secs(1);
+/// A standby is replaced after this fraction of `standby_delay`, because its shard is unprotected meanwhile.
+const REPLACEMENT_DELAY_DIVISOR: u32 = 3;
+
+impl Replica {
+    /// Returns how long the member's node has been down. One that was never heard counts from the election.
+    fn measure_downtime(&self, context: &ReplicaContext, member: &Member) -> Duration {
+        let (Some(leadership), Some(peer)) =
+            (&self.leadership, context.view.find_peer(member.id.get_node_id()))
+        else {
+            return Duration::ZERO;
+        };
+        match peer.heard_at {
+            _ if peer.is_live => Duration::ZERO,
+            MonotonicTime(0) => context.now.monotonic - leadership.elected_at,
+            heard_at => context.now.monotonic - heard_at,
+        }
+    }
+
+    /// Returns the voter for which standbys are due.
+    fn find_absent_voter(&self, context: &ReplicaContext) -> Option<&Member> {
+        let (membership, delay) = (&self.header.membership, context.settings.standby_delay);
+        let absent = membership.iter_voters().find(|voter| self.measure_downtime(context, voter) >= delay);
+        absent.filter(|_| {
+            !self.has_standbys() && !membership.is_joint() && self.is_voter_majority_current(context)
+        })
+    }
+
+    pub(super) fn is_voter_current(&self, context: &ReplicaContext, voter: &Member) -> bool {
+        voter.id == self.header.replica_id
+            || Self::find_live_member(context, voter).is_some()
+                && self.is_follower_current(voter)
+                && self.is_caught_up(voter.id)
+    }
+
+    fn is_voter_majority_current(&self, context: &ReplicaContext) -> bool {
+        self.header.membership.find_voter_majority_value(|voter| self.is_voter_current(context, voter))
+    }
+
+    /// Call at each tick of a leader.
+    pub(super) fn update_standby_search(&mut self, context: &mut ReplicaContext) {
+        let is_due = self.find_absent_voter(context).is_some();
+        let Some(leadership) = &mut self.leadership else { return };
+        if is_due != leadership.standby_search_started_at.is_some() {
+            leadership.standby_search_started_at = is_due.then_some(context.now.monotonic);
+            context.are_peers_stale = true;
+        }
+    }
+
+    /// Returns the nodes that follow the voter's in its zone, in the order of IDs, so that the standbys of all its
+    /// shards share a few connections.
+    fn list_candidates(&self, context: &ReplicaContext, voter: &Member, count: usize) -> Vec<NodeId> {
+        let (map, node_id) = (&context.map, voter.id.get_node_id());
+        let zone = map.find_node(node_id).map(|node| &node.zone);
+        let (lower, higher) = map.nodes.split_at(map.nodes.partition_point(|node| node.id < node_id));
+        let others = higher.iter().chain(lower).filter(|node| Some(&node.zone) == zone && node.id != node_id);
+        let mut candidates: Vec<NodeId> = others.map(|node| node.id).take(MAX_CANDIDATE_COUNT).collect();
+        if let Some(preferred) = candidates.get_mut(..PREFERRED_CANDIDATE_COUNT) {
+            // The IDs of a node's shards follow a pattern, which their lowest bit alone would keep.
+            preferred.rotate_left(self.get_shard_id().0.count_ones() as usize % PREFERRED_CANDIDATE_COUNT);
+        }
+        candidates.truncate(count);
+        candidates
+    }
+
+    /// Returns the candidates that the search has reached in the zone of each live voter.
+    fn list_searched_candidates(&self, context: &ReplicaContext) -> Option<[Vec<NodeId>; 2]> {
+        let elapsed = context.now.monotonic - self.leadership.as_ref()?.standby_search_started_at?;
+        let count = 1 + elapsed.div_duration_f64(CANDIDATE_INTERVAL) as usize;
+        let absent = self.find_absent_voter(context)?;
+        let voters = self.header.membership.iter_voters().filter(|voter| voter.id != absent.id);
+        let zones = voters.map(|voter| self.list_candidates(context, voter, count));
+        zones.filter(|candidates| !candidates.is_empty()).collect::<Vec<_>>().try_into().ok()
+    }
+
+    /// Iterates over the nodes of the standbys, or over the candidates, whose health only their peers know.
+    pub(super) fn iter_standby_nodes(&self, context: &ReplicaContext) -> impl Iterator<Item = NodeId> {
+        let candidates = self.list_searched_candidates(context).into_iter().flatten().flatten();
+        self.header.membership.standbys.iter().map(|standby| standby.id.get_node_id()).chain(candidates)
+    }
+
+    fn choose_standby_node(context: &ReplicaContext, candidates: Vec<NodeId>) -> Option<(NodeId, DiskId)> {
+        let mut peers = candidates.into_iter().filter_map(|node_id| context.view.find_live_peer(node_id));
+        let peer = peers.find(|peer| {
+            !peer.is_draining && !peer.is_lossy && peer.disk.fullness == DiskFullness::Available
+        })?;
+        Some((peer.node_id, peer.incarnation?.disk_id))
+    }
+
+    fn is_standby_lost(&self, context: &ReplicaContext, standby: &Member) -> bool {
+        let node_id = standby.id.get_node_id();
+        self.measure_downtime(context, standby) >= context.settings.standby_delay / REPLACEMENT_DELAY_DIVISOR
+            || Self::find_replacement_disk(context, standby).is_some()
+            || self.header.membership.iter_voters().any(|voter| voter.id.get_node_id() == node_id)
+    }
+
+    /// Both standbys leave to replace one. Every change of standbys thereby commits an entry on two voters, and a
+    /// new standby can skip to it.
+    pub(super) fn plan_standby_change(&self, context: &ReplicaContext) -> Option<MembershipChange> {
+        let membership = &self.header.membership;
+        let Some(SharedVote { absent, phase }) = membership.get_shared_vote() else {
+            let [first, second] = self
+                .list_searched_candidates(context)?
+                .map(|candidates| Self::choose_standby_node(context, candidates));
+            return Some(MembershipChange::AddStandbys {
+                absent: self.find_absent_voter(context)?.id,
+                nodes: [first?, second?],
+            });
+        };
+        let are_useful =
+            !membership.find_member(absent).is_some_and(|voter| self.is_voter_current(context, voter))
+                && !membership.standbys.iter().any(|standby| self.is_standby_lost(context, standby));
+        let next_phase = match phase {
+            StandbyPhase::Preparing if are_useful => {
+                self.are_standbys_idle(context).then_some(StandbyPhase::Joining)
+            }
+            StandbyPhase::Joining => Some(StandbyPhase::Voting),
+            StandbyPhase::Voting => {
+                (!are_useful && self.is_voter_majority_current(context)).then_some(StandbyPhase::Leaving)
+            }
+            StandbyPhase::Leaving => Some(StandbyPhase::Retired),
+            StandbyPhase::Preparing | StandbyPhase::Retired => return Some(MembershipChange::RemoveStandbys),
+        };
+        next_phase.map(MembershipChange::SetStandbyPhase)
+    }
+}

@@ -1,0 +1,195 @@
+//! A leader's replication to its [standbys](crate::standby).
+//!
+//! They receive only uncommitted entries, and only while the voters cannot commit without them. A standby that lacks
+//! a committed entry skips to it, so none ever catches up.
+
+use zonemeta_protocol::MonotonicTime;
+
+use super::Replica;
+use super::leadership::find_promise_expiry;
+use crate::consensus::MAX_APPEND_BYTES;
+use crate::log_record::EntryId;
+use crate::membership::{Member, Role};
+use crate::message::Body;
+use crate::standby::{StandbyAppend, StandbyResponse};
+use crate::{ReplicaContext, ReplicaId};
+
+pub(super) struct StandbyProgress {
+    pub member: Member,
+    /// The last entry that has been sent.
+    sent_index: u64,
+    /// The latest in this term.
+    response: StandbyResponse,
+    /// The latest confirmation round that the standby has answered.
+    pub confirmed_round: u64,
+    retransmit_at: MonotonicTime,
+}
+
+impl StandbyProgress {
+    pub fn new(member: Member) -> StandbyProgress {
+        let (response, retransmit_at) = Default::default();
+        StandbyProgress { member, sent_index: 0, response, confirmed_round: 0, retransmit_at }
+    }
+
+    pub fn find_promise_expiry(&self, context: &ReplicaContext) -> Option<MonotonicTime> {
+        find_promise_expiry(context, self.member.id, self.response.bound_epoch)
+    }
+}
+
+impl Replica {
+    fn get_standby_progress(&self) -> &[StandbyProgress] {
+        self.leadership.as_ref().map_or(&[], |leadership| &leadership.standbys)
+    }
+
+    /// Whether this replica leads, and its commits wait for a standby or soon will.
+    pub fn is_using_standbys(&self, context: &ReplicaContext) -> bool {
+        let Some(leadership) =
+            self.leadership.as_ref().filter(|_| self.header.membership.are_standbys_voting())
+        else {
+            return false;
+        };
+        // A voter that has restarted is live before its survey lets it answer.
+        let is_responsive = |voter: &Member| {
+            Self::find_live_member(context, voter).is_some_and(|peer| !peer.is_draining)
+                && leadership
+                    .find_follower(voter.id)
+                    .is_some_and(|follower| follower.find_promise_expiry(context).is_some())
+        };
+        !self.header.membership.find_quorum_value(|member| {
+            member.id == self.header.replica_id
+                || is_responsive(member) && self.is_voter_current(context, member)
+        })
+    }
+
+    pub fn has_standbys(&self) -> bool {
+        !self.header.membership.standbys.is_empty()
+    }
+
+    /// Whether new writes must wait until a second voter has the entries that the standbys hold.
+    pub(super) fn are_standbys_full(&self, context: &ReplicaContext) -> bool {
+        self.get_standby_progress().iter().any(|standby| standby.response.is_full)
+            && self.is_using_standbys(context)
+    }
+
+    /// Returns the last committed entry that two voters have acknowledged. A voter that is leaving does not count.
+    pub(super) fn compute_released_index(&self) -> u64 {
+        let rule = self.header.membership.get_voter_rule(Role::Outgoing);
+        rule.find_value(|voter| self.get_matched_index(voter.id)).min(self.raft.get_commit_index())
+    }
+
+    /// Whether two voters are known to have the applied entry. A quorum with both standbys may have only one.
+    pub(super) fn is_applied_entry_on_two_voters(&self) -> bool {
+        let base_indexes = self.get_standby_progress().iter().map(|standby| standby.response.base_index);
+        !self.header.membership.are_standbys_voting()
+            || base_indexes.fold(self.compute_released_index(), u64::max) >= self.applied.entry.index
+    }
+
+    /// Whether the standby exists, is bound to this leader, and has nothing to receive or to release.
+    fn is_standby_idle(&self, context: &ReplicaContext, standby: &StandbyProgress) -> bool {
+        standby.response.is_idle
+            && !standby.response.is_full
+            && standby.response.matched_index >= Some(standby.sent_index)
+            && !self.lacks_configuration(standby)
+            && standby.find_promise_expiry(context).is_some()
+    }
+
+    pub(super) fn are_standbys_idle(&self, context: &ReplicaContext) -> bool {
+        self.get_standby_progress().iter().all(|standby| self.is_standby_idle(context, standby))
+    }
+
+    /// Like a replica, a standby that holds a membership change must know all earlier ones. Its answer to a survey
+    /// would otherwise hide them.
+    fn lacks_configuration(&self, standby: &StandbyProgress) -> bool {
+        standby.response.configuration_index < self.raft.get_reconfiguration_index()
+    }
+
+    /// Sends the entries that were proposed since the last call, if commits need that.
+    pub(super) fn replicate_to_standbys(&mut self, context: &mut ReplicaContext) {
+        if !self.is_using_standbys(context) || self.raft.get_commit_index() == self.raft.get_last_index() {
+            return;
+        }
+        for index in 0..self.get_standby_progress().len() {
+            if Self::find_live_member(context, &self.get_standby_progress()[index].member).is_some() {
+                while self.get_standby_progress()[index].sent_index < self.raft.get_last_index() {
+                    self.send_standby_append(context, index, true);
+                }
+            }
+        }
+    }
+
+    /// Sends an append without entries to each standby that is not idle. Returns whether a live one is not.
+    pub(super) fn retransmit_to_standbys(&mut self, context: &mut ReplicaContext) -> bool {
+        let mut has_timer = false;
+        for index in 0..self.get_standby_progress().len() {
+            let standby = &self.get_standby_progress()[index];
+            if Self::find_live_member(context, &standby.member).is_none()
+                || self.is_standby_idle(context, standby)
+            {
+                continue;
+            }
+            has_timer = true;
+            if context.now.monotonic >= standby.retransmit_at {
+                let retransmit_at = context.now.monotonic + self.compute_retransmission_timeout(context);
+                let standby = self.get_standby_mut(index);
+                standby.retransmit_at = retransmit_at;
+                // Every append after a lost one is rejected, so only the timer starts over.
+                if standby.response.matched_index.is_none() {
+                    (standby.sent_index, standby.response.matched_index) = (0, Some(0));
+                }
+                self.send_standby_append(context, index, false);
+            }
+        }
+        has_timer
+    }
+
+    fn get_standby_mut(&mut self, index: usize) -> &mut StandbyProgress {
+        &mut self.leadership.as_mut().expect("only a leader has the progress of a standby").standbys[index]
+    }
+
+    fn send_standby_append(&mut self, context: &mut ReplicaContext, standby_index: usize, has_entries: bool) {
+        let (standby, commit_index) =
+            (&self.get_standby_progress()[standby_index], self.raft.get_commit_index());
+        let index = standby.sent_index.max(commit_index);
+        let term =
+            self.raft.find_entry_term(index).expect("the log retains the committed entry and all after it");
+        let entries = if has_entries {
+            self.raft.list_entries_after(index, Some(MAX_APPEND_BYTES))
+        } else {
+            Vec::new()
+        };
+        let sent_index = index + entries.len() as u64;
+        let append = StandbyAppend {
+            term: self.raft.get_term(),
+            previous: EntryId { index, term },
+            entries,
+            commit_index,
+            released_index: self.compute_released_index(),
+            configuration: self.lacks_configuration(standby).then(|| self.build_configuration()),
+        };
+        self.send_body(context, standby.member.id, Body::StandbyAppend(Box::new(append)));
+        self.get_standby_mut(standby_index).sent_index = sent_index;
+    }
+
+    pub(super) fn handle_standby_response(
+        &mut self,
+        context: &mut ReplicaContext,
+        from: ReplicaId,
+        mut response: StandbyResponse,
+    ) {
+        if response.term > self.raft.get_term() {
+            self.raft.become_follower(response.term);
+            return self.update_role(context);
+        }
+        let index = self.get_standby_progress().iter().position(|standby| standby.member.id == from);
+        let Some(index) = index.filter(|_| response.term == self.raft.get_term()) else { return };
+        let standby = self.get_standby_mut(index);
+        // A reordered response must not replace a binding to the latest epoch.
+        if standby.find_promise_expiry(context).is_some() {
+            response.bound_epoch = standby.response.bound_epoch;
+        }
+        standby.response = response;
+        if let Some(matched_index) = response.matched_index {
+            self.raft.record_standby_match(from, matched_index);
+        }
+    }
+}

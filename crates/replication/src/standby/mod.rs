@@ -1,0 +1,123 @@
+//! Voters without rows, which keep a shard writable when a second of its three voters fails.
+//!
+//! Once a voter has been down for a while, the leader adds one standby in the zone of each other voter, and
+//! [shares the absent voter's vote](crate::quorum) with them. The two remaining voters are still a quorum, so the
+//! standbys receive no entry until one of those fails too. They then hold the log from that point, until two voters
+//! have it again. A standby never leads, and hands its entries to a voter that can.
+//!
+//! Its whole state is in the shared log. docs/standbys.md has the argument.
+
+mod messages;
+mod voter;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use zonemeta_protocol::{NodeId, ShardId, StandbyInspection};
+
+pub(crate) use self::messages::{StandbyAppend, StandbyResponse};
+pub use self::voter::{Standby, StandbyHeader};
+use crate::message::Body;
+use crate::rollback::LocalVoter;
+use crate::{ReplicaContext, ReplicaId, ShardMessage};
+
+/// The standbys of one worker. A removed one stays as a tombstone, until a later one of its shard replaces it.
+#[derive(Default)]
+pub struct Standbys {
+    by_shard: BTreeMap<ShardId, Standby>,
+    /// Votes and acknowledgements, each with the log write that must be synced first.
+    unsynced_replies: VecDeque<(u64, ShardMessage)>,
+    /// The latest log write with a record of a standby, unless it is synced.
+    unsynced_write_number: Option<u64>,
+}
+
+impl Standbys {
+    pub fn insert_recovered(&mut self, standby: Standby) {
+        self.by_shard.insert(standby.get_shard_id(), standby);
+        // A crash may have left its last record unsynced.
+        self.unsynced_write_number = Some(1);
+    }
+
+    /// `message.to` must be the ID of a standby.
+    pub fn handle_message(&mut self, context: &mut ReplicaContext, message: ShardMessage) {
+        let (shard_id, from, to) = (message.shard_id, message.from, message.to);
+        let log_bytes = context.log_buffer.len();
+        let reply = self.dispatch_message(context, message);
+        if context.log_buffer.len() > log_bytes {
+            self.unsynced_write_number = Some(context.log_write_number);
+        }
+        let Some(body) = reply else { return };
+        let reply = ShardMessage { shard_id, from: to, to: from, body };
+        match self.unsynced_write_number {
+            Some(write_number) => self.unsynced_replies.push_back((write_number, reply)),
+            None => context.send_message(reply),
+        }
+    }
+
+    /// Returns the reply, if it depends on the log.
+    fn dispatch_message(&mut self, context: &mut ReplicaContext, message: ShardMessage) -> Option<Body> {
+        let (shard_id, to) = (message.shard_id, message.to);
+        if let Body::StandbyAppend(append) = &message.body
+            && self.by_shard.get(&shard_id).is_none_or(|standby| standby.get_replica_id() < to)
+        {
+            let Some(configuration) = &append.configuration else {
+                return Some(Body::StandbyResponse(StandbyResponse {
+                    term: append.term,
+                    ..Default::default()
+                }));
+            };
+            self.by_shard.insert(shard_id, Standby::create(context, shard_id, to, configuration)?);
+        }
+        let standby = self.by_shard.get_mut(&shard_id);
+        let remaining = context.handle_survey_message(standby.as_deref(), message);
+        let standby = standby.filter(|standby| standby.get_replica_id() == to)?;
+        match remaining {
+            Some(message) => standby.handle_message(context, message),
+            None => {
+                standby.advance_survey(context);
+                None
+            }
+        }
+    }
+
+    /// The worker's log writes up to `write_number` are durable.
+    pub fn handle_log_synced(&mut self, context: &mut ReplicaContext, write_number: u64) {
+        self.unsynced_write_number.take_if(|number| *number <= write_number);
+        while let Some((_, reply)) = self.unsynced_replies.pop_front_if(|(number, _)| *number <= write_number)
+        {
+            context.send_message(reply);
+        }
+    }
+
+    pub fn handle_tick(&mut self, context: &mut ReplicaContext) {
+        self.by_shard.values_mut().for_each(|standby| standby.handle_tick(context));
+    }
+
+    pub fn has_standby(&self, shard_id: ShardId, replica_id: ReplicaId) -> bool {
+        self.by_shard
+            .get(&shard_id)
+            .is_some_and(|standby| standby.get_replica_id() == replica_id && !standby.is_removed())
+    }
+
+    pub fn iter_shard_ids(&self) -> impl Iterator<Item = ShardId> {
+        self.by_shard.keys().copied()
+    }
+
+    /// Restates the shard's standby in the log, if it has one.
+    pub fn write_checkpoint(&self, context: &mut ReplicaContext, shard_id: ShardId) {
+        self.by_shard.get(&shard_id).inspect(|standby| standby.write_checkpoint(context));
+    }
+
+    /// Returns the memory that retained entries use.
+    pub fn get_size_bytes(&self) -> usize {
+        self.by_shard.values().map(Standby::get_size_bytes).sum()
+    }
+
+    /// Iterates over the nodes that standbys send to unasked. It may repeat nodes.
+    pub fn iter_peer_nodes<'a>(&'a self, context: &'a ReplicaContext) -> impl Iterator<Item = NodeId> {
+        self.by_shard.values().flat_map(|standby| standby.list_peer_nodes(context))
+    }
+
+    pub fn inspect_standbys(&self) -> impl Iterator<Item = StandbyInspection> {
+        self.by_shard.values().filter(|standby| !standby.is_removed()).map(Standby::inspect_log)
+    }
+}

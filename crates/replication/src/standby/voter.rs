@@ -1,0 +1,351 @@
+//! One standby: its log, its vote and its binding to the leader.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{DiskFullness, MonotonicTime, NodeId, ShardId, StandbyInspection};
+
+use super::{StandbyAppend, StandbyResponse};
+use crate::log_record::{EntryId, LogChange, ReplicaRecord, VoteState};
+use crate::log_store::LogStore;
+use crate::message::{Body, Kind, RaftMessage};
+use crate::replica::{Binding, TAIL_RETRANSMISSION_INTERVAL, TailMessage, TailSource, find_granted_epoch};
+use crate::rollback::{Bound, Configuration, LocalVoter, ReplicaKey, VoterState};
+use crate::{LogRecord, ReplicaContext, ReplicaId, ShardMessage};
+
+/// A standby with entries or a survey asks whether it is removed once no leader has contacted it for this long.
+const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StandbyHeader {
+    pub(crate) shard_id: ShardId,
+    pub(crate) replica_id: ReplicaId,
+    /// The latest that a leader has sent.
+    configuration: Configuration,
+    is_removed: bool,
+}
+
+pub struct Standby {
+    header: StandbyHeader,
+    vote_state: VoteState,
+    /// Two voters have its base entry.
+    log: LogStore,
+    /// It lasts only as long as its epoch.
+    binding: Option<Binding>,
+    announce_at: MonotonicTime,
+    check_membership_at: MonotonicTime,
+}
+
+impl LocalVoter for Standby {
+    fn get_replica_id(&self) -> ReplicaId {
+        self.header.replica_id
+    }
+
+    fn build_voter_state(&self, context: &ReplicaContext) -> VoterState {
+        VoterState {
+            nonce: context.rollback.nonce,
+            term: self.vote_state.term,
+            log_end: self.log.get_end(),
+            configuration: Some(self.header.configuration.clone()),
+        }
+    }
+}
+
+impl Standby {
+    pub(crate) fn new(header: StandbyHeader, vote_state: VoteState, log: LogStore) -> Standby {
+        let (announce_at, check_membership_at) = Default::default();
+        Standby { header, vote_state, log, binding: None, announce_at, check_membership_at }
+    }
+
+    /// Returns `None` unless `configuration` has the standby on this disk.
+    pub(super) fn create(
+        context: &mut ReplicaContext,
+        shard_id: ShardId,
+        replica_id: ReplicaId,
+        configuration: &Configuration,
+    ) -> Option<Standby> {
+        let mut members = configuration.membership.standbys.iter();
+        members.find(|member| (member.id, member.disk_id) == (replica_id, context.disk_id))?;
+        let header =
+            StandbyHeader { shard_id, replica_id, configuration: configuration.clone(), is_removed: false };
+        let standby = Standby::new(header, VoteState::default(), LogStore::default());
+        standby.write_checkpoint(context);
+        Some(standby)
+    }
+
+    pub fn get_shard_id(&self) -> ShardId {
+        self.header.shard_id
+    }
+
+    fn get_key(&self) -> ReplicaKey {
+        (self.header.shard_id, self.header.replica_id)
+    }
+
+    pub(super) fn is_removed(&self) -> bool {
+        self.header.is_removed
+    }
+
+    pub(super) fn get_size_bytes(&self) -> usize {
+        self.log.get_size_bytes()
+    }
+
+    fn has_entries(&self) -> bool {
+        self.log.get_last_index() > self.log.get_base().index
+    }
+
+    fn find_binding(&self, context: &ReplicaContext) -> Option<Binding> {
+        self.binding.filter(|binding| find_granted_epoch(context, binding.leader) == Some(binding.epoch))
+    }
+
+    /// Returns the reply, if it must wait until the standby's records are synced.
+    pub(super) fn handle_message(
+        &mut self,
+        context: &mut ReplicaContext,
+        message: ShardMessage,
+    ) -> Option<Body> {
+        let from = message.from;
+        match message.body {
+            _ if self.is_removed() => {}
+            Body::Removed { .. } => self.remove(context),
+            Body::Release { term } => {
+                _ = self.binding.take_if(|binding| (binding.leader, binding.term) == (from, term))
+            }
+            Body::Tail(message) => {
+                if let TailMessage::Request { last_entry, matched_index } = *message {
+                    let entries = self.get_tail_source().answer_request(last_entry, matched_index)?;
+                    self.send_body(context, from, entries);
+                }
+            }
+            Body::StandbyAppend(append) => {
+                let bound = self.adopt_bound(context, from)?;
+                return Some(Body::StandbyResponse(self.handle_append(context, bound, from, *append)));
+            }
+            Body::Raft(request) if matches!(request.kind, Kind::PreVote | Kind::Vote) => {
+                let bound = self.adopt_bound(context, from)?;
+                return self.handle_vote_request(context, bound, from, request).map(Body::Raft);
+            }
+            Body::ConfirmLeader { term, round_number } => {
+                self.adopt_bound(context, from)?;
+                if self.vote_state.term <= term {
+                    self.send_body(context, from, Body::LeaderConfirmed { term, round_number });
+                }
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Returns `None` until the survey is complete. The first message after a start begins it, so a standby that
+    /// has missed its removal costs nothing.
+    fn adopt_bound(&mut self, context: &mut ReplicaContext, sender: ReplicaId) -> Option<Bound> {
+        let Some(bound) = context.rollback.find_bound(self.get_key()) else {
+            context.rollback.start_survey(self.get_key(), sender);
+            self.advance_survey(context);
+            return None;
+        };
+        self.raise_term(context, bound.term);
+        Some(bound)
+    }
+
+    pub(super) fn advance_survey(&self, context: &mut ReplicaContext) {
+        if context.rollback.has_survey(self.get_key()) {
+            context.advance_survey(self.get_key(), Some(self.build_voter_state(context)));
+        }
+    }
+
+    fn raise_term(&mut self, context: &mut ReplicaContext, term: u64) {
+        if term > self.vote_state.term {
+            (self.vote_state.term, self.vote_state.vote) = (term, 0);
+            self.write_vote_state(context);
+        }
+    }
+
+    fn handle_append(
+        &mut self,
+        context: &mut ReplicaContext,
+        bound: Bound,
+        leader: ReplicaId,
+        mut append: StandbyAppend,
+    ) -> StandbyResponse {
+        let (term, mut matched_index) = (append.term, None);
+        if term >= self.vote_state.term {
+            self.raise_term(context, term);
+            self.binding = find_granted_epoch(context, leader).map(|epoch| Binding { leader, term, epoch });
+            self.check_membership_at = context.now.monotonic + MEMBERSHIP_CHECK_INTERVAL;
+            let known_index = self.header.configuration.commit_index;
+            if let Some(configuration) =
+                append.configuration.take_if(|later| later.commit_index > known_index)
+            {
+                self.header.configuration = configuration;
+                self.write_header(context);
+            }
+            matched_index = self.append_entries(context, append);
+        }
+        StandbyResponse {
+            term: self.vote_state.term,
+            matched_index,
+            base_index: self.log.get_base().index,
+            configuration_index: self.header.configuration.commit_index,
+            bound_epoch: self.binding.filter(|_| term == self.vote_state.term).map(|binding| binding.epoch),
+            is_idle: !self.has_entries() && self.log.get_end() >= bound.log_end,
+            is_full: context.are_tails_full || context.view.disk.fullness != DiskFullness::Available,
+        }
+    }
+
+    /// Returns the index up to which the log is the leader's.
+    fn append_entries(&mut self, context: &mut ReplicaContext, append: StandbyAppend) -> Option<u64> {
+        let StandbyAppend { previous, mut entries, commit_index, released_index, .. } = append;
+        let has_entry =
+            |log: &LogStore, entry: EntryId| entry.index < log.get_base().index || log.contains_entry(entry);
+        if !has_entry(&self.log, previous) {
+            if previous.index > commit_index {
+                return None;
+            }
+            // Every quorum without this standby has two voters, so they have the entry and all before it.
+            (self.log, self.vote_state.commit_index) = (LogStore::new(previous), previous.index);
+            self.write_record(context, LogChange::Checkpoint { applied: previous, entries: Vec::new() });
+        }
+        let matched_index = previous.index + entries.len() as u64;
+        let ids = entries
+            .iter()
+            .zip(previous.index + 1..)
+            .map(|(entry, index)| EntryId { index, term: entry.term });
+        let known_count = ids.take_while(|&entry| has_entry(&self.log, entry)).count();
+        let (first_index, known_commit_index) =
+            (previous.index + 1 + known_count as u64, self.vote_state.commit_index);
+        self.vote_state.commit_index = known_commit_index.max(commit_index.min(matched_index));
+        entries.drain(..known_count);
+        if !entries.is_empty() {
+            assert!(first_index > known_commit_index, "an append replaces committed entry {first_index}");
+            self.log.append_entries(first_index, entries.iter().cloned());
+            self.write_record(context, LogChange::Append { first_index, entries });
+        }
+        self.log.truncate_prefix(released_index.min(self.vote_state.commit_index));
+        Some(matched_index)
+    }
+
+    fn handle_vote_request(
+        &mut self,
+        context: &mut ReplicaContext,
+        bound: Bound,
+        candidate: ReplicaId,
+        request: RaftMessage,
+    ) -> Option<RaftMessage> {
+        // The leader of the previous term ordered a transfer, and gave up its lease before.
+        self.binding.take_if(|binding| request.is_transfer && binding.term < request.term);
+        if let Some(binding) = self.find_binding(context) {
+            self.send_body(context, binding.leader, Body::CheckLeader { term: binding.term });
+            return None;
+        }
+        let (candidate_end, log_end) = ((request.log_term, request.index), self.log.get_end());
+        if log_end.max(candidate_end) < bound.log_end {
+            context.discard_stale_bound(self.get_key(), bound);
+        }
+        let is_up_to_date = candidate_end >= log_end.max(bound.log_end);
+        let (kind, is_granted) = if request.kind == Kind::PreVote {
+            (Kind::PreVoteResponse, is_up_to_date && request.term > self.vote_state.term)
+        } else {
+            self.raise_term(context, request.term);
+            let has_vote =
+                request.term == self.vote_state.term && [0, candidate.0].contains(&self.vote_state.vote);
+            (Kind::VoteResponse, is_up_to_date && has_vote && request.term > bound.term)
+        };
+        if is_granted && kind == Kind::VoteResponse {
+            self.vote_state.vote = candidate.0;
+            self.write_vote_state(context);
+        }
+        let term = if is_granted { request.term } else { self.vote_state.term };
+        Some(RaftMessage { kind, term, reject_hint: (!is_granted).then_some(0), ..RaftMessage::default() })
+    }
+
+    pub(super) fn handle_tick(&mut self, context: &mut ReplicaContext) {
+        if !self.needs_voters(context) {
+            return;
+        }
+        self.advance_survey(context);
+        let now = context.now.monotonic;
+        if self.has_entries() && self.find_binding(context).is_none() && now >= self.announce_at {
+            self.announce_at = now + TAIL_RETRANSMISSION_INTERVAL;
+            for member in &self.header.configuration.membership.members {
+                self.send_body(context, member.id, self.get_tail_source().build_announcement());
+            }
+        }
+        if now >= self.check_membership_at {
+            self.check_membership_at = now + MEMBERSHIP_CHECK_INTERVAL;
+            for node_id in self.list_peer_nodes(context) {
+                self.send_body(context, ReplicaId::address_any(node_id), Body::CheckMembership);
+            }
+        }
+    }
+
+    fn needs_voters(&self, context: &ReplicaContext) -> bool {
+        !self.is_removed() && (self.has_entries() || context.rollback.has_survey(self.get_key()))
+    }
+
+    /// The map may know of voters that came after the standby's configuration.
+    pub(super) fn list_peer_nodes(&self, context: &ReplicaContext) -> Vec<NodeId> {
+        if !self.needs_voters(context) {
+            return Vec::new();
+        }
+        let Configuration { membership, unsplit_range, .. } = &self.header.configuration;
+        let mut node_ids = context.map.get_group_at(self.header.shard_id, &unsplit_range.start).nodes.clone();
+        node_ids.extend(membership.members.iter().map(|member| member.id.get_node_id()));
+        node_ids.extend(context.rollback.iter_awaited_nodes(self.get_key()));
+        node_ids.retain(|&node_id| node_id != context.node_id);
+        node_ids.sort_unstable();
+        node_ids.dedup();
+        node_ids
+    }
+
+    fn get_tail_source(&self) -> TailSource<'_> {
+        TailSource { log: &self.log, vote_state: self.vote_state }
+    }
+
+    /// The term and the last entry stay, for the surveys of replicas that do not know of the removal.
+    fn remove(&mut self, context: &mut ReplicaContext) {
+        tracing::debug!(shard_id = self.header.shard_id.0, "removing a standby");
+        self.header.is_removed = true;
+        self.log.truncate_prefix(self.log.get_last_index());
+        self.write_checkpoint(context);
+    }
+
+    pub(super) fn inspect_log(&self) -> StandbyInspection {
+        StandbyInspection {
+            shard_id: self.header.shard_id,
+            replica_id: self.header.replica_id.0,
+            log_base_index: self.log.get_base().index,
+            last_entry: self.log.get_end(),
+        }
+    }
+
+    pub(super) fn write_checkpoint(&self, context: &mut ReplicaContext) {
+        let applied = self.log.get_base();
+        let entries = self.log.iter_entries_after(applied.index).cloned().collect();
+        self.write_record(context, LogChange::Checkpoint { applied, entries });
+        self.write_header(context);
+    }
+
+    fn write_header(&self, context: &mut ReplicaContext) {
+        context.append_log_record(&LogRecord::Standby(self.header.clone()));
+    }
+
+    fn write_vote_state(&self, context: &mut ReplicaContext) {
+        let first_index = self.log.get_last_index() + 1;
+        self.write_record(context, LogChange::Append { first_index, entries: Vec::new() });
+    }
+
+    fn write_record(&self, context: &mut ReplicaContext, change: LogChange) {
+        let ((shard_id, replica_id), vote_state) = (self.get_key(), self.vote_state);
+        context.append_log_record(&LogRecord::Replica(ReplicaRecord {
+            shard_id,
+            replica_id,
+            vote_state,
+            change,
+        }));
+    }
+
+    fn send_body(&self, context: &mut ReplicaContext, to: ReplicaId, body: Body) {
+        let (shard_id, from) = self.get_key();
+        context.send_message(ShardMessage { shard_id, from, to, body });
+    }
+}
