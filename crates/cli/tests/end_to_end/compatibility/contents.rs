@@ -69,6 +69,33 @@ impl Contents {
         }
         self.call_operation("create_bucket", json!({ "bucket": recreated, "stripe_count": 2 }));
         self.write_key("put_object", &recreated, "key", build_content(2));
+        self.write_directory_bucket(&format!("{prefix}-directories"));
+        self.restore_collected_version(&format!("{prefix}-restored"));
+    }
+
+    /// Creates a bucket that is striped by directory, and has a fence in its catalog entry.
+    fn write_directory_bucket(&mut self, bucket: &str) {
+        let fence = json!({ "request_id": generate_request_id(bucket, "fenced") });
+        self.client.call_operation("get_outcome", fence.clone()).expect_error(404, "no_such_bucket");
+        self.create_bucket(bucket, json!({ "stripe_count": 5, "stripe_depth": 1 }));
+        assert_eq!(self.record_write("delete_object", bucket, "fenced", fence)["error"], "request_aborted");
+        for key in ["a/1", "a/b/2", "c/3", "top-level"] {
+            self.write_key("put_object", bucket, key, build_content(1));
+        }
+    }
+
+    fn restore_collected_version(&mut self, bucket: &str) {
+        self.create_bucket(bucket, json!({ "stripe_count": 1, "versioning": true }));
+        self.write_key("put_object", bucket, "key", build_content(1));
+        let record = self.client.get_object(bucket, "key").expect_success();
+        self.write_key("delete_object", bucket, "key", json!({ "version": record["version"] }));
+        self.acknowledge_first_garbage(bucket);
+        assert_eq!(
+            self.record_write("import_object", bucket, "key", record.clone())["error"],
+            "precondition_failed"
+        );
+        let forced = merge_fields(record, json!({ "restore_deleted": true }));
+        assert_eq!(self.write_key("import_object", bucket, "key", forced)["is_imported"], true);
     }
 
     /// Fills table blocks that LZ4 cannot compress, which have another encoding.

@@ -110,16 +110,22 @@ fn open_the_fixture_of_this_build() {
 #[ignore = "writes into the repository, once per release"]
 fn write_the_fixture_of_this_release() {
     let fixture = get_fixtures_directory().join(env!("CARGO_PKG_VERSION"));
-    fs::create_dir(&fixture).unwrap_or_else(|error| panic!("cannot create {fixture:?}: {error}"));
-    let has_unflushed_writes = writer::write_fixture(&fixture);
-    assert!(has_unflushed_writes, "a node flushed the last writes; remove {fixture:?} and run again");
-    check_fixture(&fixture);
+    assert!(!fixture.exists(), "{fixture:?} exists; a released fixture must not change");
+    let directory = tempfile::tempdir_in(get_fixtures_directory()).unwrap();
+    let has_unflushed_writes = (0..3).any(|_| writer::write_fixture(directory.path()));
+    assert!(
+        has_unflushed_writes,
+        "in each attempt, a node flushed the writes that should be only in its log"
+    );
+    check_fixture(directory.path());
+    fs::rename(directory.keep(), fixture).unwrap();
 }
 
 #[test]
 fn open_the_fixture_of_each_release() {
     let entries = fs::read_dir(get_fixtures_directory()).unwrap().map(|entry| entry.unwrap().path());
     let fixtures: Vec<_> = entries.filter(|path| path.is_dir()).collect();
-    assert!(!fixtures.is_empty());
+    let has_current_version = fixtures.iter().any(|fixture| fixture.ends_with(env!("CARGO_PKG_VERSION")));
+    assert!(has_current_version, "this version has no fixture; run scripts/write-fixture");
     fixtures.iter().for_each(|fixture| check_fixture(fixture));
 }
