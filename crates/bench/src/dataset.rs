@@ -3,6 +3,8 @@
 
 use std::ops::Range;
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
@@ -11,9 +13,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zonemeta_protocol::{HexBytes, Location, ObjectContent};
 
 use crate::workload::key_template::KeyTemplate;
-use crate::workload::{Group, RecordShape, Workload, scale_quantity};
+use crate::workload::words::generate_text;
+use crate::workload::{Group, MetadataFormat, RecordShape, Workload, scale_quantity};
 
 pub const MISSING_SUFFIX: &str = ".missing";
+const CONTENT_TYPES: [&str; 4] = ["image/jpeg", "image/png", "image/heic", "video/quicktime"];
 const BASE64_ALPHABET: &[u8; 64] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
 
 /// A named algorithm, so that a seed gives the same run on every platform.
@@ -85,10 +89,10 @@ pub fn generate_content(shape: RecordShape, content_seed: u64) -> ObjectContent 
     let random = &mut Random::seed_from_u64(content_seed);
     let location_count = random.random_range(shape.location_count[0]..=shape.location_count[1]);
     let metadata_length = random.random_range(shape.metadata_bytes[0]..=shape.metadata_bytes[1]);
-    let mut metadata = vec![0; metadata_length as usize];
-    random.fill_bytes(&mut metadata);
-    metadata.iter_mut().for_each(|byte| *byte = BASE64_ALPHABET[usize::from(*byte & 63)]);
-    let metadata = String::from_utf8(metadata).expect("BASE64_ALPHABET is ASCII");
+    let metadata = match shape.metadata_format {
+        MetadataFormat::Base64 => generate_base64_metadata(metadata_length as usize, random),
+        MetadataFormat::Text => generate_text_metadata(metadata_length as usize, random),
+    };
     ObjectContent {
         size: random.random_range(0..1 << 40),
         checksum: generate_bytes::<32>(random),
@@ -100,8 +104,27 @@ pub fn generate_content(shape: RecordShape, content_seed: u64) -> ObjectContent 
                 length: None,
             })
             .collect(),
-        metadata: [("data".to_owned(), metadata)].into(),
+        metadata,
     }
+}
+
+fn generate_base64_metadata(size_bytes: usize, random: &mut Random) -> BTreeMap<String, String> {
+    let mut value = vec![0; size_bytes];
+    random.fill_bytes(&mut value);
+    value.iter_mut().for_each(|byte| *byte = BASE64_ALPHABET[usize::from(*byte & 63)]);
+    [("data".to_owned(), String::from_utf8(value).expect("BASE64_ALPHABET is ASCII"))].into()
+}
+
+/// `size_bytes` counts the values.
+fn generate_text_metadata(size_bytes: usize, random: &mut Random) -> BTreeMap<String, String> {
+    let content_type = CONTENT_TYPES[random.random_range(0..CONTENT_TYPES.len())];
+    let text_bytes = size_bytes.saturating_sub(content_type.len());
+    [
+        ("album".to_owned(), generate_text(text_bytes / 3, random)),
+        ("content-type".to_owned(), content_type.to_owned()),
+        ("title".to_owned(), generate_text(text_bytes - text_bytes / 3, random)),
+    ]
+    .into()
 }
 
 fn generate_bytes<const LENGTH: usize>(random: &mut Random) -> HexBytes {

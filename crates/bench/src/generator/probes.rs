@@ -12,10 +12,11 @@ use super::session::{Finished, Session};
 use super::{WorkerState, WriteBuilder};
 use crate::dataset::{derive_random, derive_seed, generate_content};
 use crate::probe_keys::ProbeKey;
-use crate::workload::RecordShape;
+use crate::workload::{MetadataFormat, RecordShape};
 use crate::writability::ProbeLog;
 
-const PROBE_SHAPE: RecordShape = RecordShape { location_count: [1, 1], metadata_bytes: [0, 0] };
+const PROBE_SHAPE: RecordShape =
+    RecordShape { location_count: [1, 1], metadata_bytes: [0, 0], metadata_format: MetadataFormat::Base64 };
 
 /// The keys to probe. The monitor replaces them when shards split.
 pub type ProbeTargets = Mutex<Vec<(ShardId, ProbeKey)>>;

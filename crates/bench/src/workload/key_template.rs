@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::scale_quantity;
 use super::validation::{MAX_EXPONENT, validate_bounds};
+use super::words::{MAX_WORD_BYTES, draw_word};
 
 const FIRST_DATE: Date = jiff::civil::date(2020, 1, 1);
 const MIN_RANDOM_DIGITS: usize = 16;
@@ -22,6 +23,7 @@ enum Segment {
     Date { assets_per_day: u64 },
     Sequence,
     Part,
+    Words { max_word_count: usize },
 }
 
 #[derive(Clone, Debug)]
@@ -48,7 +50,7 @@ impl KeyTemplate {
         Ok(KeyTemplate { segments, seed })
     }
 
-    /// Returns the length of every expanded key.
+    /// Returns the length of the longest expanded key.
     pub fn get_key_length(&self) -> usize {
         let get_length = |segment: &Segment| match segment {
             Segment::Literal(text) => text.len(),
@@ -57,6 +59,7 @@ impl KeyTemplate {
             Segment::Date { .. } => 10,
             Segment::Sequence => 12,
             Segment::Part => 5,
+            Segment::Words { max_word_count } => max_word_count * (MAX_WORD_BYTES + 1),
         };
         self.segments.iter().map(get_length).sum()
     }
@@ -96,6 +99,10 @@ impl KeyTemplate {
                     append_hex(&mut key, xxh3_64_with_seed(&rank.to_le_bytes(), self.seed), 16);
                 }
                 Segment::Date { assets_per_day } => append_date(&mut key, asset_index / assets_per_day),
+                Segment::Words { max_word_count } => {
+                    let words = (0..random.random_range(1..=*max_word_count)).map(|_| draw_word(random));
+                    key.push_str(&words.collect::<Vec<_>>().join(" "));
+                }
                 Segment::Sequence => _ = write!(key, "{asset_index:012}"),
                 Segment::Part => _ = write!(key, "{part_index:05}"),
             }
@@ -123,9 +130,15 @@ fn parse_placeholder(placeholder: &str, node_count: usize) -> Result<Segment> {
             Segment::User(Zipf::new(parse_count("U", users)? as f64, exponent)?)
         }
         ["date", assets] => Segment::Date { assets_per_day: parse_count("K", assets)? },
+        ["words", count] => {
+            let max_word_count =
+                count.parse().with_context(|| format!("W is {count:?}; expected an integer"))?;
+            validate_bounds("W", max_word_count, 1, 64)?;
+            Segment::Words { max_word_count }
+        }
         ["seq"] => Segment::Sequence,
         ["part"] => Segment::Part,
-        _ => bail!("expected hex:D, user:U:S, date:K, seq or part"),
+        _ => bail!("expected hex:D, user:U:S, date:K, words:W, seq or part"),
     })
 }
 

@@ -2,6 +2,7 @@
 
 pub mod key_template;
 pub mod validation;
+pub mod words;
 
 use std::io::Read;
 use std::path::Path;
@@ -103,6 +104,16 @@ pub enum Popularity {
 pub struct RecordShape {
     pub location_count: [u32; 2],
     pub metadata_bytes: [u32; 2],
+    #[serde(default)]
+    pub metadata_format: MetadataFormat,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MetadataFormat {
+    #[default]
+    Base64,
+    Text,
 }
 
 #[derive(Clone, Copy, Debug, Deserialize)]
