@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
-use parking_lot::Mutex;
+use crossbeam_utils::CachePadded;
+use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 use zonemeta_storage::{FileSystem, RowChange, StorageError, StorageResult, WriteBatch};
 
@@ -36,8 +37,8 @@ pub struct Store {
     pub caches: Caches,
     pub coordinator: Coordinator,
     pub version: ArcSwap<Version>,
-    /// Held to write to the first buffer, and to replace `version`.
-    write_lock: Mutex<()>,
+    /// Shared by the writes to the first buffer, and held exclusively to replace `version`.
+    write_lock: CachePadded<RwLock<()>>,
     /// Held to compute a layout from the current one. Guards every table that has a file.
     tables: Mutex<Vec<Arc<Table>>>,
     /// The layout of the durable manifest, then those of failed saves, which may have taken effect. They keep
@@ -98,7 +99,7 @@ impl Store {
         }
         // The manifest may list a table whose file is lost.
         let next_table_id = stored_ids.chain(tables.keys().copied()).max().map_or(1, |id| id.wrapping_add(1));
-        let mut buffer = WriteBuffer::new(1, options.buffer_bytes, 0)?;
+        let mut buffer = WriteBuffer::new(1, options.buffer_bytes)?;
         buffer.first_sequence = layout.history.next_sequence;
         let buffers = [Arc::new(buffer)].into_iter().collect();
         // Merges must not drop retained changes before the caller has asked for them again.
@@ -112,7 +113,7 @@ impl Store {
             options,
             coordinator: Coordinator::default(),
             version: ArcSwap::from_pointee(Version { buffers, layout: layout.clone() }),
-            write_lock: Mutex::default(),
+            write_lock: CachePadded::default(),
             tables: Mutex::new(tables.into_values().collect()),
             saved_layouts: Mutex::new(vec![layout]),
             retired_buffers: Mutex::default(),
@@ -166,7 +167,7 @@ impl Store {
     pub fn build_buffer(&self, batch: WriteBatch) -> StorageResult<WriteBuffer> {
         let (batches, mut changes) = ([batch], SmallVec::new());
         let size_bytes = self.hash_changes(&batches, &mut changes)?;
-        let buffer = WriteBuffer::new(0, size_bytes.max(1), changes.len())?;
+        let buffer = WriteBuffer::new(0, size_bytes.max(1))?;
         assert!(buffer.try_apply(&changes, size_bytes), "a new buffer of {size_bytes} bytes is full");
         Ok(buffer)
     }
@@ -174,8 +175,14 @@ impl Store {
     pub fn write_batches(&self, batches: &[WriteBatch]) -> StorageResult<()> {
         let mut changes = SmallVec::new();
         let size_bytes = self.hash_changes(batches, &mut changes)?;
-        let _guard = self.write_lock.lock();
-        while !self.version.load().buffers[0].try_apply(&changes, size_bytes) {
+        let try_apply = || self.version.load().buffers[0].try_apply(&changes, size_bytes);
+        let shared_guard = self.write_lock.read();
+        if try_apply() {
+            return Ok(());
+        }
+        drop(shared_guard);
+        let _guard = self.write_lock.write();
+        while !try_apply() {
             self.add_buffer(size_bytes)?;
             self.coordinator.wake_threads();
         }
@@ -185,11 +192,9 @@ impl Store {
     /// The caller holds `write_lock`.
     fn add_buffer(&self, min_capacity_bytes: usize) -> StorageResult<()> {
         let version = self.version.load_full();
-        let (key_count, _) = version.buffers[0].count_rows();
         let capacity_bytes = self.options.buffer_bytes.max(min_capacity_bytes);
         let spare_buffer = self.spare_buffer.lock().take_if(|buffer| buffer.capacity_bytes >= capacity_bytes);
-        let mut buffer = spare_buffer
-            .map_or_else(|| WriteBuffer::new(0, capacity_bytes, key_count + key_count / 8), Ok)?;
+        let mut buffer = spare_buffer.map_or_else(|| WriteBuffer::new(0, capacity_bytes), Ok)?;
         buffer.id = version.buffers[0].id + 1;
         buffer.first_sequence = version.buffers[0].get_end_sequence();
         let buffers = [Arc::new(buffer)].into_iter().chain(version.buffers.iter().cloned()).collect();
@@ -199,7 +204,7 @@ impl Store {
 
     /// Ends the writes to buffer `id`, unless they have ended.
     pub fn freeze_buffer(&self, id: u64) -> StorageResult<()> {
-        let _guard = self.write_lock.lock();
+        let _guard = self.write_lock.write();
         if self.version.load().buffers[0].id == id { self.add_buffer(0) } else { Ok(()) }
     }
 
@@ -212,7 +217,7 @@ impl Store {
         let mut layout = Layout::clone(&previous_layout);
         edit(&mut layout);
         layout.balance_partitions(layout.compute_max_partition_bytes(&self.options));
-        let _guard = self.write_lock.lock();
+        let _guard = self.write_lock.write();
         let mut buffers = self.version.load().buffers.clone();
         if is_flush {
             self.retired_buffers.lock().extend(buffers.pop());

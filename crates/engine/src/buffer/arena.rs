@@ -6,6 +6,7 @@
 use std::io;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use crossbeam_utils::CachePadded;
 use memmap2::{Advice, MmapMut, MmapRaw};
 
 const HEADER_BYTES: usize = 16;
@@ -28,31 +29,36 @@ impl VersionOffset {
 
 pub struct Arena {
     memory: MmapRaw,
-    /// The bytes below it never change, except for the links of first versions.
-    length: AtomicU32,
+    capacity_bytes: usize,
+    /// The end of the reserved bytes. Once written they never change, except for the links of first versions.
+    length: CachePadded<AtomicU32>,
 }
 
-/// The exclusive right to append to an arena.
-pub struct AppendToken(());
+/// The exclusive right to write a range of an arena.
+pub struct Reservation<'a> {
+    arena: &'a Arena,
+    offset: u32,
+    size_bytes: u32,
+}
 
-/// Returns an upper bound of the space that [`Arena::append_version`] uses.
+/// Returns an upper bound of the space that [`Reservation::write_version`] uses.
 pub fn compute_version_bytes(key_bytes: usize, value_bytes: usize) -> usize {
     (HEADER_BYTES + key_bytes + value_bytes).next_multiple_of(LINK_BYTES)
 }
 
 impl Arena {
     /// Pages take memory only once they are written.
-    pub fn new(capacity_bytes: usize) -> io::Result<(Arena, AppendToken)> {
-        let capacity_bytes = capacity_bytes.next_multiple_of(HUGE_PAGE_BYTES);
-        if u32::try_from(capacity_bytes).is_err() {
+    pub fn new(capacity_bytes: usize) -> io::Result<Arena> {
+        let mapped_bytes = capacity_bytes.next_multiple_of(HUGE_PAGE_BYTES);
+        if u32::try_from(mapped_bytes).is_err() {
             return Err(io::Error::other(format!("a write of {capacity_bytes} bytes exceeds 4 GiB")));
         }
-        let memory = MmapMut::map_anon(capacity_bytes)?;
+        let memory = MmapMut::map_anon(mapped_bytes)?;
         if capacity_bytes > HUGE_PAGE_BYTES {
             // Accesses are random, and a TLB miss costs as much as a cache miss. Failure only costs time.
             _ = memory.advise(Advice::HugePage);
         }
-        Ok((Arena { memory: memory.into(), length: AtomicU32::new(0) }, AppendToken(())))
+        Ok(Arena { memory: memory.into(), capacity_bytes, length: CachePadded::default() })
     }
 
     /// Invalidates all offsets, and keeps the pages.
@@ -64,35 +70,14 @@ impl Arena {
         self.length.load(Ordering::Acquire)
     }
 
-    /// Appends a key's first version, or the successor of the latest version of `first`.
-    pub fn append_version(
-        &self,
-        _token: &mut AppendToken,
-        first: Option<VersionOffset>,
-        key: &[u8],
-        value: Option<&[u8]>,
-    ) -> VersionOffset {
-        let offset = self.get_length();
-        let key = if first.is_some() { &[] } else { key };
-        let value_bytes = value.unwrap_or_default();
-        let size_bytes = compute_version_bytes(key.len(), value_bytes.len());
-        let capacity_bytes = self.memory.len();
-        assert!(offset as usize + size_bytes <= capacity_bytes, "{size_bytes} bytes at {offset} overflow");
-        let previous = first.map_or(offset, |first| self.get_latest(first).0);
-        let header = [offset, previous, key.len() as u32, value.map_or(0, |value| value.len() as u32 + 1)];
-        // SAFETY: The bytes are inside the mapping. No reader has an offset at or above `length`, and the
-        // token excludes other writers.
-        let target = unsafe {
-            std::slice::from_raw_parts_mut(self.memory.as_mut_ptr().add(offset as usize), size_bytes)
+    /// Returns `None` if the arena is too full.
+    pub fn reserve_bytes(&self, size_bytes: usize) -> Option<Reservation<'_>> {
+        let compute_end = |offset: u32| {
+            let end = (offset as usize).checked_add(size_bytes).filter(|&end| end <= self.capacity_bytes)?;
+            Some(end.next_multiple_of(LINK_BYTES) as u32)
         };
-        target[..HEADER_BYTES].copy_from_slice(header.map(u32::to_ne_bytes).as_flattened());
-        target[HEADER_BYTES..][..key.len()].copy_from_slice(key);
-        target[HEADER_BYTES + key.len()..][..value_bytes.len()].copy_from_slice(value_bytes);
-        self.length.store(offset + size_bytes as u32, Ordering::Release);
-        if let Some(first) = first {
-            self.get_link(first).store(offset, Ordering::Release);
-        }
-        VersionOffset(offset)
+        let offset = self.length.try_update(Ordering::AcqRel, Ordering::Acquire, compute_end).ok()?;
+        Some(Reservation { arena: self, offset, size_bytes: size_bytes as u32 })
     }
 
     #[inline]
@@ -147,5 +132,54 @@ impl Arena {
         for line_index in 0..line_count {
             crate::prefetch_line(self.memory.as_ptr().wrapping_add(offset.0 as usize + 64 * line_index));
         }
+    }
+}
+
+impl<'a> Reservation<'a> {
+    pub fn get_arena(&self) -> &'a Arena {
+        self.arena
+    }
+
+    /// `size_bytes` is from [`compute_version_bytes`].
+    #[inline]
+    pub fn split_prefix(&mut self, size_bytes: usize) -> Reservation<'a> {
+        assert!(
+            size_bytes <= self.size_bytes as usize && size_bytes.is_multiple_of(LINK_BYTES),
+            "size_bytes={size_bytes} is unaligned or exceeds {}",
+            self.size_bytes
+        );
+        let prefix = Reservation { size_bytes: size_bytes as u32, ..*self };
+        self.offset += prefix.size_bytes;
+        self.size_bytes -= prefix.size_bytes;
+        prefix
+    }
+
+    /// Writes a key's first version, or the successor of the latest version of `first`. The caller serializes the
+    /// writes of one key in the order of their reservations.
+    pub fn write_version(
+        self,
+        first: Option<VersionOffset>,
+        key: &[u8],
+        value: Option<&[u8]>,
+    ) -> VersionOffset {
+        let Reservation { arena, offset, size_bytes } = self;
+        let key = if first.is_some() { &[] } else { key };
+        let value_bytes = value.unwrap_or_default();
+        let previous = first.map_or(offset, |first| arena.get_latest(first).0);
+        let header = [offset, previous, key.len() as u32, value.map_or(0, |value| value.len() as u32 + 1)];
+        // SAFETY: The bytes are inside the mapping, and in no other reservation. No reader has their offset yet.
+        let target = unsafe {
+            std::slice::from_raw_parts_mut(
+                arena.memory.as_mut_ptr().add(offset as usize),
+                size_bytes as usize,
+            )
+        };
+        target[..HEADER_BYTES].copy_from_slice(header.map(u32::to_ne_bytes).as_flattened());
+        target[HEADER_BYTES..][..key.len()].copy_from_slice(key);
+        target[HEADER_BYTES + key.len()..][..value_bytes.len()].copy_from_slice(value_bytes);
+        if let Some(first) = first {
+            arena.get_link(first).store(offset, Ordering::Release);
+        }
+        VersionOffset(offset)
     }
 }

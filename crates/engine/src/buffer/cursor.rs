@@ -1,5 +1,7 @@
 //! Iterates over a write buffer as of one limit, while writes continue.
 
+use std::sync::Arc;
+
 use zonemeta_storage::StorageResult;
 
 use super::order::{OrderEntry, sort_entries};
@@ -14,7 +16,7 @@ pub struct BufferCursor<'a> {
     buffer: &'a WriteBuffer,
     limit: u32,
     end: Option<&'a [u8]>,
-    deleted_ranges: Vec<DeletedRange>,
+    deleted_ranges: Vec<Arc<DeletedRange>>,
     /// The rest of the current leaf, by descending key.
     entries: Vec<OrderEntry>,
     next_leaf_start: Option<Vec<u8>>,
@@ -24,15 +26,11 @@ pub struct BufferCursor<'a> {
 
 impl<'a> BufferCursor<'a> {
     pub fn new(buffer: &'a WriteBuffer, limit: u32, bounds: Bounds<'a>) -> BufferCursor<'a> {
-        let index = buffer.index.read();
-        let is_relevant = |deleted: &&DeletedRange| {
-            deleted.offset.is_below(limit) && deleted.range.get_bounds().overlaps(bounds)
-        };
         BufferCursor {
             buffer,
             limit,
             end: bounds.end,
-            deleted_ranges: index.deleted_ranges.iter().filter(is_relevant).cloned().collect(),
+            deleted_ranges: buffer.find_deleted_ranges(bounds, limit),
             entries: Vec::new(),
             next_leaf_start: None,
             row: (&[], None),
@@ -50,9 +48,12 @@ impl<'a> BufferCursor<'a> {
         self.entries.clear();
         self.next_leaf_start = None;
         if !bounds.is_empty() {
-            let index = self.buffer.index.read();
+            let map = self.buffer.segment_map;
+            let index = map.find_segment(start);
+            let segment = self.buffer.segments[index].read();
+            let next_start = segment.order.collect_leaf(arena, bounds, &mut self.entries).map(<[u8]>::to_vec);
             self.next_leaf_start =
-                index.order.collect_leaf(arena, bounds, &mut self.entries).map(<[u8]>::to_vec);
+                next_start.or_else(|| map.find_next_start(index).filter(|start| bounds.ends_after(start)));
         }
         self.entries.retain(|entry| entry.first.is_below(self.limit));
         self.entries.iter().for_each(|entry| arena.prefetch_version(entry.first, 1));

@@ -3,18 +3,21 @@
 mod arena;
 mod cursor;
 mod order;
+mod segment;
 
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::atomic::AtomicUsize;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
+use crossbeam_utils::CachePadded;
 use parking_lot::RwLock;
+use smallvec::SmallVec;
 use zonemeta_storage::RowChange;
 
-use self::arena::{AppendToken, Arena, VersionOffset, compute_version_bytes};
+use self::arena::{Arena, VersionOffset, compute_version_bytes};
 pub use self::cursor::BufferCursor;
-use self::order::KeyOrder;
+use self::segment::{Segment, SegmentMap};
 use crate::keys::{Bounds, KeyRange};
 
 /// Every lookup checks the deleted ranges one by one.
@@ -31,38 +34,33 @@ pub struct WriteBuffer {
     pub skipped_count: AtomicUsize,
     pub capacity_bytes: usize,
     arena: Arena,
-    /// Held exclusively for the whole of an atomic write.
-    index: RwLock<BufferIndex>,
+    segment_map: SegmentMap,
+    /// A write locks all of its segments before it reserves its offsets, and unlocks each once it is complete. A reader
+    /// that has locked a segment therefore sees there every write that it has seen elsewhere, or whose offsets it has.
+    segments: Box<[CachePadded<RwLock<Segment>>]>,
+    counts: CachePadded<RowCounts>,
 }
 
-struct BufferIndex {
-    token: AppendToken,
-    /// Part of each key's hash, and its first version.
-    keys: HashTable<(u32, VersionOffset)>,
-    order: KeyOrder,
-    deleted_ranges: Vec<DeletedRange>,
-    tombstone_count: usize,
+#[derive(Default)]
+struct RowCounts {
+    key_count: AtomicUsize,
+    tombstone_count: AtomicUsize,
+    deleted_range_count: AtomicUsize,
 }
 
 /// Hides the versions below `offset`, and the rows of all older buffers and tables.
-#[derive(Clone)]
-struct DeletedRange {
+pub struct DeletedRange {
     range: KeyRange,
     offset: VersionOffset,
 }
 
 /// Returns whether `ranges` hide the version of `key` at `offset`.
-fn is_hidden(ranges: &[DeletedRange], key: &[u8], offset: Option<VersionOffset>, limit: u32) -> bool {
+fn is_hidden(ranges: &[Arc<DeletedRange>], key: &[u8], offset: Option<VersionOffset>, limit: u32) -> bool {
     ranges.iter().any(|deleted| {
         offset < Some(deleted.offset)
             && deleted.offset.is_below(limit)
             && deleted.range.get_bounds().contains(key)
     })
-}
-
-/// The hash table takes its bucket from the low bits and its tag from the high ones.
-fn expand_hash(short_hash: u32) -> u64 {
-    u64::from(short_hash) << 32 | u64::from(short_hash)
 }
 
 /// Returns the capacity that `change` needs.
@@ -75,32 +73,24 @@ pub fn compute_change_bytes(change: &RowChange<'_>) -> usize {
 }
 
 impl WriteBuffer {
-    pub fn new(id: u64, capacity_bytes: usize, expected_key_count: usize) -> io::Result<WriteBuffer> {
-        let (arena, token) = Arena::new(capacity_bytes)?;
-        let index = RwLock::new(BufferIndex {
-            token,
-            keys: HashTable::with_capacity(expected_key_count),
-            order: KeyOrder::default(),
-            deleted_ranges: Vec::new(),
-            tombstone_count: 0,
-        });
+    pub fn new(id: u64, capacity_bytes: usize) -> io::Result<WriteBuffer> {
+        let segment_map = SegmentMap::new(capacity_bytes);
         Ok(WriteBuffer {
             id,
             first_sequence: 0,
             skipped_count: AtomicUsize::new(0),
             capacity_bytes,
-            arena,
-            index,
+            arena: Arena::new(capacity_bytes)?,
+            segment_map,
+            segments: (0..=segment_map.get_last_index()).map(|_| CachePadded::default()).collect(),
+            counts: CachePadded::default(),
         })
     }
 
     /// Empties the buffer for reuse, because the kernel takes longer to clear a fresh page than writes take to fill it.
     pub fn clear(&mut self) {
-        let index = self.index.get_mut();
-        index.keys.clear();
-        index.order = KeyOrder::default();
-        index.deleted_ranges.clear();
-        index.tombstone_count = 0;
+        self.segments.iter_mut().for_each(|segment| segment.get_mut().clear());
+        self.counts = CachePadded::default();
         self.skipped_count = AtomicUsize::new(0);
         self.arena.clear();
     }
@@ -121,86 +111,165 @@ impl WriteBuffer {
 
     /// Returns the number of keys, and of tombstones written.
     pub fn count_rows(&self) -> (usize, usize) {
-        let index = self.index.read();
-        (index.keys.len(), index.tombstone_count)
+        (self.counts.key_count.load(Ordering::Relaxed), self.counts.tombstone_count.load(Ordering::Relaxed))
     }
 
-    /// Returns a limit under which reads see exactly the writes so far.
+    /// Returns a limit under which reads see exactly the writes so far. They wait for those still in progress.
     pub fn get_limit(&self) -> u32 {
-        let _index = self.index.read();
         self.arena.get_length()
+    }
+
+    /// Returns the index of each change once for each segment that it affects, sorted by segment.
+    fn sort_by_segment(&self, changes: &[(RowChange<'_>, u64)]) -> SmallVec<[(u32, u32); 32]> {
+        let mut pairs = SmallVec::with_capacity(changes.len());
+        for (&(change, _), change_index) in changes.iter().zip(0..) {
+            match change {
+                RowChange::Put { key, .. } | RowChange::Delete { key } => {
+                    pairs.push((self.segment_map.find_segment(key) as u32, change_index))
+                }
+                RowChange::DeleteRange { start, end } => {
+                    let indexes = self.segment_map.find_segments(Bounds::new(start, end));
+                    pairs.extend(indexes.map(|index| (index as u32, change_index)))
+                }
+            }
+        }
+        pairs.sort_unstable();
+        pairs
     }
 
     /// Applies `changes`, each with the hash of its key, atomically. Returns false, without effect, if the buffer
     /// is full. `size_bytes` is their sum of [`compute_change_bytes`].
     pub fn try_apply(&self, changes: &[(RowChange<'_>, u64)], size_bytes: usize) -> bool {
-        let index = &mut *self.index.write();
-        if self.get_size_bytes() + size_bytes > self.capacity_bytes
-            || index.deleted_ranges.len() >= MAX_DELETED_RANGE_COUNT
-        {
+        if self.counts.deleted_range_count.load(Ordering::Relaxed) >= MAX_DELETED_RANGE_COUNT {
             return false;
         }
-        for &(change, hash) in changes {
-            match change {
-                RowChange::Put { key, value } => index.put_version(&self.arena, key, hash, Some(value)),
-                RowChange::Delete { key } => index.put_version(&self.arena, key, hash, None),
-                RowChange::DeleteRange { start, end } => {
-                    // The version is in no index. It gives the deletion its position in time.
-                    let offset = self.arena.append_version(&mut index.token, None, start, Some(end));
-                    let range = Bounds::new(start, end).to_range();
-                    index.deleted_ranges.push(DeletedRange { range, offset });
+        let pairs = self.sort_by_segment(changes);
+        let groups = pairs.chunk_by(|left, right| left.0 == right.0);
+        // Every shard writes its applied index to the first segment, which is therefore locked last and unlocked first.
+        let guards: SmallVec<[_; 16]> =
+            groups.clone().rev().map(|group| self.segments[group[0].0 as usize].write()).collect();
+        let Some(mut space) = self.arena.reserve_bytes(size_bytes) else { return false };
+        let mut spaces: SmallVec<[_; 32]> = changes
+            .iter()
+            .map(|(change, _)| Some(space.split_prefix(compute_change_bytes(change))))
+            .collect();
+        let mut deleted_ranges = BTreeMap::new();
+        let (mut key_count, mut tombstone_count) = (0, 0);
+        for (group, mut segment) in groups.zip(guards.into_iter().rev()) {
+            for &(_, index) in group {
+                let mut take_space = || spaces[index as usize].take().expect("a change is written once");
+                match changes[index as usize] {
+                    (RowChange::Put { key, value }, hash) => {
+                        key_count += usize::from(segment.put_version(take_space(), key, hash, Some(value)))
+                    }
+                    (RowChange::Delete { key }, hash) => {
+                        key_count += usize::from(segment.put_version(take_space(), key, hash, None));
+                        tombstone_count += 1;
+                    }
+                    (RowChange::DeleteRange { start, end }, _) => {
+                        let deleted = deleted_ranges.entry(index).or_insert_with(|| {
+                            // The version is in no index. It gives the deletion its position in time.
+                            let offset = take_space().write_version(None, start, Some(end));
+                            self.counts.deleted_range_count.fetch_add(1, Ordering::Relaxed);
+                            Arc::new(DeletedRange { range: Bounds::new(start, end).to_range(), offset })
+                        });
+                        segment.deleted_ranges.push(deleted.clone());
+                    }
                 }
             }
         }
+        self.counts.key_count.fetch_add(key_count, Ordering::Relaxed);
+        self.counts.tombstone_count.fetch_add(tombstone_count, Ordering::Relaxed);
         true
     }
 
     /// Returns `None` if older buffers and tables decide, and `Some(None)` if the row is deleted.
     pub fn find_value(&self, key: &[u8], hash: u64, limit: u32) -> Option<Option<&[u8]>> {
-        let index = self.index.read();
-        let is_match = |&(short_hash, first): &(u32, VersionOffset)| {
-            short_hash == hash as u32 && {
-                self.arena.prefetch_version(first, 5);
-                self.arena.get_key(first) == key
-            }
-        };
-        let entry = index.keys.find(expand_hash(hash as u32), is_match);
-        let first = entry.map(|&(_, first)| first).filter(|first| first.is_below(limit));
+        let segment = self.segments[self.segment_map.find_segment(key)].read();
+        let first = segment.find_first_version(&self.arena, key, hash).filter(|first| first.is_below(limit));
         let (offset, value) = first.map(|first| self.arena.find_version(first, limit)).unzip();
-        if is_hidden(&index.deleted_ranges, key, offset, limit) { Some(None) } else { value }
+        if is_hidden(&segment.deleted_ranges, key, offset, limit) { Some(None) } else { value }
+    }
+
+    /// Returns the deletions below `limit` that overlap `bounds`, oldest first.
+    fn find_deleted_ranges(&self, bounds: Bounds<'_>, limit: u32) -> Vec<Arc<DeletedRange>> {
+        let is_relevant = |deleted: &&Arc<DeletedRange>| {
+            deleted.offset.is_below(limit) && deleted.range.get_bounds().overlaps(bounds)
+        };
+        let mut ranges = Vec::new();
+        for index in self.segment_map.find_segments(bounds) {
+            ranges.extend(self.segments[index].read().deleted_ranges.iter().filter(is_relevant).cloned());
+        }
+        ranges.sort_unstable_by_key(|deleted| deleted.offset);
+        ranges.dedup_by_key(|deleted| deleted.offset);
+        ranges
     }
 
     /// Returns each range with the sequence of its deletion.
     pub fn list_deleted_ranges(&self) -> Vec<(KeyRange, u64)> {
-        let describe_range = |deleted: &DeletedRange| {
+        let describe_range = |deleted: Arc<DeletedRange>| {
             (deleted.range.clone(), self.compute_sequence(deleted.offset.get_value()))
         };
-        self.index.read().deleted_ranges.iter().map(describe_range).collect()
+        self.find_deleted_ranges(Bounds { start: &[], end: None }, u32::MAX)
+            .into_iter()
+            .map(describe_range)
+            .collect()
     }
 
     pub fn estimate_size_bytes(&self, bounds: Bounds<'_>) -> u64 {
-        let index = self.index.read();
-        (index.order.estimate_key_count(bounds) * self.get_size_bytes() / index.keys.len().max(1)) as u64
+        let indexes = self.segment_map.find_segments(bounds);
+        let count_keys = |index: usize| {
+            let end = bounds.end.filter(|_| index == *indexes.end());
+            self.segments[index].read().order.estimate_key_count(Bounds { end, ..bounds })
+        };
+        let key_count: usize = indexes.clone().map(count_keys).sum();
+        (key_count * self.get_size_bytes() / self.count_rows().0.max(key_count).max(1)) as u64
     }
 }
 
-impl BufferIndex {
-    fn put_version(&mut self, arena: &Arena, key: &[u8], hash: u64, value: Option<&[u8]>) {
-        self.tombstone_count += usize::from(value.is_none());
-        let entry = self.keys.entry(
-            expand_hash(hash as u32),
-            |&(short_hash, first)| short_hash == hash as u32 && arena.get_key(first) == key,
-            |&(short_hash, _)| expand_hash(short_hash),
-        );
-        match entry {
-            Entry::Occupied(entry) => {
-                _ = arena.append_version(&mut self.token, Some(entry.get().1), key, value)
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cursor::Cursor;
+
+    fn apply_changes(buffer: &WriteBuffer, changes: &[RowChange<'_>]) {
+        let hashed: Vec<_> = changes.iter().map(|&change| (change, 0)).collect();
+        assert!(buffer.try_apply(&hashed, changes.iter().map(compute_change_bytes).sum()));
+    }
+
+    #[test]
+    fn write_and_read_while_another_slot_is_locked() {
+        let buffer = WriteBuffer::new(0, 4 << 20).unwrap();
+        let _guard = buffer.segments[buffer.segment_map.find_segment(&[2, 0])].write();
+        apply_changes(&buffer, &[RowChange::Put { key: &[2, 200], value: b"value" }]);
+        assert_eq!(buffer.find_value(&[2, 200], 0, buffer.get_limit()), Some(Some(&b"value"[..])));
+    }
+
+    #[test]
+    fn show_whole_writes_that_span_segments() {
+        let buffer = WriteBuffer::new(0, 8 << 20).unwrap();
+        let keys: [&[u8]; 4] = [&[2, 255], &[0], &[5, 1], &[2, 3]];
+        let write_values = |writer_index: u32| {
+            for value in (0..10_000).map(|number| (2 * number + writer_index).to_le_bytes()) {
+                let mut changes = keys.map(|key| RowChange::Put { key, value: &value }).to_vec();
+                if value[0] == 0 {
+                    changes.insert(0, RowChange::DeleteRange { start: &[1], end: &[6] });
+                }
+                apply_changes(&buffer, &changes);
             }
-            Entry::Vacant(entry) => {
-                let first = arena.append_version(&mut self.token, None, key, value);
-                entry.insert((hash as u32, first));
-                self.order.insert_key(arena, key, first);
+        };
+        std::thread::scope(|scope| {
+            let writers = [0, 1].map(|index| scope.spawn(move || write_values(index)));
+            while !writers.iter().all(|writer| writer.is_finished()) {
+                let mut cursor =
+                    BufferCursor::new(&buffer, buffer.get_limit(), Bounds { start: &[], end: None });
+                let (mut is_on_row, mut values) = (cursor.seek(&[]).unwrap(), Vec::new());
+                while is_on_row {
+                    values.push(cursor.get_value().unwrap().to_vec());
+                    is_on_row = cursor.advance().unwrap();
+                }
+                assert!(values.is_empty() || values == vec![values[0].clone(); keys.len()], "{values:?}");
             }
-        }
+        });
     }
 }

@@ -134,8 +134,8 @@ impl KeyOrder {
 
     /// Returns the number of keys in `bounds`, to within one leaf.
     pub fn estimate_key_count(&self, bounds: Bounds<'_>) -> usize {
-        let [first, last] = [Some(bounds.start), bounds.end]
-            .map(|key| key.map_or(self.leaves.len() - 1, |key| self.find_leaf(key)));
+        let first = self.find_leaf(bounds.start);
+        let last = bounds.end.map_or(self.leaves.len(), |end| self.find_leaf(end));
         self.leaves[first..last.max(first)].iter().map(|leaf| leaf.entries.len()).sum()
     }
 }
