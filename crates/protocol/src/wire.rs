@@ -102,13 +102,22 @@ pub struct Response {
     /// How long the node had the request. The rest of its latency is the round trip, with any queues on the way.
     pub service_time_ms: u16,
     /// With a redirect: the leaders of the other shards of the node's worker, which tend to move together. `None`
-    /// if the node is cut off from the shard's other replicas.
+    /// if the node is cut off from the shard's other replicas. With a relayed result: its leader.
     pub leader_hints: Box<[(ShardId, Option<NodeId>)]>,
+    /// This node or one of its peers, if packets queue at that one. Clients then reach it through followers.
+    pub congested_node: Option<NodeId>,
 }
 
 impl Response {
     pub fn new(id: u64, result: Result<Reply, Rejection>) -> Response {
-        Response { id, result, request_interval_ms: 0, service_time_ms: 0, leader_hints: Box::default() }
+        Response {
+            id,
+            result,
+            request_interval_ms: 0,
+            service_time_ms: 0,
+            leader_hints: Box::default(),
+            congested_node: None,
+        }
     }
 }
 

@@ -26,8 +26,10 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
-    pub fn record_success(&mut self) {
-        self.spent_count = (self.spent_count - TOKENS_PER_SUCCESS).max(0.0);
+    /// A hop that has found the leader gets its token back, so an empty budget does not slow a recovered cluster.
+    pub fn record_success(&mut self, is_after_hop: bool) {
+        let token_count = if is_after_hop { 1.0 } else { TOKENS_PER_SUCCESS };
+        self.spent_count = (self.spent_count - token_count).max(0.0);
     }
 
     pub fn charge_tokens(&mut self, token_count: u32) {

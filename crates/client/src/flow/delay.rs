@@ -7,6 +7,8 @@ use zonemeta_protocol::MonotonicTime;
 /// The queueing delay per round trip at which the window settles under overload. The nodes have reached their
 /// largest batches below it, and TCP's minimum retransmission timeout is twice as long.
 pub(crate) const TARGET_DELAY: Duration = Duration::from_millis(100);
+/// A shorter queueing delay is jitter.
+pub(crate) const EMPTY_QUEUE_DELAY: Duration = Duration::from_millis(6);
 /// Longer round trips do not raise timeouts and pauses further.
 pub(crate) const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 const LOSS_GAIN: u32 = 16;

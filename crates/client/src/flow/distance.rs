@@ -5,9 +5,10 @@ use std::time::Duration;
 use zonemeta_protocol::MonotonicTime;
 
 use super::delay::TARGET_DELAY;
+use super::window::Window;
 
 /// A queue changes with the windows of its clients. If the lowest round trip of each round stays within 1/32 for
-/// this many rounds and this long, it belongs to the route.
+/// this many rounds and this long, although the window has halved or is not what limits it, it belongs to the route.
 const STEADY_ROUND_COUNT: u32 = 3;
 const STEADY_TIME: Duration = Duration::from_secs(2);
 
@@ -15,6 +16,7 @@ struct Plateau {
     round_trip: Duration,
     started_at: MonotonicTime,
     round_count: u32,
+    initial_window_size: f64,
 }
 
 #[derive(Default)]
@@ -42,7 +44,7 @@ impl Distance {
         self.get_min_round_trip().min(if self.is_confirmed { Duration::MAX } else { max_plausible })
     }
 
-    pub fn add_sample(&mut self, now: MonotonicTime, round_trip: Duration) {
+    pub fn add_sample(&mut self, now: MonotonicTime, round_trip: Duration, window: &Window) {
         self.min_round_trip = Some(self.min_round_trip.unwrap_or(round_trip).min(round_trip));
         let round_min = self.round_min.take().unwrap_or(round_trip).min(round_trip);
         if now - self.round_started_at < round_trip.max(TARGET_DELAY) {
@@ -51,10 +53,17 @@ impl Distance {
         }
         self.round_started_at = now;
         self.plateau.take_if(|plateau| !is_steady(plateau.round_trip, round_min));
-        let plateau =
-            self.plateau.get_or_insert(Plateau { round_trip: round_min, started_at: now, round_count: 0 });
+        let plateau = self.plateau.get_or_insert(Plateau {
+            round_trip: round_min,
+            started_at: now,
+            round_count: 0,
+            initial_window_size: window.get_size(),
+        });
         plateau.round_count = plateau.round_count.saturating_add(1);
-        if plateau.round_count >= STEADY_ROUND_COUNT && now - plateau.started_at >= STEADY_TIME {
+        if plateau.round_count >= STEADY_ROUND_COUNT
+            && now - plateau.started_at >= STEADY_TIME
+            && !window.may_sustain_queue(plateau.initial_window_size)
+        {
             (self.min_round_trip, self.is_confirmed) = (Some(round_min), true);
         }
     }

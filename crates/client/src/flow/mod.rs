@@ -3,6 +3,5 @@
 pub(crate) mod budget;
 pub(crate) mod delay;
 pub(crate) mod distance;
-pub(crate) mod node_queue;
 pub(crate) mod silence;
 pub(crate) mod window;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::MonotonicTime;
 
-use super::delay::{DelayEstimator, Delays, MAX_ROUND_TRIP, TARGET_DELAY};
+use super::delay::{DelayEstimator, Delays, EMPTY_QUEUE_DELAY, MAX_ROUND_TRIP, TARGET_DELAY};
 use super::distance::is_steady;
 use super::silence::SilenceBackoff;
 
@@ -66,6 +66,11 @@ impl Window {
 
     pub fn is_congested(&self) -> bool {
         matches!(self.state, State::Congested)
+    }
+
+    /// Whether a delay that has been steady since the size was `earlier_size` may be the queue that the window aims at.
+    pub fn may_sustain_queue(&self, earlier_size: f64) -> bool {
+        self.is_congested() && self.size > (earlier_size / 2.0).max(8.0 * ADDITIVE_INCREASE)
     }
 
     /// Returns when the next request fits, or `None` if an answer must arrive first.
@@ -149,8 +154,8 @@ impl Window {
         }
     }
 
-    /// Takes the place of [`Window::record_answer`] for an answer that waited for a handshake.
-    pub fn record_handshake(&mut self) {
+    /// Call when a request waits for a handshake or an election, and not for the network, so that it blocks no other.
+    pub fn keep_spare_capacity(&mut self) {
         if self.state == State::Open {
             self.size = self.size.max(f64::from(self.in_flight_count + 1));
         }
@@ -165,6 +170,9 @@ impl Window {
             delay += RISE_GAIN * delay.saturating_sub(previous_delay);
         }
         let factor = 1.5 / (0.5 + delay.div_duration_f64(TARGET_DELAY));
+        // A change shows in the delay about two rounds later, so the full correction would oscillate.
+        let factor =
+            if self.state == State::Open || delay < EMPTY_QUEUE_DELAY { factor } else { factor.sqrt() };
         if factor >= 1.0 {
             let decayed_size = self.size / (1.0 + round_duration.div_duration_f64(MEMORY_TIME));
             let max_size = decayed_size.max(HEADROOM_FACTOR * peak_count);

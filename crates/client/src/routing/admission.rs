@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::call::{Failure, Phase};
 use super::router::Router;
+use super::waiters::Waiter;
 use crate::effects::Timer;
 use crate::errors::build_retry_later;
 use crate::flow::delay::TARGET_DELAY;
@@ -17,23 +18,6 @@ const MAX_PREDICTED_WAIT: Duration = Duration::from_secs(2);
 pub(super) const LONG_TIMEOUT: Duration = MAX_PREDICTED_WAIT.saturating_mul(TIMEOUT_PER_WAIT);
 
 impl Router {
-    /// Rejects the call if a redirect has confirmed that a congested node leads its shard. Returns whether it did.
-    pub(super) fn shed_for_congested_leader(&mut self, key: CallKey) -> bool {
-        let (now, call) = (self.get_time(), &self.calls[key]);
-        let leader = self.routes.find_effective_route(call.route_key).map(|route| &self.peers[route.leader]);
-        let Some(leader) = leader.filter(|leader| {
-            leader.queue.is_paused(now)
-                && leader.queue.is_lasting
-                && now < leader.confirmed_until
-                && call.can_fail_at_once()
-                && call.options.get_request_timeout() < LONG_TIMEOUT
-        }) else {
-            return false;
-        };
-        self.shed_call(key, format!("the path to {} is congested", leader.address));
-        true
-    }
-
     /// Returns whether the call was queued or rejected.
     pub(super) fn wait_for_window(&mut self, key: CallKey) -> bool {
         let (now, window) = (self.core_context.now.monotonic, &mut self.core_context.window);
@@ -44,13 +28,15 @@ impl Router {
         {
             return false;
         }
+        let bucket_id = call.request.get_bucket_id();
         let timeout = call.options.get_request_timeout().min(call.deadline - now);
         let max_wait = if timeout < LONG_TIMEOUT { timeout / TIMEOUT_PER_WAIT } else { timeout };
-        let predicted_wait = window.estimate_wait(self.window_waiters.len()).min(MAX_PREDICTED_WAIT);
+        let predicted_wait =
+            window.estimate_wait(self.window_waiters.count_predecessors(bucket_id)).min(MAX_PREDICTED_WAIT);
         if window.is_congested() && predicted_wait > max_wait && !call.is_continuation() {
             self.reject_call(key);
         } else {
-            self.window_waiters.push_back((key, now + max_wait));
+            self.window_waiters.push_waiter(bucket_id, Waiter { call: key, latest_start_at: now + max_wait });
             self.set_timer(key, Phase::Queued, now + timeout);
         }
         true
@@ -61,11 +47,14 @@ impl Router {
         let now = self.get_time();
         // A rejected call may cancel those behind it.
         while self.finished_calls.is_empty()
-            && let Some(&(key, latest_start_at)) = self.window_waiters.front()
+            && let Some(queue) = self.window_waiters.get_current_queue()
         {
+            let Waiter { call: key, latest_start_at } = queue[0];
+            let next_call = queue.get(1).and_then(|waiter| self.calls.get(waiter.call));
+            let ends_turn = next_call.is_none_or(|call| !call.is_continuation());
             let core_context = &mut self.core_context;
             let Some(call) = self.calls.get_mut(key) else {
-                self.window_waiters.pop_front();
+                self.window_waiters.pop_waiter(false);
                 continue;
             };
             match core_context.window.find_send_time(now) {
@@ -82,21 +71,16 @@ impl Router {
                 Some(_) => {}
             }
             call.needs_admission = false;
-            self.window_waiters.pop_front();
+            self.window_waiters.pop_waiter(ends_turn);
             self.start_attempt(key);
         }
     }
 
     pub(super) fn reject_call(&mut self, key: CallKey) {
         let round_trip_ms = self.core_context.window.estimator.mean.round_trip.as_millis();
-        self.shed_call(
-            key,
-            format!("the client's congestion window is full; the round trip is {round_trip_ms} ms"),
-        );
-    }
-
-    fn shed_call(&mut self, key: CallKey, message: String) {
-        let retry_after = self.core_context.window.estimate_wait(self.window_waiters.len() + 1);
+        let message = format!("the client's congestion window is full; the round trip is {round_trip_ms} ms");
+        let waiter_count = self.window_waiters.count_predecessors(self.calls[key].request.get_bucket_id());
+        let retry_after = self.core_context.window.estimate_wait(waiter_count + 1);
         let retry_after_ms = retry_after.clamp(TARGET_DELAY, MAX_PREDICTED_WAIT).as_millis() as u32;
         self.calls[key].attempts.record_failure(false);
         self.finish_call(key, Err(Failure::Error(build_retry_later(message, Some(retry_after_ms)))));

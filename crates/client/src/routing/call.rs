@@ -2,7 +2,8 @@
 
 use smallvec::SmallVec;
 use zonemeta_protocol::{
-    ClusterMap, ControlRequest, Error, MonotonicTime, NodeId, Reply, RequestBody, ShardId, ShardRequest,
+    BucketId, ClusterMap, ControlRequest, Error, Flow, MonotonicTime, NodeId, Reply, RequestBody, ShardId,
+    ShardRequest,
 };
 
 use super::slot_index::SlotIndex;
@@ -33,6 +34,14 @@ impl CallRequest {
         }
     }
 
+    /// Returns 0 for a request that names no bucket.
+    pub(super) fn get_bucket_id(&self) -> BucketId {
+        match self {
+            CallRequest::Positioned(request) => Flow::new(ShardId::CONTROLLER, request).bucket_id,
+            _ => BucketId(0),
+        }
+    }
+
     pub(super) fn get_route_key(&self, map: Option<&ClusterMap>, slot_index: &mut SlotIndex) -> RouteKey {
         match self {
             CallRequest::AnyNode(_) => RouteKey::AnyNode,
@@ -46,16 +55,22 @@ impl CallRequest {
         }
     }
 
-    pub(super) fn build_body(&self, route_key: RouteKey, is_relayed: bool) -> RequestBody {
+    pub(super) fn build_body(&self, route_key: RouteKey, is_relayed: bool, is_probe: bool) -> RequestBody {
         match (self, route_key) {
             (CallRequest::AnyNode(body) | CallRequest::Node(_, body), _) => body.clone(),
             (
                 CallRequest::Shard(_, request) | CallRequest::Positioned(request),
                 RouteKey::Shard(shard_id),
-            ) => match is_relayed {
-                true => RequestBody::Relay(shard_id, Box::new(request.clone())),
-                false => RequestBody::Shard(shard_id, request.clone()),
-            },
+            ) => {
+                let request = match request.get_position().filter(|_| is_probe) {
+                    Some(position) => ShardRequest::Get { position: position.clone() },
+                    None => request.clone(),
+                };
+                match is_relayed {
+                    true => RequestBody::Relay(shard_id, Box::new(request)),
+                    false => RequestBody::Shard(shard_id, request),
+                }
+            }
             _ => unreachable!("a shard request has route_key={route_key:?}"),
         }
     }
@@ -96,10 +111,14 @@ pub(super) struct Call {
     pub timer: TimerKey,
     /// The unanswered copies, oldest first; at most one per peer and attempt.
     pub copies: SmallVec<[CopyKey; 2]>,
+    /// The number of `copies` with `is_probe`.
+    pub probe_count: usize,
     /// The destination of the latest copy. Only this peer's rejection decides the next step.
     pub last_peer: Option<PeerIndex>,
     /// Overrides the route for the next copy, unless the peer is suspect.
     pub next_peer: Option<PeerIndex>,
+    /// The member that replaces a congested one for the current hop.
+    pub relaying_peer: Option<PeerIndex>,
     /// Set until the window has admitted the call. It limits only requests for objects: the others are few, and
     /// include those that diagnose and repair an overloaded cluster.
     pub needs_admission: bool,
@@ -136,16 +155,26 @@ impl Call {
             phase: Phase::Sent,
             timer: TimerKey::default(),
             copies: SmallVec::new(),
+            probe_count: 0,
             last_peer: None,
             next_peer: None,
+            relaying_peer: None,
             has_retry_token: true,
             has_lost_copy: false,
             last_error: None,
         }
     }
 
+    /// Returns when the last attempt ends, without backoff.
+    pub fn get_last_attempt_deadline(&self) -> MonotonicTime {
+        let later_count =
+            self.options.max_attempts.saturating_sub(self.attempts.get_total()).saturating_sub(1);
+        let later_time = self.options.attempt_timeout.saturating_mul(later_count);
+        self.attempt_deadline + later_time.min(self.deadline - self.attempt_deadline)
+    }
+
     pub fn is_ambiguous(&self) -> bool {
-        (self.has_lost_copy || !self.copies.is_empty()) && self.request.is_mutation()
+        (self.has_lost_copy || self.copies.len() > self.probe_count) && self.request.is_mutation()
     }
 
     /// Whether the call follows another of its operation. Failing it would discard finished work, so it may exceed

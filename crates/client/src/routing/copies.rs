@@ -15,6 +15,10 @@ pub(super) struct RequestCopy {
     pub sent_at: MonotonicTime,
     pub attempt_index: u32,
     pub is_relayed: bool,
+    /// Whether a lookup of the same key was sent in place of the call's write, to find the leader.
+    pub is_probe: bool,
+    /// Until then, a follower may wait for an election or for the leader's answer, and another copy would be useless.
+    pub held_until: MonotonicTime,
 }
 
 /// An event of one peer costs time in proportion to that peer's copies only. A scan of all copies for each of

@@ -5,12 +5,11 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 use slotmap::Key;
 use smallvec::SmallVec;
-use zonemeta_protocol::{Error, Reply, Request};
+use zonemeta_protocol::{Error, MonotonicTime, Reply, Request, ShardRequest};
 
 use super::call::{Call, CallRequest, CallResult, Failure, Owner, Phase};
 use super::copies::RequestCopy;
 use super::router::Router;
-use super::routes::Route;
 use crate::keys::{CallKey, PeerIndex, RouteKey};
 use crate::options::{Options, RetryPolicy};
 
@@ -18,8 +17,8 @@ use crate::options::{Options, RetryPolicy};
 const MAX_PROBED_MEMBER_COUNT: usize = 3;
 /// The hops of a call that an empty budget does not delay: to the successor, then to the winner of the election.
 const RESERVED_HOP_COUNT: u32 = 2;
-/// A copy that a suspect leader has not answered for this long is presumed lost.
-const RELAY_DELAY: Duration = Duration::from_millis(750);
+/// The longest time for which a follower's wait for an election or a leader causes no further copy and no suspicion.
+const MAX_HOLD_TIME: Duration = Duration::from_secs(1);
 /// Beyond this, a call abandons its oldest unanswered copy.
 const MAX_COPY_COUNT: usize = 4;
 /// Long enough for a late reply on a congested path. The call is restarted while operations wait for it.
@@ -106,7 +105,7 @@ impl Router {
     /// Continues the attempt at `next_peer`, or else at the peer that the route selects.
     pub(super) fn start_hop(&mut self, key: CallKey, next_peer: Option<PeerIndex>) {
         let call = &mut self.calls[key];
-        call.next_peer = next_peer;
+        (call.next_peer, call.relaying_peer) = (next_peer, None);
         call.hop_count = call.hop_count.saturating_add(1);
         if call.hop_count <= RESERVED_HOP_COUNT {
             call.reserve_retry_token(&mut self.core_context.budget);
@@ -121,13 +120,15 @@ impl Router {
             // Through the timer, so that immediate retries with a zero timeout do not recurse.
             return self.set_timer(key, Phase::Sent, now + Duration::from_nanos(1));
         }
-        if self.shed_for_congested_leader(key) || self.wait_for_search(key) {
+        if self.wait_for_search(key) {
             return;
         }
         let Some(peer) = self.select_peer(key) else {
             let message = format!("no node is known for {:?}", self.calls[key].route_key);
             return self.finish_call(key, Err(Failure::Error(Error::invalid_argument(message))));
         };
+        self.calls[key].relaying_peer = self.select_relaying_peer(key, peer);
+        let peer = self.calls[key].relaying_peer.unwrap_or(peer);
         self.calls[key].last_peer = Some(peer);
         if self.wait_for_connection(key, peer) || self.wait_for_window(key) {
             return;
@@ -221,41 +222,44 @@ impl Router {
         self.find_latest_copy(key, peer).is_none_or(|copy| {
             copy.attempt_index < call.attempts.get_total()
                 && (call.options.retry == RetryPolicy::Immediate
-                    || self.peers[peer].answered_sent_at > copy.sent_at)
+                    || (self.peers[peer].answered_sent_at > copy.sent_at
+                        && self.get_time() >= copy.held_until))
         })
     }
 
-    /// Returns whether `peer` should pass the request on to a leader that only this client cannot reach. A leader
-    /// that may only be slow gets no second copy that way.
-    pub(super) fn needs_relay(&self, key: CallKey, peer: PeerIndex) -> bool {
-        let route_key = self.calls[key].route_key;
-        matches!(route_key, RouteKey::Shard(_))
-            && self.routes.find_effective_route(route_key).is_some_and(|&Route { leader, .. }| {
-                let (now, state) = (self.get_time(), &self.peers[leader]);
-                let is_unreachable = || {
-                    self.peers.is_suspect(leader)
-                        && !state.queue.is_paused(now)
-                        && now < state.confirmed_until
-                };
-                peer != leader
-                    && (state.queue.needs_relay(now) || is_unreachable())
-                    && self.find_latest_copy(key, leader).is_none_or(|copy| now - copy.sent_at >= RELAY_DELAY)
-            })
-    }
-
     fn send_copy(&mut self, key: CallKey, peer: PeerIndex) {
-        let is_relayed = self.needs_relay(key, peer);
+        let route_key = self.calls[key].route_key;
+        let is_for_follower = matches!(route_key, RouteKey::Shard(_))
+            && self.routes.find_effective_route(route_key).is_some_and(|route| route.leader != peer);
+        let is_leader_congested = self.calls[key].relaying_peer.is_some();
+        let is_relayed = is_for_follower && (is_leader_congested || self.needs_relay(key, peer));
         let (now, call) = (self.core_context.now.monotonic, &mut self.calls[key]);
+        // A follower can then hold one copy through an election, instead of rejecting one for each attempt.
+        let deadline = if is_for_follower { call.get_last_attempt_deadline() } else { call.attempt_deadline };
+        let held_until =
+            if is_for_follower { deadline.min(now + MAX_HOLD_TIME) } else { MonotonicTime::default() };
+        self.peers[peer].held_until = self.peers[peer].held_until.max(held_until);
+        // The answer to a write waits for its commit, and so would the calls behind it.
+        let is_probe = matches!(call.request, CallRequest::Positioned(ShardRequest::Write(_)))
+            && self
+                .searches
+                .get(&route_key)
+                .is_some_and(|search| search.waiters.iter().any(|&waiter| waiter != key));
+        call.probe_count += usize::from(is_probe);
         let attempt_index = call.attempts.get_total();
-        let copy = RequestCopy { call: key, peer, sent_at: now, attempt_index, is_relayed };
+        let copy =
+            RequestCopy { call: key, peer, sent_at: now, attempt_index, is_relayed, is_probe, held_until };
         let copy_key = self.copies.insert_copy(copy);
         call.copies.push(copy_key);
         let request = Request {
             id: copy_key.data().as_ffi(),
-            timeout_ms: u32::try_from((call.attempt_deadline - now).as_millis()).unwrap_or(u32::MAX).max(1),
-            body: call.request.build_body(call.route_key, is_relayed),
+            timeout_ms: u32::try_from((deadline - now).as_millis()).unwrap_or(u32::MAX).max(1),
+            body: call.request.build_body(call.route_key, is_relayed, is_probe),
         };
         self.core_context.window.add_request(now);
+        if is_for_follower && !is_leader_congested {
+            self.core_context.window.keep_spare_capacity();
+        }
         self.peers.send_request(&mut self.core_context, peer, request);
         if let Some(search) = self.searches.get_mut(&call.route_key) {
             search.record_probe(now);

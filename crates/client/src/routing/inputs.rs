@@ -12,7 +12,6 @@ use super::peers::Escalation;
 use super::router::Router;
 use crate::effects::{ConnectionId, Disconnect, Effect};
 use crate::errors::build_retry_later;
-use crate::flow::node_queue::NodeQueue;
 use crate::keys::{CallKey, CopyKey, PeerIndex, RouteKey};
 
 /// A node can reject for overload without being the leader, so a call then asks another replica.
@@ -34,11 +33,23 @@ impl Router {
             self.remove_copy(copy_key, matches!(response.result, Err(Rejection::Indeterminate)));
         }
         self.peers.record_answer(&mut self.core_context, peer);
+        response.congested_node.into_iter().for_each(|node_id| self.record_congested_node(node_id));
+        // A follower names the leader whose reply it passes on.
+        let is_from_leader = response.leader_hints.is_empty();
         for (shard_id, leader) in response.leader_hints {
             self.record_leader(RouteKey::Shard(shard_id), peer, leader);
         }
+        let is_redirect =
+            matches!(response.result, Err(Rejection::NotLeader { .. } | Rejection::WrongShard(_)));
         match (copy, response.result) {
-            (Some(copy), Ok(reply)) => self.handle_reply(copy, reply),
+            (Some(copy), _) if copy.is_probe && !is_redirect => {
+                self.record_service(copy, is_from_leader);
+                if self.is_awaited(copy) {
+                    self.calls[copy.call].has_retry_token = true;
+                    self.dispatch_call(copy.call);
+                }
+            }
+            (Some(copy), Ok(reply)) => self.handle_reply(copy, reply, is_from_leader),
             (Some(copy), Err(rejection)) => self.handle_rejection(copy, rejection),
             (None, _) => {}
         }
@@ -135,19 +146,20 @@ impl Router {
             .is_some_and(|call| call.phase == Phase::Sent && call.last_peer == Some(copy.peer))
     }
 
-    fn handle_reply(&mut self, copy: RequestCopy, reply: Reply) {
-        let route_key = self.calls[copy.call].route_key;
-        match self.routes.find_route(route_key) {
-            Some(route) if copy.is_relayed => self.peers[route.leader].queue = NodeQueue::default(),
-            Some(route) => {
-                route.leader = copy.peer;
-                route.last_success = Some((self.core_context.now.monotonic, copy.peer));
-            }
-            None => {}
-        }
-        self.core_context.budget.record_success();
-        self.finish_search(route_key);
+    fn handle_reply(&mut self, copy: RequestCopy, reply: Reply, is_from_leader: bool) {
+        self.record_service(copy, is_from_leader);
         self.finish_call(copy.call, Ok(reply));
+    }
+
+    /// A leader has served `copy`.
+    fn record_service(&mut self, copy: RequestCopy, is_from_leader: bool) {
+        let route_key = self.calls[copy.call].route_key;
+        if let Some(route) = self.routes.find_route(route_key).filter(|_| is_from_leader) {
+            route.leader = copy.peer;
+            route.last_success = Some((self.core_context.now.monotonic, copy.peer));
+        }
+        self.core_context.budget.record_success(self.calls[copy.call].hop_count > 0);
+        self.finish_search(route_key);
     }
 
     fn handle_rejection(&mut self, copy: RequestCopy, rejection: Rejection) {
@@ -198,7 +210,7 @@ impl Router {
         let hint = Duration::from_millis(retry_after_ms.into());
         if call.can_fail_at_once() {
             let has_time = now + hint < call.deadline;
-            call.has_retry_token = has_time && !copy.is_relayed && self.core_context.withdraw_token();
+            call.has_retry_token = has_time && self.core_context.withdraw_token();
             if !has_time || (!call.has_retry_token && call.options.get_request_timeout() < LONG_TIMEOUT) {
                 call.options.max_attempts = 0;
             }
@@ -214,7 +226,9 @@ impl Router {
 
     fn handle_attempt_timeout(&mut self, key: CallKey) {
         let (now, call) = (self.get_time(), &self.calls[key]);
-        let oldest_copy = call.copies.first().map(|&copy_key| self.copies[copy_key]);
+        // A copy for a suspect node is no longer awaited once the call has moved on to another replica.
+        let mut copies = call.copies.iter().map(|&copy_key| self.copies[copy_key]);
+        let oldest_copy = copies.find(|&copy| self.is_awaited(copy) || !self.peers.is_suspect(copy.peer));
         let route = self.routes.find_effective_route(call.route_key);
         let unreachable_route = route.filter(|route| route.find_responsive_peer(&self.peers).is_none());
         let silent_peer = oldest_copy.map(|copy| copy.peer).or(unreachable_route.map(|route| route.leader));
@@ -227,6 +241,7 @@ impl Router {
         };
         // A node that answers later requests may have a stuck worker, or be cut off. Another replica knows.
         if let (Some(copy), Some(peer)) = (oldest_copy, call.last_peer)
+            && now >= copy.held_until
             && now - copy.sent_at >= LEADER_CONFIRMATION_TIME / 2
             && self.peers[peer].answered_sent_at > copy.sent_at
         {

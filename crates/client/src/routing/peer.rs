@@ -6,7 +6,6 @@ use zonemeta_protocol::{Error, MonotonicTime, NodeInfo};
 
 use crate::effects::{ConnectionId, Disconnect};
 use crate::flow::delay::RecentDelay;
-use crate::flow::node_queue::NodeQueue;
 use crate::keys::RouteKey;
 use crate::timer_wheel::TimerKey;
 
@@ -31,8 +30,8 @@ pub(super) struct Peer {
     pub needed_until: MonotonicTime,
     /// The calls to the peer's shards since its latest answer or dial.
     pub call_count: u32,
-    /// Until then, the peer may wait for a leader's answer to a relayed request.
-    pub relay_deadline: MonotonicTime,
+    /// The latest `held_until` of the peer's copies.
+    pub held_until: MonotonicTime,
     /// Until then, a redirect shows that the peer leads although it is suspect.
     pub confirmed_until: MonotonicTime,
     pub next_dial_at: MonotonicTime,
@@ -48,7 +47,8 @@ pub(super) struct Peer {
     /// The latest send time among the answered requests.
     pub answered_sent_at: MonotonicTime,
     pub round_trip: RecentDelay,
-    pub queue: NodeQueue,
+    /// How many further calls to the peer's shards go through followers.
+    pub pending_relay_count: u32,
     pub timer: Option<(TimerKey, MonotonicTime)>,
     /// The routes that wait for the next answer or failure.
     pub waiters: Vec<RouteKey>,

@@ -13,7 +13,7 @@ use super::peer::Peer;
 use super::zone::Zone;
 use crate::effects::{ConnectionId, CoreContext, Disconnect, Effect, Timer};
 use crate::flow::budget::TOKENS_PER_DIAL;
-use crate::flow::delay::{Delays, MAX_ROUND_TRIP, RecentDelay, TARGET_DELAY};
+use crate::flow::delay::{Delays, EMPTY_QUEUE_DELAY, MAX_ROUND_TRIP, RecentDelay, TARGET_DELAY};
 use crate::keys::{PING_REQUEST_ID, PeerIndex, RouteKey};
 use crate::options::CoreSettings;
 
@@ -32,8 +32,8 @@ const MIN_REQUESTS_PER_PING: u32 = 3;
 /// dial. Thousands of clients would otherwise send a congested node more handshakes than they had requests for it.
 const MIN_CALLS_PER_REDIAL: u32 = 64;
 const MAX_PINGS_PER_CONNECTION: u32 = 5;
-/// The longest time for which a follower's wait for a relayed request delays its suspicion.
-const MAX_RELAY_WAIT: Duration = Duration::from_secs(1);
+/// An answer that is delayed this much longer than those of other nodes has waited for an outage.
+const MIN_OUTAGE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(super) enum Escalation {
@@ -47,8 +47,6 @@ pub(super) struct Peers {
     zones: Vec<Zone>,
     /// Of the latest operation.
     pub attempt_timeout: Duration,
-    /// The time of the current input.
-    pub now: MonotonicTime,
     dial_count: u64,
     ping_after: Duration,
     suspect_after: Duration,
@@ -75,7 +73,6 @@ impl Peers {
             peers: Vec::new(),
             zones: Vec::new(),
             attempt_timeout: Duration::ZERO,
-            now: MonotonicTime::default(),
             dial_count: 0,
             ping_after: settings.ping_after.max(Duration::from_millis(1)),
             suspect_after: settings.suspect_after,
@@ -104,13 +101,14 @@ impl Peers {
         &mut self.zones[self.peers[index.0 as usize].zone_index]
     }
 
-    /// Returns whether requests avoid the peer: it or its zone seems to have failed, or it is congested.
+    pub fn get_zone_answer_time(&self, index: PeerIndex) -> MonotonicTime {
+        self.zones[self[index].zone_index].answered_at
+    }
+
+    /// Returns whether requests avoid the peer: it or its zone seems to have failed.
     pub fn is_suspect(&self, index: PeerIndex) -> bool {
         let peer = &self[index];
-        peer.suspect_since.is_some()
-            || peer.queue.is_paused(self.now)
-            || peer.queue.needs_relay(self.now)
-            || self.zones[peer.zone_index].is_suspect()
+        peer.suspect_since.is_some() || self.zones[peer.zone_index].is_suspect()
     }
 
     fn get_round_trip(&self, core_context: &CoreContext, index: PeerIndex) -> Duration {
@@ -128,25 +126,22 @@ impl Peers {
     /// Each call needs a later call of [`Peers::release_request`].
     pub fn send_request(&mut self, core_context: &mut CoreContext, index: PeerIndex, request: Request) {
         self[index].outstanding_count += 1;
-        if matches!(request.body, RequestBody::Relay(..)) {
-            let timeout = Duration::from_millis(request.timeout_ms.into());
-            self[index].relay_deadline = core_context.now.monotonic + timeout.min(MAX_RELAY_WAIT);
-        }
         self.transmit_request(core_context, index, request);
     }
 
     pub fn release_request(&mut self, index: PeerIndex) {
-        self[index].outstanding_count -= 1;
+        let peer = &mut self[index];
+        peer.outstanding_count -= 1;
+        if peer.outstanding_count == 0 {
+            peer.held_until = MonotonicTime::default();
+        }
     }
 
     /// Pings the peer, unless a ping is unanswered or it is too early.
     pub fn probe_peer(&mut self, core_context: &mut CoreContext, index: PeerIndex) {
         self.allow_reconnect(core_context, index);
         let earliest_time = self[index].next_dial_at.max(core_context.window.silence.get_send_time());
-        if self[index].ping_sent_at.is_none()
-            && !self[index].queue.is_paused(self.now)
-            && core_context.now.monotonic >= earliest_time
-        {
+        if self[index].ping_sent_at.is_none() && core_context.now.monotonic >= earliest_time {
             self.send_ping(core_context, index);
         }
     }
@@ -238,7 +233,7 @@ impl Peers {
         let answer_gap = now - peer.round_trip.measured_at;
         peer.round_trip = RecentDelay { duration: round_trip, measured_at: now };
         let has_handshake = peer.established_at.is_none_or(|established_at| sent_at < established_at);
-        self.get_zone(index).distance.add_sample(now, round_trip);
+        self.get_zone(index).distance.add_sample(now, round_trip, &core_context.window);
         let max_distance = self.attempt_timeout / TIMEOUT_PER_DISTANCE;
         let distance = self.get_zone(index).distance.get_distance(max_distance);
         // On a busy connection, the request and the response each wait about half of the node's interval.
@@ -248,27 +243,25 @@ impl Peers {
         // A handshake mostly waits for processors, and has its own limit. Only a very slow one shows a queue.
         if has_handshake && queueing_delay < HANDSHAKE_ROUND_TRIP_COUNT * (distance + 2 * TARGET_DELAY) {
             core_context.window.silence.record_answer(sent_at, latency);
-            return core_context.window.record_handshake();
+            return core_context.window.keep_spare_capacity();
         }
         core_context.window.silence.record_answer(sent_at, latency - queueing_delay);
         // Later requests have met no queue, so this one's is at its node. A smaller window would fill up with the
         // requests for such nodes, and see only their answers.
         let window = &mut core_context.window;
-        if !(window.silence.is_overtaken(sent_at)
-            && queueing_delay > TARGET_DELAY
-            && window.estimator.shared_delay < TARGET_DELAY / 16)
-        {
+        let shared_delay = window.estimator.shared_delay;
+        let max_delay =
+            if shared_delay < EMPTY_QUEUE_DELAY { TARGET_DELAY } else { MIN_OUTAGE_DELAY + 4 * shared_delay };
+        if queueing_delay <= max_delay || !window.silence.is_overtaken(sent_at) {
             window.record_answer(now, Delays { latency, round_trip, queueing_delay });
         }
-        let own_delay = queueing_delay.saturating_sub(core_context.window.estimator.shared_delay);
-        self[index].queue.record_answer(now, sent_at, own_delay);
     }
 
     /// Records any message from the peer. Call it after releasing the answered request.
     pub fn record_answer(&mut self, core_context: &mut CoreContext, index: PeerIndex) {
         let (now, peer) = (core_context.now.monotonic, &mut self.peers[index.0 as usize]);
         let zone = &mut self.zones[peer.zone_index];
-        zone.failure_count = 0;
+        (zone.failure_count, zone.answered_at) = (0, now);
         if peer.established_at.is_none() {
             peer.established_at = Some(now);
             zone.finish_dial(index);
@@ -363,10 +356,9 @@ impl Peers {
             None if peer.outstanding_count >= MIN_REQUESTS_PER_PING => {
                 (self.ping_after.saturating_add(2 * round_trip), Escalation::Ping)
             }
-            // A replica that expects an election holds a request for about `suspect_after`.
             None => (
                 self.suspect_after
-                    .max(peer.relay_deadline - silent_since)
+                    .max(peer.held_until - silent_since)
                     .saturating_add(self.ping_after + 4 * round_trip),
                 Escalation::Suspect,
             ),
@@ -392,7 +384,6 @@ impl Peers {
         let connection = self[index].connection.unwrap_or_else(|| self.dial_peer(core_context, index));
         core_context.window.silence.record_request(now, self[index].zone_index);
         self[index].last_sent_at = now;
-        self[index].queue.record_request(now);
         core_context.effects.push_back(Effect::Send { connection, request });
         if self[index].silent_since.is_none() {
             self[index].silent_since = Some(now);

@@ -15,6 +15,7 @@ use super::peers::Peers;
 use super::routes::Routes;
 use super::search::Search;
 use super::slot_index::SlotIndex;
+use super::waiters::WindowWaiters;
 use crate::effects::{CoreContext, Timer};
 use crate::keys::{CallKey, CopyKey, RouteKey};
 use crate::options::CoreSettings;
@@ -32,8 +33,7 @@ pub(crate) struct Router {
     pub(super) searches: FxHashMap<RouteKey, Search>,
     /// Waiting calls to dispatch before the current input ends. A queue avoids recursion.
     pub(super) resumed_calls: VecDeque<CallKey>,
-    /// The calls that wait for the window, each with its latest start time under congestion.
-    pub(super) window_waiters: VecDeque<(CallKey, MonotonicTime)>,
+    pub(super) window_waiters: WindowWaiters,
     pub(super) window_timer: TimerKey,
 }
 
@@ -51,7 +51,7 @@ impl Router {
             copies: Copies::default(),
             searches: FxHashMap::default(),
             resumed_calls: VecDeque::new(),
-            window_waiters: VecDeque::new(),
+            window_waiters: WindowWaiters::default(),
             window_timer: TimerKey::default(),
         }
     }
@@ -62,7 +62,6 @@ impl Router {
 
     pub fn set_time(&mut self, now: Now) {
         self.core_context.set_time(now);
-        self.peers.now = now.monotonic;
     }
 
     pub fn get_time(&self) -> MonotonicTime {
@@ -106,6 +105,7 @@ impl Router {
         self.peers.release_request(copy.peer);
         let call = &mut self.calls[copy.call];
         call.copies.retain(|other_key| *other_key != copy_key);
-        call.has_lost_copy |= is_lost;
+        call.probe_count -= usize::from(copy.is_probe);
+        call.has_lost_copy |= is_lost && !copy.is_probe;
     }
 }

@@ -7,9 +7,6 @@ use super::router::Router;
 use super::search::Search;
 use crate::keys::{CallKey, PeerIndex, RouteKey};
 
-/// The number of recent waiters among which a read is preferred as the next prober.
-const PROBER_CANDIDATE_COUNT: usize = 16;
-
 impl Router {
     /// Makes the call the prober, unless its route has one. No probe is sent before `next_probe_at`.
     pub(super) fn start_search(&mut self, key: CallKey, next_probe_at: MonotonicTime) {
@@ -41,8 +38,7 @@ impl Router {
         !replaces_prober
     }
 
-    /// If the call is a prober, passes that role to a recent waiter. A read is preferred, because its answer
-    /// waits for no disk, and its loss leaves no unknown outcome.
+    /// If the call is a prober, passes that role to the newest waiter.
     pub(super) fn leave_search(&mut self, key: CallKey) {
         let route_key = self.calls[key].route_key;
         let Some(search) = self.searches.get_mut(&route_key).filter(|search| search.prober == key) else {
@@ -52,10 +48,7 @@ impl Router {
             waiter != key && self.calls.get(waiter).is_some_and(|call| call.is_parked_on(route_key))
         };
         while search.waiters.pop_back_if(|newest| !is_waiting(*newest)).is_some() {}
-        let mut candidates = search.waiters.iter().rev().take(PROBER_CANDIDATE_COUNT);
-        let read =
-            candidates.find(|&&waiter| is_waiting(waiter) && !self.calls[waiter].request.is_mutation());
-        match read.or(search.waiters.back()) {
+        match search.waiters.back() {
             Some(&prober) => {
                 search.prober = prober;
                 self.resumed_calls.push_back(prober);

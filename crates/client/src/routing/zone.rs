@@ -24,6 +24,7 @@ pub(super) struct Zone {
     pub distance: Distance,
     /// The nodes that have become suspect since the zone's latest answer.
     pub failure_count: u32,
+    pub answered_at: MonotonicTime,
     /// When the zone last became suspect.
     pub suspected_at: MonotonicTime,
     /// The routes that wait for [`Zone::has_dial_capacity`].

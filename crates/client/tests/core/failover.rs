@@ -65,6 +65,37 @@ fn resend_to_successor_after_350_ms_of_silence() {
 }
 
 #[test]
+fn send_successor_one_copy_for_all_attempts_of_an_election() {
+    let mut harness = Harness::new();
+    harness.silent_nodes.insert(1);
+    harness.submit_with_options(build_put(None), build_options(500, 4, RetryPolicy::Backoff));
+    harness.take_request(1);
+    let held = harness.wait_for_request().unwrap();
+    assert_eq!((held.node, held.request.timeout_ms), (2, 1650));
+    harness.advance_time(1000);
+    harness.assert_idle();
+    harness.answer(&held, Ok(COMMITTED));
+    assert!(matches!(harness.take_output(), Output::Written(_)));
+}
+
+#[test]
+fn release_waiting_writes_after_a_lookup_finds_the_leader() {
+    let mut harness = Harness::new();
+    (0..2).for_each(|_| harness.submit(build_put(None)));
+    let mut sent = harness.take_request(1);
+    while sent.get_shard_request().is_mutation() || !harness.requests.is_empty() {
+        harness.answer(&sent, Err(Rejection::NotLeader { leader: None }));
+        sent = harness.wait_for_request().unwrap();
+    }
+    harness.answer(&sent, Ok(Reply::Record(None)));
+    for write in [harness.take_request(sent.node), harness.take_request(sent.node)] {
+        assert!(write.get_shard_request().is_mutation(), "{write:?}");
+        harness.answer(&write, Ok(COMMITTED));
+        assert!(matches!(harness.take_output(), Output::Written(_)));
+    }
+}
+
+#[test]
 fn accept_first_copy_from_paused_leader() {
     let mut harness = Harness::new();
     harness.silent_nodes.insert(1);
@@ -88,6 +119,28 @@ fn keep_waiting_for_slow_node_that_answers_pings() {
     harness.assert_idle();
     harness.answer(&sent, Ok(COMMITTED));
     assert!(matches!(harness.take_output(), Output::Written(_)));
+}
+
+/// A ping would add to the queue of a node that is only slow, so a single late request goes to a follower instead.
+#[test]
+fn complete_single_late_write_at_its_leader_after_asking_one_follower() {
+    for client_pause_ms in [0, 600] {
+        let mut harness = Harness::new();
+        harness.submit_with_options(build_put(None), build_options(2000, 1, RetryPolicy::Backoff));
+        let sent = harness.take_request(1);
+        harness.now_ms += client_pause_ms;
+        let copy = harness.wait_for_request().unwrap();
+        assert!(copy.sent_at_ms - sent.sent_at_ms >= client_pause_ms + 250, "{copy:?}");
+        harness.answer(&copy, build_redirect(1));
+        harness.advance_time(300);
+        assert!(
+            harness.requests.len() <= 1 && harness.requests.iter().all(|sent| sent.node == copy.node),
+            "{:?}",
+            harness.requests
+        );
+        harness.answer(&sent, Ok(COMMITTED));
+        assert!(matches!(harness.take_output(), Output::Written(_)));
+    }
 }
 
 #[test]

@@ -45,6 +45,8 @@ pub struct Harness {
     pub now_ms: u64,
     /// These nodes do not answer pings.
     pub silent_nodes: BTreeSet<u16>,
+    /// Reported with every answer.
+    pub congested_node: Option<NodeId>,
     pub requests: VecDeque<Sent>,
     pub results: VecDeque<(Result<Output, Error>, AttemptCounts)>,
     /// The open connections and their nodes.
@@ -58,6 +60,7 @@ impl Harness {
             core: ClientCore::new(settings, 1),
             now_ms: 1000,
             silent_nodes: BTreeSet::new(),
+            congested_node: None,
             requests: VecDeque::new(),
             results: VecDeque::new(),
             connections: BTreeMap::new(),
@@ -90,8 +93,14 @@ impl Harness {
         self.drain_effects();
     }
 
+    /// The answer to a relayed request comes from node 1.
     pub fn answer(&mut self, sent: &Sent, result: Result<Reply, Rejection>) {
-        self.core.handle_response(self.get_now(), sent.connection, Response::new(sent.request.id, result));
+        let mut response =
+            Response { congested_node: self.congested_node, ..Response::new(sent.request.id, result) };
+        if let (true, RequestBody::Shard(shard_id, _)) = (sent.is_relayed, &sent.request.body) {
+            response.leader_hints = [(*shard_id, Some(NodeId(1)))].into();
+        }
+        self.core.handle_response(self.get_now(), sent.connection, response);
         self.drain_effects();
     }
 

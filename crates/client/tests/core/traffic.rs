@@ -128,35 +128,48 @@ fn limit_concurrent_handshakes_of_a_new_client() {
 }
 
 #[test]
-fn pause_a_congested_node_without_affecting_other_shards() {
+fn relay_through_followers_while_any_node_reports_the_leader_congested() {
     let mut harness = Harness::new_large();
-    harness.run_reads(&[1, 2, 3, 4, 5], 100, |_| 0);
-    let (mut delayed_requests, mut request_count, mut healthy_count) = (Vec::<Sent>::new(), 0, 0);
-    for shard_id in [1, 2, 3, 4, 5].into_iter().cycle().take(20_000) {
+    harness.run_reads(&[1, 2, 3, 4], 100, |_| 0);
+    harness.congested_node = Some(NodeId(1));
+    let read_shard = |harness: &mut Harness, shard_id| {
         harness.submit(build_shard_read(shard_id));
-        while let Some(sent) = harness.requests.pop_front() {
-            match sent.request.body {
-                _ if sent.node == 2 => delayed_requests.push(sent),
-                _ if sent.is_relayed => harness.answer(&sent, Err(OVERLOADED)),
-                RequestBody::Shard(ShardId(2), _) => harness.answer(&sent, build_redirect(2)),
-                _ => {
-                    healthy_count += 1;
-                    harness.answer(&sent, NOT_FOUND);
-                }
-            }
+        let sent = harness.take_any_request();
+        harness.answer(&sent, NOT_FOUND);
+        harness.take_output();
+        assert_eq!(sent.is_relayed, sent.node != shard_id, "{sent:?}");
+        sent.is_relayed
+    };
+    for shard_id in [4, 1, 2, 3].into_iter().cycle().take(100) {
+        assert_eq!(read_shard(&mut harness, shard_id), shard_id == 1);
+    }
+    harness.congested_node = None;
+    assert_eq!([(); 6].map(|()| read_shard(&mut harness, 1)), [true, true, true, true, false, false]);
+}
+
+#[test]
+fn reject_only_the_calls_of_the_bucket_that_overloads_the_network() {
+    let mut harness = Harness::new_large();
+    harness.run_reads(&[1], 100, |_| 0);
+    let mut sent_counts = [0; 2];
+    // The network carries one request in 4 ms, and bucket 1 offers one in each.
+    for time_ms in 0..21_000 {
+        if time_ms < 20_000 {
+            harness.submit_with_options(build_shard_read(1), build_options(500, 4, RetryPolicy::Backoff));
         }
-        let now_ms = harness.now_ms;
-        for sent in delayed_requests.extract_if(.., |sent| sent.sent_at_ms + 600 + now_ms % 200 <= now_ms) {
-            request_count += usize::from(sent.sent_at_ms > 3000);
+        if (5000..20_000).contains(&time_ms) && time_ms % 25 == 0 {
+            let request =
+                ShardRequest::Get { position: Position::new(0, BucketId(2), KEY.as_bytes()) }.into();
+            let operation = Operation::CallShard { shard_id: ShardId(1), request };
+            harness.submit_with_options(operation, build_options(500, 4, RetryPolicy::Backoff));
+        }
+        if let Some(sent) = harness.requests.pop_front_if(|_| time_ms % 4 == 0) {
+            sent_counts[sent.get_bucket_id() as usize - 1] += 1;
             harness.answer(&sent, NOT_FOUND);
         }
         harness.advance_time(1);
     }
-    assert_eq!(healthy_count, 16_000);
-    assert!(request_count < 20, "the node received {request_count} requests");
-    harness.advance_time(5000);
-    harness.results.clear();
-    assert_eq!(harness.run_reads(&[1, 2, 3, 4, 5], 1000, |_| 0), 0);
+    assert!(sent_counts[0] > 4000 && sent_counts[1] == 600, "{sent_counts:?}");
 }
 
 #[test]
@@ -201,25 +214,6 @@ fn report_retry_later_for_a_write_whose_dials_stay_silent() {
     harness.submit(build_put(None));
     harness.advance_time(5000);
     assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
-}
-
-#[test]
-fn ask_a_follower_whether_a_rarely_used_node_is_still_congested() {
-    let mut harness = Harness::new_large();
-    harness.run_reads(&[1, 2, 3], 30, |_| 0);
-    harness.submit(build_shard_read(1));
-    harness.advance_time(340);
-    harness.answer_next(1, NOT_FOUND);
-    harness.take_output();
-    harness.run_reads(&[2, 3], 1000, |_| 0);
-
-    harness.submit(build_shard_read(1));
-    assert!(harness.answer_next(2, Err(OVERLOADED)).is_relayed);
-    assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
-    for (expected_node, is_relayed) in [(2, true), (1, false)] {
-        harness.submit(build_shard_read(1));
-        assert_eq!(harness.answer_next(expected_node, NOT_FOUND).is_relayed, is_relayed);
-    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
-//! Adds the leaders of a worker's shards to its redirects.
+//! Adds the leaders of a worker's shards to its redirects, and a congested node to all its responses.
 //!
-//! A node's leaders move together when it fails or returns. A client would otherwise pay a redirect for each.
+//! A node's leaders move together when it fails or returns. A client would otherwise pay a redirect for each. It
+//! also hears from a node's peers several times as often as from the node, and through no queue.
 
 use zonemeta_protocol::{NodeId, PeerObservations, Rejection, ShardId};
 use zonemeta_replication::LeaderHint;
@@ -15,10 +16,19 @@ impl Worker {
     pub(super) fn attach_leader_hints(&mut self) {
         let mut effects = std::mem::take(&mut self.effect_buffer.effects);
         let mut hints = None;
-        for effect in &mut effects {
-            if let Effect::Respond { response, .. } = effect
-                && matches!(response.result, Err(Rejection::NotLeader { .. }))
-            {
+        let view = &self.context.view;
+        let congested_peers = view.peers.iter().filter(|peer| peer.is_live && peer.is_congested);
+        let congested_nodes = Vec::from_iter(
+            congested_peers.map(|peer| peer.node_id).chain(view.is_congested.then_some(self.context.node_id)),
+        );
+        for (index, effect) in effects.iter_mut().enumerate() {
+            let Effect::Respond { response, .. } = effect else { continue };
+            if !congested_nodes.is_empty() {
+                // The time varies the choice among rounds with a single response.
+                let time_us = (self.context.now.monotonic.0 / 1000) as usize;
+                response.congested_node = Some(congested_nodes[(time_us + index) % congested_nodes.len()]);
+            }
+            if matches!(response.result, Err(Rejection::NotLeader { .. })) {
                 response.leader_hints.clone_from(hints.get_or_insert_with(|| self.list_leaders()));
             }
         }
