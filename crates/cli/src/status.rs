@@ -64,9 +64,13 @@ fn format_shards(shards: &[&ShardStatus]) -> String {
             format_node_ids(&shard.voters),
             format_node_ids(&shard.learners),
             format_node_ids(&shard.awaited_nodes),
+            format_node_ids(&shard.standbys),
         ]
     });
-    format_table_with_header(["SHARD", "LEADER", "SUCCESSOR", "VOTERS", "LEARNERS", "WAITS FOR"], rows)
+    format_table_with_header(
+        ["SHARD", "LEADER", "SUCCESSOR", "VOTERS", "LEARNERS", "WAITS FOR", "STANDBYS"],
+        rows,
+    )
 }
 
 fn format_repair<'a>(shards: impl Iterator<Item = &'a ShardStatus>) -> Option<String> {

@@ -83,7 +83,11 @@ impl World {
     /// Clients still reach `node`.
     pub fn isolate_node(&mut self, node: usize, start_time: Nanos, end_time: Nanos) {
         tracing::info!("isolating host {node} from {start_time} to {end_time} ns");
+        self.cut_links(self.list_peer_links(node), start_time, end_time);
+    }
+
+    pub fn list_peer_links(&self, node: usize) -> Vec<Link> {
         let nodes: Vec<usize> = (0..self.machines.len()).collect();
-        self.cut_links(list_two_way_links(&ALL_CHANNELS, &[node], &nodes), start_time, end_time);
+        list_two_way_links(&ALL_CHANNELS, &[node], &nodes)
     }
 }

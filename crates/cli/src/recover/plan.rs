@@ -39,17 +39,26 @@ impl Survey {
     fn is_electable(&self, candidate: &ReplicaInspection) -> bool {
         let is_voter =
             candidate.voter_halves.iter().flatten().any(|voter| voter.replica_id == candidate.replica_id);
+        let has_majority = |voters: &Vec<VoterIdentity>| {
+            voters.iter().filter(|voter| self.can_vote_for(voter, candidate)).count() > voters.len() / 2
+        };
+        let meets_rule =
+            |votes: &Vec<Vec<_>>| votes.iter().filter(|vote| has_majority(vote)).count() > votes.len() / 2;
         is_voter
-            && candidate.voter_halves.iter().all(|half| {
-                half.iter().filter(|voter| self.can_vote_for(voter, candidate)).count() > half.len() / 2
-            })
+            && match &candidate.standby_rules[..] {
+                [] => candidate.voter_halves.iter().all(has_majority),
+                rules => rules.iter().all(meets_rule),
+            }
     }
 
-    /// A candidate creates a voter that its disk has never had.
+    /// A candidate creates a voter that its disk has never had. A standby hands over its log first.
     fn can_vote_for(&self, voter: &VoterIdentity, candidate: &ReplicaInspection) -> bool {
         let Some(node) = self.0.get(&voter.node_id).filter(|node| node.disk_id == voter.disk_id) else {
             return false;
         };
+        if !candidate.voter_halves.iter().any(|half| half.contains(voter)) {
+            return true;
+        }
         match node.replica.as_ref().filter(|replica| replica.replica_id == voter.replica_id) {
             Some(replica) => replica.last_entry <= candidate.last_entry,
             None => node.highest_replica_id < voter.replica_id,

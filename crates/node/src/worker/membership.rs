@@ -21,6 +21,17 @@ impl Worker {
         self.iter_replicas().map(|replica| replica.inspect_replica(&self.context))
     }
 
+    /// Iterates over the shards that this worker leads, with the term and the index of their last committed entries.
+    pub fn iter_committed_entries(&self) -> impl Iterator<Item = (ShardId, (u64, u64))> {
+        self.shards.iter().filter_map(|(&id, shard)| Some((id, shard.replica.find_leader_commit()?)))
+    }
+
+    /// Returns the term and the index of the last entry of the worker's replica or standby.
+    pub fn find_last_entry(&self, shard_id: ShardId) -> Option<(u64, u64)> {
+        let replica_entry = self.shards.get(&shard_id).map(|shard| shard.replica.get_last_entry());
+        replica_entry.max(self.standbys.find_last_entry(shard_id))
+    }
+
     pub fn inspect_standbys(&self) -> impl Iterator<Item = StandbyInspection> {
         self.standbys.inspect_standbys()
     }

@@ -4,7 +4,7 @@ use zonemeta_protocol::NodeId;
 
 use crate::harness::*;
 
-fn is_drained(cluster: &Cluster, node_id: NodeId) -> bool {
+pub fn is_drained(cluster: &Cluster, node_id: NodeId) -> bool {
     cluster[node_id].get_node().unwrap().workers.iter().all(|worker| worker.get_statistics().is_drained)
 }
 

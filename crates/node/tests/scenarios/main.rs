@@ -27,5 +27,6 @@ mod snapshots;
 mod split_overlaps;
 mod split_races;
 mod splits;
+mod standbys;
 mod tails;
 mod writes;

@@ -89,6 +89,10 @@ impl Shard<'_> {
         self.sender.is_some()
     }
 
+    pub fn has_standbys(&self) -> bool {
+        self.load.is_some_and(|load| load.has_standbys)
+    }
+
     pub fn get_size_bytes(&self) -> u64 {
         self.load.map_or(0, |load| load.size_bytes)
     }
@@ -176,7 +180,7 @@ impl<'a> Cluster<'a> {
         let rates = load.unwrap_or_default();
         let (leader_work, replica_work) = (compute_leader_work(&rates), compute_replica_work(&rates));
         let mut live_voters = voters.into_iter().filter(|&node| self.nodes[node].is_live());
-        let sender = live_voters.next().filter(|_| live_voters.next().is_some());
+        let sender = live_voters.next().filter(|_| rates.has_standbys || live_voters.next().is_some());
         let is_controller = descriptor.id == ShardId::CONTROLLER;
         let is_stable = load.is_some()
             && !is_controller

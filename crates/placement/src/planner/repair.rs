@@ -11,6 +11,14 @@ use super::replicas::{Move, Replicas};
 
 /// A copy survives a restart of its target.
 const TARGET_DOWN_DELAY: Duration = Duration::from_secs(10);
+/// Replaces the repair delay for a shard with one live voter, whose standbys retain every write until it has two.
+const URGENT_REPAIR_DELAY: Duration = Duration::from_secs(10);
+
+fn is_repair_urgent(cluster: &Cluster, shard: &Shard, source: usize) -> bool {
+    shard.has_standbys()
+        && cluster.nodes[source].is_down_for(URGENT_REPAIR_DELAY)
+        && cluster.count_live_voters(shard) == 1
+}
 
 /// Whether a copy to `target` that is still in progress should be abandoned.
 pub fn is_target_lost(target: &Node) -> bool {
@@ -41,11 +49,13 @@ pub fn plan_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan)
         !cluster.nodes[node].is_drained()
             && cluster.nodes[node].is_down_for(cluster.settings.zone_repair_delay)
     };
+    let must_move =
+        |shard, node: usize| cluster.nodes[node].is_leaving || is_repair_urgent(cluster, shard, node);
     // By live copies, then with lost voters before those that are being decommissioned.
     let mut repairs: Vec<(usize, bool, usize, usize)> = Vec::new();
     for (shard_index, shard) in cluster.shards.iter().enumerate() {
         for source in
-            shard.voters.into_iter().filter(|&node| cluster.nodes[node].is_leaving || needs_extra_copy(node))
+            shard.voters.into_iter().filter(|&node| must_move(shard, node) || needs_extra_copy(node))
         {
             if shard.descriptor.pending_move.is_none() && shard.has_quorum() {
                 let copy_count =
@@ -67,7 +77,7 @@ pub fn plan_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan)
                 extra_copies.add_extra_copy(shard_index, replicas, plan);
             }
             continue;
-        } else if !node.is_leaving {
+        } else if !must_move(shard, source) {
             continue;
         }
         is_repairing = true;
@@ -75,7 +85,7 @@ pub fn plan_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan)
             && let Some(target) = choose_target(cluster, replicas, shard, source)
             && plan.can_receive(target)
         {
-            let is_lost = node.state.mode == NodeMode::Active;
+            let is_lost = node.state.mode != NodeMode::Decommissioning;
             let reason = if is_lost { ChangeReason::NodeDown } else { ChangeReason::Decommission };
             replicas.start_move(Move { shard_index, source, target }, reason, plan);
         }
@@ -84,8 +94,9 @@ pub fn plan_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan)
 }
 
 /// The first node of a zone to return must not receive the replicas of those that are still starting.
-fn is_established(cluster: &Cluster, source: usize, target: usize) -> bool {
-    cluster.nodes[source].state.mode == NodeMode::Decommissioning
+fn is_established(cluster: &Cluster, shard: &Shard, source: usize, target: usize) -> bool {
+    is_repair_urgent(cluster, shard, source)
+        || cluster.nodes[source].state.mode == NodeMode::Decommissioning
         || cluster.nodes[target].is_live_for(cluster.settings.node_repair_delay)
 }
 
@@ -97,13 +108,22 @@ pub fn iter_zone_targets(
     source: usize,
 ) -> impl Iterator<Item = usize> {
     let zone = cluster.zones[cluster.nodes[source].zone].iter().copied();
-    zone.filter(move |&target| replicas.can_hold(shard, target) && is_established(cluster, source, target))
+    zone.filter(move |&target| {
+        replicas.can_hold(shard, target) && is_established(cluster, shard, source, target)
+    })
 }
 
 /// The best target may be busy. Waiting for it costs a round, whereas another would add peers for good.
 fn choose_target(cluster: &Cluster, replicas: &Replicas, shard: &Shard, source: usize) -> Option<usize> {
+    let extra_copy = shard.descriptor.extra_copy.and_then(|node_id| cluster.find_node(node_id));
+    let is_promotable = |&node: &usize| {
+        cluster.nodes[node].zone == cluster.nodes[source].zone && cluster.nodes[node].is_available()
+    };
+    if let Some(target) = extra_copy.filter(is_promotable) {
+        return Some(target);
+    }
     let mut targets = replicas.list_targets(shard, source);
-    targets.retain(|&target| is_established(cluster, source, target));
+    targets.retain(|&target| is_established(cluster, shard, source, target));
     if targets.is_empty() {
         targets.extend(iter_zone_targets(cluster, replicas, shard, source));
     }

@@ -19,6 +19,24 @@ fn rebuild_a_lost_node_after_the_delay() {
 }
 
 #[test]
+fn rebuild_a_survivor_of_a_zone_outage_after_ten_seconds() {
+    for mode in [NodeMode::Active, NodeMode::Drained] {
+        let mut model = Model::new([3; 3], 16, 0);
+        let (lost_zone, zone) = (model.list_zone(2), model.list_zone(0));
+        model.stop_nodes(&lost_zone);
+        model.has_standbys = true;
+        assert_eq!(model.run_rounds(30), 0);
+        // Targets that have just restarted are eligible too.
+        model.start_nodes(&zone[1..]);
+        model.stop_nodes(&zone[..1]);
+        assert_eq!(model.run_rounds(9), 0);
+        model.set_modes(&zone[..1], mode);
+        model.run_until_still(60);
+        assert_eq!(model.iter_replicas(zone[0]).count(), 0);
+    }
+}
+
+#[test]
 fn keep_peers_bounded_while_nodes_are_replaced() {
     let mut model = Model::new([20; 3], 16, 1);
     model.set_skewed_load();

@@ -74,6 +74,17 @@ impl Replica {
         })
     }
 
+    /// Returns the term and the index of the last entry.
+    pub fn get_last_entry(&self) -> (u64, u64) {
+        self.raft.get_log_end()
+    }
+
+    /// Returns the term and the index of the last committed entry, if this replica leads.
+    pub fn find_leader_commit(&self) -> Option<(u64, u64)> {
+        let index = self.leadership.as_ref().map(|_| self.raft.get_commit_index())?;
+        Some((self.raft.find_entry_term(index)?, index))
+    }
+
     fn find_local_role(&self) -> Option<Role> {
         self.header.membership.find_member(self.header.replica_id).map(|member| member.role)
     }

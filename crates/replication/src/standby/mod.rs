@@ -117,6 +117,11 @@ impl Standbys {
         self.by_shard.values().flat_map(|standby| standby.list_peer_nodes(context))
     }
 
+    /// Returns the term and the index of the last entry of the shard's standby.
+    pub fn find_last_entry(&self, shard_id: ShardId) -> Option<(u64, u64)> {
+        self.by_shard.get(&shard_id).map(|standby| standby.inspect_log().last_entry)
+    }
+
     pub fn inspect_standbys(&self) -> impl Iterator<Item = StandbyInspection> {
         self.by_shard.values().filter(|standby| !standby.is_removed()).map(Standby::inspect_log)
     }

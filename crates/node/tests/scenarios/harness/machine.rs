@@ -99,8 +99,12 @@ impl Machine {
         self.disk.simulate_power_loss();
     }
 
+    pub fn is_stopped(&self) -> bool {
+        matches!(self.process, Process::Stopped)
+    }
+
     pub fn power_on(&mut self) {
-        assert!(matches!(self.process, Process::Stopped), "node {} is running", self.settings.node_id);
+        assert!(self.is_stopped(), "node {} is running", self.settings.node_id);
         (self.process, self.exit_error) = (Process::Starting, None);
     }
 

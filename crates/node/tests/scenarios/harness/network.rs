@@ -26,7 +26,8 @@ define_kinds! {
     Fence, Append, AppendResponse, Heartbeat, HeartbeatResponse, PreVote, PreVoteResponse, Vote, VoteResponse,
     ConfirmLeader, LeaderConfirmed, Relay,
     TimeoutNow, CheckLeader, Release, RequestSnapshot, SnapshotOffer, SnapshotChunk, SnapshotAcknowledgement,
-    SnapshotAcceptance, SnapshotEnd, SnapshotRefusal, MissingVoter, CreateVoter, CheckMembership, Removed, Rollback, Tail, Arbitration, Proposal, Request,
+    SnapshotAcceptance, SnapshotEnd, SnapshotRefusal, MissingVoter, CreateVoter, CheckMembership, Removed, Rollback, Tail, StandbyAppend, StandbyResponse,
+    Arbitration, Proposal, Request,
     Response
 }
 

@@ -39,12 +39,12 @@ impl Model {
         };
         assert!(!shard.nodes.contains(&target), "{change:?} on {shard:?}");
         assert!(self.is_live(target) && self.input.nodes[&target].mode == NodeMode::Active, "{change:?}");
-        assert!(self.count_live_voters(shard) >= 2, "{change:?} has no quorum");
+        assert!(self.has_quorum(shard), "{change:?} has no quorum");
         Some(target)
     }
 
     fn check_copy_limits(&self, new_copies: &[(ShardId, NodeId)]) {
-        let shards = self.input.map.iter_groups().filter(|shard| self.count_live_voters(shard) >= 2);
+        let shards = self.input.map.iter_groups().filter(|shard| self.has_quorum(shard));
         let old_copies = shards.flat_map(|shard| {
             let extra_copy =
                 shard.extra_copy.filter(|_| self.round < self.shards[shard.id.0 as usize].extra_copy_done_at);

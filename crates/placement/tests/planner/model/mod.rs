@@ -33,6 +33,7 @@ pub struct ShardState {
 }
 
 pub struct Model {
+    pub has_standbys: bool,
     pub input: PlannerInput,
     /// By shard ID. The controller is first.
     pub shards: Vec<ShardState>,
@@ -67,6 +68,7 @@ impl Model {
         let nodes: Vec<_> = zones.zip(1..).map(|(zone, id)| describe_node(NodeId(id), zone)).collect();
         let map = plan_initial_map(ClusterId(1), &nodes, shards_per_node).unwrap();
         Model {
+            has_standbys: false,
             shards: vec![ShardState::default(); map.shards.len() + 1],
             input: PlannerInput {
                 map: Arc::new(map),
@@ -140,6 +142,10 @@ impl Model {
         shard.nodes.iter().filter(|&&node_id| self.is_live(node_id)).count()
     }
 
+    fn has_quorum(&self, shard: &ShardDescriptor) -> bool {
+        self.count_live_voters(shard) + usize::from(self.has_standbys) >= 2
+    }
+
     pub fn get_descriptor(&self, shard_id: ShardId) -> &ShardDescriptor {
         let map = &self.input.map;
         (shard_id.0 as usize).checked_sub(1).map_or(&map.controller, |index| &map.shards[index])
@@ -173,9 +179,10 @@ impl Model {
                     && descriptor.nodes.iter().all(is_settled),
                 is_extra_copy_complete: descriptor.extra_copy.is_some()
                     && self.round >= state.extra_copy_done_at,
+                has_standbys: self.has_standbys,
                 ..self.build_load(state.operation_rate * factor)
             };
-            if self.round >= state.measured_at && self.count_live_voters(descriptor) >= 2 {
+            if self.round >= state.measured_at && self.has_quorum(descriptor) {
                 self.input.loads.insert(shard_id, load);
             }
         }
@@ -199,7 +206,7 @@ impl Model {
         let plan = plan_changes(&self.input);
         self.check_plan(&plan);
         for change in &plan {
-            let has_quorum = self.count_live_voters(self.get_descriptor(change.shard_id)) >= 2;
+            let has_quorum = self.has_quorum(self.get_descriptor(change.shard_id));
             if has_quorum && !self.rng.random_bool(LOST_CHANGE_PROBABILITY) {
                 *self.change_counts.entry(change.reason).or_default() += 1;
                 self.apply_change(change);
@@ -237,7 +244,7 @@ impl Model {
             if let Some(ReplicaMove { from, to }) = descriptor.pending_move
                 && self.round >= self.shards[shard_id.0 as usize].move_done_at
                 && self.is_live(to)
-                && self.count_live_voters(descriptor) >= 2
+                && self.has_quorum(descriptor)
             {
                 let descriptor = self.update_descriptor(shard_id);
                 descriptor.pending_move = None;

@@ -1,0 +1,246 @@
+//! A second failure while one voter is down.
+
+use std::time::Duration;
+
+use zonemeta_node::NodeSettings;
+use zonemeta_protocol::{NodeId, Rejection};
+
+use crate::drain::is_drained;
+use crate::harness::*;
+use crate::moves::{start_move, wait_for_move};
+
+struct Outage {
+    cluster: Cluster,
+    leader: NodeId,
+    follower: NodeId,
+    absent: NodeId,
+    /// In the zones of the leader and of the follower.
+    standbys: [NodeId; 2],
+}
+
+fn list_standbys(cluster: &Cluster) -> Vec<NodeId> {
+    let leader = cluster.find_leader(SHARD).and_then(|node_id| cluster.find_replica(node_id, SHARD));
+    leader.map_or(Vec::new(), |leader| leader.standbys)
+}
+
+#[track_caller]
+fn wait_for_standbys(cluster: &mut Cluster, mut expected: Vec<NodeId>) {
+    expected.sort();
+    cluster.wait_until("the shard has the expected standbys", |cluster| {
+        let mut standbys = list_standbys(cluster);
+        standbys.sort();
+        standbys == expected
+    });
+    cluster.run_for(SECOND);
+}
+
+/// Returns directly after the third voter has lost power.
+fn start_outage(configure: impl Fn(&mut NodeSettings)) -> Outage {
+    let (mut cluster, [leader, follower, absent]) = Cluster::start_with(0, |settings| {
+        (settings.worker_count, settings.replication.standby_delay) = (2, 3 * SECOND);
+        configure(settings);
+    });
+    let standbys = [leader, follower].map(|node_id| cluster.add_node(node_id));
+    cluster.put_values(SHARD, 5, 1);
+    cluster[absent].power_off();
+    Outage { cluster, leader, follower, absent, standbys }
+}
+
+fn start_with_standbys(configure: impl Fn(&mut NodeSettings)) -> Outage {
+    let mut outage = start_outage(configure);
+    wait_for_standbys(&mut outage.cluster, outage.standbys.into());
+    outage
+}
+
+#[track_caller]
+fn assert_writable_within(cluster: &mut Cluster, timeout: Duration, value: u64) {
+    let start = cluster.time;
+    cluster.put_value(SHARD, "standby", value);
+    assert!(cluster.time - start < timeout, "writable after {:?}", cluster.time - start);
+    cluster.assert_acknowledged_values();
+}
+
+#[track_caller]
+fn assert_recovery_without_standbys(cluster: &mut Cluster) {
+    for node_id in cluster.list_node_ids() {
+        if cluster[node_id].is_stopped() {
+            cluster[node_id].power_on();
+        }
+    }
+    cluster.assert_recovery();
+    wait_for_standbys(cluster, Vec::new());
+}
+
+#[test]
+fn send_nothing_to_standbys_while_two_voters_run() {
+    let Outage { mut cluster, .. } = start_with_standbys(|_| ());
+    let start = cluster.time;
+    cluster.write_for(20 * MILLISECOND, 2 * SECOND);
+    assert_eq!(cluster.list_packets(start, |header| header.kind == Kind::StandbyAppend).len(), 0);
+}
+
+#[test]
+fn stay_writable_when_any_survivor_is_killed_wiped_or_isolated() {
+    let faults: [fn(&mut Cluster, NodeId); 3] = [
+        |cluster, node_id| cluster[node_id].power_off(),
+        |cluster, node_id| cluster[node_id].wipe_disk(),
+        |cluster, node_id| _ = cluster.network.isolate_node(node_id),
+    ];
+    for inject_fault in faults {
+        for index in 0..4 {
+            let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys(|_| ());
+            cluster.put_values(SHARD, 5, 2);
+            inject_fault(&mut cluster, [leader, follower, standbys[0], standbys[1]][index]);
+            cluster.run_for(SECOND);
+            assert_writable_within(&mut cluster, SECOND, 3);
+            assert_recovery_without_standbys(&mut cluster);
+        }
+    }
+}
+
+#[test]
+fn commit_nothing_within_one_zone() {
+    let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys(|_| ());
+    cluster[follower].power_off();
+    cluster.put_value(SHARD, "key", 1);
+    let rule = cluster.network.isolate_replica(SHARD, standbys[1]);
+    let request_id = cluster.submit_put(leader, SHARD, "other", 2);
+    cluster.assert_throughout(SECOND, "the write is unanswered", |cluster| !cluster.has_response(request_id));
+    cluster.network.remove_rule(rule);
+    cluster.wait_for_commit(request_id);
+}
+
+#[test]
+fn hand_entries_to_returning_voter_after_checkpoints_and_power_loss() {
+    let Outage { mut cluster, leader, follower, absent, standbys } = start_with_standbys(|settings| {
+        (settings.checkpoint_bytes, settings.log.segment_bytes) = (16 << 10, 8 << 10)
+    });
+    cluster[follower].power_off();
+    (2..12).for_each(|value| cluster.put_values(SHARD, 30, value));
+    for node_id in [leader, standbys[0]] {
+        cluster[node_id].wipe_disk();
+    }
+    cluster[standbys[1]].cycle_power();
+    cluster[absent].power_on();
+    assert_recovery_without_standbys(&mut cluster);
+}
+
+#[test]
+fn elect_no_leader_from_the_two_voters_that_missed_writes() {
+    let Outage { mut cluster, leader, follower, absent, standbys } = start_with_standbys(|_| ());
+    cluster.is_waiving_nodes = true;
+    cluster[follower].power_off();
+    cluster.put_values(SHARD, 5, 2);
+    [leader, standbys[0], standbys[1]].into_iter().for_each(|node_id| cluster[node_id].power_off());
+    [follower, absent].into_iter().for_each(|node_id| cluster[node_id].power_on());
+    cluster.assert_throughout(5 * SECOND, "the shard has no leader", |c| c.find_leader(SHARD).is_none());
+    assert_recovery_without_standbys(&mut cluster);
+}
+
+#[test]
+fn wait_after_rollback_of_standby_whose_entries_no_reachable_node_has() {
+    let Outage { mut cluster, leader, follower, absent, standbys } = start_with_standbys(|_| ());
+    let old_disk = cluster[standbys[1]].disk.copy_image();
+    cluster.network.isolate_node(follower);
+    cluster.put_values(SHARD, 5, 2);
+    [leader, standbys[0]].into_iter().for_each(|node_id| cluster[node_id].power_off());
+    cluster[standbys[1]].replace_disk(old_disk);
+    cluster[absent].power_on();
+    cluster.network.remove_all_rules();
+    cluster.assert_throughout(8 * SECOND, "the shard has no leader", |c| c.find_leader(SHARD).is_none());
+    assert_recovery_without_standbys(&mut cluster);
+}
+
+#[test]
+fn restart_each_survivor_without_delaying_writes() {
+    let Outage { mut cluster, leader, follower, standbys, .. } =
+        start_with_standbys(|settings| settings.replication.standby_delay = 9 * SECOND);
+    for node_id in [leader, standbys[0], follower, standbys[1]] {
+        cluster[node_id].start_drain();
+        let drain_latency = cluster.write_until(20 * MILLISECOND, |cluster| is_drained(cluster, node_id));
+        cluster[node_id].cycle_power();
+        let start_latency = cluster.write_until(20 * MILLISECOND, |cluster| cluster.is_ready(node_id));
+        let max_latency = drain_latency.max(start_latency);
+        assert!(max_latency < 300 * MILLISECOND, "a write took {max_latency:?} around node {node_id}");
+    }
+    assert_recovery_without_standbys(&mut cluster);
+}
+
+#[test]
+fn rebuild_lost_voter_on_node_of_standby_and_then_lose_another_node() {
+    let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys(|_| ());
+    cluster[follower].power_off();
+    start_move(&mut cluster, SHARD, follower, standbys[1]);
+    wait_for_move(&mut cluster, SHARD, follower, standbys[1]);
+    let added = cluster.add_node(follower);
+    wait_for_standbys(&mut cluster, vec![standbys[0], added]);
+    cluster[leader].power_off();
+    cluster.put_value(SHARD, "key", 2);
+    assert_eq!(cluster.find_leader(SHARD), Some(standbys[1]));
+    cluster.assert_acknowledged_values();
+}
+
+#[test]
+fn replace_lost_standby() {
+    let Outage { mut cluster, follower, standbys, .. } = start_with_standbys(|_| ());
+    let added = cluster.add_node(follower);
+    cluster[standbys[1]].power_off();
+    wait_for_standbys(&mut cluster, vec![standbys[0], added]);
+    cluster[follower].power_off();
+    assert_writable_within(&mut cluster, 2 * SECOND, 2);
+    assert_recovery_without_standbys(&mut cluster);
+}
+
+#[test]
+fn remove_standbys_when_absent_voter_returns_empty() {
+    let Outage { mut cluster, leader, absent, .. } = start_with_standbys(|_| ());
+    cluster[absent].wipe_disk();
+    assert_recovery_without_standbys(&mut cluster);
+    cluster[leader].power_off();
+    assert_writable_within(&mut cluster, 2 * SECOND, 2);
+}
+
+#[test]
+fn commit_on_incomplete_absent_voter_when_another_zone_fails() {
+    for zone in 0..2 {
+        let Outage { mut cluster, leader, follower, absent, standbys } = start_with_standbys(force_snapshots);
+        cluster.put_values(SHARD, 30, 2);
+        cluster.network.hold_packets(|header| header.kind == Kind::SnapshotChunk);
+        cluster[absent].power_on();
+        cluster.run_for(3 * SECOND);
+        [[leader, follower][zone], standbys[zone]]
+            .into_iter()
+            .for_each(|node_id| cluster[node_id].power_off());
+        assert_writable_within(&mut cluster, 2 * SECOND, 3);
+        assert_recovery_without_standbys(&mut cluster);
+    }
+}
+
+#[test]
+fn survive_wipe_of_either_voter_at_each_step_of_adding_standbys() {
+    for delay_ms in (0..20).map(|step| step * 30) {
+        for index in 0..2 {
+            let Outage { mut cluster, leader, follower, .. } = start_outage(|_| ());
+            cluster.wait_for_message(SHARD, Kind::StandbyAppend);
+            cluster.run_for(delay_ms * MILLISECOND);
+            cluster[[leader, follower][index]].wipe_disk();
+            assert_recovery_without_standbys(&mut cluster);
+        }
+    }
+}
+
+#[test]
+fn reject_writes_while_standby_in_use_has_no_room() {
+    let Outage { mut cluster, leader, follower, standbys, .. } =
+        start_with_standbys(|settings| settings.replication.standby_delay = 9 * SECOND);
+    cluster[standbys[1]].settings.min_free_bytes = Some(u64::MAX / 2);
+    cluster[standbys[1]].cycle_power();
+    cluster.run_for(2 * SECOND);
+    cluster.put_value(SHARD, "key", 1);
+    cluster[follower].power_off();
+    cluster.run_for(SECOND);
+    let request_id = cluster.submit_put(leader, SHARD, "key", 2);
+    let response = cluster.wait_for_response(request_id);
+    assert!(matches!(response, Err(Rejection::Overloaded { .. })), "{response:?}");
+    assert_eq!(cluster.get_value(SHARD, "key"), Some(1));
+}
