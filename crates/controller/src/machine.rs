@@ -322,7 +322,7 @@ impl StateMachine for ControlMachine {
     /// The counters may be ahead of the batch. If later batches are lost, that only skips IDs and versions.
     fn take_proposal(&mut self, _context: &mut MachineContext<'_>) -> Option<Proposal> {
         let batch = self.batches.pop_front()?.take_batch();
-        Some(Proposal { batch, machine_state: codec::encode(&self.catalog.counters).into() })
+        Some(Proposal { batch, machine_state: codec::encode_stored(&self.catalog.counters).into() })
     }
 
     fn handle_applied(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
