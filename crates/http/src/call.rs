@@ -31,7 +31,7 @@ impl Call {
     }
 
     pub(crate) fn is_read(&self) -> bool {
-        self.get_operations().iter().all(|operation| Role::ReadOnly.authorize_operation(operation).is_ok())
+        self.get_operations().iter().all(Operation::is_read)
     }
 }
 

@@ -3,6 +3,7 @@
 //! There are two request layers. An [`Operation`] is what an application asks of a client. The client
 //! turns it into one or more [`Request`]s, each addressed to a node.
 
+mod access;
 mod administration;
 mod bucket_signature;
 mod catalog;
@@ -36,6 +37,7 @@ mod version;
 mod wire;
 mod write_pacer;
 
+pub use access::Access;
 pub use administration::*;
 pub use bucket_signature::*;
 pub use catalog::*;

@@ -100,27 +100,6 @@ pub enum Operation {
 }
 
 impl Operation {
-    /// Whether the operation changes nothing, so that its result may be discarded.
-    pub fn is_read(&self) -> bool {
-        match self {
-            Operation::GetBucket { .. }
-            | Operation::ListBuckets
-            | Operation::GetObject { .. }
-            | Operation::ListObjects(_)
-            | Operation::GetVersion { .. }
-            | Operation::ListVersions(_)
-            | Operation::ListUploads(_)
-            | Operation::ListParts(_)
-            | Operation::ListGarbage(_)
-            | Operation::LocateKey { .. }
-            | Operation::GetStatus
-            | Operation::Ping => true,
-            Operation::CallShard { request, .. } => !request.is_mutation(),
-            Operation::CallNode { body, .. } => !body.is_mutation(),
-            _ => false,
-        }
-    }
-
     pub fn from_mutation(target: WriteTarget, mutation: Mutation) -> Operation {
         Operation::Write { target, mutation: Box::new(mutation) }
     }

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BucketLayout, BucketSignature, BucketState, ControlRequest, ListEntry, Location, Mutation,
-    PlacementRequest, Position, PositionRange, Reconfiguration, ScanKind, Uuid, WriteFailure,
+    BucketLayout, BucketSignature, BucketState, ControlRequest, ListEntry, Location, Mutation, Position,
+    PositionRange, Reconfiguration, ScanKind, Uuid, WriteFailure,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,24 +144,6 @@ impl ShardRequest {
             ShardRequest::Scan(scan) => Some(&scan.range.start),
             ShardRequest::Control(_) | ShardRequest::StartVerification | ShardRequest::Reconfigure(_) => None,
         }
-    }
-
-    /// Whether the request can change replicated state.
-    pub fn is_mutation(&self) -> bool {
-        if let ShardRequest::Control(ControlRequest::Placement(request)) = self {
-            return !matches!(**request, PlacementRequest::GetStatus { .. });
-        }
-        !matches!(
-            self,
-            ShardRequest::Get { .. }
-                | ShardRequest::Scan(_)
-                | ShardRequest::Query { .. }
-                | ShardRequest::Control(
-                    ControlRequest::GetBucket { .. }
-                        | ControlRequest::ListBuckets { .. }
-                        | ControlRequest::ListChanges { .. }
-                )
-        )
     }
 
     /// Estimates the memory of the decoded request. For a write it can be a multiple of `encoded_bytes`.

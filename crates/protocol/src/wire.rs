@@ -65,23 +65,6 @@ pub enum RequestBody {
 }
 
 impl RequestBody {
-    pub fn is_mutation(&self) -> bool {
-        match self {
-            RequestBody::Shard(_, request) => request.is_mutation(),
-            RequestBody::Relay(_, request) => request.is_mutation(),
-            RequestBody::Ping
-            | RequestBody::GetMap { .. }
-            | RequestBody::GetCachedBucket { .. }
-            | RequestBody::ListCachedBuckets { .. }
-            | RequestBody::GetReplicas { .. }
-            | RequestBody::InspectReplica { .. } => false,
-            RequestBody::RecoverReplica(_)
-            | RequestBody::ExchangeRegistry(_)
-            | RequestBody::WaiveNode { .. }
-            | RequestBody::Execute(_) => true,
-        }
-    }
-
     /// Estimates the memory of the decoded request, whose encoding has `encoded_bytes`.
     pub fn estimate_size_bytes(&self, encoded_bytes: usize) -> usize {
         match self {

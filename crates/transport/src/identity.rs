@@ -2,10 +2,7 @@
 
 use std::fmt;
 
-use zonemeta_protocol::{
-    ControlRequest, Error, ErrorCode, Mutation, NodeId, Operation, PlacementRequest, RequestBody,
-    ShardRequest,
-};
+use zonemeta_protocol::{Access, Error, ErrorCode, NodeId, Operation, RequestBody};
 
 /// A DNS name in every certificate of a node or a proxy, and in no other. Dialers verify it in place of the host name.
 pub const NODE_SERVER_NAME: &str = "node.zonemeta.invalid";
@@ -32,87 +29,29 @@ impl Role {
         }
     }
 
-    /// The rule for HTTP. Fails with [`ErrorCode::PermissionDenied`].
+    /// Fails with [`ErrorCode::PermissionDenied`].
     pub fn authorize_operation(self, operation: &Operation) -> Result<(), Error> {
-        self.require_role(match operation {
-            Operation::ListBuckets
-            | Operation::GetObject { .. }
-            | Operation::ListObjects(_)
-            | Operation::GetBucket { .. }
-            | Operation::GetVersion { .. }
-            | Operation::ListVersions(_)
-            | Operation::ListUploads(_)
-            | Operation::ListParts(_)
-            | Operation::ListGarbage(_)
-            | Operation::LocateKey { .. }
-            | Operation::Ping
-            | Operation::GetStatus => Role::ReadOnly,
-            Operation::CallNode { body, .. } => return self.authorize_request(body),
-            Operation::CallShard { request, .. } => get_required_role(request),
-            Operation::Write { mutation, .. } => get_mutation_role(mutation),
-            Operation::AcknowledgeGarbage { .. } => Role::ReadWrite,
-            // An outcome lookup fences the request ID, so it can abort another client's write.
-            Operation::PutObject(_) | Operation::DeleteObject(_) | Operation::GetOutcome { .. } => {
-                Role::ReadWrite
-            }
-            Operation::CreateBucket { .. }
-            | Operation::DeleteBucket { .. }
-            | Operation::PurgeBucket { .. }
-            | Operation::SplitShard { .. }
-            | Operation::VerifyShard { .. }
-            | Operation::ResumeBucketDeletion { .. } => Role::Administrator,
-        })
+        self.authorize_access(operation.get_access())
     }
 
-    /// The same rule for the native protocol.
+    /// Fails with [`ErrorCode::PermissionDenied`].
     pub fn authorize_request(self, body: &RequestBody) -> Result<(), Error> {
-        self.require_role(match body {
-            // A proxy authorizes the decoded operation, and a node refuses it.
-            RequestBody::Execute(_)
-            | RequestBody::Ping
-            | RequestBody::GetMap { .. }
-            | RequestBody::GetCachedBucket { .. }
-            | RequestBody::ListCachedBuckets { .. }
-            | RequestBody::GetReplicas { .. } => Role::ReadOnly,
-            RequestBody::InspectReplica { .. }
-            | RequestBody::RecoverReplica(_)
-            | RequestBody::WaiveNode { .. } => Role::Administrator,
-            RequestBody::ExchangeRegistry(_) => Role::Node,
-            RequestBody::Shard(_, request) => get_required_role(request),
-            RequestBody::Relay(_, request) => get_required_role(request),
-        })
+        self.authorize_access(body.get_access())
     }
 
-    fn require_role(self, required_role: Role) -> Result<(), Error> {
+    fn authorize_access(self, access: Access) -> Result<(), Error> {
+        let required_role = match access {
+            Access::Read => Role::ReadOnly,
+            Access::Write => Role::ReadWrite,
+            Access::Inspect | Access::Administer => Role::Administrator,
+            Access::Coordinate => Role::Node,
+        };
         if self >= required_role {
             return Ok(());
         }
         let message = format!("the certificate's role is {self}; this request requires {required_role}");
         Err(Error::new(ErrorCode::PermissionDenied, message))
     }
-}
-
-fn get_required_role(request: &ShardRequest) -> Role {
-    match request {
-        ShardRequest::Control(ControlRequest::Placement(request)) => match **request {
-            PlacementRequest::GetStatus { change: None } => Role::ReadOnly,
-            PlacementRequest::Report(_) => Role::Node,
-            _ => Role::Administrator,
-        },
-        // The controller allocates the IDs of children, and expects to be the only source of changes.
-        ShardRequest::Reconfigure(_) => Role::Node,
-        _ if !request.is_mutation() => Role::ReadOnly,
-        ShardRequest::Write(write) => get_mutation_role(&write.mutation),
-        ShardRequest::GetOutcome { .. }
-        | ShardRequest::AcknowledgeGarbage { .. }
-        | ShardRequest::Control(ControlRequest::FenceRequest { .. }) => Role::ReadWrite,
-        _ => Role::Administrator,
-    }
-}
-
-/// An import chooses its version, and raises a counter that other buckets share.
-fn get_mutation_role(mutation: &Mutation) -> Role {
-    if matches!(mutation, Mutation::Import(_)) { Role::Administrator } else { Role::ReadWrite }
 }
 
 impl fmt::Display for Role {

@@ -1,0 +1,137 @@
+//! The authorization table: the access that each operation and request needs, which also tells whether it is a read.
+
+use crate::{ControlRequest, Mutation, Operation, PlacementRequest, RequestBody, ShardRequest};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    Write,
+    /// A read for administrators.
+    Inspect,
+    Administer,
+    /// A change that only a node may request.
+    Coordinate,
+}
+
+impl Access {
+    #[inline]
+    fn is_read(self) -> bool {
+        matches!(self, Access::Read | Access::Inspect)
+    }
+}
+
+impl Operation {
+    pub fn get_access(&self) -> Access {
+        match self {
+            Operation::ListBuckets
+            | Operation::GetObject { .. }
+            | Operation::ListObjects(_)
+            | Operation::GetBucket { .. }
+            | Operation::GetVersion { .. }
+            | Operation::ListVersions(_)
+            | Operation::ListUploads(_)
+            | Operation::ListParts(_)
+            | Operation::ListGarbage(_)
+            | Operation::LocateKey { .. }
+            | Operation::Ping
+            | Operation::GetStatus => Access::Read,
+            // An outcome lookup fences the request ID, so it can abort another client's write.
+            Operation::GetOutcome { .. }
+            | Operation::PutObject(_)
+            | Operation::DeleteObject(_)
+            | Operation::AcknowledgeGarbage { .. } => Access::Write,
+            Operation::CreateBucket { .. }
+            | Operation::DeleteBucket { .. }
+            | Operation::PurgeBucket { .. }
+            | Operation::SplitShard { .. }
+            | Operation::VerifyShard { .. }
+            | Operation::ResumeBucketDeletion { .. } => Access::Administer,
+            Operation::Write { mutation, .. } => mutation.get_access(),
+            Operation::CallNode { body, .. } => body.get_access(),
+            Operation::CallShard { request, .. } => request.get_access(),
+        }
+    }
+
+    /// Whether the operation changes nothing, so that its result may be discarded.
+    pub fn is_read(&self) -> bool {
+        self.get_access().is_read()
+    }
+}
+
+impl RequestBody {
+    #[inline]
+    pub fn get_access(&self) -> Access {
+        match self {
+            // A proxy authorizes the decoded operation, and a node refuses it.
+            RequestBody::Execute(_)
+            | RequestBody::Ping
+            | RequestBody::GetMap { .. }
+            | RequestBody::GetCachedBucket { .. }
+            | RequestBody::ListCachedBuckets { .. }
+            | RequestBody::GetReplicas { .. } => Access::Read,
+            RequestBody::InspectReplica { .. } => Access::Inspect,
+            RequestBody::RecoverReplica(_) | RequestBody::WaiveNode { .. } => Access::Administer,
+            RequestBody::ExchangeRegistry(_) => Access::Coordinate,
+            RequestBody::Shard(_, request) => request.get_access(),
+            RequestBody::Relay(_, request) => request.get_access(),
+        }
+    }
+
+    /// Also true for an operation that is still encoded.
+    pub fn is_mutation(&self) -> bool {
+        matches!(self, RequestBody::Execute(_)) || !self.get_access().is_read()
+    }
+}
+
+impl ShardRequest {
+    #[inline]
+    fn get_access(&self) -> Access {
+        match self {
+            ShardRequest::Get { .. } | ShardRequest::Scan(_) | ShardRequest::Query { .. } => Access::Read,
+            ShardRequest::GetOutcome { .. } | ShardRequest::AcknowledgeGarbage { .. } => Access::Write,
+            ShardRequest::SetBucketState { .. } | ShardRequest::StartVerification => Access::Administer,
+            // The controller allocates the IDs of children, and expects to be the only source of changes.
+            ShardRequest::Reconfigure(_) => Access::Coordinate,
+            ShardRequest::Write(write) => write.mutation.get_access(),
+            ShardRequest::Control(request) => request.get_access(),
+        }
+    }
+
+    /// Whether the request can change replicated state.
+    #[inline]
+    pub fn is_mutation(&self) -> bool {
+        !self.get_access().is_read()
+    }
+}
+
+impl ControlRequest {
+    fn get_access(&self) -> Access {
+        match self {
+            ControlRequest::GetBucket { .. }
+            | ControlRequest::ListBuckets { .. }
+            | ControlRequest::ListChanges { .. } => Access::Read,
+            ControlRequest::FenceRequest { .. } => Access::Write,
+            ControlRequest::CreateBucket { .. }
+            | ControlRequest::BeginDeletion { .. }
+            | ControlRequest::DecideDeletion { .. }
+            | ControlRequest::FinishDeletion { .. }
+            | ControlRequest::PurgeBucket { .. } => Access::Administer,
+            ControlRequest::Placement(request) => match **request {
+                PlacementRequest::GetStatus { change: None } => Access::Read,
+                PlacementRequest::GetStatus { change: Some(_) } => Access::Inspect,
+                PlacementRequest::ChangeCluster(_) | PlacementRequest::SplitShard { .. } => {
+                    Access::Administer
+                }
+                PlacementRequest::Report(_) => Access::Coordinate,
+            },
+        }
+    }
+}
+
+impl Mutation {
+    #[inline]
+    fn get_access(&self) -> Access {
+        // An import chooses its version, and raises a counter that other buckets share.
+        if matches!(self, Mutation::Import(_)) { Access::Administer } else { Access::Write }
+    }
+}
