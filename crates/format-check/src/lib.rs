@@ -98,7 +98,7 @@ mod tests {
     /// `codec::encode` accepts any wire type, so these crates would bypass the check with it.
     #[test]
     fn encode_only_stored_types_in_storage_crates() {
-        let names = ["controller", "engine", "objects", "storage"];
+        let names = ["controller", "engine", "objects", "replication", "storage"];
         let mut paths = Vec::from(names.map(|name| Path::new("..").join(name).join("src")));
         while let Some(path) = paths.pop() {
             if path.is_dir() {

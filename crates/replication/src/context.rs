@@ -7,9 +7,10 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use zonemeta_liveness::LivenessView;
-use zonemeta_protocol::{ClusterMap, DiskId, MonotonicTime, NodeId, Now, ShardId, codec};
+use zonemeta_protocol::{ClusterMap, DiskId, MonotonicTime, NodeId, Now, ShardDescriptor, ShardId, codec};
 use zonemeta_storage::{Engine, StorageResult};
 
+use crate::shard_finder::ShardFinder;
 use crate::shared_flush::SharedFlush;
 use crate::{
     ChildReplica, JobOutput, LogRecord, RangeClaims, RepairPacer, ReplicaId, RollbackChecks, ShardMessage,
@@ -107,6 +108,7 @@ pub struct ReplicaContext {
     pub(crate) congested_until: MonotonicTime,
     /// Each snapshot being sent holds a clone, so the reference count limits their number.
     pub(crate) snapshot_permit: Arc<()>,
+    shard_finder: ShardFinder,
 }
 
 impl ReplicaContext {
@@ -148,11 +150,16 @@ impl ReplicaContext {
             transfer_pacer: Pacer::default(),
             congested_until: MonotonicTime::default(),
             snapshot_permit: Arc::new(()),
+            shard_finder: ShardFinder::default(),
         }
     }
 
+    pub fn find_mapped_shard(&self, shard_id: ShardId) -> Option<&ShardDescriptor> {
+        self.shard_finder.find_shard(&self.map, shard_id)
+    }
+
     pub fn append_log_record(&mut self, record: &LogRecord) {
-        codec::encode_into(record, &mut self.log_buffer);
+        codec::encode_stored_into(record, &mut self.log_buffer);
     }
 
     /// Moves the repair messages that are due to `messages`.

@@ -27,10 +27,12 @@ mod replica_rows;
 mod rollback;
 pub mod row_keys;
 pub mod row_sizes;
+mod shard_finder;
 mod shared_flush;
 mod snapshot;
 mod standby;
 mod state_machine;
+mod stored_types;
 mod tombstones;
 
 pub use context::*;

@@ -47,19 +47,19 @@ fn encode_row_key(shard_id: ShardId, suffix: u8) -> [u8; 10] {
 
 impl ReplicaHeader {
     pub fn put_row(&self, builder: &mut WriteBatchBuilder) {
-        builder.put_row(&encode_row_key(self.descriptor.id, HEADER_SUFFIX), &codec::encode(self));
+        builder.put_row(&encode_row_key(self.descriptor.id, HEADER_SUFFIX), &codec::encode_stored(self));
     }
 }
 
 impl AppliedState {
     pub fn put_row(&self, shard_id: ShardId, builder: &mut WriteBatchBuilder) {
-        builder.put_row(&encode_row_key(shard_id, APPLIED_SUFFIX), &codec::encode(self));
+        builder.put_row(&encode_row_key(shard_id, APPLIED_SUFFIX), &codec::encode_stored(self));
     }
 }
 
 impl ChangeHistory {
     pub fn put_row(&self, shard_id: ShardId, builder: &mut WriteBatchBuilder) {
-        builder.put_row(&encode_row_key(shard_id, HISTORY_SUFFIX), &codec::encode(self));
+        builder.put_row(&encode_row_key(shard_id, HISTORY_SUFFIX), &codec::encode_stored(self));
     }
 }
 
@@ -78,7 +78,8 @@ pub(crate) fn put_tombstone(shard_id: ShardId, replica_id: ReplicaId, builder: &
     builder.delete_row(&encode_row_key(shard_id, HEADER_SUFFIX));
     builder.delete_row(&encode_row_key(shard_id, APPLIED_SUFFIX));
     builder.delete_row(&encode_row_key(shard_id, HISTORY_SUFFIX));
-    builder.put_row(&encode_row_key(shard_id, TOMBSTONE_SUFFIX), &codec::encode(&(shard_id, replica_id)));
+    builder
+        .put_row(&encode_row_key(shard_id, TOMBSTONE_SUFFIX), &codec::encode_stored(&(shard_id, replica_id)));
 }
 
 fn read_values(engine: &dyn Engine, suffix: u8) -> StorageResult<Vec<Vec<u8>>> {

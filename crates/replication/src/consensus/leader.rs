@@ -23,7 +23,8 @@ pub(crate) struct FollowerProgress {
 impl RaftNode {
     /// Returns the entry's index.
     pub fn propose_command(&mut self, command: &Command) -> u64 {
-        let mut entry = Entry { data: codec::encode(command).into_boxed_slice().into(), ..Entry::default() };
+        let mut entry =
+            Entry { data: codec::encode_stored(command).into_boxed_slice().into(), ..Entry::default() };
         if matches!(command, Command::ChangeMembership(_)) {
             entry.entry_type = EntryType::EntryConfChangeV2;
         }

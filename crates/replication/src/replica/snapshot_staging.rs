@@ -28,6 +28,8 @@ pub(super) struct StagingProgress {
     pub bases: Vec<RangeBase>,
 }
 
+zonemeta_protocol::declare_stored_types!("staging", [StagingProgress]);
+
 pub(super) struct SnapshotReceiver {
     pub offer: SnapshotOffer,
     pub session_id: u64,
@@ -186,6 +188,7 @@ fn stage_chunks(
             return Ok(None);
         }
     }
-    progress.map_or(Ok(()), |progress| staging.commit_chunks(engine, codec::encode(&progress).into()))?;
+    progress
+        .map_or(Ok(()), |progress| staging.commit_chunks(engine, codec::encode_stored(&progress).into()))?;
     Ok(Some(staging))
 }

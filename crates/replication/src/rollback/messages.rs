@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{DiskId, NodeId, ShardId};
+use zonemeta_protocol::{DiskId, NodeId};
 
 use super::{DelegatedState, LocalVoter, ReplicaKey, VoterState};
 use crate::message::Body;
@@ -124,11 +124,6 @@ impl ReplicaContext {
         }
         self.find_mapped_shard(shard_id)
             .is_some_and(|shard| shard.generation > query.generation && !shard.nodes.contains(&self.node_id))
-    }
-
-    /// Searches the whole map.
-    pub fn find_mapped_shard(&self, shard_id: ShardId) -> Option<&zonemeta_protocol::ShardDescriptor> {
-        self.map.iter_groups().find(|shard| shard.id == shard_id)
     }
 
     /// Completes the replica's survey, or asks for what it lacks. Returns whether this call has completed it.
