@@ -1,7 +1,7 @@
 //! The asynchronous client.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, Weak};
 use std::task::{Poll, ready};
 use std::time::Duration;
 
@@ -14,10 +14,10 @@ use zonemeta_protocol::{
 use zonemeta_transport::{read_clocks, read_monotonic_clock};
 
 use crate::config::{ClientConfig, Completion};
-use crate::driver::{Driver, Recipient, SharedState, Submission};
+use crate::driver::{Driver, Recipient, Submission};
 use crate::errors::build_protocol_error;
 use crate::options::{AttemptCounts, Options};
-use crate::traffic::Traffic;
+use crate::traffic::{Traffic, TrafficCounter};
 
 /// Clones share one driver task, with its connections and caches. The task stops when the last clone is
 /// dropped and its operations have finished. Dropping a future does not cancel its operation.
@@ -26,7 +26,9 @@ pub struct Client {
     /// The driver drains this queue continuously, and applies `max_outstanding_bytes`.
     submissions: mpsc::UnboundedSender<Submission>,
     pub(crate) options: Options,
-    pub(crate) shared: Arc<SharedState>,
+    traffic: Arc<TrafficCounter>,
+    /// Owned by its task.
+    pub(crate) driver: Weak<Mutex<Driver>>,
 }
 
 /// Executes an operation with the default options, and unwraps the variant of its output.
@@ -50,20 +52,21 @@ impl Client {
         validate_endpoints(&config.core.endpoints)?;
         let (submissions, receiver) = mpsc::unbounded_channel();
         let options = config.options;
-        let max_queued_bytes = config.core.max_outstanding_bytes;
-        let shared = Arc::new(SharedState { max_queued_bytes, ..SharedState::default() });
-        let mut driver = Driver::new(config, receiver, Arc::clone(&shared))
+        let traffic = Arc::<TrafficCounter>::default();
+        let driver = Driver::new(config, receiver, Arc::clone(&traffic))
             .map_err(|error| Error::new(ErrorCode::RetryLater, format!("cannot create a timer: {error}")))?;
+        let task_driver = Arc::new(Mutex::new(driver));
+        let driver = Arc::downgrade(&task_driver);
         // Each iteration is bounded, and must read every ready socket before it runs the timeouts.
         tokio::spawn(tokio::task::unconstrained(std::future::poll_fn(move |context| {
-            driver.poll_inputs(context)
+            task_driver.lock().unwrap().poll_inputs(context)
         })));
-        Ok(Client { submissions, options, shared })
+        Ok(Client { submissions, options, traffic, driver })
     }
 
     /// Returns what this client and its clones have sent.
     pub fn get_traffic(&self) -> Traffic {
-        self.shared.traffic.get_traffic()
+        self.traffic.get_traffic()
     }
 
     /// Returns a clone whose typed methods have another timeout.
@@ -178,7 +181,7 @@ impl Client {
         execute_typed!(self, Operation::VerifyShard { shard_id }, Output::Verification)
     }
 
-    pub(crate) fn send_submission(&self, operation: Operation, options: Options, recipient: Recipient) {
+    fn send_submission(&self, operation: Operation, options: Options, recipient: Recipient) {
         let submission = Submission { operation, options, recipient, submitted_at: read_monotonic_clock() };
         if let Err(mpsc::error::SendError(submission)) = self.submissions.send(submission) {
             let error = Error::new(ErrorCode::RetryLater, "the client's runtime has stopped");

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use slotmap::{Key, SlotMap};
+use slotmap::Key;
 use zonemeta_protocol::{
     CatalogEntry, ClusterMap, Error, ErrorCode, MonotonicTime, Now, Operation, Output, Reply, Response,
 };
@@ -13,6 +13,7 @@ use crate::effects::{ConnectionId, Disconnect, Effect, OperationId, Timer};
 use crate::errors::build_retry_later;
 use crate::keys::{LookupKey, OperationKey, Source};
 use crate::options::{CoreSettings, Options, RetryPolicy};
+use crate::prefetch::{PrefetchingMap, prefetch_value};
 use crate::routing::call::{CallResult, Failure, Owner};
 use crate::routing::router::Router;
 use crate::tasks::context::{Context, Progress, Wait};
@@ -34,7 +35,7 @@ struct RunningOperation {
 pub struct ClientCore {
     router: Router,
     buckets: Buckets,
-    operations: SlotMap<OperationKey, RunningOperation>,
+    operations: PrefetchingMap<OperationKey, RunningOperation>,
     /// The operations that were submitted before the map was known.
     map_waiters: Vec<OperationKey>,
     outstanding_bytes: usize,
@@ -47,7 +48,7 @@ impl ClientCore {
         ClientCore {
             router: Router::new(&settings, seed),
             buckets: Buckets::default(),
-            operations: SlotMap::with_key(),
+            operations: PrefetchingMap::default(),
             map_waiters: Vec::new(),
             outstanding_bytes: 0,
             max_outstanding_bytes: settings.max_outstanding_bytes,
@@ -101,6 +102,22 @@ impl ClientCore {
         self.router.set_time(now);
         self.router.handle_response(connection, response);
         self.dispatch_results();
+    }
+
+    /// Returns the operations that `responses` are for.
+    pub(crate) fn prefetch_operations(
+        &self,
+        responses: &[Response],
+    ) -> impl IntoIterator<Item = OperationKey> + use<> {
+        let keys = self.router.prefetch_calls(responses);
+        let operations = keys.iter().filter_map(|&key| self.operations.get(key));
+        operations.clone().for_each(prefetch_value);
+        for operation in operations {
+            if let Task::Object(task) = &operation.task {
+                task.prefetch_fields();
+            }
+        }
+        keys
     }
 
     pub fn handle_disconnect(&mut self, now: Now, connection: ConnectionId, disconnect: Disconnect) {

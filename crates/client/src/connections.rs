@@ -6,7 +6,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::task::Waker;
 
 use rustc_hash::FxHashMap;
-use zonemeta_protocol::{MonotonicTime, Now, Request};
+use zonemeta_protocol::{MonotonicTime, Now, Request, Response};
 use zonemeta_transport::SocketBuffers;
 
 use crate::client_core::ClientCore;
@@ -14,8 +14,8 @@ use crate::connection::{Connection, ConnectionSettings};
 use crate::effects::{ConnectionId, Disconnect};
 use crate::ready_queue::ReadyQueue;
 
-/// The effects of this many bytes of responses stay in the processor's cache.
-pub(crate) const RESPONSE_BYTES_PER_PASS: usize = 8 << 10;
+/// The responses of one read stay in the processor's cache.
+const MAX_DECODED_BYTES: usize = 16 << 10;
 
 thread_local! {
     /// Shared by the clients of a thread, so that it stays in the processor's cache.
@@ -58,25 +58,24 @@ impl Connections {
         }
     }
 
-    /// Passes responses and disconnects to `core`. Further ones wake `task_waker`. Returns whether the pass was full.
-    pub fn poll_sockets(&mut self, now: Now, core: &mut ClientCore, task_waker: &Waker) -> bool {
-        self.ready_queue.take_ids(task_waker, &mut self.ready_ids);
-        let mut remaining_bytes = RESPONSE_BYTES_PER_PASS;
-        while remaining_bytes > 0
-            && let Some(id) = self.ready_ids.pop_front()
-        {
-            let Some(connection) = self.connections.get_mut(&id) else { continue };
-            let result = BUFFERS.with_borrow_mut(|buffers| {
-                connection.poll_socket(now.monotonic, buffers, &mut remaining_bytes, |response| {
-                    core.handle_response(now, id, response)
-                })
-            });
-            result.unwrap_or_else(|disconnect| self.end_connection(now, core, id, disconnect));
+    /// Reads from the socket that has been ready longest into `responses`. Further events wake `task_waker`.
+    pub fn poll_next_socket(
+        &mut self,
+        now: Now,
+        task_waker: &Waker,
+        responses: &mut Vec<Response>,
+    ) -> Option<(ConnectionId, Result<(), Disconnect>)> {
+        if self.ready_ids.is_empty() {
+            self.ready_queue.take_ids(task_waker, &mut self.ready_ids);
         }
-        if !self.ready_ids.is_empty() {
-            task_waker.wake_by_ref();
-        }
-        remaining_bytes == 0
+        let id = self.ready_ids.pop_front()?;
+        let Some(connection) = self.connections.get_mut(&id) else { return Some((id, Ok(()))) };
+        let result = BUFFERS.with_borrow_mut(|buffers| {
+            connection.poll_socket(now.monotonic, buffers, &mut { MAX_DECODED_BYTES }, |response| {
+                responses.push(response)
+            })
+        });
+        Some((id, result))
     }
 
     pub fn get_write_time(&self) -> Option<MonotonicTime> {
@@ -93,7 +92,13 @@ impl Connections {
         }
     }
 
-    fn end_connection(&mut self, now: Now, core: &mut ClientCore, id: ConnectionId, disconnect: Disconnect) {
+    pub fn end_connection(
+        &mut self,
+        now: Now,
+        core: &mut ClientCore,
+        id: ConnectionId,
+        disconnect: Disconnect,
+    ) {
         self.close_connection(id);
         core.handle_disconnect(now, id, disconnect);
     }

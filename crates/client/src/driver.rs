@@ -4,12 +4,11 @@
 //! idle connection has no task and no timer.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
-use rustc_hash::FxHashMap;
+use slotmap::{Key, KeyData};
 use tokio::sync::{mpsc, oneshot};
-use zonemeta_protocol::{Error, Hello, MonotonicTime, NodeInfo, Now, Operation, Output};
+use zonemeta_protocol::{Error, Hello, MonotonicTime, NodeInfo, Now, Operation, Output, Response};
 
 use crate::client_core::ClientCore;
 use crate::clock::read_clocks;
@@ -17,33 +16,25 @@ use crate::config::{ClientConfig, Completion};
 use crate::connection::ConnectionSettings;
 use crate::connections::Connections;
 use crate::effects::{ConnectionId, Effect, OperationId};
+use crate::forwarding::{ForwardedRequest, ReplySink};
+use crate::keys::OperationKey;
 use crate::options::{AttemptCounts, Options};
+use crate::prefetch::{PrefetchingMap, prefetch_value};
+use crate::routing::prefetch::PREFETCH_COUNT;
 use crate::traffic::TrafficCounter;
 use crate::wakeup_timer::WakeupTimer;
 
-/// A pass handles this many submissions and then their effects, which are still in the processor's cache.
-const SUBMISSIONS_PER_PASS: usize = 32;
-/// One iteration makes this many passes over the submissions and over the sockets, so that neither starves the other.
-const MAX_PASS_COUNT: usize = 256;
+/// The submissions that one iteration handles, so that they do not starve the sockets.
+const MAX_BATCH_LENGTH: usize = 4096;
+/// Likewise, the reads of sockets. It exceeds the connections to the largest cluster.
+const MAX_READ_COUNT: usize = 2048;
 /// A record grows up to 80 times when it is decoded, so its recipient runs before more than this is delivered.
 const MAX_DELIVERED_BYTES: usize = 8 << 20;
-
-/// What the driver shares with the clones of its client.
-#[derive(Debug, Default)]
-pub(crate) struct SharedState {
-    pub traffic: TrafficCounter,
-    /// The sum of `size_bytes` over the submissions in the channel.
-    pub queued_bytes: AtomicUsize,
-    pub max_queued_bytes: usize,
-    pub min_request_interval_ms: AtomicU8,
-}
-
-type Callback = Box<dyn FnOnce(Result<Output, Error>, MonotonicTime) + Send>;
 
 pub(crate) enum Recipient {
     Future(oneshot::Sender<Result<Output, Error>>),
     Channel { tag: u64, completions: mpsc::UnboundedSender<Completion> },
-    Forwarder { size_bytes: usize, callback: Callback },
+    Caller(Arc<dyn ReplySink>, ForwardedRequest),
 }
 
 impl Recipient {
@@ -51,7 +42,7 @@ impl Recipient {
     pub fn deliver_result(self, now: MonotonicTime, result: Result<Output, Error>, attempts: AttemptCounts) {
         match self {
             Recipient::Future(sender) => drop(sender.send(result)),
-            Recipient::Forwarder { callback, .. } => callback(result, now),
+            Recipient::Caller(sink, request) => sink.send_reply(now, request, request.build_reply(result)),
             Recipient::Channel { tag, completions } => {
                 drop(completions.send(Completion {
                     tag,
@@ -74,13 +65,18 @@ pub(crate) struct Submission {
 pub(crate) struct Driver {
     config: ClientConfig,
     core: ClientCore,
-    connections: Connections,
+    pub connections: Connections,
     submissions: mpsc::UnboundedReceiver<Submission>,
     submission_batch: Vec<Submission>,
-    recipients: FxHashMap<OperationId, Recipient>,
+    responses: Vec<Response>,
+    /// Has the keys of the core's operations, because it sees the same insertions and removals in the same order.
+    recipients: PrefetchingMap<OperationKey, Recipient>,
     core_timer: WakeupTimer,
     write_timer: WakeupTimer,
-    shared: Arc<SharedState>,
+    traffic: Arc<TrafficCounter>,
+    waker: Waker,
+    /// The first call of [`Driver::request_poll`] since the latest iteration.
+    poll_requested_at: Option<MonotonicTime>,
     /// The estimated memory of the outputs of this iteration.
     delivered_bytes: usize,
 }
@@ -89,49 +85,46 @@ impl Driver {
     pub fn new(
         config: ClientConfig,
         submissions: mpsc::UnboundedReceiver<Submission>,
-        shared: Arc<SharedState>,
+        traffic: Arc<TrafficCounter>,
     ) -> std::io::Result<Driver> {
         Ok(Driver {
             core: ClientCore::new(config.core.clone(), rand::random()),
             connections: Connections::default(),
             submissions,
             submission_batch: Vec::new(),
-            recipients: FxHashMap::default(),
+            responses: Vec::new(),
+            recipients: PrefetchingMap::default(),
             core_timer: WakeupTimer::new_coarse(),
             write_timer: match config.zone_round_trip.is_zero() {
                 true => WakeupTimer::new_coarse(),
                 false => WakeupTimer::new_precise()?,
             },
             config,
-            shared,
+            traffic,
+            waker: Waker::noop().clone(),
+            poll_requested_at: None,
             delivered_bytes: 0,
         })
     }
 
     /// Ready once the submission channel is closed and every operation has finished.
     pub fn poll_inputs(&mut self, context: &mut Context) -> Poll<()> {
-        let mut is_open = self.receive_submissions(context);
+        let is_open = self.receive_submissions(context);
         let now = read_clocks();
-        if let Some(oldest) = self.submission_batch.first() {
-            self.core.record_scheduling_delay(now.monotonic - oldest.submitted_at);
-        }
-        self.delivered_bytes = 0;
-        // The passes alternate, so that new operations reuse the memory of finished ones while it is in the cache.
-        for pass_number in 1.. {
-            let has_more_responses = self.delivered_bytes < MAX_DELIVERED_BYTES
-                && self.connections.poll_sockets(now, &mut self.core, context.waker());
-            let has_more_submissions = self.submission_batch.len() == SUBMISSIONS_PER_PASS;
-            self.start_operations(now);
-            if !has_more_responses && !has_more_submissions {
-                break;
-            } else if pass_number == MAX_PASS_COUNT {
-                context.waker().wake_by_ref();
-                break;
-            }
-            is_open = self.receive_submissions(context);
+        self.waker.clone_from(context.waker());
+        let submitted_at = self.submission_batch.first().map(|oldest| oldest.submitted_at);
+        if let Some(time) = self.poll_requested_at.take().or(submitted_at) {
+            self.core.record_scheduling_delay(now.monotonic - time);
         }
         // Responses that have arrived precede the timeouts of their requests.
+        self.read_responses(now);
         self.core.handle_timers(now);
+        self.apply_effects(now);
+        let mut batch = std::mem::take(&mut self.submission_batch);
+        for Submission { operation, options, recipient, .. } in batch.drain(..) {
+            self.start_operation(now, operation, options, recipient);
+        }
+        self.submission_batch = batch;
         let now = read_clocks();
         self.write_requests(now);
         if !is_open && self.recipients.is_empty() {
@@ -142,33 +135,77 @@ impl Driver {
         Poll::Pending
     }
 
-    /// Returns whether more may follow. They wake `context` unless `submission_batch` is full.
+    /// Returns whether more may follow. If so, they wake `context`.
     fn receive_submissions(&mut self, context: &mut Context) -> bool {
-        while let missing_count @ 1.. = SUBMISSIONS_PER_PASS - self.submission_batch.len() {
-            match self.submissions.poll_recv_many(context, &mut self.submission_batch, missing_count) {
-                Poll::Pending => break,
+        while self.submission_batch.len() < MAX_BATCH_LENGTH {
+            match self.submissions.poll_recv_many(context, &mut self.submission_batch, MAX_BATCH_LENGTH) {
+                Poll::Pending => return true,
                 Poll::Ready(0) => return false,
                 Poll::Ready(_) => {}
             }
         }
+        context.waker().wake_by_ref();
         true
     }
 
-    fn start_operations(&mut self, now: Now) {
-        for Submission { operation, options, recipient, .. } in self.submission_batch.drain(..) {
-            if let Recipient::Forwarder { size_bytes, .. } = recipient {
-                self.shared.queued_bytes.fetch_sub(size_bytes, Ordering::Relaxed);
-            }
-            let is_forwarded = matches!(recipient, Recipient::Forwarder { .. });
-            self.recipients
-                .insert(self.core.start_operation(now, operation, options, is_forwarded), recipient);
-        }
+    /// The task writes the requests, and arms the timers, of the operations that another task starts.
+    pub fn request_poll(&mut self, now: MonotonicTime) {
+        self.poll_requested_at.get_or_insert(now);
+        self.waker.wake_by_ref();
+    }
+
+    pub fn start_operation(
+        &mut self,
+        now: Now,
+        operation: Operation,
+        options: Options,
+        recipient: Recipient,
+    ) {
+        let OperationId(id) =
+            self.core.start_operation(now, operation, options, matches!(recipient, Recipient::Caller(..)));
+        assert_eq!(
+            self.recipients.insert(recipient).data().as_ffi(),
+            id,
+            "an earlier effect was not applied"
+        );
         self.apply_effects(now);
+    }
+
+    fn read_responses(&mut self, now: Now) {
+        self.delivered_bytes = 0;
+        for _ in 0..MAX_READ_COUNT {
+            let Some((id, result)) = self.connections.poll_next_socket(now, &self.waker, &mut self.responses)
+            else {
+                return;
+            };
+            self.handle_responses(now, id);
+            result.unwrap_or_else(|disconnect| {
+                self.connections.end_connection(now, &mut self.core, id, disconnect)
+            });
+            if self.delivered_bytes >= MAX_DELIVERED_BYTES {
+                break;
+            }
+        }
+        self.waker.wake_by_ref();
+    }
+
+    fn handle_responses(&mut self, now: Now, connection: ConnectionId) {
+        let mut buffer = std::mem::take(&mut self.responses);
+        let mut responses = buffer.drain(..);
+        while let Some(group) = responses.as_slice().chunks(PREFETCH_COUNT).next() {
+            let keys = self.core.prefetch_operations(group).into_iter();
+            keys.filter_map(|key| self.recipients.get(key)).for_each(prefetch_value);
+            for response in responses.by_ref().take(PREFETCH_COUNT) {
+                self.core.handle_response(now, connection, response);
+                self.apply_effects(now);
+            }
+        }
+        drop(responses);
+        self.responses = buffer;
     }
 
     /// All requests for one connection share a write. A failed write causes further effects.
     fn write_requests(&mut self, now: Now) {
-        self.apply_effects(now);
         while self.connections.get_write_time().is_some_and(|time| time <= now.monotonic) {
             self.connections.write_due_requests(now, &mut self.core);
             self.apply_effects(now);
@@ -176,9 +213,8 @@ impl Driver {
     }
 
     fn apply_effects(&mut self, now: Now) {
-        self.connections.min_interval_ms = self.shared.min_request_interval_ms.load(Ordering::Relaxed);
         while let Some(effect) = self.core.poll_effect() {
-            self.shared.traffic.record_effect(&effect);
+            self.traffic.record_effect(&effect);
             self.apply_effect(now, effect);
         }
     }
@@ -197,7 +233,10 @@ impl Driver {
             }
             Effect::Close { connection } => self.connections.close_connection(connection),
             Effect::Finished { operation, result, attempts } => {
-                let recipient = self.recipients.remove(&operation).expect("an operation finishes once");
+                let recipient = self
+                    .recipients
+                    .remove(KeyData::from_ffi(operation.0).into())
+                    .expect("an operation finishes once");
                 self.delivered_bytes += result.as_ref().map_or(0, estimate_output_bytes);
                 recipient.deliver_result(now.monotonic, result, attempts);
             }

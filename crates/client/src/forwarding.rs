@@ -1,46 +1,70 @@
-//! The methods that a proxy uses to execute operations for its callers.
+//! The interface through which a proxy executes operations for its callers.
 
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
 
-use zonemeta_protocol::{Error, MonotonicTime, Operation, Output, Reply};
+use zonemeta_protocol::{Error, MonotonicTime, Now, Operation, Output, Reply};
 
 use crate::client::Client;
-use crate::driver::Recipient;
-use crate::errors::build_retry_later;
+use crate::clock::read_clocks;
+use crate::driver::{Driver, Recipient};
 use crate::options::Options;
-use crate::validation::estimate_size_bytes;
 
-impl Client {
-    /// Starts `operation`. The client's task calls `send_reply` with the reply to `RequestBody::Execute` and the time of
-    /// its completion. The record of a lookup stays packed.
-    ///
-    /// Fails with `retry_later` while the operations that wait for that task exceed `max_outstanding_bytes`.
-    pub fn forward_operation(
-        &self,
+/// Receives the replies to `RequestBody::Execute`, in which the record of a lookup stays packed.
+pub trait ReplySink: Send + Sync {
+    /// Must not call the client, which is locked.
+    fn send_reply(&self, now: MonotonicTime, request: ForwardedRequest, reply: Reply);
+}
+
+#[derive(Clone, Copy)]
+pub struct ForwardedRequest {
+    pub id: u64,
+    pub received_at: MonotonicTime,
+    /// See [`Operation::is_read`].
+    pub is_read: bool,
+    is_lookup: bool,
+}
+
+impl ForwardedRequest {
+    pub(crate) fn build_reply(self, result: Result<Output, Error>) -> Reply {
+        match result {
+            Ok(Output::Reply(reply)) if self.is_lookup => *reply,
+            result => Reply::Executed(Box::new(result)),
+        }
+    }
+}
+
+/// Starts operations without a queue, while each is still in the processor's cache.
+pub struct Forwarder<'a> {
+    driver: &'a mut Driver,
+    now: Now,
+}
+
+impl Forwarder<'_> {
+    pub fn start_operation(
+        &mut self,
         operation: Operation,
         options: Options,
-        send_reply: impl FnOnce(Reply, MonotonicTime) + Send + 'static,
-    ) -> Result<(), Error> {
-        let limit = self.shared.max_queued_bytes;
-        if self.shared.queued_bytes.load(Ordering::Relaxed) > limit {
-            return Err(build_retry_later(
-                format!("queued operations reached max_outstanding_bytes={limit}"),
-                None,
-            ));
-        }
-        let (size_bytes, is_lookup) =
-            (estimate_size_bytes(&operation), matches!(operation, Operation::GetObject { .. }));
-        self.shared.queued_bytes.fetch_add(size_bytes, Ordering::Relaxed);
-        let callback = Box::new(move |result, now| match result {
-            Ok(Output::Reply(reply)) if is_lookup => send_reply(*reply, now),
-            result => send_reply(Reply::Executed(Box::new(result)), now),
-        });
-        self.send_submission(operation, options, Recipient::Forwarder { size_bytes, callback });
-        Ok(())
+        id: u64,
+        sink: Arc<dyn ReplySink>,
+    ) {
+        let (is_read, is_lookup) = (operation.is_read(), matches!(operation, Operation::GetObject { .. }));
+        let request = ForwardedRequest { id, received_at: self.now.monotonic, is_read, is_lookup };
+        self.driver.start_operation(self.now, operation, options, Recipient::Caller(sink, request));
+    }
+}
+
+impl Client {
+    /// Calls `forward` with the client locked, so use it only on the thread of the client's task.
+    /// Returns `None` if the runtime has stopped.
+    pub fn forward_operations<T>(&self, forward: impl FnOnce(&mut Forwarder) -> T) -> Option<T> {
+        let driver = self.driver.upgrade()?;
+        let (driver, now) = (&mut *driver.lock().unwrap(), read_clocks());
+        driver.request_poll(now.monotonic);
+        Some(forward(&mut Forwarder { driver, now }))
     }
 
     /// Lets requests wait for each other as if every node had asked for at least `interval_ms`.
     pub fn set_min_request_interval(&self, interval_ms: u8) {
-        self.shared.min_request_interval_ms.store(interval_ms, Ordering::Relaxed);
+        self.forward_operations(|forwarder| forwarder.driver.connections.min_interval_ms = interval_ms);
     }
 }

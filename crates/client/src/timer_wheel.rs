@@ -2,8 +2,10 @@
 //!
 //! Nearly every timer is cancelled, so cancellation is eager: a finished request causes no wakeup.
 
-use slotmap::{Key, SlotMap};
+use slotmap::Key;
 use zonemeta_protocol::MonotonicTime;
+
+use crate::prefetch::PrefetchingMap;
 
 const TICK_NS: u64 = 1_000_000;
 const SLOT_COUNT: u64 = 1024;
@@ -23,7 +25,7 @@ struct Entry<T> {
 }
 
 pub(crate) struct TimerWheel<T> {
-    entries: SlotMap<TimerKey, Entry<T>>,
+    entries: PrefetchingMap<TimerKey, Entry<T>>,
     /// The first entry of each slot. Linked lists touch less memory than a vector per slot, which is always cold.
     slots: Vec<TimerKey>,
     /// One bit per non-empty slot.
@@ -35,7 +37,7 @@ pub(crate) struct TimerWheel<T> {
 impl<T> TimerWheel<T> {
     pub fn new() -> TimerWheel<T> {
         let slots = vec![TimerKey::default(); SLOT_COUNT as usize];
-        TimerWheel { entries: SlotMap::with_key(), slots, occupancy: Default::default(), cursor: 0 }
+        TimerWheel { entries: PrefetchingMap::default(), slots, occupancy: Default::default(), cursor: 0 }
     }
 
     pub fn skip_idle_time(&mut self, now: MonotonicTime) {
@@ -54,6 +56,13 @@ impl<T> TimerWheel<T> {
         self.entries.get_mut(next).into_iter().for_each(|next| next.previous = key);
         self.occupancy[(slot_index / WORD_BITS) as usize] |= 1 << (slot_index % WORD_BITS);
         key
+    }
+
+    /// Prepares the removal of a timer.
+    pub fn prefetch_timer(&self, key: TimerKey) {
+        if let Some(entry) = self.entries.get(key) {
+            std::hint::black_box([entry.previous, entry.next].map(|key| self.entries.contains_key(key)));
+        }
     }
 
     /// Returns `None` if the timer has expired or was removed.

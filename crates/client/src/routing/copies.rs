@@ -3,10 +3,10 @@
 use std::ops::Index;
 
 use rustc_hash::FxHashMap;
-use slotmap::SlotMap;
 use zonemeta_protocol::MonotonicTime;
 
 use crate::keys::{CallKey, CopyKey, PeerIndex};
+use crate::prefetch::{PrefetchingMap, prefetch_value};
 
 #[derive(Clone, Copy)]
 pub(super) struct RequestCopy {
@@ -26,7 +26,7 @@ pub(super) struct RequestCopy {
 #[derive(Default)]
 pub(super) struct Copies {
     /// Each with its index in `keys_by_peer`.
-    copies: SlotMap<CopyKey, (RequestCopy, usize)>,
+    copies: PrefetchingMap<CopyKey, (RequestCopy, usize)>,
     keys_by_peer: FxHashMap<PeerIndex, Vec<CopyKey>>,
 }
 
@@ -48,6 +48,13 @@ impl Copies {
 
     pub fn find_copy(&self, key: CopyKey) -> Option<RequestCopy> {
         self.copies.get(key).map(|&(copy, _)| copy)
+    }
+
+    /// Prepares the removal of a copy, and returns its call.
+    pub fn prefetch_copy(&self, key: CopyKey) -> Option<CallKey> {
+        let (copy, index) = self.copies.get(key)?;
+        prefetch_value(&self.keys_by_peer[&copy.peer][*index]);
+        Some(copy.call)
     }
 
     pub fn remove_copy(&mut self, key: CopyKey) -> RequestCopy {

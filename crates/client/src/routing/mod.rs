@@ -13,6 +13,7 @@ mod map_fetch;
 mod map_refresh;
 mod peer;
 mod peers;
+pub(crate) mod prefetch;
 mod redirects;
 mod relays;
 pub(crate) mod router;

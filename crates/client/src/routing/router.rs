@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use slotmap::{Key, SlotMap};
+use slotmap::Key;
 use zonemeta_protocol::{ClusterMap, MonotonicTime, Now};
 
 use super::call::{Call, CallResult, Owner, Phase};
@@ -19,6 +19,7 @@ use super::waiters::WindowWaiters;
 use crate::effects::{CoreContext, Timer};
 use crate::keys::{CallKey, CopyKey, RouteKey};
 use crate::options::CoreSettings;
+use crate::prefetch::PrefetchingMap;
 use crate::timer_wheel::TimerKey;
 
 pub(crate) struct Router {
@@ -28,7 +29,7 @@ pub(crate) struct Router {
     pub(super) routes: Routes,
     pub(super) slot_index: SlotIndex,
     pub(super) map_fetch: MapFetch,
-    pub(super) calls: SlotMap<CallKey, Call>,
+    pub(super) calls: PrefetchingMap<CallKey, Call>,
     pub(super) copies: Copies,
     pub(super) searches: FxHashMap<RouteKey, Search>,
     /// Waiting calls to dispatch before the current input ends. A queue avoids recursion.
@@ -47,7 +48,7 @@ impl Router {
             slot_index: SlotIndex::default(),
             map_fetch: MapFetch::default(),
             peers,
-            calls: SlotMap::with_key(),
+            calls: PrefetchingMap::default(),
             copies: Copies::default(),
             searches: FxHashMap::default(),
             resumed_calls: VecDeque::new(),

@@ -10,7 +10,7 @@ mod forward;
 pub(crate) mod garbage;
 mod list;
 mod locate;
-mod object;
+pub(crate) mod object;
 mod purge;
 pub(crate) mod replies;
 mod resolver;

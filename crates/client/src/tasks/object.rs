@@ -14,6 +14,7 @@ use super::write_result::{build_no_such_upload, convert_outcome};
 use crate::effects::CoreContext;
 use crate::errors::{build_no_such_bucket, build_no_such_key, build_outcome_unknown, build_protocol_error};
 use crate::keys::Source;
+use crate::prefetch::prefetch_value;
 use crate::routing::call::{CallRequest, Failure};
 
 const FENCE_TAG: u32 = 1;
@@ -24,7 +25,7 @@ enum Action {
     GetPacked,
     Query(KeyQuery),
     GetOutcome,
-    Write(Condition, Mutation),
+    Write(Condition, Box<Mutation>),
 }
 
 pub(crate) struct ObjectTask {
@@ -70,7 +71,16 @@ impl ObjectTask {
             ),
         };
         let resolver = BucketResolver::new(bucket, history);
-        ObjectTask { resolver, key, uuid, action: Action::Write(condition, mutation) }
+        ObjectTask { resolver, key, uuid, action: Action::Write(condition, Box::new(mutation)) }
+    }
+
+    /// Prepares the end of the task, which frees or returns these.
+    pub fn prefetch_fields(&self) {
+        prefetch_value(self.key.as_str());
+        prefetch_value(self.resolver.name.as_str());
+        if let Action::Write(_, mutation) = &self.action {
+            prefetch_mutation(mutation);
+        }
     }
 
     pub fn keep_record_packed(&mut self) {
@@ -136,12 +146,12 @@ impl ObjectTask {
                 position,
                 uuid,
                 condition: *condition,
-                mutation: mutation.clone(),
+                mutation: Mutation::clone(mutation),
                 version_base: bucket.version_base,
                 is_versioned: bucket.is_versioned,
                 signature: entry.signature,
                 is_recreated: entry.get_max_deleted_version() > 0,
-                bucket_created_at_s: match mutation {
+                bucket_created_at_s: match **mutation {
                     Mutation::Import(_) => u32::try_from(bucket.created_at.0 / 1000).unwrap_or(u32::MAX),
                     _ => 0,
                 },
@@ -176,6 +186,18 @@ impl ObjectTask {
             (_, Ok(_)) => Err(build_protocol_error("Record, Parts or Outcome")),
             (_, Err(error)) => Err(error),
         }
+    }
+}
+
+pub(crate) fn prefetch_mutation(mutation: &Mutation) {
+    if let Mutation::Put(content) = mutation {
+        prefetch_value(&content.locations[..]);
+        content
+            .metadata
+            .iter()
+            .take(4)
+            .flat_map(|(name, value)| [name, value])
+            .for_each(|text| prefetch_value(text.as_str()));
     }
 }
 

@@ -4,14 +4,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use zonemeta_client::{Client, Options};
+use zonemeta_client::{Client, ForwardedRequest, Forwarder, Options, ReplySink};
 use zonemeta_http::MAX_TIMEOUT_MS;
 use zonemeta_protocol::{
     EncodedOperation, Hello, MonotonicTime, Rejection, Reply, Request, RequestBody, Response,
 };
-use zonemeta_transport::{
-    FrameReader, FrameSender, Role, TransportError, accept, create_frame_queue, read_monotonic_clock,
-};
+use zonemeta_transport::{FrameReader, FrameSender, Role, TransportError, accept, create_frame_queue};
 
 use super::Proxy;
 use crate::frontend::{Monitored, RequestWeight, load};
@@ -30,8 +28,10 @@ struct CallerConnection {
     client: Client,
     role: Role,
     /// Each unanswered request holds a clone.
-    responses: Arc<FrameSender>,
+    responses: Arc<ResponseQueue>,
 }
+
+struct ResponseQueue(FrameSender);
 
 impl Proxy {
     pub(super) async fn serve_connection(self: Arc<Self>, socket: AcceptedSocket, client: Client) {
@@ -45,7 +45,7 @@ impl Proxy {
             proxy: self,
             client,
             role: stream.remote_role,
-            responses: Arc::new(responses),
+            responses: Arc::new(ResponseQueue(responses)),
         };
         let Err(error) = tokio::select! {
             biased;
@@ -59,14 +59,17 @@ impl Proxy {
 impl CallerConnection {
     async fn read_requests(&self, mut reader: FrameReader) -> Result<Infallible, TransportError> {
         loop {
-            self.responses.wait_for_capacity().await.map_err(|_| TransportError::Closed)?;
+            self.responses.0.wait_for_capacity().await.map_err(|_| TransportError::Closed)?;
             reader.wait_for_frame().await?;
-            let (received_at, mut request_count) = (read_monotonic_clock(), 0);
-            while let Some((request, _)) = reader.take_message()? {
-                self.handle_request(request, received_at);
-                request_count += 1;
-            }
-            self.proxy.native_requests.inc_by(request_count);
+            let result = self.client.forward_operations(|forwarder| {
+                let mut request_count = 0;
+                while let Some((request, _)) = reader.take_message()? {
+                    self.handle_request(forwarder, request);
+                    request_count += 1;
+                }
+                Ok(request_count)
+            });
+            self.proxy.native_requests.inc_by(result.unwrap_or(Err(TransportError::Closed))?);
         }
     }
 
@@ -77,29 +80,29 @@ impl CallerConnection {
         (Arc::strong_count(&self.responses) > 1).then_some(Duration::from_millis(interval_ms.into()))
     }
 
-    fn handle_request(&self, Request { id, timeout_ms, body }: Request, received_at: MonotonicTime) {
+    fn handle_request(&self, forwarder: &mut Forwarder, Request { id, timeout_ms, body }: Request) {
         let result = match body {
             RequestBody::Ping => Ok(Reply::Pong),
             RequestBody::GetMap { .. } => Ok(Reply::Proxy),
             RequestBody::Execute(_) if !self.proxy.is_ready() => Err(REFUSAL),
             RequestBody::Execute(_) if !load::admit_request(RequestWeight::Native) => Err(OVERLOADED),
             RequestBody::Execute(encoded) => {
-                match self.start_operation(&encoded, id, timeout_ms, received_at) {
+                match self.start_operation(forwarder, &encoded, id, timeout_ms) {
                     Ok(()) => return,
                     Err(rejection) => Err(rejection),
                 }
             }
             _ => Err(Rejection::InvalidArgument("the request is for a node; this is a proxy".into())),
         };
-        _ = self.responses.force_message(&build_response(id, result));
+        _ = self.responses.0.force_message(&build_response(id, result));
     }
 
     fn start_operation(
         &self,
+        forwarder: &mut Forwarder,
         encoded: &EncodedOperation,
         id: u64,
         timeout_ms: u32,
-        received_at: MonotonicTime,
     ) -> Result<(), Rejection> {
         let operation =
             encoded.decode_operation().map_err(|error| Rejection::InvalidArgument(error.to_string()))?;
@@ -108,18 +111,21 @@ impl CallerConnection {
             .map_err(|error| Rejection::PermissionDenied(error.message))?;
         let timeout = Duration::from_millis(MAX_TIMEOUT_MS.min(timeout_ms.into()));
         let options = Options::with_timeout(timeout - MAX_RESPONSE_MARGIN.min(timeout / 20));
-        let (responses, is_read) = (self.responses.clone(), operation.is_read());
-        let send_reply = move |reply, now: MonotonicTime| {
-            let mut response = build_response(id, Ok(reply));
-            response.service_time_ms = (now - received_at).as_millis().try_into().unwrap_or(u16::MAX);
-            if responses.send_message(&response).is_err() {
-                if is_read {
-                    response.result = Err(REFUSAL);
-                }
-                _ = responses.force_message(&response);
+        forwarder.start_operation(operation, options, id, self.responses.clone());
+        Ok(())
+    }
+}
+
+impl ReplySink for ResponseQueue {
+    fn send_reply(&self, now: MonotonicTime, request: ForwardedRequest, reply: Reply) {
+        let mut response = build_response(request.id, Ok(reply));
+        response.service_time_ms = (now - request.received_at).as_millis().try_into().unwrap_or(u16::MAX);
+        if self.0.send_message(&response).is_err() {
+            if request.is_read {
+                response.result = Err(REFUSAL);
             }
-        };
-        self.client.forward_operation(operation, options, send_reply).map_err(|_| OVERLOADED)
+            _ = self.0.force_message(&response);
+        }
     }
 }
 
