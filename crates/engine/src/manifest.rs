@@ -15,7 +15,7 @@ use zonemeta_storage::{BLOCK_BYTES, FileSystem, StorageError, StorageResult};
 use crate::keys::Bounds;
 use crate::layout::{Layout, Partition, Run, sum_run_bytes};
 use crate::local_rows::LocalRows;
-use crate::table::{Table, TableDescriptor, read_extent};
+use crate::table::{Table, TableDescriptor, get_table_path, read_extent};
 use crate::transfer::{ChangeHistory, Staging};
 
 pub const MANIFEST_NAME: &str = "manifest";
@@ -146,6 +146,14 @@ impl Manifest {
             || !self.partitions.is_sorted_by(|left, right| left.start < right.start)
         {
             return Err(describe_damage("has unordered partitions"));
+        }
+        // Otherwise a start would wait for the device once per table.
+        for table in &self.tables {
+            if let Ok(reader) = fs.open_reader(&get_table_path(directory, table.id))
+                && let Ok(length) = reader.get_length()
+            {
+                reader.start_read(table.data_bytes, length.saturating_sub(table.data_bytes) as usize);
+            }
         }
         let mut tables = BTreeMap::new();
         for mut descriptor in self.tables.iter().copied() {

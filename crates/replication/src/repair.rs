@@ -85,12 +85,12 @@ pub struct RepairPacer {
     pub usage: RepairUsage,
     /// The size of the snapshot chunks and missed entries received, for the host's metrics.
     pub received_bytes: u64,
-    /// The time that the data to send takes at the recent rate, unless either is 0.
+    /// The time that the data to send takes at the recent rate, if it is decreasing.
     pub(crate) remaining_time_s: Option<u64>,
     /// The size sent since the worker's leaders last had nothing to send.
     total_sent_bytes: u64,
-    /// The start of the period whose rate is measured, and the size sent since.
-    sent: (MonotonicTime, u64),
+    /// The size that remained to be sent at each estimate of the latest [`RATE_WINDOW`], oldest first.
+    remaining_sizes: VecDeque<(MonotonicTime, u64)>,
     /// When the repair being received started, and the size acknowledged since.
     acknowledged: (MonotonicTime, u64),
 }
@@ -110,7 +110,7 @@ impl RepairPacer {
             received_bytes: 0,
             remaining_time_s: None,
             total_sent_bytes: 0,
-            sent: Default::default(),
+            remaining_sizes: VecDeque::new(),
             acknowledged: Default::default(),
         }
     }
@@ -136,20 +136,21 @@ impl RepairPacer {
         }
     }
 
-    /// Call periodically with the size that the worker's leaders have yet to send.
+    /// Call periodically with the size that the worker's leaders have yet to send. The time follows from the
+    /// decrease of that size and not from the bytes sent, because the size includes unchanged rows and live writes.
     pub fn estimate_remaining_time(&mut self, now: MonotonicTime, remaining_bytes: u64) {
-        if remaining_bytes == 0 {
-            self.sent = (now, 0);
-            if let size_bytes @ 1.. = std::mem::take(&mut self.total_sent_bytes) {
-                tracing::info!(size_bytes, "repair sent");
-            }
+        if remaining_bytes == 0
+            && let size_bytes @ 1.. = std::mem::take(&mut self.total_sent_bytes)
+        {
+            tracing::info!(size_bytes, "repair sent");
         }
-        let (duration, sent_bytes) = (now - self.sent.0, self.sent.1);
-        self.remaining_time_s = (sent_bytes > 0)
-            .then(|| (duration.as_secs_f64() * remaining_bytes as f64 / sent_bytes as f64).ceil() as u64);
-        if duration > RATE_WINDOW {
-            self.sent = (self.sent.0 + duration / 2, sent_bytes / 2);
-        }
+        self.remaining_sizes.retain(|&(time, _)| now - time <= RATE_WINDOW);
+        let peak = self.remaining_sizes.iter().max_by_key(|(_, size_bytes)| size_bytes);
+        self.remaining_time_s = peak.filter(|peak| peak.1 > remaining_bytes).map(|&(time, peak_bytes)| {
+            let remaining_ratio = remaining_bytes as f64 / (peak_bytes - remaining_bytes) as f64;
+            ((now - time).as_secs_f64() * remaining_ratio).ceil() as u64
+        });
+        self.remaining_sizes.push_back((now, remaining_bytes));
     }
 
     /// Returns when the next message is due.
@@ -176,7 +177,6 @@ impl RepairPacer {
             send_message(message)
         });
         usage.read_bytes += sent_bytes;
-        self.sent.1 += sent_bytes;
         usage.is_read_limited |=
             !data.messages.is_empty() && read_bytes_per_second < self.max_bytes_per_second;
         let acknowledged_bytes =

@@ -17,9 +17,10 @@ use crate::{check_errno, lock_mutex};
 
 const EXT4_IOC_SHUTDOWN: rustix::ioctl::Opcode = rustix::ioctl::opcode::read::<u32>(b'X', 125);
 const EXT4_GOING_FLAGS_NOLOGFLUSH: u32 = 2;
-/// Lazy initialization would write in the background during the measurement.
+/// Lazy initialization would write in the background during the measurement. Discarding a large image would stall
+/// the file system that holds the images of the other nodes.
 const FORMAT_OPTIONS: &str =
-    "-q -F -b 4096 -m 0 -N 65536 -J size=64 -E lazy_itable_init=0,lazy_journal_init=0";
+    "-q -F -b 4096 -m 0 -N 65536 -J size=64 -E lazy_itable_init=0,lazy_journal_init=0,nodiscard";
 const UNMOUNT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Disk {

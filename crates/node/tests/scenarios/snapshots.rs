@@ -138,3 +138,34 @@ fn finish_a_rebuild_while_writes_exceed_the_repair_limit() {
         assert!(cluster.time - start < 30 * SECOND, "the rebuild has not finished");
     }
 }
+
+#[test]
+fn estimate_the_size_and_the_time_of_a_rebuild() {
+    let (mut cluster, [leader, _, third]) = Cluster::start_with(0, |settings| {
+        settings.replication.snapshot_chunk_bytes = 4 << 10;
+        settings.replication.repair_bytes_per_second = 64 << 10;
+    });
+    (0..KEY_COUNT).for_each(|index| cluster.put_value(SHARD, &format!("{index:01000}"), 1));
+    let offers = cluster.network.hold_messages(SHARD, Kind::SnapshotOffer);
+    cluster[third].wipe_disk();
+    cluster.run_for(3 * SECOND);
+    let get_status = |cluster: &Cluster| cluster.find_replica(leader, SHARD).unwrap();
+    let status = get_status(&cluster);
+    assert!(status.repair_bytes >= (KEY_COUNT * ROW_BYTES) as u64, "{status:?}");
+    cluster.network.remove_rule(offers);
+    cluster.run_for(5 * SECOND);
+    let (start, estimate_s) = (cluster.time, get_status(&cluster).repair_time_s.unwrap() as f64);
+    cluster.wait_until("nothing is left to send", |cluster| get_status(cluster).repair_bytes == 0);
+    let duration_s = (cluster.time - start).as_secs_f64();
+    assert!((0.7..1.5).contains(&(estimate_s / duration_s)), "estimated {estimate_s} s for {duration_s} s");
+}
+
+#[test]
+fn repeat_no_verification_after_a_restart() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    cluster.assert_recovery();
+    cluster.put_values(SHARD, 10, 1);
+    cluster[third].cycle_power();
+    cluster.wait_for_health();
+    assert_eq!(cluster.find_replica(third, SHARD).unwrap().verification, None);
+}

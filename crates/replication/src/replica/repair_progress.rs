@@ -22,9 +22,10 @@ impl Replica {
             return size_bytes;
         }
         if follower.catch_up.needs_snapshot() {
-            // The follower has not reported the state of its rows yet. A learner usually has none.
-            let first_sequence =
-                self.history.find_first_sequence().filter(|_| follower.member.role != Role::Learner);
+            // The follower has not reported the state of its rows yet. A new one usually has none.
+            let is_new = follower.member.role == Role::Learner
+                || self.find_rebuilding_voter() == Some(&follower.member);
+            let first_sequence = self.history.find_first_sequence().filter(|_| !is_new);
             let spans = row_keys::list_spans(&self.header.descriptor).into_iter();
             let spans = spans.map(|(start, end)| ExportSpan { start, end, first_sequence });
             return spans.map(|span| context.engine.estimate_export_bytes(&span)).sum();

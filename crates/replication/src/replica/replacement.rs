@@ -46,7 +46,7 @@ impl Replica {
     }
 
     /// Returns the voter that has replaced a lost disk, until it has caught up.
-    fn find_rebuilding_voter(&self) -> Option<&Member> {
+    pub(super) fn find_rebuilding_voter(&self) -> Option<&Member> {
         let membership = &self.header.membership;
         let id = membership.promotion?.promoted;
         let is_complete = membership.find_retained_move_source().is_some()
