@@ -12,7 +12,7 @@ use crate::faults::FaultEvent;
 use crate::machine::Machine;
 use crate::process::StopKind;
 use crate::scenario::{ZONE_COUNT, get_zone};
-use crate::time::{MILLISECOND, SECOND};
+use crate::time::{MILLISECOND, Nanos, SECOND};
 use crate::world::{CheckResult, World, get_node_id, get_node_index};
 
 struct DamagedDisk {
@@ -32,6 +32,9 @@ pub struct Damage {
     disk_ids: BTreeMap<usize, DiskId>,
     /// Per node: an earlier image of its current disk.
     images: BTreeMap<usize, VirtualDisk>,
+    /// A running node, and the time until which starting nodes waive it. No disk is damaged afterwards, because a
+    /// waiver accepts the loss that a rollback would cause.
+    pub waiver: Option<(usize, Nanos)>,
 }
 
 impl Damage {
@@ -127,6 +130,7 @@ impl World {
     fn may_damage_disk(&self, node: usize) -> bool {
         self.invariants.is_bootstrapped
             && self.damage.is_repaired()
+            && self.damage.waiver.is_none()
             && !self.has_latent_damage()
             && self.machines[node].get_member().is_some()
     }

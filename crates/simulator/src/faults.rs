@@ -17,6 +17,9 @@ pub const MAX_CLOCK_ERROR_MS: u64 = 1_000;
 /// The most by which a time daemon can slew a Linux clock.
 pub const MAX_RATE_ERROR: u64 = Clock::TRUE_RATE / 10;
 
+/// Of [`ADDITIONAL_FAULTS`].
+const MAX_COMPOUND_FAULT_DURATION: Nanos = 9 * SECOND;
+
 /// Each function receives the time at which the fault must end.
 enum Injection {
     Network(fn(&mut World, Nanos)),
@@ -87,6 +90,7 @@ static ADDITIONAL_FAULTS: &[(f64, Fault)] = &[
     (0.075, define_fault("node_addition", Cluster(World::add_node))),
     (0.075, define_fault("decommission", Cluster(World::decommission_random_node))),
     (0.02, define_fault("isolation_with_restart", Cluster(World::isolate_node_and_restart_followers))),
+    (0.005, define_fault("isolation_with_waiver", Cluster(World::isolate_node_and_waive_it))),
     (0.03, define_fault("unwitnessed_rollback", Damage(World::prepare_unwitnessed_rollback))),
     (0.02, define_fault("isolation_without_lease", Cluster(World::isolate_node_without_lease))),
     (0.04, define_fault("isolation_with_drift", Cluster(World::isolate_node_with_slow_clock))),
@@ -138,6 +142,8 @@ impl World {
         self.save_disk_image();
         for (probability, fault) in ADDITIONAL_FAULTS {
             if self.random.draw_bool(*probability) && self.inject_fault(fault, self.faults_end_time) {
+                self.waits
+                    .record_fault(self.faults_end_time.min(self.get_time() + MAX_COMPOUND_FAULT_DURATION));
                 self.faults.add_count(fault.name, 1);
             }
         }
@@ -146,6 +152,7 @@ impl World {
             self.random.choose_item(&[(20 * MILLISECOND, SECOND), (500 * MILLISECOND, 5 * SECOND)]);
         let end_time = self.faults_end_time.min(self.get_time() + self.random.draw_log_uniform(low..=high));
         if self.inject_fault(fault, end_time) {
+            self.waits.record_fault(end_time);
             self.faults.add_count(fault.name, 1);
         }
         // A fault soon after another interrupts the reaction to the first.

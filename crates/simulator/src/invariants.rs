@@ -89,6 +89,9 @@ impl World {
         let inspections: Vec<_> = workers.flat_map(|thread| thread.worker.inspect_replicas()).collect();
         for replica in &inspections {
             check_zones(replica)?;
+            if self.scenario.final_outage_zone.is_some() {
+                self.waits.record_configuration(replica, self.queue.get_time());
+            }
             self.record_descriptor(&replica.descriptor)?;
         }
         if self.damage.is_repaired() {
@@ -103,6 +106,9 @@ impl World {
         leases.retain(|(_, status)| status.has_lease);
         self.update_repair_state(&leases, &inspections);
         self.update_health(&replicas);
+        if self.scenario.final_outage_zone.is_some() {
+            self.update_wait_causes();
+        }
         self.waive_retired_nodes(&replicas);
         self.run_operator()
     }

@@ -23,6 +23,21 @@ impl World {
     /// The restarted followers have forgotten the support on which the isolated node's leases rest.
     pub fn isolate_node_and_restart_followers(&mut self) -> bool {
         let (_, followers) = self.isolate_random_node();
+        self.restart_followers(followers)
+    }
+
+    /// The restarted followers would first wait for the isolated node's answer to their survey. An operator has
+    /// waived that, so only the wait at every start protects the leases.
+    pub fn isolate_node_and_waive_it(&mut self) -> bool {
+        if !self.damage.is_repaired() {
+            return false;
+        }
+        let (node, followers) = self.isolate_random_node();
+        self.damage.waiver = Some((node, self.get_time() + MAX_RESTART_DELAY));
+        self.restart_followers(followers)
+    }
+
+    fn restart_followers(&mut self, followers: Vec<usize>) -> bool {
         for node in followers {
             let delay = self.random.draw_log_uniform(MILLISECOND..=MAX_RESTART_DELAY);
             self.kill_process(node, StopKind::Crash, self.faults_end_time.min(self.get_time() + delay));

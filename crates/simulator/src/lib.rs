@@ -29,6 +29,7 @@ mod report;
 mod scenario;
 mod threads;
 mod time;
+mod waits;
 mod workload;
 mod world;
 

@@ -1,22 +1,19 @@
 //! The zone outage that follows the random faults, and the waits that docs/guarantees.md allows in it.
 
-use zonemeta_protocol::{NodeId, ShardDescriptor};
+use zonemeta_protocol::NodeId;
 
 use crate::health::Replicas;
 use crate::process::StopKind;
-use crate::scenario::{ZONE_COUNT, get_zone};
+use crate::scenario::get_zone;
 use crate::time::{MILLISECOND, Nanos, SECOND};
+use crate::waits::{EARLIER_FAILURE_DELAY, ExposedNodes, LINK_RESUMPTION_TIME};
 use crate::world::{CheckResult, World, get_node_index};
 
 /// The guaranteed time from the loss of a zone until every shard accepts writes.
 const FAILOVER_TIMEOUT: Nanos = 10 * SECOND;
-/// A cluster looks healthy as soon as a partition ends, but its suspended links resume a keepalive and a sync later.
-const LINK_RESUMPTION_TIME: Nanos = 500 * MILLISECOND;
 const MAX_MESSAGE_DELAY: Nanos = 4 * SECOND;
 /// Survivors may restart once the lost zone has been silent for this long.
 const RESTART_DELAY: Nanos = 5 * SECOND;
-/// A node that failed this long before an outage may return during it, if each zone has several nodes.
-const EARLIER_FAILURE_DELAY: Nanos = 3 * SECOND;
 
 impl World {
     pub fn run_zone_outage(&mut self) -> CheckResult {
@@ -28,25 +25,23 @@ impl World {
         let (lost, survivors): (Vec<usize>, _) =
             (0..self.machines.len()).partition(|&node| get_zone(node) == zone);
         // Otherwise the outage may overlap a survivor's restart, or the end of its partition.
-        let mut stable_shards = Vec::new();
         if is_recovered {
             self.run_until(self.get_time() + LINK_RESUMPTION_TIME, |_| false)?;
             self.wait_for_recovery()?;
-            stable_shards = self.list_stable_shards();
             self.stop_survivor_before_outage(&survivors)?;
         }
-        tracing::info!("FAULT final outage of zone {zone}");
+        let exposed = self.find_exposed_nodes();
+        tracing::info!("FAULT final outage of zone {zone}, with {exposed:?}");
         self.faults.add_count("final_zone_outage", 1);
         for &node in &lost {
             self.kill_process(node, StopKind::PowerLoss, self.get_time());
             self.machines[node].conditions.powered_off_until = Nanos::MAX;
         }
-        self.wait_for_service_or_waive(zone, &stable_shards)?;
+        self.wait_for_service_or_waive(zone, &exposed)?;
         // An arbiter that is switched off as a survivor restarts is one more failure.
         if self.operator.is_finished() && self.random.draw_bool(0.6) {
-            let stable_shards = self.list_stable_shards();
             self.restart_survivors(&survivors)?;
-            self.wait_for_service_or_waive(zone, &stable_shards)?;
+            self.wait_for_service_or_waive(zone, &ExposedNodes::default())?;
         }
         self.machines.iter_mut().for_each(|machine| machine.conditions.powered_off_until = 0);
         Ok(())
@@ -58,12 +53,7 @@ impl World {
     }
 
     fn stop_survivor_before_outage(&mut self, survivors: &[usize]) -> CheckResult {
-        let count_nodes = |zone| {
-            (0..self.machines.len())
-                .filter(|&node| get_zone(node) == zone && self.operator.is_active(node))
-                .count()
-        };
-        if (0..ZONE_COUNT).all(|zone| count_nodes(zone) > 1) && self.random.draw_bool(0.7) {
+        if self.has_several_nodes_per_zone() && self.random.draw_bool(0.7) {
             self.run_until(self.get_time().max(self.get_last_delivery_time()), |_| false)?;
             tracing::info!("FAULT power loss before the outage");
             self.faults.add_count("power_loss_before_outage", 1);
@@ -71,6 +61,7 @@ impl World {
                 (self.random.choose_item(survivors), self.get_time() + EARLIER_FAILURE_DELAY);
             let restart_time = outage_time + self.random.draw_uniform(MILLISECOND..=2 * SECOND);
             self.kill_process(node, StopKind::PowerLoss, restart_time);
+            self.update_wait_causes();
             self.run_until(outage_time, |_| false)?;
         }
         Ok(())
@@ -116,24 +107,20 @@ impl World {
         }
     }
 
-    fn list_stable_shards(&self) -> Vec<ShardDescriptor> {
-        let shards = self.invariants.map.iter().flat_map(|map| map.iter_groups());
-        shards.filter(|shard| shard.pending_move.is_none()).cloned().collect()
-    }
-
-    /// A shard may wait only if it is not among `stable_shards`, and its status names a node of `zone`.
-    fn wait_for_service_or_waive(&mut self, zone: usize, stable_shards: &[ShardDescriptor]) -> CheckResult {
+    /// A shard may wait only in a listed case, and its status must name a node of `zone`.
+    fn wait_for_service_or_waive(&mut self, zone: usize, exposed: &ExposedNodes) -> CheckResult {
         let Err(failure) = self.wait_for_service(zone) else { return Ok(()) };
         let is_in_zone = |&node_id: &NodeId| get_zone(get_node_index(node_id)) == zone;
-        for replicas in self.list_replicas().into_values() {
+        for (shard_id, replicas) in self.list_replicas() {
             let statuses = || replicas.iter().map(|(_, status)| status);
-            let latest = statuses().map(|status| &status.descriptor).max_by_key(|shard| shard.generation);
+            let members = statuses().flat_map(|status| status.voters.iter().chain(&status.learners));
+            let nodes: Vec<_> = members.filter(|id| !is_in_zone(id)).map(|&id| get_node_index(id)).collect();
             // A child that one survivor lacks waits with its parent.
             let voter_count = replicas.iter().filter(|(id, status)| status.voters.contains(id)).count();
-            let may_wait = latest.is_some_and(|shard| !stable_shards.contains(shard))
+            let may_wait = self.waits.may_wait(exposed, shard_id, &nodes)
                 && (voter_count < 2 || statuses().any(|status| status.awaited_nodes.iter().any(is_in_zone)));
             if !may_wait && !statuses().any(|status| status.is_serving) {
-                return Err(failure);
+                return Err(format!("shard {shard_id} may not wait: {failure}"));
             }
         }
         self.activity.add_count("outages_with_waiver", 1);

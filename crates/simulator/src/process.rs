@@ -108,6 +108,9 @@ impl World {
             client: self.add_client(node),
         };
         self.machines[node].process = Process::Member(Box::new(member));
+        if let Some((waived, _)) = self.damage.waiver.filter(|&(_, end_time)| self.get_time() <= end_time) {
+            self.waive_node(waived);
+        }
         self.wake_liveness(node, self.get_time());
         (0..worker_count).for_each(|worker| self.wake_worker(node, worker, self.get_time()));
     }

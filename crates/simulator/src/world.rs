@@ -17,6 +17,7 @@ use crate::report::{Counters, RunReport};
 use crate::scenario::Scenario;
 use crate::threads::{Message, ThreadEvent};
 use crate::time::{EventQueue, Nanos, SECOND};
+use crate::waits::WaitCauses;
 use crate::workload::{ModelWorkload, Workload};
 
 /// Far above any healthy run, so that a busy loop fails its seed.
@@ -63,6 +64,7 @@ pub struct World {
     pub operator: Operator,
     pub damage: Damage,
     pub invariants: Invariants,
+    pub waits: WaitCauses,
     /// Every fault ends by this time, and so does the random workload.
     pub faults_end_time: Nanos,
     pub faults: Counters,
@@ -97,6 +99,7 @@ impl World {
             operator: Operator::new(&scenario),
             damage: Damage::default(),
             invariants: Invariants::default(),
+            waits: WaitCauses::default(),
             faults_end_time: scenario.faults_start_time + scenario.faults_duration,
             faults: Counters::default(),
             activity: Counters::default(),
