@@ -14,6 +14,8 @@ mod leadership;
 mod persistence;
 mod preference;
 mod quorum_recovery;
+#[cfg(test)]
+mod race_tests;
 mod reconfiguration;
 mod removal;
 mod repair_progress;

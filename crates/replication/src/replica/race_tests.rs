@@ -1,0 +1,158 @@
+//! Races between tails, snapshots and surveys that need an exact order of inputs at one replica.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use zonemeta_liveness::{Incarnation, PeerView};
+use zonemeta_protocol::{ClusterId, ClusterMap, DiskFullness, DiskId, NodeId, ShardDescriptor, ShardId};
+use zonemeta_storage::TableChunk;
+use zonemeta_storage::memory::MemoryEngine;
+
+use super::Replica;
+use crate::log_record::{EntryId, StoredEntry};
+use crate::message::Body;
+use crate::replica_rows::INITIAL_ENTRY;
+use crate::rollback::{LocalVoter, RollbackMessage};
+use crate::snapshot::{SnapshotChunk, SnapshotOffer};
+use crate::{LogReplay, ReplicaContext, ShardMessage, create_initial_replicas};
+
+/// Returns one of three voters. Its log has uncommitted entries of `terms`.
+fn start_voter(node_id: u16, terms: &[u64]) -> (Replica, ReplicaContext) {
+    let nodes = [1, 2, 3].map(NodeId).into();
+    let shard = ShardDescriptor { id: ShardId(1), generation: 1, nodes, ..ShardDescriptor::default() };
+    let (engine, node_id) = (Arc::new(MemoryEngine::default()), NodeId(node_id));
+    let get_disk_id = |node_id: NodeId| DiskId(node_id.0.into());
+    create_initial_replicas(&*engine, node_id, [&shard].into_iter(), get_disk_id).unwrap();
+    let mut recovered = LogReplay::default().recover_replicas(&*engine).unwrap().remove(0);
+    recovered.log.append_entries(INITIAL_ENTRY.index + 1, build_entries(terms));
+    recovered.vote_state.term = 5;
+    let controller = ShardDescriptor::default();
+    let map =
+        ClusterMap { cluster_id: ClusterId(1), version: 1, nodes: vec![], controller, shards: vec![shard] };
+    let (settings, view) = Default::default();
+    let mut context =
+        ReplicaContext::new(node_id, get_disk_id(node_id), settings, engine, view, map.into(), 0);
+    (Replica::new(&mut context, recovered), context)
+}
+
+fn build_entries(terms: &[u64]) -> Vec<StoredEntry> {
+    terms
+        .iter()
+        .map(|&term| StoredEntry { term, is_membership_change: false, data: Default::default() })
+        .collect()
+}
+
+/// Returns node 1's offer of its state at `index`. Node 1 knows nothing about the third voter.
+fn build_offer(receiver: &Replica, index: u64) -> SnapshotOffer {
+    let mut offer = start_voter(1, &[]).0.build_snapshot_offer(receiver.get_replica_id(), index, 0);
+    offer.applied.entry = EntryId { index, term: 2 };
+    offer.log_base = offer.applied.entry;
+    offer
+}
+
+fn start_tail_at(index: u64) -> (Replica, ReplicaContext) {
+    let (mut replica, mut context) = start_voter(2, &[]);
+    let grant = build_offer(&replica, index);
+    let (leader, term) = (grant.header.replica_id, grant.term);
+    replica.handle_tail_message(&mut context, leader, super::tail::TailMessage::Grant(grant.into())).unwrap();
+    replica.start_tail(&mut context, leader, term);
+    assert_eq!(replica.raft.get_log_base().index, index);
+    (replica, context)
+}
+
+/// Returns whether `replica` has accepted `offer`.
+fn send_offer(replica: &mut Replica, context: &mut ReplicaContext, offer: SnapshotOffer) -> bool {
+    replica.handle_snapshot_offer(context, offer.header.replica_id, offer).unwrap();
+    replica.snapshot_receiver.is_some()
+}
+
+#[test]
+fn erase_no_rows_for_a_full_copy_while_another_voter_may_have_only_a_tail() {
+    for is_third_complete in [false, true] {
+        let (mut replica, mut context) = start_voter(2, &[]);
+        Arc::make_mut(&mut context.view).disk.fullness = DiskFullness::Full;
+        let mut offer = build_offer(&replica, 10);
+        offer.are_others_complete |= is_third_complete;
+        let leader = offer.header.replica_id;
+        assert!(send_offer(&mut replica, &mut context, offer));
+        let session_id = replica.snapshot_receiver.as_ref().unwrap().session_id;
+        for number in 0..2 {
+            let table =
+                TableChunk { start: vec![], end: vec![], is_replacement: true, blocks: Default::default() };
+            let chunk =
+                SnapshotChunk { snapshot_id: 10, session_id, number, table, remaining_bytes: Some(1) };
+            replica.handle_snapshot_chunk(&mut context, leader, chunk).unwrap();
+        }
+        assert_eq!(replica.find_row_state().is_none(), is_third_complete);
+    }
+}
+
+#[test]
+fn commit_no_replaced_entry_when_an_installation_finishes() {
+    let (mut replica, mut context) = start_tail_at(10);
+    let start = replica.raft.get_log_base();
+    assert!(replica.raft.copy_entries(start, &build_entries(&[3]), 0));
+    replica.advance(&mut context).unwrap();
+    let offer = build_offer(&replica, 10);
+    assert!(send_offer(&mut replica, &mut context, offer));
+    replica.snapshot_receiver.as_mut().unwrap().is_installing = true;
+    // A later leader replaces and commits the entry, in the round in which the installation finishes.
+    assert!(replica.raft.copy_entries(start, &build_entries(&[4]), 11));
+    replica.finish_installation(&mut context);
+    assert!(!replica.header.is_installing);
+    assert_ne!(replica.raft.find_entry_term(replica.raft.get_commit_index()), Some(3));
+}
+
+#[test]
+fn ignore_a_delayed_tail_that_conflicts_with_committed_entries() {
+    let ((sender, mut sender_context), (mut replica, mut context)) =
+        (start_voter(1, &[3, 3]), start_voter(2, &[2]));
+    sender.handle_tail_request(
+        &mut sender_context,
+        replica.get_replica_id(),
+        INITIAL_ENTRY,
+        INITIAL_ENTRY.index,
+    );
+    let Body::Tail(message) = sender_context.messages.pop().unwrap().1.body else {
+        panic!("expected a tail")
+    };
+    assert!(replica.raft.commit_known_entry(EntryId { index: 2, term: 2 }));
+    replica.handle_tail_message(&mut context, sender.get_replica_id(), *message).unwrap();
+    assert_eq!((replica.raft.get_log_end(), replica.raft.get_term()), ((2, 2), 5));
+}
+
+#[test]
+fn refuse_a_snapshot_older_than_the_last_checkpoint() {
+    let (mut replica, mut context) = start_voter(2, &[2; 9]);
+    assert!(replica.raft.commit_known_entry(EntryId { index: 10, term: 2 }));
+    replica.advance(&mut context).unwrap();
+    // It erases its rows. Its memory retains the entries from 2 on, but its checkpoints only those after 10.
+    replica.header.is_installing = true;
+    for (index, is_accepted) in [(9, false), (10, true)] {
+        let offer = build_offer(&replica, index);
+        assert_eq!(send_offer(&mut replica, &mut context, offer), is_accepted, "index {index}");
+    }
+}
+
+#[test]
+fn survey_again_when_a_leader_has_replaced_the_entry_that_set_the_bound() {
+    let (mut replica, mut context) = start_voter(2, &[2]);
+    let incarnation = Some(Incarnation { disk_id: DiskId(1), number: 1, nonce: 0 });
+    let source = PeerView { node_id: NodeId(1), is_live: true, incarnation, ..PeerView::default() };
+    Arc::make_mut(&mut context.view).peers = vec![source];
+    let mut deliver_answer = |context: &mut ReplicaContext, node_id, terms: &[u64]| {
+        let (voter, voter_context) = start_voter(node_id, terms);
+        let state = voter.build_voter_state(&voter_context);
+        let body =
+            Body::Rollback(RollbackMessage::Answer { nonce: 0, state, delegated_states: vec![] }.into());
+        let (from, (shard_id, to)) = (voter.get_replica_id(), replica.get_key());
+        replica.discard_stale_bound(context);
+        Replica::handle_survey_message(context, Some(&replica), ShardMessage { shard_id, from, to, body });
+        replica.advance_survey(context);
+        replica.is_current(context)
+    };
+    assert!(!deliver_answer(&mut context, 1, &[3]));
+    assert!(!deliver_answer(&mut context, 3, &[2]));
+    context.now.monotonic = context.now.monotonic + Duration::from_secs(5);
+    assert!(deliver_answer(&mut context, 1, &[2]));
+}
