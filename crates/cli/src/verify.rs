@@ -1,5 +1,6 @@
 //! `zonemeta admin verify`.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -31,6 +32,8 @@ enum Verdict {
     Consistent,
     /// Two replicas reported different digests.
     Mismatch,
+    /// A replica has found damaged blocks, which it repairs.
+    Damaged,
     /// At least one replica reported no digest.
     Incomplete,
 }
@@ -49,6 +52,8 @@ struct ReplicaReport {
     node_id: NodeId,
     #[serde(flatten)]
     digest: Option<DigestReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    damaged_range_count: Option<NonZeroU64>,
 }
 
 #[derive(PartialEq, Eq, Serialize)]
@@ -74,8 +79,8 @@ pub async fn verify_shards(session: &Session, arguments: &VerifyArguments) -> Re
         }
         reports.push(report);
     }
-    let [consistent_count, mismatch_count, incomplete_count] =
-        [Verdict::Consistent, Verdict::Mismatch, Verdict::Incomplete]
+    let [consistent_count, mismatch_count, damaged_count, incomplete_count] =
+        [Verdict::Consistent, Verdict::Mismatch, Verdict::Damaged, Verdict::Incomplete]
             .map(|verdict| reports.iter().filter(|report| report.result == verdict).count());
     if session.is_json {
         print_json(&serde_json::json!({ "shards": reports }))?;
@@ -84,7 +89,8 @@ pub async fn verify_shards(session: &Session, arguments: &VerifyArguments) -> Re
     }
     ensure!(
         consistent_count == reports.len(),
-        "verification failed: {mismatch_count} shards have differing replicas, {incomplete_count} lack a digest"
+        "verification failed: {mismatch_count} shards have differing replicas, {damaged_count} have damaged blocks, \
+         {incomplete_count} lack a digest"
     );
     Ok(())
 }
@@ -104,22 +110,30 @@ async fn verify_shard(session: &Session, shard_id: ShardId) -> Result<ShardRepor
 
 impl ShardReport {
     fn new(shard_id: ShardId, replicas: Vec<(NodeId, Option<ReplicaDigest>)>) -> ShardReport {
-        let digests: Vec<ReplicaDigest> = replicas.iter().filter_map(|(_, digest)| *digest).collect();
+        let is_intact = |digest: &ReplicaDigest| digest.damaged_range_count == 0;
+        let digests: Vec<ReplicaDigest> =
+            replicas.iter().filter_map(|(_, digest)| digest.filter(is_intact)).collect();
         let result = if digests.windows(2).any(|pair| pair[0] != pair[1]) {
             Verdict::Mismatch
+        } else if !replicas.iter().flat_map(|(_, digest)| digest).all(is_intact) {
+            Verdict::Damaged
         } else if digests.is_empty() || digests.len() < replicas.len() {
             Verdict::Incomplete
         } else {
             Verdict::Consistent
         };
-        let describe_digest = |ReplicaDigest { log_index, row_count, digest }| DigestReport {
+        let describe_digest = |ReplicaDigest { log_index, row_count, digest, .. }| DigestReport {
             log_index,
             row_count,
             digest: format!("{digest:016x}"),
         };
         let replicas = replicas
             .into_iter()
-            .map(|(node_id, digest)| ReplicaReport { node_id, digest: digest.map(describe_digest) })
+            .map(|(node_id, digest)| ReplicaReport {
+                node_id,
+                digest: digest.filter(is_intact).map(describe_digest),
+                damaged_range_count: digest.and_then(|digest| NonZeroU64::new(digest.damaged_range_count)),
+            })
             .collect();
         ShardReport { shard_id, result, replicas, error: None }
     }
@@ -128,16 +142,20 @@ impl ShardReport {
         let verdict = match self.result {
             Verdict::Consistent => "consistent",
             Verdict::Mismatch => "mismatch",
+            Verdict::Damaged => "damaged",
             Verdict::Incomplete => "incomplete",
         };
         let mut lines = vec![format!("shard {}: {verdict}", format_shard_id(self.shard_id))];
         lines.extend(self.error.as_deref().map(escape_message));
-        lines.extend(self.replicas.iter().map(|ReplicaReport { node_id, digest }| match digest {
-            Some(DigestReport { log_index, row_count, digest }) => {
-                format!("node {node_id}: digest {digest} of {row_count} rows at log index {log_index}")
-            }
-            None => format!("node {node_id}: no digest before the timeout"),
-        }));
+        lines.extend(self.replicas.iter().map(
+            |ReplicaReport { node_id, digest, damaged_range_count }| match (digest, damaged_range_count) {
+                (Some(DigestReport { log_index, row_count, digest }), _) => {
+                    format!("node {node_id}: digest {digest} of {row_count} rows at log index {log_index}")
+                }
+                (None, Some(count)) => format!("node {node_id}: repairing {count} damaged ranges"),
+                (None, None) => format!("node {node_id}: no digest before the timeout"),
+            },
+        ));
         lines.join("\n  ")
     }
 }
@@ -147,7 +165,8 @@ mod tests {
     use super::*;
 
     fn classify_digests(digests: &[Option<u64>]) -> Verdict {
-        let build_digest = |digest| ReplicaDigest { log_index: 9, row_count: 2, digest };
+        let build_digest =
+            |digest| ReplicaDigest { log_index: 9, row_count: 2, digest, damaged_range_count: 0 };
         let replicas = (1..).map(NodeId).zip(digests.iter().map(|digest| digest.map(build_digest))).collect();
         ShardReport::new(ShardId(1), replicas).result
     }

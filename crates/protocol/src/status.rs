@@ -35,6 +35,8 @@ pub struct ReplicaDigest {
     pub log_index: u64,
     pub row_count: u64,
     pub digest: u64,
+    /// The key ranges that the replica could not read, and now repairs. With any, the digest is meaningless.
+    pub damaged_range_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

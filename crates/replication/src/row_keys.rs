@@ -6,7 +6,7 @@ use zonemeta_protocol::{Position, PositionRange, ShardDescriptor, ShardId};
 use zonemeta_storage::WriteBatchBuilder;
 
 /// Each replica's own state, keyed by shard ID. It is not replicated.
-pub const REPLICA_FAMILY: u8 = 0;
+pub const REPLICA_FAMILY: u8 = zonemeta_storage::LOCAL_ROW_PREFIX;
 /// Replicated rows that belong to a shard as a whole, keyed by shard ID and a suffix. A split leaves them
 /// with the parent.
 pub const SHARD_FAMILY: u8 = 1;

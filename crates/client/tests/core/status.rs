@@ -118,7 +118,8 @@ fn collect_only_digests_of_started_verification() {
     harness.submit(Operation::VerifyShard { shard_id: ShardId(1) });
     let start = harness
         .answer_next(1, Ok(Reply::VerificationStarted { log_index: 9, nodes: [1, 2, 3].map(NodeId).into() }));
-    let build_digest = |log_index| Some(ReplicaDigest { log_index, row_count: 1, digest: 2 });
+    let build_digest =
+        |log_index| Some(ReplicaDigest { log_index, row_count: 1, digest: 2, damaged_range_count: 0 });
     while let Some(sent) = harness.wait_for_request() {
         let is_done = sent.node == 1 || (sent.node == 2 && sent.sent_at_ms > start.sent_at_ms + 200);
         let verification = build_digest(if is_done { 9 } else { 4 });
