@@ -61,3 +61,25 @@ ends within the wait that every start has anyway; 600 ms dropped the first pre-v
 counts a node as lost. The four `quorum_recovery::fence_*` scenarios for former voters each fail without it.
 
 Maps now ignore a descriptor that starts within one of a later era, and a recovered descriptor removes the boundaries of lost splits.
+
+## From a timeout to a rule
+
+With only the timeout, two voters that resumed from a pause and heard no informed node for 400 ms served old data.
+
+| Option | Verdict |
+|---|---|
+| A longer timeout | Moves the failure, and delays every restart during an outage |
+| Wait for every peer after an absence | One voter's pause during which another fails would stop the shard until an operator acts |
+| The command first announces the recovery to every node, and any of them then vouches | An announced recovery may not happen, so it could only revoke vouching, for an unknown time |
+| **Per shard, wait for its other nodes, unless a voter that was present or the controller vouches** | Chosen |
+
+A start needs no new wait, because the survey already has one. Its exception, a suspension that arbiters confirm, could overtake
+the arbiters' own answers; a confirmation now counts only after that answer. Three nodes need no wait after a pause, because a
+recovery needs a fourth.
+
+**Wrong guess:** that dropping shard messages prevents a lease. A node does not count its own pause against its peers, so two nodes
+that were paused together continue the same support epoch, and the former leader had its lease back after one heartbeat. The
+earlier tests hid this, because the answers arrived within 2 ms. A lease now ends with the fence.
+
+What remains cannot be removed. Former voters that keep hearing each other, or that had suspended the survivor and return with
+their arbiters, receive the same messages as the survivors of a zone outage, which must serve without an operator.

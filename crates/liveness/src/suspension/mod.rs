@@ -48,6 +48,10 @@ impl Suspension {
         self.arbiters.len() / 2 + 1
     }
 
+    pub fn has_arbiter_majority(&self, is_selected: impl Fn(NodeId) -> bool) -> bool {
+        self.arbiters.iter().filter(|&&id| is_selected(id)).count() >= self.get_confirmation_quorum()
+    }
+
     /// Intersects every confirmation quorum.
     fn get_revocation_quorum(&self) -> usize {
         self.arbiters.len() + 1 - self.get_confirmation_quorum()
@@ -68,6 +72,13 @@ pub struct ArbitrationMessage {
     /// Of the incarnation that sent the request.
     nonce: u64,
     body: Body,
+}
+
+impl ArbitrationMessage {
+    /// Whether an arbiter states that it holds the suspension.
+    pub fn is_confirmation(&self) -> bool {
+        self.body == Body::Response(Verdict::Held)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -154,6 +154,9 @@ impl Worker {
         {
             self.request_catalog_changes();
         }
+        if directives.map_version <= self.context.map.version {
+            self.end_recovery_check();
+        }
         if let Some(delta) = directives.map_delta {
             self.control.next_page_after = (delta.version < directives.map_version).then_some(delta.version);
             if delta.removed_nodes.contains(&self.context.node_id) {

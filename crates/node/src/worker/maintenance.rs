@@ -17,7 +17,6 @@ const WITNESS_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct Maintenance {
     pub tick_at: MonotonicTime,
-    pub unfenced_until: MonotonicTime,
     slow_tick_at: MonotonicTime,
     witnesses_written_at: MonotonicTime,
     pub has_all_voters: bool,

@@ -80,6 +80,9 @@ impl Worker {
     }
 
     pub(super) fn handle_arbitration_message(&mut self, from: NodeId, message: ArbitrationMessage) {
+        if message.is_confirmation() && !self.require_fence_answer(from) {
+            return;
+        }
         self.node.lock_suspensions().handle_message(self.context.now.monotonic, from, message);
         self.update_suspensions();
     }

@@ -167,6 +167,75 @@ fn fence_former_voters_whose_isolation_ends() {
     assert_fenced(&mut cluster, [leader, successor], SHARD);
 }
 
+/// Lets `former_voters` reach only each other for longer than any timeout.
+#[track_caller]
+fn assert_wait_for_survivor(cluster: &mut Cluster, former_voters: [NodeId; 2], survivor: NodeId) {
+    cluster.network.hold_packets(move |h| former_voters.contains(&h.from) != former_voters.contains(&h.to));
+    cluster.assert_throughout(8 * SECOND, "no former voter serves", |cluster| {
+        former_voters.iter().filter_map(|&id| cluster.find_replica(id, SHARD)).all(|r| !r.is_serving)
+    });
+    for node_id in former_voters {
+        assert_eq!(cluster.find_replica(node_id, SHARD).unwrap().awaited_nodes, [survivor]);
+    }
+    cluster.network.remove_all_rules();
+    assert_fenced(cluster, former_voters, SHARD);
+}
+
+#[test]
+fn fence_former_voters_that_resume_and_reach_only_each_other() {
+    let (mut cluster, [leader, successor, third]) = recover_without_two_voters(|cluster, lost| {
+        cluster.network.hold_packets(move |header| lost.contains(&header.to) && !lost.contains(&header.from));
+        lost.into_iter().for_each(|node_id| cluster[node_id].conditions.is_paused = true)
+    });
+    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].conditions.is_paused = false);
+    assert_wait_for_survivor(&mut cluster, [leader, successor], third);
+}
+
+#[test]
+fn fence_former_voters_whose_isolation_ends_only_for_each_other() {
+    let (mut cluster, [leader, successor, third]) = recover_without_two_voters(|cluster, lost| {
+        lost.into_iter().for_each(|node_id| _ = cluster.network.isolate_node(node_id))
+    });
+    cluster.network.remove_all_rules();
+    assert_wait_for_survivor(&mut cluster, [leader, successor], third);
+}
+
+#[test]
+fn fence_former_voters_that_had_suspended_survivor_although_answers_are_late() {
+    let (mut cluster, [leader, successor, _]) = recover_without_two_voters(|cluster, lost| {
+        let lag = cluster.network.isolate_node(cluster.get_preferred_nodes(SHARD)[2]);
+        cluster.run_for(5 * SECOND);
+        lost.into_iter().for_each(|node_id| cluster[node_id].power_off());
+        cluster.network.remove_rule(lag);
+    });
+    let former_voters = [leader, successor];
+    cluster.network.hold_packets(move |header| {
+        former_voters.contains(&header.to)
+            && !former_voters.contains(&header.from)
+            && (header.kind == Kind::Fence || header.shard_id.is_some())
+    });
+    former_voters.into_iter().for_each(|node_id| cluster[node_id].power_on());
+    cluster.assert_throughout(4 * SECOND, "no former voter serves", |cluster| {
+        former_voters.iter().filter_map(|&id| cluster.find_replica(id, SHARD)).all(|r| !r.is_serving)
+    });
+    cluster.network.remove_all_rules();
+    assert_fenced(&mut cluster, former_voters, SHARD);
+}
+
+#[test]
+fn serve_after_pause_of_one_voter_during_which_another_fails() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    let added = cluster.add_node(leader);
+    cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(Some(added)));
+    cluster.put_values(SHARD, 5, 1);
+    cluster.run_for(2 * SECOND);
+    cluster[successor].conditions.is_paused = true;
+    cluster[third].power_off();
+    cluster.run_for(2 * MIN_RECOVERY_SILENCE);
+    cluster[successor].conditions.is_paused = false;
+    cluster.put_values(SHARD, 5, 2);
+}
+
 #[test]
 fn fence_child_of_split_that_only_former_voters_know() {
     let (mut cluster, [leader, successor, _]) = recover_without_two_voters(|cluster, lost| {

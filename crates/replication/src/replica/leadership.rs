@@ -108,7 +108,7 @@ impl Replica {
 
     pub(super) fn compute_lease_expiry(&self, context: &ReplicaContext) -> MonotonicTime {
         let Some(leadership) = &self.leadership else { return MonotonicTime::default() };
-        self.header.membership.find_quorum_value(|member| {
+        let supported_until = self.header.membership.find_quorum_value(|member| {
             if member.id == self.header.replica_id {
                 return MonotonicTime(u64::MAX);
             }
@@ -119,7 +119,9 @@ impl Replica {
                     .and_then(|standby| standby.find_promise_expiry(context)),
             };
             expires_at.unwrap_or_default()
-        })
+        });
+        // Two nodes that were paused together continue their support without any message of the shard.
+        supported_until.min(context.rollback.get_unfenced_time(self.get_shard_id()))
     }
 
     /// Returns the longest round trip to a live voter.

@@ -56,6 +56,9 @@ impl Replica {
 
     /// Returns whether the replica may handle `body`.
     pub(super) fn admit_message(&mut self, context: &ReplicaContext, body: &Body) -> bool {
+        if context.rollback.fenced_shards.contains_key(&self.get_shard_id()) {
+            return false;
+        }
         let Some(bound) = context.rollback.find_bound(self.get_key()) else { return false };
         if self.raft.get_term() < bound.term {
             self.raft.become_follower(bound.term);
@@ -147,6 +150,7 @@ impl Replica {
         let voters = self.header.membership.iter_quorum_members();
         let links = voters.filter_map(|voter| checks.suspensions.find_link(voter.id.get_node_id()));
         node_ids.extend(links.flat_map(|link| &link.awaited_arbiters));
+        node_ids.extend(checks.fenced_shards.get(&self.get_shard_id()).into_iter().flatten());
         node_ids.retain(|&id| id != context.node_id && context.view.find_live_peer(id).is_none());
         node_ids.sort_unstable();
         node_ids.dedup();

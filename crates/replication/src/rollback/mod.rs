@@ -71,6 +71,10 @@ fn is_split_from(child: &PositionRange, parent: &PositionRange) -> bool {
 pub struct RollbackChecks {
     pub suspensions: SuspensionView,
     surveyed_shards: Arc<SurveyedShards>,
+    /// From this time on the node counts as absent, and every shard is fenced.
+    pub unfenced_until: MonotonicTime,
+    /// The shards that an operator may have recovered while this node was absent, with the nodes that would know.
+    pub fenced_shards: BTreeMap<ShardId, Vec<NodeId>>,
     /// Of the incarnation.
     pub(crate) nonce: u64,
     surveys: BTreeMap<ReplicaKey, Survey>,
@@ -97,6 +101,15 @@ impl RollbackChecks {
             recovered_coverage,
             logged_coverage,
             ..RollbackChecks::default()
+        }
+    }
+
+    /// Returns the time until which no operator can have recovered the shard without this node.
+    pub(crate) fn get_unfenced_time(&self, shard_id: ShardId) -> MonotonicTime {
+        if self.fenced_shards.contains_key(&shard_id) {
+            MonotonicTime::default()
+        } else {
+            self.unfenced_until
         }
     }
 
