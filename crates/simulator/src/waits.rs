@@ -1,0 +1,142 @@
+//! The table of docs/guarantees.md that says when a shard may wait for a lost zone. It is evaluated on the injected
+//! faults, the stops of processes and the heartbeats, never on the state of the protocol that causes the wait.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use zonemeta_protocol::{Position, ReplicaInspection, ShardId, VoterIdentity};
+
+use crate::scenario::{ZONE_COUNT, get_zone};
+use crate::time::{MILLISECOND, Nanos, SECOND};
+use crate::world::{World, get_node_index};
+
+/// A node may suspend its link to a peer that it has not heard for this long.
+const MIN_SILENCE: Duration = Duration::from_millis(700);
+/// Without any fault, suspended links resume within this time.
+pub const LINK_RESUMPTION_TIME: Nanos = 500 * MILLISECOND;
+/// A node that failed this long before an outage may return during it, if each zone has several nodes.
+pub const EARLIER_FAILURE_DELAY: Nanos = 3 * SECOND;
+/// A node's log covers a changed shard after this time.
+const RECONFIGURATION_DELAY: Nanos = SECOND;
+
+/// A replica's voters and the end of its range.
+type Configuration = ([Vec<VoterIdentity>; 2], Position);
+
+#[derive(Default)]
+pub struct WaitCauses {
+    fault_end_times: Vec<Nanos>,
+    /// The latest time at which a fault was active or a node was not ready.
+    disturbed_at: Nanos,
+    /// Per node: from its latest stop while ready until it was ready again.
+    downtimes: BTreeMap<usize, Range<Nanos>>,
+    /// Per node: the latest process that was ready.
+    ready_process_numbers: BTreeMap<usize, u32>,
+    /// The pairs of nodes that have not heard each other, since the cluster was last undisturbed.
+    silent_links: Vec<(usize, usize)>,
+    /// By shard and replica ID.
+    configurations: BTreeMap<(ShardId, u64), Configuration>,
+    /// Per shard: when one of those last changed.
+    reconfigured_at: BTreeMap<ShardId, Nanos>,
+}
+
+/// The survivors with which a shard may wait.
+#[derive(Debug, Default)]
+pub struct ExposedNodes {
+    nodes: Vec<usize>,
+    links: Vec<(usize, usize)>,
+}
+
+impl WaitCauses {
+    pub fn record_fault(&mut self, end_time: Nanos) {
+        self.fault_end_times.push(end_time);
+        self.disturbed_at = self.disturbed_at.max(end_time);
+    }
+
+    pub fn record_configuration(&mut self, replica: &ReplicaInspection, time: Nanos) {
+        let (key, end) = ((replica.descriptor.id, replica.replica_id), &replica.descriptor.range.end);
+        if self
+            .configurations
+            .get(&key)
+            .is_none_or(|known| (&known.0, &known.1) != (&replica.voter_halves, end))
+        {
+            self.configurations.insert(key, (replica.voter_halves.clone(), end.clone()));
+            self.reconfigured_at.insert(key.0, time);
+        }
+    }
+
+    /// `nodes` are those of the shard's surviving members.
+    pub fn may_wait(&self, exposed: &ExposedNodes, shard_id: ShardId, nodes: &[usize]) -> bool {
+        let has_missed_change = |node| {
+            self.downtimes.get(node).is_some_and(|downtime| {
+                let is_recent = |time| time + RECONFIGURATION_DELAY >= downtime.start;
+                downtime.end == Nanos::MAX && self.reconfigured_at.get(&shard_id).is_some_and(is_recent)
+            })
+        };
+        nodes.iter().any(|node| exposed.nodes.contains(node) || has_missed_change(node))
+            || exposed.links.iter().any(|(node, peer)| nodes.contains(node) && nodes.contains(peer))
+    }
+}
+
+impl World {
+    /// Call at each check of the invariants.
+    pub fn update_wait_causes(&mut self) {
+        let time = self.get_time();
+        for node in 0..self.machines.len() {
+            let (machine, now) = (&self.machines[node], self.read_node_time(node).monotonic);
+            if self.waits.ready_process_numbers.get(&node) != Some(&machine.process_number) {
+                let is_ready = self.is_node_ready(node);
+                let downtime = self.waits.downtimes.entry(node).or_default();
+                if downtime.end != Nanos::MAX {
+                    *downtime = time..Nanos::MAX;
+                }
+                if is_ready {
+                    downtime.end = time;
+                    self.waits.ready_process_numbers.insert(node, machine.process_number);
+                } else if self.operator.is_active(node) {
+                    self.waits.disturbed_at = self.waits.disturbed_at.max(time);
+                }
+            }
+            let Some(view) = machine.get_member().map(|member| member.liveness.liveness.get_view()) else {
+                continue;
+            };
+            for peer in
+                view.peers.iter().filter(|peer| now - peer.heard_at >= MIN_SILENCE || peer.is_draining)
+            {
+                let link = (node, get_node_index(peer.node_id));
+                if !self.waits.silent_links.contains(&link) {
+                    self.waits.silent_links.push(link);
+                }
+            }
+        }
+        if time >= self.waits.disturbed_at + LINK_RESUMPTION_TIME {
+            self.waits.silent_links.clear();
+        }
+    }
+
+    /// Call at the instant at which a zone fails.
+    pub fn find_exposed_nodes(&mut self) -> ExposedNodes {
+        self.update_wait_causes();
+        let WaitCauses { fault_end_times, downtimes, silent_links, .. } = &self.waits;
+        let is_exposed = |&(&node, downtime): &(&usize, &Range<Nanos>)| {
+            let overlaps = |end_time: Nanos| end_time.saturating_add(LINK_RESUMPTION_TIME) > downtime.start;
+            // One of the faults has stopped the node.
+            let has_further_failure = fault_end_times.iter().filter(|&&time| overlaps(time)).count() > 1
+                || downtimes.iter().any(|(&other, downtime)| {
+                    other != node && self.operator.is_active(other) && overlaps(downtime.end)
+                });
+            downtime.end == Nanos::MAX
+                && (self.get_time() < downtime.start + EARLIER_FAILURE_DELAY
+                    || self.machines[node].get_member().is_some()
+                    || !self.has_several_nodes_per_zone()
+                    || has_further_failure)
+        };
+        let nodes = downtimes.iter().filter(is_exposed).map(|(&node, _)| node).collect();
+        ExposedNodes { nodes, links: silent_links.clone() }
+    }
+
+    pub fn has_several_nodes_per_zone(&self) -> bool {
+        let active_nodes = || (0..self.machines.len()).filter(|&node| self.operator.is_active(node));
+        (0..ZONE_COUNT).all(|zone| active_nodes().filter(|&node| get_zone(node) == zone).count() > 1)
+    }
+}
