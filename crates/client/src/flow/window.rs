@@ -141,6 +141,11 @@ impl Window {
                 let factor = HEADROOM_FACTOR - delay.div_duration_f64(TARGET_DELAY / 4);
                 self.size = self.size.max(factor * f64::from(self.in_flight_count));
             }
+            // A fractional window has too few answers to grow by rounds.
+            State::Congested if is_timely && self.size < 1.0 => {
+                (self.size, self.deficit, self.updated_at) = (1.0, 0.0, now);
+                return self.estimator.reset_estimate(now, sample);
+            }
             State::Congested => {}
         }
         if let Some(round_duration) = round_duration {

@@ -182,6 +182,38 @@ fn reject_nothing_for_one_stall() {
 }
 
 #[test]
+fn reject_nothing_after_the_first_timely_answer_that_follows_congestion() {
+    let mut harness = Harness::new_large();
+    harness.run_reads(&[1], 10, |_| 0);
+    let congestion_end_ms = harness.now_ms + 10_000;
+    let mut has_timely_answer = false;
+    for time_ms in 0..15_000 {
+        if time_ms % 50 == 0 {
+            harness.submit_with_options(build_shard_read(1), build_options(500, 4, RetryPolicy::Backoff));
+        }
+        let get_delay_ms =
+            |sent: &Sent| if sent.sent_at_ms < congestion_end_ms { 300 + sent.sent_at_ms / 40 } else { 0 };
+        let now_ms = harness.now_ms;
+        if let Some(sent) =
+            harness.requests.pop_front_if(|sent| sent.sent_at_ms + 20 + get_delay_ms(sent) <= now_ms)
+        {
+            let response = Response { service_time_ms: 20, ..Response::new(sent.request.id, NOT_FOUND) };
+            harness.core.handle_response(harness.get_now(), sent.connection, response);
+            harness.drain_effects();
+            if get_delay_ms(&sent) == 0 && !std::mem::replace(&mut has_timely_answer, true) {
+                assert!(harness.results.drain(..).any(|(result, _)| result.is_err()));
+            }
+        }
+        harness.advance_time(1);
+    }
+    assert!(
+        harness.results.len() > 50 && harness.results.iter().all(|(result, _)| result.is_ok()),
+        "{:?}",
+        harness.results
+    );
+}
+
+#[test]
 fn accept_a_route_that_has_become_longer() {
     let mut harness = Harness::new_large();
     assert_eq!(harness.run_reads(&[1, 2, 3], 1000, |_| 1), 0);

@@ -145,7 +145,16 @@ impl Replica {
             // With a voter down, a transfer that times out is followed by an election over the same queue.
             let is_path_usable =
                 peer.queueing_delay <= MAX_QUEUEING_DELAY || self.iter_live_voters(context).count() > 1;
-            is_target_suitable && is_path_usable && has_recovered(context, peer, self.get_shard_id())
+            // The requests that have waited for this leader's election finish first.
+            let settling_time = self.estimate_election_time(context) * COMMITS_PER_OPTIONAL_TRANSFER / 2;
+            let is_settled = context.view.disk.is_slow
+                || self.leadership.as_ref().is_some_and(|leadership| {
+                    now - leadership.elected_at >= settling_time.min(FAILURE_BACKOFF)
+                });
+            is_target_suitable
+                && is_path_usable
+                && is_settled
+                && has_recovered(context, peer, self.get_shard_id())
         });
         is_bound
             && (is_stable || self.must_transfer(context))
