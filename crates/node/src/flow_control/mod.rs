@@ -42,8 +42,10 @@ pub(crate) fn compute_network_interval(queueing_delay: Duration) -> Duration {
 /// Returns [`zonemeta_protocol::Response::request_interval_ms`].
 pub(crate) fn compute_request_interval_ms(load: f64, view: &LivenessView) -> u8 {
     let queueing_delay = view.local_delay;
+    // A connection has far fewer messages than a cycle, so a short delay would batch none of them.
+    let level = compute_level(load);
     MAX_CLIENT_DELAY
-        .mul_f64(compute_level(load))
+        .mul_f64(level * level)
         .max(compute_network_interval(queueing_delay).min(MAX_CONGESTED_CLIENT_DELAY))
         .as_millis() as u8
 }
