@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
@@ -30,6 +30,7 @@ pub struct Coordinator {
     requested_buffer_id: AtomicU64,
     durable_buffer_id: AtomicU64,
     pub free_space_target: AtomicU64,
+    pub is_warming_cache: AtomicBool,
     flush_lock: Mutex<()>,
     requested_merges: Mutex<VecDeque<TombstoneRange>>,
     merges: Mutex<MergeState>,

@@ -3,6 +3,7 @@
 mod background;
 mod buffer;
 mod cache;
+mod cache_warming;
 mod compaction;
 mod cursor;
 mod flush;
@@ -85,7 +86,7 @@ impl TieredEngine {
         engine.reconcile_local_rows().map(|()| engine)
     }
 
-    /// Starts one thread for flushes, one for scrubbing and `merge_thread_count` for merges.
+    /// Starts one thread for flushes, one for scrubbing, one that warms the page cache, and `merge_thread_count` for merges.
     pub fn start_threads(
         mut self,
         scheduler: &Arc<SharedScheduler>,
@@ -113,6 +114,11 @@ impl TieredEngine {
     /// Verifies the next chunk of stored bytes. Returns false at the end of a pass over all of them.
     pub fn run_scrub(&self, pace: &mut Pace<'_>) -> StorageResult<bool> {
         self.store.run_scrub(pace)
+    }
+
+    /// Reads the newest tables into the page cache.
+    pub fn warm_page_cache(&self, pace: &mut Pace<'_>) -> StorageResult<()> {
+        self.store.warm_page_cache(pace)
     }
 
     /// Lists the blocks of all tables, for fault injection.
@@ -199,6 +205,10 @@ impl Engine for TieredEngine {
 
     fn start_missed_reads(&self) {
         self.store.caches.missed_reads.start_reads();
+    }
+
+    fn is_warming_cache(&self) -> bool {
+        self.store.coordinator.is_warming_cache.load(std::sync::atomic::Ordering::Relaxed)
     }
 
     fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader> {

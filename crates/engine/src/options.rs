@@ -7,6 +7,8 @@ pub struct EngineOptions {
     /// The size of a write buffer. It should exceed the log volume between two checkpoints, so that a
     /// checkpoint writes one table.
     pub buffer_bytes: usize,
+    /// The node's memory, with the page cache.
+    pub memory_bytes: u64,
     pub block_bytes: usize,
     /// A partition splits above this size or its share of `partition_count`, whichever is larger.
     pub partition_bytes: u64,
@@ -25,6 +27,7 @@ impl Default for EngineOptions {
         EngineOptions {
             cache_bytes: 256 << 20,
             buffer_bytes: 72 << 20,
+            memory_bytes: 1 << 30,
             block_bytes: 4000,
             partition_bytes: 64 << 20,
             partition_count: 128,
@@ -41,6 +44,7 @@ impl EngineOptions {
         EngineOptions {
             cache_bytes: 16 << 10,
             buffer_bytes: 16 << 10,
+            memory_bytes: 8 << 10,
             block_bytes: 100,
             partition_bytes: 8 << 10,
             partition_count: 4,

@@ -1,11 +1,13 @@
-//! The threads that flush, merge and scrub, paced by the I/O scheduler.
+//! The threads that flush, merge, scrub and warm the page cache, paced by the I/O scheduler.
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use zonemeta_protocol::MonotonicTime;
 use zonemeta_storage::{IoScheduler, StorageResult, WriteClass};
 
 use crate::store::Store;
@@ -42,6 +44,8 @@ impl BackgroundThreads {
         };
         start_thread("flush".into(), WriteClass::Flush, BackgroundThread::run_until_failure)?;
         start_thread("scrub".into(), WriteClass::Scrub, BackgroundThread::scrub_until_failure)?;
+        store.coordinator.is_warming_cache.store(store.get_layout().get_size_bytes() > 0, Ordering::Relaxed);
+        start_thread("warm-cache".into(), WriteClass::Scrub, BackgroundThread::warm_page_cache)?;
         for index in 0..merge_thread_count.max(1) {
             start_thread(
                 format!("merge-{index}"),
@@ -114,6 +118,14 @@ impl BackgroundThread {
         }
     }
 
+    fn warm_page_cache(&self) -> StorageResult<()> {
+        self.store.warm_page_cache(&mut |size_bytes| {
+            self.wait_for_grant(|scheduler, now| scheduler.request_read(now, size_bytes as u64))
+        })?;
+        self.store.coordinator.is_warming_cache.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+
     /// Fails as soon as background work has failed.
     fn sleep_until(&self, deadline: Instant) -> StorageResult<()> {
         while let Some(timeout) = deadline.checked_duration_since(Instant::now()) {
@@ -133,12 +145,16 @@ impl BackgroundThread {
         if size_bytes == 0 {
             return self.store.coordinator.check_failure();
         }
+        self.wait_for_grant(|scheduler, now| scheduler.request_write(now, self.class, size_bytes as u64))
+    }
+
+    fn wait_for_grant(
+        &self,
+        request: impl Fn(&mut IoScheduler, MonotonicTime) -> Result<(), Duration>,
+    ) -> StorageResult<()> {
         loop {
             self.store.coordinator.check_failure()?;
-            let request = |scheduler: &mut IoScheduler, now| {
-                scheduler.request_write(now, self.class, size_bytes as u64)
-            };
-            match self.scheduler.update_scheduler(request) {
+            match self.scheduler.update_scheduler(&request) {
                 Ok(()) => return Ok(()),
                 Err(delay) => std::thread::sleep(delay),
             }

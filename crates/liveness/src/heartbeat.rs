@@ -62,7 +62,7 @@ pub struct DiskCondition {
     pub write_pressure_percent: u8,
     /// Whether syncs have been slow for long enough that leaders should avoid the node.
     pub is_slow: bool,
-    /// Whether the node is receiving snapshots or catching up, which takes its spare bandwidth.
+    /// Whether the node is receiving snapshots, catching up or warming its cache, which takes its spare bandwidth.
     pub is_repairing: bool,
     /// Whether too little space is left for new objects.
     pub fullness: DiskFullness,

@@ -9,7 +9,7 @@ use zonemeta_replication::row_sizes::estimate_range_bytes;
 use zonemeta_replication::{ConfirmationRound, LeaderHint, ReadOutput, Replica, ReplicaContext, RoundStatus};
 use zonemeta_storage::StorageResult;
 
-use crate::admission::{Arrival, Caller, EffectBuffer};
+use crate::admission::{Arrival, Caller, EffectBuffer, TARGET_QUEUE_DELAY};
 use crate::redirect::check_range;
 use crate::service::Service;
 use crate::worker::NodeContext;
@@ -287,7 +287,8 @@ impl Shard {
         {
             for sample in service.proposal_samples.drain(..proposal_count) {
                 let commit_delay = context.now.monotonic - sample.started_at;
-                let queue_delay = self.replica.estimate_queue_delay(context, commit_delay);
+                let queue_delay =
+                    self.replica.estimate_queue_delay(context, commit_delay, TARGET_QUEUE_DELAY);
                 effect_buffer.mutation_bytes.finish_sample(sample, queue_delay);
             }
             service.call_machine(context, &self.replica, effect_buffer, |machine, machine_context| {

@@ -71,8 +71,12 @@ pub trait Engine: RowReader + RowTransfer {
         visitor: &mut RowVisitor<'_>,
     ) -> StorageResult<Option<ScanEnd>>;
     /// Starts the device reads that [`Engine::get_cached`] and [`Engine::scan_cached`] have lacked since the previous
-    /// call. It does not wait for them, but may block while the device's queue is full.
+    /// call. It may wait for them.
     fn start_missed_reads(&self) {}
+    /// Returns whether the engine is still loading its rows into memory after a start.
+    fn is_warming_cache(&self) -> bool {
+        false
+    }
     /// Returns an immutable view of the current rows. Never waits for the disk.
     fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader>;
     /// Returns the approximate stored size of the rows in `start..end`, which may include superseded rows.

@@ -67,6 +67,10 @@ pub trait FileReader: Send + Sync {
     fn try_read_at(&self, offset: u64, buffer: &mut [u8]) -> bool;
     /// Starts loading bytes that [`FileReader::read_at`] will soon ask for.
     fn start_read(&self, _offset: u64, _length: usize) {}
+    /// Returns a descriptor for [`crate::read_directly`], if the file can have one.
+    fn open_direct_descriptor(&self) -> Option<std::os::fd::BorrowedFd<'_>> {
+        None
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,5 +1,6 @@
 //! The shared log, the I/O scheduler, and the file system and engine traits.
 
+mod direct_reads;
 mod engine;
 mod error;
 mod file_system;
@@ -11,6 +12,7 @@ mod scheduler;
 mod spans;
 mod write_batch;
 
+pub use direct_reads::*;
 pub use engine::*;
 pub use error::*;
 pub use file_system::*;

@@ -3,9 +3,10 @@
 use std::cell::Cell;
 use std::io::Read;
 use std::num::NonZeroU64;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::OnceLock;
 use std::{fs, io};
 
 use linux_raw_sys::general::{__NR_cachestat, cachestat, cachestat_range};
@@ -16,6 +17,8 @@ use crate::{BLOCK_BYTES, DiskSpace, File, FileReader, FileSystem};
 
 /// A thread checks the page cache before this many reads after each miss.
 const CHECKED_READ_COUNT: u32 = 1024;
+/// Under a lower `RLIMIT_NOFILE`, a second descriptor for each table could leave none for a new table.
+const MIN_DIRECT_DESCRIPTOR_LIMIT: u64 = 16_384;
 
 /// Writes of whole aligned blocks use `O_DIRECT` where the file system supports it. The log then evicts
 /// nothing from the page cache, and leaves no clean page that a failed sync did not store (journal/log.md).
@@ -31,7 +34,7 @@ fn get_parent(path: &Path) -> &Path {
 }
 
 /// Returns `length` bytes of `allocation` at an address that `O_DIRECT` accepts.
-fn align_buffer(allocation: &mut Vec<u8>, length: usize) -> &mut [u8] {
+pub(crate) fn align_buffer(allocation: &mut Vec<u8>, length: usize) -> &mut [u8] {
     if allocation.len() < length + BLOCK_BYTES {
         *allocation = vec![0; length + BLOCK_BYTES];
     }
@@ -67,10 +70,10 @@ impl FileSystem for OsFileSystem {
 
     fn open_direct_reader(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
         let reader = OsReader::open(path)?;
-        let flags = rustix::fs::fcntl_getfl(&reader.file)?;
-        Ok(match rustix::fs::fcntl_setfl(&reader.file, flags | OFlags::DIRECT) {
-            Ok(()) => Box::new(DirectReader { reader, block_bytes: BLOCK_BYTES }),
-            Err(_) => Box::new(reader),
+        Ok(if reader.try_enable_direct() {
+            Box::new(DirectReader { reader, block_bytes: BLOCK_BYTES })
+        } else {
+            Box::new(reader)
         })
     }
 
@@ -207,6 +210,8 @@ impl File for OsFile {
 }
 
 struct OsReader {
+    /// Opened on first use.
+    direct_file: OnceLock<Option<OwnedFd>>,
     file: fs::File,
     path: Box<Path>,
 }
@@ -232,6 +237,15 @@ impl FileReader for OsReader {
             && rustix::io::preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(length);
         REMAINING_CHECK_COUNT.set(if is_read { check_count.saturating_sub(1) } else { CHECKED_READ_COUNT });
         is_read
+    }
+
+    fn open_direct_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        let open_file = || {
+            let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+            limit.is_none_or(|limit| limit >= MIN_DIRECT_DESCRIPTOR_LIMIT).then_some(())?;
+            Some(OsReader::open(&self.path).ok().filter(OsReader::try_enable_direct)?.file.into())
+        };
+        self.direct_file.get_or_init(open_file).as_ref().map(OwnedFd::as_fd)
     }
 
     fn start_read(&self, offset: u64, length: usize) {
@@ -285,7 +299,12 @@ impl OsReader {
         let file = add_path(fs::File::open(path), "open", path)?;
         _ = rustix::fs::fcntl_setfl(&file, OFlags::NOATIME);
         _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
-        Ok(OsReader { file, path: path.into() })
+        Ok(OsReader { direct_file: OnceLock::new(), file, path: path.into() })
+    }
+
+    fn try_enable_direct(&self) -> bool {
+        let flags = rustix::fs::fcntl_getfl(&self.file);
+        flags.and_then(|flags| rustix::fs::fcntl_setfl(&self.file, flags | OFlags::DIRECT)).is_ok()
     }
 
     /// Linux reports a bad sector, or a failed checksum of the device or the file system, by these numbers.

@@ -19,6 +19,8 @@ struct Model {
     sync_delay: Duration,
     /// Limits `sync_delay` to 100 ms of every 500 ms.
     is_delay_uneven: bool,
+    /// One sync in each such interval takes 90 ms longer, whatever the load.
+    stall_interval_ms: Option<u64>,
     /// Replaces the 50 ms that the disk absorbs by an allowance that it grants once per period.
     throttle_period_ms: Option<u64>,
     /// Bytes submitted and not yet written. The disk absorbs 50 ms of them without a delay.
@@ -110,7 +112,12 @@ impl Model {
             let size_bytes = LOG_BYTES_PER_SECOND * self.sync.1.as_millis() as u64 / 1000;
             self.scheduler.start_log_sync(self.now, size_bytes, 1);
             let is_delayed = !self.is_delay_uneven || self.get_time_ms() % 500 < 100;
-            let latency = STEP + self.sync_delay * u32::from(is_delayed) + self.compute_queue_delay();
+            let is_stalled =
+                self.stall_interval_ms.is_some_and(|interval_ms| self.get_time_ms() % interval_ms < 50);
+            let latency = STEP
+                + 90 * STEP * u32::from(is_stalled)
+                + self.sync_delay * u32::from(is_delayed)
+                + self.compute_queue_delay();
             self.sync = (self.now + latency, latency);
         }
         self.sync.1
@@ -474,5 +481,29 @@ fn take_only_a_small_batch_in_progress_for_the_base_latency() {
         run_sync(&mut scheduler, &mut now, STEP, 4096);
         scheduler.start_log_sync(now, size_bytes, worker_count);
         assert_eq!(scheduler.get_estimator().estimate_base_latency(now + 200 * STEP), expected_ms * STEP);
+    }
+}
+
+#[test]
+fn keep_repairing_when_another_cause_stalls_a_sync_every_few_seconds() {
+    for gap_s in [1, 2, 3, 5] {
+        let mut model = Model { is_repairing: true, ..Model::new(128, &[]) };
+        model.stall_interval_ms = Some(1000 * gap_s + 170);
+        model.run_seconds(30);
+        let summary = model.run_seconds(60);
+        assert!(summary.repair_rate > 0.55 * 122.0, "{summary:?}; gap_s={gap_s}");
+    }
+}
+
+#[test]
+fn keep_sending_snapshots_when_another_cause_stalls_a_sync_every_few_seconds() {
+    for gap_ms in [1200, 2000, 3000, 5000, 12_000] {
+        let (mut scheduler, mut now, mut read_bytes) = (IoScheduler::default(), MonotonicTime::default(), 0);
+        assert!(scheduler.request_read(now, CHUNK_BYTES).is_err(), "the log is still being replayed");
+        for step_index in 1..=120_000 {
+            run_sync(&mut scheduler, &mut now, if step_index % gap_ms == 0 { 90 * STEP } else { STEP }, 4096);
+            read_bytes += CHUNK_BYTES * u64::from(scheduler.request_read(now, CHUNK_BYTES).is_ok());
+        }
+        assert!(read_bytes / 120 > 80 * MIB, "{} MiB/s; gap_ms={gap_ms}", read_bytes / 120 / MIB);
     }
 }

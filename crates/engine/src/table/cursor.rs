@@ -134,7 +134,7 @@ impl<'a> TableCursor<'a> {
                 Access::Scan { may_block: true, .. } => {}
                 _ if self.table.reader.try_read_at(extent.start as u64, buffer) => return Ok(()),
                 Access::Scan { caches, .. } => {
-                    caches.missed_reads.record_miss(&self.table.reader, extent);
+                    caches.missed_reads.record_scan_miss(&self.table.reader, extent);
                     return Err(io::ErrorKind::WouldBlock.into());
                 }
                 Access::Merge { missed_bytes } => missed_bytes.set(missed_bytes.get() + buffer.len()),

@@ -138,6 +138,10 @@ impl Table {
         self.descriptor.id
     }
 
+    pub fn get_reader(&self) -> &dyn FileReader {
+        &*self.reader
+    }
+
     pub fn get_block_count(&self) -> usize {
         self.index.get_block_count()
     }
@@ -253,10 +257,10 @@ impl Table {
             buffer.resize(buffer.len().max(extent.len()), 0);
             let stored = &mut buffer[..extent.len()];
             if may_block {
-                let result = self.reader.read_at(extent.start as u64, stored);
+                let result = caches.missed_reads.read_at(&self.reader, extent.start, stored);
                 result.map_err(|error| self.classify_read_error(block_index, error))?;
             } else if !self.reader.try_read_at(extent.start as u64, stored) {
-                caches.missed_reads.record_miss(&self.reader, extent);
+                caches.missed_reads.record_lookup_miss(&self.reader, extent);
                 return Ok(TableRead::WouldBlock);
             }
             let insert_row = |value: &[u8]| {

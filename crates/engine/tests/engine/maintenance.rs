@@ -9,7 +9,7 @@ use zonemeta_engine::{EngineOptions, TieredEngine};
 use zonemeta_storage::memory::MemoryFileSystem;
 use zonemeta_storage::{Engine, ExportSpan, RowReader, RowTransfer, ScanEnd, ScanStep};
 
-use crate::support::{ENCODED_SLASH, finish_background_work, list_rows, open_engine, write_rows};
+use crate::support::{DIRECTORY, ENCODED_SLASH, finish_background_work, list_rows, open_engine, write_rows};
 
 const ROW_COUNT: u32 = 20_000;
 const FLUSH_ROW_COUNT: usize = 200;
@@ -232,4 +232,26 @@ fn remove_the_tables_outside_the_spans_of_an_export() {
     assert!(export.read_chunks(1000, 1000).unwrap().iter().all(|chunk| staging.add_chunk(chunk).unwrap()));
     staging.install_rows(&receiver, Default::default()).unwrap();
     assert_eq!(list_rows(&receiver).unwrap().len(), 100);
+}
+
+#[test]
+fn warm_the_page_cache_with_uncached_chunks_up_to_half_of_the_memory() {
+    let fs = MemoryFileSystem::new(1);
+    change_rows(&open_engine(&fs).unwrap(), 0..ROW_COUNT, true);
+    for memory_bytes in [0, 400 << 10, 1 << 30] {
+        let options = EngineOptions { memory_bytes, ..EngineOptions::create_for_tests(7) };
+        let engine = TieredEngine::open(Arc::new(fs.clone()), DIRECTORY.as_ref(), options).unwrap();
+        let mut read_bytes = 0;
+        let mut count_bytes = |size_bytes| {
+            read_bytes += size_bytes as u64;
+            Ok(())
+        };
+        engine.warm_page_cache(&mut count_bytes).unwrap();
+        // This file system caches each chunk with a probability of one half.
+        let covered_bytes = engine.collect_statistics().data_bytes.min(memory_bytes / 2);
+        assert!(
+            (covered_bytes / 4..=covered_bytes * 3 / 4).contains(&read_bytes),
+            "read_bytes={read_bytes} covered_bytes={covered_bytes}"
+        );
+    }
 }

@@ -6,6 +6,7 @@
 mod budget;
 mod fair_queue;
 mod filter;
+mod read_batch;
 mod request_queue;
 mod window;
 
@@ -20,6 +21,7 @@ use zonemeta_storage::PACING_PRESSURE;
 
 use self::budget::{Budget, Charge};
 pub use self::filter::AdmissionFilter;
+use self::read_batch::ReadBatch;
 pub(crate) use self::request_queue::{QueueDecision, RequestQueue};
 pub(crate) use self::window::Sample;
 use self::window::Window;
@@ -30,7 +32,7 @@ use crate::{ConnectionId, Effect};
 const MAX_MUTATION_BYTES: usize = 8 << 20;
 const MIN_MUTATION_BYTES: usize = 256 << 10;
 /// For the fastest commits. The slowest take up to three times as long, which must be below a usual timeout.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// The lower bound keeps every thread of the read pool busy.
 const READ_JOB_COUNTS: RangeInclusive<usize> = 64..=8192;
 const TARGET_READ_DELAY: Duration = Duration::from_millis(50);
@@ -94,6 +96,7 @@ pub(crate) struct ReadPermit(Charge, Sample);
 /// Collects a worker's effects, and returns a request's budget with its response.
 pub(crate) struct EffectBuffer {
     pub effects: Vec<Effect>,
+    pub read_batch: ReadBatch,
     /// The time of the worker's current input.
     pub now: MonotonicTime,
     /// For [`Response::request_interval_ms`].
@@ -126,6 +129,7 @@ impl EffectBuffer {
     pub fn new() -> EffectBuffer {
         EffectBuffer {
             effects: Vec::new(),
+            read_batch: ReadBatch::default(),
             now: MonotonicTime::default(),
             request_interval_ms: 0,
             traffic: Traffic::default(),
@@ -269,6 +273,7 @@ impl EffectBuffer {
 
     pub fn take_effects(&mut self, effects: &mut Vec<Effect>) {
         effects.append(&mut self.effects);
+        self.read_batch.take_due_jobs(self.now, self.request_interval_ms, effects);
         self.response_bytes = 0;
         self.response_charges.drain(..).for_each(|charge| self.read_bytes.release_charge(charge));
     }

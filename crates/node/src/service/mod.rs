@@ -239,7 +239,7 @@ impl Service {
             let job = Job::new(true, move |engine| {
                 Ok(JobResult::Read { shard_id, service_id, output: catch_damage(read(engine))?, permit })
             });
-            effect_buffer.effects.push(Effect::Run(job));
+            effect_buffer.read_batch.add_job(job);
         }
         effect_buffer.effects.extend(operations.drain(..).map(Effect::RunOperation));
         result

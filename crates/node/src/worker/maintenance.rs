@@ -35,6 +35,7 @@ impl Worker {
             .find_deadline(has_work, !self.context.log_buffer.is_empty())
             .into_iter()
             .chain(release_at)
+            .chain(self.effect_buffer.read_batch.find_deadline())
             .fold(self.maintenance.tick_at, MonotonicTime::min)
     }
 
@@ -119,7 +120,7 @@ impl Worker {
             disk: DiskCondition {
                 sync_latency: self.syncs.measure_sync_latency(now),
                 write_pressure_percent: (self.context.write_pressure * 100.0) as u8,
-                is_repairing: self.context.repair.is_receiving(now),
+                is_repairing: self.context.repair.is_receiving(now) || self.context.engine.is_warming_cache(),
                 fullness: self.space.fullness,
                 // For `add_disk_estimates`.
                 ..DiskCondition::default()

@@ -12,8 +12,6 @@ use crate::ReplicaContext;
 pub(super) const MAX_FOLLOWER_WRITE_PRESSURE: f64 = 1.25;
 /// A follower slows its leader no further than this, so one whose flushes hang cannot stop a shard's writes.
 const MAX_FLOW_CONTROL_PRESSURE: f64 = 0.75;
-/// A saturated disk can delay a small batch until the next period of its throttle, which inflates the base.
-const THROTTLE_PERIOD: Duration = Duration::from_millis(100);
 
 /// A transfer pauses a shard's writes for three syncs in sequence. Above this latency, attempts would time out.
 pub(super) const CONGESTED_SYNC_LATENCY: Duration = Duration::from_millis(100);
@@ -45,14 +43,19 @@ impl Replica {
 
     /// Returns the part of `commit_delay` that fewer writes would remove: the queue of this node's disk or of its
     /// fastest follower's. The rest is the network's round trip, or the base latency of the sync in progress and of
-    /// the entry's own.
-    pub fn estimate_queue_delay(&self, context: &ReplicaContext, commit_delay: Duration) -> Duration {
+    /// the entry's own. The base is deducted only as far as it exceeds `target_delay`, because a timeout covers both.
+    pub fn estimate_queue_delay(
+        &self,
+        context: &ReplicaContext,
+        commit_delay: Duration,
+        target_delay: Duration,
+    ) -> Duration {
         let find_quorum_latency = |get_latency: fn(&DiskCondition) -> Duration| {
             let follower_latency = self.iter_live_voters(context).map(|peer| get_latency(&peer.disk)).min();
             get_latency(&context.view.disk).max(follower_latency.unwrap_or_default())
         };
         let base_delay = find_quorum_latency(|disk| disk.base_latency).saturating_mul(2);
         let disk_delay = commit_delay.min(find_quorum_latency(|disk| disk.sync_latency));
-        disk_delay.saturating_sub(base_delay.saturating_sub(THROTTLE_PERIOD))
+        disk_delay.saturating_sub(base_delay.saturating_sub(target_delay))
     }
 }

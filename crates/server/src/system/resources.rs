@@ -71,6 +71,7 @@ pub(crate) fn build_engine_options(
         cache_bytes: config.cache_mib.map_or_else(default_cache_bytes, |cache_mib| cache_mib << 20),
         buffer_bytes: buffer_bytes as usize,
         partition_bytes: EngineOptions::default().partition_bytes.min(2 * buffer_bytes),
+        memory_bytes: read_memory_limit(config) as u64,
         hash_seed,
         ..EngineOptions::default()
     }

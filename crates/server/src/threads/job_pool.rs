@@ -12,7 +12,7 @@ use crate::threads::work_queue::WorkQueue;
 
 /// The jobs of a batch share one wakeup in each direction, and run one after another. Their first reads start
 /// together, but a slow job delays the answers of all.
-const MAX_BATCH_JOB_COUNT: usize = 16;
+const MAX_BATCH_JOB_COUNT: usize = 32;
 
 /// The queue needs no bound of its own, because each worker bounds its outstanding jobs.
 #[derive(Clone)]
@@ -34,17 +34,16 @@ impl JobPool {
                     zonemeta_engine::lower_thread_priority();
                 }
                 let mut monitor = ReadMonitor::default();
-                let mut run_job = |job: Job| match is_foreground {
-                    true => monitor.time_read(&host.process.scheduler, || job.run(&*engine)),
-                    false => job.run(&*engine),
-                };
                 loop {
                     let (worker_index, jobs) = queue.take_item();
                     if is_foreground {
-                        engine.start_missed_reads();
+                        monitor.time_read(&host.process.scheduler, || engine.start_missed_reads());
                     }
-                    let completions: Vec<_> =
-                        jobs.into_iter().map(&mut run_job).map(Input::Completion).collect();
+                    let run_job = |job: Job| match is_foreground {
+                        true => monitor.time_read(&host.process.scheduler, || job.run(&*engine)),
+                        false => job.run(&*engine),
+                    };
+                    let completions: Vec<_> = jobs.into_iter().map(run_job).map(Input::Completion).collect();
                     host.inboxes[worker_index].push_completions(completions);
                 }
             })?;

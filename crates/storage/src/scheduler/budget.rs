@@ -68,9 +68,10 @@ impl Throughput {
 
 pub(super) struct Budget {
     bytes_per_second: f64,
-    /// The throughput at the latest stall, and at the one before it; 0 if there was none.
+    /// The throughput at the latest stall, or 0 if no limit is known.
     stall_bytes_per_second: f64,
-    previous_stall_bytes_per_second: f64,
+    /// That at the first stall of the estimator's backoff period.
+    first_stall_bytes_per_second: f64,
     throughput: Throughput,
     has_just_decreased: bool,
 }
@@ -80,7 +81,7 @@ impl Default for Budget {
         Budget {
             bytes_per_second: INITIAL_BYTES_PER_SECOND,
             stall_bytes_per_second: 0.0,
-            previous_stall_bytes_per_second: 0.0,
+            first_stall_bytes_per_second: 0.0,
             throughput: Throughput::default(),
             has_just_decreased: false,
         }
@@ -98,12 +99,18 @@ impl Budget {
         let delays_requests = demand.is_processor_busy || state == DiskState::ReadsDelayed;
         match state {
             _ if self.throughput.find_peak() == 0.0 => self.decay_budget(),
-            DiskState::Saturated { is_first } => self.decrease_budget(MIN_BYTES_PER_SECOND, is_first),
+            DiskState::Saturated { is_first, is_at_limit } => {
+                self.decrease_budget(MIN_BYTES_PER_SECOND, is_at_limit);
+                if is_first {
+                    self.first_stall_bytes_per_second = self.bytes_per_second / DECREASE_FACTOR;
+                }
+            }
             // While writes are rejected, the other cause is the log, which needs the bandwidth.
             DiskState::Unaffected if demand.urgency == Urgency::RejectingWrites => {}
             DiskState::Unaffected => {
-                self.bytes_per_second = self.bytes_per_second.max(self.stall_bytes_per_second);
-                self.stall_bytes_per_second = self.previous_stall_bytes_per_second;
+                self.bytes_per_second =
+                    self.bytes_per_second.max(std::mem::take(&mut self.first_stall_bytes_per_second));
+                self.stall_bytes_per_second = 0.0;
             }
             _ if delays_requests && self.bytes_per_second > INITIAL_BYTES_PER_SECOND => {
                 // The interval after a decrease still has the queue that caused it.
@@ -133,13 +140,11 @@ impl Budget {
         self.bytes_per_second = (self.bytes_per_second * DECAY_FACTOR).max(floor);
     }
 
-    /// The decreases after the first only drain the queue, so they understate the disk's limit.
-    fn decrease_budget(&mut self, min_bytes_per_second: f64, is_first: bool) {
+    fn decrease_budget(&mut self, min_bytes_per_second: f64, is_at_limit: bool) {
         let throughput =
             self.throughput.find_peak().clamp(self.bytes_per_second / 2.0, self.bytes_per_second);
-        if is_first {
-            self.previous_stall_bytes_per_second =
-                std::mem::replace(&mut self.stall_bytes_per_second, throughput);
+        if is_at_limit {
+            self.stall_bytes_per_second = throughput;
         }
         self.bytes_per_second = (throughput * DECREASE_FACTOR).max(min_bytes_per_second);
         self.has_just_decreased = true;

@@ -24,8 +24,12 @@ const SMALL_BATCH_BYTES: u64 = 96 << 10;
 const STALL_MARGIN: Duration = Duration::from_millis(8);
 /// Clients whose writes are being rejected gain more from a finished flush than from a lower margin than this.
 const REJECTING_STALL_MARGIN: Duration = Duration::from_millis(100);
-/// Stalls that are at most this many intervals apart have the same cause.
+/// Stalls that are at most this many intervals apart belong to one queue.
 const WINDOW_INTERVAL_COUNT: usize = 10;
+/// A budget regains a decrease within this many intervals, so rarer stalls cannot keep lowering it.
+const BACKOFF_INTERVAL_COUNT: usize = 100;
+/// This many decreases halve a budget.
+const HALVING_DECREASE_COUNT: usize = 4;
 /// The change per interval of a value that no measurement confirms: an unused budget, and the baseline, which could
 /// hide a saturated disk.
 pub(super) const DECAY_FACTOR: f64 = 0.995;
@@ -36,9 +40,12 @@ pub(super) enum DiskState {
     Fast,
     /// The latest stall was isolated, or its queue may still be draining.
     Uncertain,
-    /// `is_first` unless an earlier stall had the same cause.
     Saturated {
+        /// Whether the stall starts a backoff period.
         is_first: bool,
+        /// Whether the throughput is the disk's limit. One long stall may have another cause, and the later stalls
+        /// of one queue come at a lowered throughput.
+        is_at_limit: bool,
     },
     /// The stalls since the first were not due to background I/O.
     Unaffected,
@@ -57,11 +64,12 @@ impl LatencyRange {
     }
 }
 
-/// Stalls that are at most a window apart.
+/// Stalls that recur below the throughput of the first, which was the highest.
 struct BackoffPeriod {
     /// The background throughput at the first.
     first_bytes_per_second: f64,
     intervals_since_stall: usize,
+    decrease_count: usize,
 }
 
 #[derive(Default)]
@@ -146,7 +154,7 @@ impl DiskEstimator {
         }
         self.backoff_period.take_if(|period| {
             period.intervals_since_stall += 1;
-            period.intervals_since_stall > WINDOW_INTERVAL_COUNT
+            period.intervals_since_stall > BACKOFF_INTERVAL_COUNT
         });
         if self.throughput.find_peak() == 0.0 {
             DiskState::Fast
@@ -154,7 +162,7 @@ impl DiskEstimator {
             self.classify_stall(threshold)
         } else if read_latency > 2 * threshold {
             DiskState::ReadsDelayed
-        } else if self.backoff_period.is_some() && !is_rejecting {
+        } else if self.has_queue() && !is_rejecting {
             DiskState::Uncertain
         } else {
             DiskState::Fast
@@ -184,24 +192,39 @@ impl DiskEstimator {
     fn classify_stall(&mut self, threshold: Duration) -> DiskState {
         // A saturated disk delays syncs repeatedly, whereas other short delays are mostly isolated.
         let excess: Duration = self.window.iter().map(|range| range.max.saturating_sub(threshold)).sum();
-        if self.window[1].max.max(self.window[2].max) <= threshold && excess < 3 * threshold {
+        let is_repeated = self.window[1].max.max(self.window[2].max) > threshold;
+        if !is_repeated && excess < 3 * threshold {
             return DiskState::Uncertain;
         }
-        let throughput = self.throughput.find_peak();
+        let (throughput, is_new_queue) = (self.throughput.find_peak(), !self.has_queue());
+        let is_at_limit = is_new_queue && is_repeated;
+        self.backoff_period.take_if(|period| is_new_queue && throughput >= period.first_bytes_per_second);
         let Some(period) = &mut self.backoff_period else {
-            self.backoff_period =
-                Some(BackoffPeriod { first_bytes_per_second: throughput, intervals_since_stall: 0 });
-            return DiskState::Saturated { is_first: true };
+            self.backoff_period = Some(BackoffPeriod {
+                first_bytes_per_second: throughput,
+                intervals_since_stall: 0,
+                decrease_count: 1,
+            });
+            return DiskState::Saturated { is_first: true, is_at_limit };
         };
-        if throughput <= (period.first_bytes_per_second / 2.0).max(2.0 * MIN_BYTES_PER_SECOND) {
+        let is_halved = period.decrease_count >= HALVING_DECREASE_COUNT
+            && throughput <= period.first_bytes_per_second / 2.0;
+        if is_halved || throughput <= 2.0 * MIN_BYTES_PER_SECOND {
             self.backoff_period = None;
             self.raise_baseline();
             DiskState::Unaffected
         } else if period.intervals_since_stall > 1 {
             period.intervals_since_stall = 0;
-            DiskState::Saturated { is_first: false }
+            period.decrease_count += 1;
+            DiskState::Saturated { is_first: false, is_at_limit }
         } else {
             DiskState::Uncertain
         }
+    }
+
+    fn has_queue(&self) -> bool {
+        self.backoff_period
+            .as_ref()
+            .is_some_and(|period| period.intervals_since_stall <= WINDOW_INTERVAL_COUNT)
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! The log never waits. Everything else draws on one budget, which keeps the log's syncs fast: flushes first, then
 //! repair with up to half of it, then merges. Work that is not behind takes only what the rate of the log requires.
-//! Reads of snapshots have a budget of their own, because a disk that allows them may not allow as many writes.
+//! Reads of snapshots and of cache warming have a budget of their own, because a disk may limit them separately.
 
 mod budget;
 mod estimator;
@@ -103,6 +103,7 @@ pub struct IoScheduler {
     /// A flush may write at this rate even if the budget is lower.
     log_bytes_per_second: f64,
     interval_log_bytes: u64,
+    read_limiter: RateLimiter,
     flush_limiter: RateLimiter,
     /// Is charged for all background I/O. Merges and the scrubber wait for it.
     shared_limiter: RateLimiter,
@@ -238,6 +239,18 @@ impl IoScheduler {
         result
     }
 
+    /// Like [`IoScheduler::request_write`], for a read that warms the page cache. None is granted before the first log
+    /// sync, because a start reads the log first.
+    pub fn request_read(&mut self, now: MonotonicTime, size_bytes: u64) -> Result<(), Duration> {
+        if self.log_sync == Default::default() {
+            return Err(CONTROL_INTERVAL);
+        }
+        self.read_limiter.check_delay(now).inspect_err(|_| self.read_demand.is_limited = true)?;
+        self.read_demand.size_bytes += size_bytes;
+        self.read_limiter.charge_bytes(now, size_bytes, self.read_budget.get_bytes_per_second());
+        Ok(())
+    }
+
     /// Returns the budget, or less if nothing is behind and `log_rate_factor` times the log's rate is less.
     fn limit_rate(&self, log_rate_factor: f64) -> f64 {
         let required_rate = match self.urgency {
@@ -283,8 +296,10 @@ impl IoScheduler {
         }
         let duration_s = (now - std::mem::replace(&mut self.interval_started_at, now)).as_secs_f64();
         let demand = std::mem::take(&mut self.demand);
-        // A snapshot that waits is a backlog, so its budget does not rest below the latest stall.
-        let read_demand = Demand { urgency: Urgency::Behind, ..std::mem::take(&mut self.read_demand) };
+        // A snapshot that waits is a backlog, so its budget does not rest below the latest stall. A stall lowers
+        // both budgets, so the one that grew more slowly would only fall.
+        let urgency = demand.urgency.clamp(Urgency::Behind, Urgency::Repairing);
+        let read_demand = Demand { urgency, ..std::mem::take(&mut self.read_demand) };
         self.urgency = demand.urgency;
         self.update_log_rate(duration_s);
         self.flush_ramp.record_interval(self.estimator.is_log_delayed(), self.flush_backlog.is_flushing(now));
