@@ -61,3 +61,19 @@ Three things would have made the test pass wrongly or fail by date:
 
 The first version had only repetitive records, and the packed block encoding is for random ones. It now has 64 random
 records too; a temporary log line in the table writer showed all three encodings.
+
+## The write buffer's arena
+
+Its safe methods dereferenced any `VersionOffset`, so an offset from another buffer, or from before a reuse, was undefined
+behavior. No caller passed one, but only a reading of every caller showed that.
+
+| Option | Assessment |
+|---|---|
+| Bounds checks | Not sound: a wrong offset could yield a slice over a link or a reservation that another thread writes |
+| A lifetime as a brand | The buffer owns both the arena and the offsets, so it would be self-referential |
+| Links in a separate array of atomics | One more dependent cache miss per row, and reservations remain |
+| **A generation in each offset, unique per arena and reuse** | One comparison per access, and 8 more bytes of index per key |
+
+Only the last was built. `measure_engine mix 1000000`, alternating on one core of a busy machine, took a median of 3.56 µs
+of CPU per operation before (18 runs, 2.84 to 4.31) and 3.47 µs after (17 runs, 2.90 to 4.28). That noise would hide a
+difference of a few percent.

@@ -2,6 +2,9 @@
 //!
 //! A version is a header of four `u32`, the key, and the value. Only a key's first version holds the key, and
 //! links to the latest one. Each later version links to its predecessor. Offsets order versions in time.
+//!
+//! No caller can cause undefined behavior. Bytes are written only through a [`Reservation`], which is exclusive, and
+//! read only through a [`VersionOffset`], which only a completed write creates and only its arena accepts.
 
 use std::io;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -13,22 +16,39 @@ const HEADER_BYTES: usize = 16;
 const LINK_BYTES: usize = 4;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// The offset of a fully written version. It is valid only for the arena that returned it.
+/// The offset of a fully written version. Its use with another arena, or after [`Arena::clear`], panics.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct VersionOffset(u32);
+pub struct VersionOffset {
+    value: u32,
+    generation: u32,
+}
 
 impl VersionOffset {
     pub fn get_value(self) -> u32 {
-        self.0
+        self.value
     }
 
     pub fn is_below(self, limit: u32) -> bool {
-        self.0 < limit
+        self.value < limit
     }
+}
+
+/// One buffer per second would exhaust the numbers in 136 years.
+fn allocate_generation() -> u32 {
+    static NEXT_GENERATION: AtomicU32 = AtomicU32::new(0);
+    let result = NEXT_GENERATION.try_update(Ordering::Relaxed, Ordering::Relaxed, |next| next.checked_add(1));
+    result.expect("a process uses fewer than 2^32 write buffers")
+}
+
+#[cold]
+fn reject_offset(offset: VersionOffset, generation: u32) -> ! {
+    panic!("{offset:?} does not belong to the arena of generation {generation}")
 }
 
 pub struct Arena {
     memory: MmapRaw,
+    /// Unique within the process.
+    generation: u32,
     capacity_bytes: usize,
     /// The end of the reserved bytes. Once written they never change, except for the links of first versions.
     length: CachePadded<AtomicU32>,
@@ -58,11 +78,17 @@ impl Arena {
             // Accesses are random, and a TLB miss costs as much as a cache miss. Failure only costs time.
             _ = memory.advise(Advice::HugePage);
         }
-        Ok(Arena { memory: memory.into(), capacity_bytes, length: CachePadded::default() })
+        Ok(Arena {
+            memory: memory.into(),
+            generation: allocate_generation(),
+            capacity_bytes,
+            length: CachePadded::default(),
+        })
     }
 
     /// Invalidates all offsets, and keeps the pages.
     pub fn clear(&mut self) {
+        self.generation = allocate_generation();
         *self.length.get_mut() = 0;
     }
 
@@ -81,30 +107,38 @@ impl Arena {
     }
 
     #[inline]
+    fn get_pointer(&self, offset: VersionOffset) -> *mut u8 {
+        if offset.generation != self.generation {
+            reject_offset(offset, self.generation);
+        }
+        self.memory.as_mut_ptr().wrapping_add(offset.value as usize)
+    }
+
+    #[inline]
     fn get_link(&self, first: VersionOffset) -> &AtomicU32 {
         // SAFETY: A version starts inside the mapping at a multiple of 4. Once it is written, its link is
         // accessed only atomically.
-        unsafe { AtomicU32::from_ptr(self.memory.as_mut_ptr().add(first.0 as usize).cast()) }
+        unsafe { AtomicU32::from_ptr(self.get_pointer(first).cast()) }
     }
 
     #[inline]
     fn get_latest(&self, first: VersionOffset) -> VersionOffset {
-        VersionOffset(self.get_link(first).load(Ordering::Acquire))
+        VersionOffset { value: self.get_link(first).load(Ordering::Acquire), ..first }
     }
 
     /// Returns the predecessor, the key and the value of a version.
     #[inline]
     fn read_version(&self, offset: VersionOffset) -> (VersionOffset, &[u8], Option<&[u8]>) {
-        // SAFETY: `append_version` wrote the header, and a key and a value of the header's lengths, before it
+        // SAFETY: `write_version` wrote the header, and a key and a value of the header's lengths, before it
         // returned `offset`. None of the bytes after the link changes later.
         unsafe {
-            let start = self.memory.as_ptr().add(offset.0 as usize);
+            let start = self.get_pointer(offset);
             let [previous, key_length, value_tag] = start.add(LINK_BYTES).cast::<[u32; 3]>().read();
             let key = std::slice::from_raw_parts(start.add(HEADER_BYTES), key_length as usize);
             let value = value_tag.checked_sub(1).map(|value_length| {
                 std::slice::from_raw_parts(start.add(HEADER_BYTES + key.len()), value_length as usize)
             });
-            (VersionOffset(previous), key, value)
+            (VersionOffset { value: previous, ..offset }, key, value)
         }
     }
 
@@ -130,7 +164,7 @@ impl Arena {
     #[inline]
     pub fn prefetch_version(&self, offset: VersionOffset, line_count: usize) {
         for line_index in 0..line_count {
-            crate::prefetch_line(self.memory.as_ptr().wrapping_add(offset.0 as usize + 64 * line_index));
+            crate::prefetch_line(self.memory.as_ptr().wrapping_add(offset.value as usize + 64 * line_index));
         }
     }
 }
@@ -165,7 +199,7 @@ impl<'a> Reservation<'a> {
         let Reservation { arena, offset, size_bytes } = self;
         let key = if first.is_some() { &[] } else { key };
         let value_bytes = value.unwrap_or_default();
-        let previous = first.map_or(offset, |first| arena.get_latest(first).0);
+        let previous = first.map_or(offset, |first| arena.get_latest(first).value);
         let header = [offset, previous, key.len() as u32, value.map_or(0, |value| value.len() as u32 + 1)];
         // SAFETY: The bytes are inside the mapping, and in no other reservation. No reader has their offset yet.
         let target = unsafe {
@@ -180,6 +214,34 @@ impl<'a> Reservation<'a> {
         if let Some(first) = first {
             arena.get_link(first).store(offset, Ordering::Release);
         }
-        VersionOffset(offset)
+        VersionOffset { value: offset, generation: arena.generation }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_arena_with_version() -> (Arena, VersionOffset) {
+        let arena = Arena::new(1024).unwrap();
+        let offset =
+            arena.reserve_bytes(compute_version_bytes(3, 0)).unwrap().write_version(None, b"key", None);
+        assert_eq!(arena.get_key(offset), b"key");
+        (arena, offset)
+    }
+
+    #[test]
+    #[should_panic(expected = "does not belong to the arena")]
+    fn reject_offset_of_another_arena() {
+        let [(arena, _), (_, offset)] = [(); 2].map(|()| create_arena_with_version());
+        arena.find_version(offset, u32::MAX);
+    }
+
+    #[test]
+    #[should_panic(expected = "does not belong to the arena")]
+    fn reject_offset_from_before_clear() {
+        let (mut arena, offset) = create_arena_with_version();
+        arena.clear();
+        arena.get_key(offset);
     }
 }
