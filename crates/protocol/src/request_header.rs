@@ -23,6 +23,7 @@ impl Flow {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestHeader {
     pub id: u64,
+    pub timeout_ms: u32,
     pub flow: Flow,
     /// For a scan, a hash of its start without the slot. The first scans of one listing share it.
     pub listing_hash: Option<u32>,
@@ -40,7 +41,7 @@ impl RequestHeader {
     #[inline]
     pub fn parse(mut payload: &[u8]) -> Option<RequestHeader> {
         let mut take_field = || take_varint(&mut payload);
-        let (id, _timeout_ms) = (take_field()?, take_field()?);
+        let (id, timeout_ms) = (take_field()?, take_field()?.try_into().ok()?);
         take_field().filter(|&index| index == SHARD_BODY_INDEX)?;
         let shard_id = ShardId(take_field()?);
         let variant_index = take_field().filter(|&index| index < POSITIONED_VARIANT_COUNT)?;
@@ -48,7 +49,7 @@ impl RequestHeader {
         let after_slot = payload.get(size_of::<u16>()..position_bytes)?;
         let bucket_id = BucketId(u32::from_be_bytes(*after_slot.first_chunk()?));
         let listing_hash = (variant_index == SCAN_VARIANT_INDEX).then(|| xxh3_64(after_slot) as u32);
-        Some(RequestHeader { id, flow: Flow { shard_id, bucket_id }, listing_hash })
+        Some(RequestHeader { id, timeout_ms, flow: Flow { shard_id, bucket_id }, listing_hash })
     }
 }
 
@@ -107,7 +108,10 @@ mod tests {
                 matches!(request, ShardRequest::Scan(_)).then(|| xxh3_64(&position_bytes[2..]) as u32);
             let body = RequestBody::Shard(flow.shard_id, request);
             let payload = codec::encode(&Request { id, timeout_ms: u32::MAX, body });
-            assert_eq!(RequestHeader::parse(&payload), Some(RequestHeader { id, flow, listing_hash }));
+            assert_eq!(
+                RequestHeader::parse(&payload),
+                Some(RequestHeader { id, timeout_ms: u32::MAX, flow, listing_hash })
+            );
             assert!((0..200).all(|length| RequestHeader::parse(&payload[..length]).is_none()));
         }
     }

@@ -174,7 +174,7 @@ mod tests {
     }
 
     fn build_header(flow: Flow, listing_hash: Option<u32>) -> RequestHeader {
-        RequestHeader { id: 1, flow, listing_hash }
+        RequestHeader { id: 1, timeout_ms: 0, flow, listing_hash }
     }
 
     /// Runs rounds in which bucket `i` sends `request_counts[i]` gets, and returns each bucket's results.

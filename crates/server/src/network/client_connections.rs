@@ -1,7 +1,7 @@
 //! One worker's connections from clients: requests to the inboxes, and responses back.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +13,8 @@ use zonemeta_protocol::{
 use zonemeta_transport::{FrameSocket, Poller, SocketEvent, TransportError, encode_frame};
 
 use crate::host::Host;
+use crate::network::frame_batch::{RequestBatch, RequestOrigin, ResponseBatch, is_large_read};
 use crate::network::handshakes::ClientPermit;
-use crate::network::response_batch::{ResponseBatch, is_large_read};
 use crate::network::socket_set::{Entry, SocketSet};
 use crate::threads::inbox::Inbox;
 
@@ -31,6 +31,8 @@ const SOCKET_WAIT_ROUND_COUNT: usize = 8;
 /// Many times what a round evaluates, so that the backlog of a few connections forms in the worker, which measures
 /// its delay, and not in their sockets.
 const MAX_REQUESTS_PER_ROUND: u64 = 8192;
+/// About 50,000 small requests, once decoded. The worker queues or rejects them fairly.
+const MAX_REQUEST_BYTES_PER_ROUND: usize = 16 << 20;
 /// Delayed writes are due at multiples of this, so that they share wakeups.
 const WRITE_GRID_NS: u64 = 1_000_000;
 /// The time for which Linux lets an acknowledgement wait for data, less one kernel tick.
@@ -64,7 +66,10 @@ struct Router {
     worker_index: usize,
     max_delay_ms: u8,
     admission_filters: Vec<Option<Arc<AdmissionFilter>>>,
-    requests: Vec<VecDeque<Input>>,
+    /// The decoded requests for this worker, and their memory.
+    local_requests: Vec<Input>,
+    local_request_bytes: usize,
+    requests: Vec<RequestBatch>,
     responses: Vec<ResponseBatch>,
     request_count: u64,
     received_bytes: u64,
@@ -79,7 +84,9 @@ impl ClientConnections {
                 worker_index,
                 max_delay_ms: 0,
                 admission_filters: Vec::new(),
-                requests: host.inboxes.iter().map(|_| VecDeque::new()).collect(),
+                local_requests: Vec::new(),
+                local_request_bytes: 0,
+                requests: host.inboxes.iter().map(|_| RequestBatch::default()).collect(),
                 responses: host.inboxes.iter().map(|_| ResponseBatch::default()).collect(),
                 request_count: 0,
                 received_bytes: 0,
@@ -129,13 +136,33 @@ impl ClientConnections {
         let read_count = self.sockets.count_readable_sockets() / SOCKET_WAIT_ROUND_COUNT;
         for _ in 0..read_count.clamp(*READS_PER_ROUND.start(), *READS_PER_ROUND.end()) {
             self.sockets
-                .read_next_socket(|token, client| router.decode_requests(now, ConnectionId(token), client));
+                .read_next_socket(|token, client| router.route_requests(now, ConnectionId(token), client));
             if !self.sockets.has_readable_socket() || router.request_count >= MAX_REQUESTS_PER_ROUND {
                 break;
             }
         }
         router.admission_filters.clear();
         router.submit_requests();
+    }
+
+    /// Decodes the requests that other workers have read.
+    pub fn decode_batch(&mut self, batch: &RequestBatch) {
+        for (&(origin, id), payload) in batch.iter_frames() {
+            match codec::decode(payload) {
+                Ok(request) => self.router.accept_request(origin, request, payload.len()),
+                Err(error) => self.router.reject_request(
+                    origin.connection,
+                    id,
+                    Rejection::InvalidArgument(error.to_string()),
+                ),
+            }
+        }
+    }
+
+    /// Appends this round's requests to `inputs`.
+    pub fn take_requests(&mut self, inputs: &mut Vec<Input>) {
+        inputs.append(&mut self.router.local_requests);
+        self.router.local_request_bytes = 0;
     }
 
     /// `connection` may belong to any worker.
@@ -150,10 +177,10 @@ impl ClientConnections {
             if worker_index == self.router.worker_index {
                 self.queue_batch(now, &batch);
                 batch.clear();
-                self.router.responses[worker_index] = batch;
-            } else if batch.get_size_bytes() > 0 {
-                self.router.host.inboxes[worker_index].push_responses(batch);
+            } else if !batch.is_empty() {
+                self.router.host.inboxes[worker_index].push_responses(&mut batch);
             }
+            self.router.responses[worker_index] = batch;
         }
         while self.find_deadline().is_some_and(|deadline| deadline <= now) {
             let Reverse((_, token)) = self.write_deadlines.pop().expect("the heap has a deadline");
@@ -223,35 +250,41 @@ impl ClientConnections {
 }
 
 impl Router {
-    fn decode_requests(
+    fn route_requests(
         &mut self,
         received_at: MonotonicTime,
         connection: ConnectionId,
         Entry { socket, state, .. }: &mut Entry<ClientState>,
     ) -> Result<(), TransportError> {
-        let (role, has_admission_filter, mut refused_count) =
-            (socket.remote_role, self.admission_filters.iter().any(Option::is_some), 0);
+        let (origin, mut refused_count) =
+            (RequestOrigin { connection, role: socket.remote_role, received_at }, 0);
+        let needs_header = !matches!(self.admission_filters[..], [None]);
         while let Some(payload) = socket.take_frame()? {
             state.read_at.get_or_insert(received_at);
-            let size_bytes = payload.len();
             self.request_count += 1;
-            self.received_bytes += size_bytes as u64;
+            self.received_bytes += payload.len() as u64;
             state.unanswered_count += 1;
-            if has_admission_filter && let Some(id) = self.find_refused_id(payload) {
-                let rejection = self.build_rejection(id, AdmissionFilter::REJECTION);
-                self.responses[self.worker_index].push_response(connection, &rejection);
-                refused_count += 1;
-                continue;
+            if needs_header && let Some(header) = RequestHeader::parse(payload) {
+                let worker_index = self.host.assignment.find_shard_worker(header.flow.shard_id);
+                if self.admission_filters[worker_index]
+                    .as_ref()
+                    .is_some_and(|filter| !filter.take_credit(&header))
+                {
+                    let rejection = self.build_rejection(header.id, AdmissionFilter::REJECTION);
+                    self.responses[self.worker_index].push_response(connection, &rejection);
+                    refused_count += 1;
+                    continue;
+                } else if worker_index != self.worker_index {
+                    state.timeout_ms = header.timeout_ms;
+                    self.requests[worker_index].push_frame((origin, header.id), payload);
+                    continue;
+                }
             }
             let request: Request = codec::decode(payload)?;
-            let size_bytes = request.body.estimate_size_bytes(size_bytes);
             state.timeout_ms = request.timeout_ms;
-            match role.authorize_request(&request.body) {
-                Ok(()) => self.requests[self.host.assignment.find_request_worker(&request.body)]
-                    .push_back(Input::Request { connection, request, size_bytes, received_at }),
-                Err(error) => {
-                    self.reject_request(connection, request.id, Rejection::PermissionDenied(error.message))
-                }
+            match self.host.assignment.find_request_worker(&request.body) {
+                index if index == self.worker_index => self.accept_request(origin, request, payload.len()),
+                index => self.requests[index].push_frame((origin, request.id), payload),
             }
         }
         if refused_count > 0 {
@@ -260,12 +293,18 @@ impl Router {
         Ok(())
     }
 
-    /// Returns the ID of the request in `payload` if its worker's admission filter refuses it.
-    fn find_refused_id(&self, payload: &[u8]) -> Option<u64> {
-        let header = RequestHeader::parse(payload)?;
-        let admission_filter =
-            self.admission_filters[self.host.assignment.find_shard_worker(header.flow.shard_id)].as_ref()?;
-        (!admission_filter.take_credit(&header)).then_some(header.id)
+    #[inline]
+    fn accept_request(&mut self, origin: RequestOrigin, request: Request, encoded_bytes: usize) {
+        let RequestOrigin { connection, role, received_at } = origin;
+        if let Err(error) = role.authorize_request(&request.body) {
+            self.reject_request(connection, request.id, Rejection::PermissionDenied(error.message));
+        } else if self.local_request_bytes >= MAX_REQUEST_BYTES_PER_ROUND {
+            self.reject_request(connection, request.id, OVERLOADED);
+        } else {
+            let size_bytes = request.body.estimate_size_bytes(encoded_bytes);
+            self.local_request_bytes += size_bytes + size_of::<Input>();
+            self.local_requests.push(Input::Request { connection, request, size_bytes, received_at });
+        }
     }
 
     fn submit_requests(&mut self) {
@@ -273,14 +312,15 @@ impl Router {
         metrics.requests.inc_by(std::mem::take(&mut self.request_count));
         metrics.client_received_bytes.inc_by(std::mem::take(&mut self.received_bytes));
         for worker_index in 0..self.requests.len() {
-            if !self.requests[worker_index].is_empty() {
-                self.host.inboxes[worker_index].push_requests(&mut self.requests[worker_index]);
+            let mut batch = std::mem::take(&mut self.requests[worker_index]);
+            if !batch.is_empty() {
+                self.host.inboxes[worker_index].push_requests(&mut batch);
+                for (&(origin, id), _) in batch.iter_frames() {
+                    self.reject_request(origin.connection, id, OVERLOADED);
+                }
+                batch.clear();
             }
-            while let Some(Input::Request { connection, request, .. }) =
-                self.requests[worker_index].pop_front()
-            {
-                self.reject_request(connection, request.id, OVERLOADED);
-            }
+            self.requests[worker_index] = batch;
         }
     }
 

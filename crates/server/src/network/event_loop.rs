@@ -16,6 +16,7 @@ use crate::host::Host;
 use crate::network::client_connections::ClientConnections;
 use crate::network::handshakes::NewConnection;
 use crate::network::peer_connections::{FIRST_PEER_TOKEN, PeerConnections};
+use crate::threads::inbox::NetworkInputs;
 
 /// How often the timeouts of connections are checked.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
@@ -24,6 +25,8 @@ pub(crate) struct EventLoop {
     host: Arc<Host>,
     worker_index: usize,
     poller: Poller,
+    /// Empty between rounds.
+    inputs: NetworkInputs,
     pub clients: ClientConnections,
     pub peers: PeerConnections,
     sweep_at: MonotonicTime,
@@ -33,6 +36,7 @@ impl EventLoop {
     pub fn new(host: Arc<Host>, worker_index: usize, handshakes: Handle) -> io::Result<EventLoop> {
         Ok(EventLoop {
             poller: Poller::new(&host.inboxes[worker_index].waker)?,
+            inputs: NetworkInputs::default(),
             clients: ClientConnections::new(host.clone(), worker_index),
             peers: PeerConnections::new(host.clone(), worker_index, handshakes),
             sweep_at: MonotonicTime::default(),
@@ -46,8 +50,8 @@ impl EventLoop {
         self.wait_for_events(deadline)?;
         let now = read_monotonic_clock();
         let inbox = &self.host.inboxes[self.worker_index];
-        let (connections, responses) = inbox.take_connections_and_responses();
-        for connection in connections {
+        inbox.take_network_inputs(&mut self.inputs);
+        for connection in self.inputs.connections.drain(..) {
             match connection {
                 NewConnection::Client(socket, permit) => {
                     self.clients.add_socket(&self.poller, socket, permit)
@@ -61,7 +65,10 @@ impl EventLoop {
                 NewConnection::FailedDial(id) => self.peers.finish_dial(id),
             }
         }
-        responses.iter().for_each(|batch| self.clients.queue_batch(now, batch));
+        self.clients.queue_batch(now, &self.inputs.responses);
+        self.inputs.responses.clear();
+        self.clients.decode_batch(&self.inputs.requests);
+        self.inputs.requests.clear();
         self.peers.read_frames(now);
         self.clients.read_requests(now);
         if now >= self.sweep_at {
@@ -69,7 +76,9 @@ impl EventLoop {
             self.peers.sweep_sockets(now);
             self.clients.sweep_sockets(now);
         }
+        // Requests come last, so that a backlog of them delays no commit.
         inbox.take_inputs(inputs);
+        self.clients.take_requests(inputs);
         if let Some(Input::Liveness(view)) = inputs.first() {
             self.peers.view = view.clone();
         }

@@ -2,8 +2,8 @@
 
 pub(crate) mod client_connections;
 pub(crate) mod event_loop;
+pub(crate) mod frame_batch;
 pub(crate) mod handshakes;
 pub(crate) mod listener;
 pub(crate) mod peer_connections;
-pub(crate) mod response_batch;
 pub(crate) mod socket_set;

@@ -1,6 +1,5 @@
 //! The inputs that wait for one worker.
 
-use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -8,10 +7,10 @@ use zonemeta_liveness::LivenessView;
 use zonemeta_node::{AdmissionFilter, Input};
 use zonemeta_transport::Waker;
 
+use crate::network::frame_batch::{RequestBatch, ResponseBatch};
 use crate::network::handshakes::NewConnection;
-use crate::network::response_batch::ResponseBatch;
 
-/// About 50,000 small requests. Every round takes them all, and the worker queues or rejects them fairly.
+/// Of encoded requests from other workers. Every round takes them all.
 const MAX_REQUEST_BYTES: usize = 16 << 20;
 /// Reached only while the worker is stalled, because every round takes all peer frames.
 const MAX_PEER_BYTES: usize = 32 << 20;
@@ -25,12 +24,16 @@ struct Queues {
     /// Peer frames and completions. The worker bounds the completions, one for each of its effects.
     priority_inputs: Vec<Input>,
     peer_bytes: usize,
-    requests: VecDeque<Input>,
-    request_bytes: usize,
-    responses: Vec<ResponseBatch>,
-    response_bytes: usize,
+    network: NetworkInputs,
+}
+
+/// The inputs that the event loop handles.
+#[derive(Default)]
+pub(crate) struct NetworkInputs {
+    pub requests: RequestBatch,
+    pub responses: ResponseBatch,
     /// Bounded by the limit on descriptors.
-    connections: Vec<NewConnection>,
+    pub connections: Vec<NewConnection>,
 }
 
 pub(crate) struct Inbox {
@@ -58,14 +61,11 @@ impl Inbox {
         })
     }
 
-    /// Moves a prefix of `requests` into the inbox. What remains did not fit.
-    pub fn push_requests(&self, requests: &mut VecDeque<Input>) {
+    /// Empties `batch`, unless the inbox is full.
+    pub fn push_requests(&self, batch: &mut RequestBatch) {
         let mut queues = self.queues.lock().unwrap();
-        while queues.request_bytes < MAX_REQUEST_BYTES
-            && let Some(request) = requests.pop_front()
-        {
-            queues.request_bytes += get_request_bytes(&request);
-            queues.requests.push_back(request);
+        if queues.network.requests.get_size_bytes() < MAX_REQUEST_BYTES {
+            queues.network.requests.append_batch(batch);
         }
         drop(queues);
         self.wake_worker();
@@ -90,15 +90,15 @@ impl Inbox {
     }
 
     pub fn push_connection(&self, connection: NewConnection) {
-        self.queues.lock().unwrap().connections.push(connection);
+        self.queues.lock().unwrap().network.connections.push(connection);
         self.wake_worker();
     }
 
-    pub fn push_responses(&self, batch: ResponseBatch) {
+    pub fn push_responses(&self, batch: &mut ResponseBatch) {
         let mut queues = self.queues.lock().unwrap();
-        queues.response_bytes += batch.get_size_bytes();
-        queues.responses.push(batch);
-        self.is_full_of_responses.store(queues.response_bytes >= MAX_RESPONSE_BYTES, Ordering::Relaxed);
+        queues.network.responses.append_batch(batch);
+        let is_full = queues.network.responses.get_size_bytes() >= MAX_RESPONSE_BYTES;
+        self.is_full_of_responses.store(is_full, Ordering::Relaxed);
         drop(queues);
         self.wake_worker();
     }
@@ -127,9 +127,9 @@ impl Inbox {
     fn has_inputs(&self) -> bool {
         let queues = self.queues.lock().unwrap();
         !queues.priority_inputs.is_empty()
-            || !queues.requests.is_empty()
-            || !queues.responses.is_empty()
-            || !queues.connections.is_empty()
+            || !queues.network.requests.is_empty()
+            || !queues.network.responses.is_empty()
+            || !queues.network.connections.is_empty()
             || self.has_urgent_view.load(Ordering::SeqCst)
     }
 
@@ -149,21 +149,19 @@ impl Inbox {
         }
     }
 
-    pub fn take_connections_and_responses(&self) -> (Vec<NewConnection>, Vec<ResponseBatch>) {
+    /// Fills `inputs`, which is empty.
+    pub fn take_network_inputs(&self, inputs: &mut NetworkInputs) {
         let mut queues = self.queues.lock().unwrap();
-        queues.response_bytes = 0;
+        std::mem::swap(&mut queues.network, inputs);
         self.is_full_of_responses.store(false, Ordering::Relaxed);
-        (std::mem::take(&mut queues.connections), std::mem::take(&mut queues.responses))
     }
 
-    /// Fills `inputs`, which is empty, with one round of inputs. The view comes first, and is at least as
+    /// Fills `inputs`, which is empty, with the peer frames and completions. The view comes first, and is at least as
     /// recent as any view that was published before one of the other inputs arrived.
     pub fn take_inputs(&self, inputs: &mut Vec<Input>) {
         let mut queues = self.queues.lock().unwrap();
         std::mem::swap(&mut queues.priority_inputs, inputs);
         queues.peer_bytes = 0;
-        queues.request_bytes = 0;
-        inputs.extend(queues.requests.drain(..));
         drop(queues);
 
         self.has_urgent_view.store(false, Ordering::SeqCst);
@@ -174,51 +172,44 @@ impl Inbox {
     }
 }
 
-fn get_request_bytes(input: &Input) -> usize {
-    match input {
-        Input::Request { size_bytes, .. } => size_bytes + INPUT_OVERHEAD_BYTES,
-        _ => unreachable!("the request queue holds only requests"),
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use zonemeta_node::ConnectionId;
-    use zonemeta_protocol::{MonotonicTime, Output, Request, RequestBody};
+    use zonemeta_protocol::{MonotonicTime, Output};
+    use zonemeta_transport::Role;
 
     use super::*;
-
-    fn build_requests(request_count: u64, size_bytes: usize) -> VecDeque<Input> {
-        let build_request = |id| Input::Request {
-            connection: ConnectionId(1),
-            request: Request { id, timeout_ms: 1, body: RequestBody::Ping },
-            size_bytes,
-            received_at: MonotonicTime(0),
-        };
-        (0..request_count).map(build_request).collect()
-    }
+    use crate::network::frame_batch::RequestOrigin;
 
     #[test]
     fn refuse_requests_beyond_the_byte_limit_until_a_round_frees_space() {
         let inbox = Inbox::new().unwrap();
-        let mut requests = build_requests(6, MAX_REQUEST_BYTES / 4);
-        inbox.push_requests(&mut requests);
-        assert_eq!(requests.len(), 2);
-        inbox.take_inputs(&mut Vec::new());
-        inbox.push_requests(&mut requests);
-        assert!(requests.is_empty());
+        let push_request = || {
+            let origin = RequestOrigin {
+                connection: ConnectionId(1),
+                role: Role::Node,
+                received_at: MonotonicTime(0),
+            };
+            let mut batch = RequestBatch::default();
+            batch.push_frame((origin, 0), &vec![0; MAX_REQUEST_BYTES / 4]);
+            inbox.push_requests(&mut batch);
+            batch.is_empty()
+        };
+        assert_eq!([(); 6].map(|()| push_request()), [true, true, true, true, false, false]);
+        let mut inputs = NetworkInputs::default();
+        inbox.take_network_inputs(&mut inputs);
+        assert_eq!(inputs.requests.iter_frames().count(), 4);
+        assert!(push_request());
     }
 
     #[test]
-    fn deliver_the_view_and_completions_before_a_backlog_of_requests() {
+    fn deliver_the_view_before_completions() {
         let inbox = Inbox::new().unwrap();
-        inbox.push_requests(&mut build_requests(1000, 10));
         inbox.push_completions([Input::OperationResult(Ok(Output::Done))]);
         inbox.publish_view(Arc::default(), false);
         let mut inputs = Vec::new();
         inbox.take_inputs(&mut inputs);
-        assert!(matches!(inputs[..2], [Input::Liveness(_), Input::OperationResult(_)]));
-        assert_eq!(inputs.len(), 2 + 1000);
+        assert!(matches!(inputs[..], [Input::Liveness(_), Input::OperationResult(_)]));
     }
 
     #[test]
