@@ -20,6 +20,9 @@ pub struct EngineOptions {
     pub min_tombstone_span_count: usize,
     /// Seeds the key hash of a new engine, so that clients cannot choose colliding keys.
     pub hash_seed: u64,
+    /// Moves each background thread to the next core after every chunk. Set it when each core has a pinned worker, so
+    /// that all lose equal time. Otherwise it only costs cache misses (journal/multi-core.md).
+    pub rotates_cores: bool,
 }
 
 impl Default for EngineOptions {
@@ -34,6 +37,7 @@ impl Default for EngineOptions {
             max_skipped_count: 16_384,
             min_tombstone_span_count: 128,
             hash_seed: 0,
+            rotates_cores: false,
         }
     }
 }
@@ -51,6 +55,7 @@ impl EngineOptions {
             max_skipped_count: 8,
             min_tombstone_span_count: 4,
             hash_seed,
+            rotates_cores: false,
         }
     }
 }

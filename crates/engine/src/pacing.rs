@@ -3,6 +3,7 @@
 use std::sync::Mutex;
 use std::time::Instant;
 
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use zonemeta_protocol::MonotonicTime;
 use zonemeta_storage::IoScheduler;
 
@@ -33,4 +34,15 @@ impl SharedScheduler {
 pub fn lower_thread_priority() {
     // On Linux this affects only the calling thread. It fails only if the thread's priority is lower already.
     _ = rustix::process::setpriority_process(None, BACKGROUND_NICE_VALUE);
+}
+
+/// Migrates the calling thread, and then lets it use all cores of the process again.
+pub fn move_to_next_core() -> std::io::Result<()> {
+    let (process_mask, current_core) = (sched_getaffinity(Some(rustix::process::getpid()))?, sched_getcpu());
+    let mut cores = (1..CpuSet::MAX_CPU).map(|offset| (current_core + offset) % CpuSet::MAX_CPU);
+    let Some(next_core) = cores.find(|&core| process_mask.is_set(core)) else { return Ok(()) };
+    let mut next_mask = CpuSet::new();
+    next_mask.set(next_core);
+    sched_setaffinity(None, &next_mask)?;
+    Ok(sched_setaffinity(None, &process_mask)?)
 }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use zonemeta_protocol::MonotonicTime;
 use zonemeta_storage::{IoScheduler, StorageResult, WriteClass};
 
+use crate::pacing::move_to_next_core;
 use crate::store::Store;
 use crate::{SharedScheduler, lower_thread_priority};
 
@@ -139,6 +140,10 @@ impl BackgroundThread {
     /// A chunk takes well under a millisecond of CPU, and a merge leaves the core after each. A flush that
     /// did so would not keep up with the writes of a worker that saturates the core.
     fn wait_for_budget(&self, size_bytes: usize) -> StorageResult<()> {
+        if self.store.options.rotates_cores {
+            // After a failure, one worker loses more time than the others.
+            _ = move_to_next_core();
+        }
         if self.class != WriteClass::Flush {
             std::thread::yield_now();
         }

@@ -13,6 +13,7 @@ use crate::liveness::heartbeat_codec::HeartbeatCodec;
 use crate::liveness::heartbeat_socket::HeartbeatSocket;
 use crate::liveness::liveness_thread::run_liveness;
 use crate::network::handshakes::{accept_connections, start_handshake_thread};
+use crate::system::affinity::{find_worker_cores, pin_thread};
 use crate::system::core_speed::sample_core_speed;
 use crate::system::time_slice::{LOG_TIME_SLICE, WORKER_TIME_SLICE, set_time_slice};
 use crate::threads::job_pool::JobPool;
@@ -81,9 +82,11 @@ pub(crate) fn run_member(
         reports: report_sender,
         client,
     };
+    let cores = find_worker_cores(worker_count);
     for (worker_index, worker) in workers.into_iter().enumerate() {
-        let services = services.clone();
+        let (services, core) = (services.clone(), cores.as_ref().map(|cores| cores[worker_index]));
         spawn_thread(format!("worker-{worker_index}"), move || {
+            core.into_iter().for_each(pin_thread);
             set_time_slice(WORKER_TIME_SLICE);
             WorkerDriver::new(worker, worker_index, services)?.run_worker()
         })?;

@@ -1,5 +1,6 @@
 //! What the operating system provides: cores, memory, disk space and scheduling.
 
+pub(crate) mod affinity;
 pub(crate) mod core_speed;
 pub(crate) mod reserve_file;
 pub(crate) mod resources;

@@ -11,6 +11,7 @@ use zonemeta_node::NodeSettings;
 use zonemeta_storage::{FileSystem, OsFileSystem};
 
 use crate::NodeConfig;
+use crate::system::affinity::find_worker_cores;
 
 /// Code, threads, queues and the allocator's free memory.
 const RESERVED_MEMORY_BYTES: usize = 64 << 20;
@@ -73,6 +74,7 @@ pub(crate) fn build_engine_options(
         partition_bytes: EngineOptions::default().partition_bytes.min(2 * buffer_bytes),
         memory_bytes: read_memory_limit(config) as u64,
         hash_seed,
+        rotates_cores: find_worker_cores(settings.worker_count).is_some(),
         ..EngineOptions::default()
     }
 }
