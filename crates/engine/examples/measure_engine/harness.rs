@@ -10,7 +10,7 @@ use zonemeta_engine::{EngineOptions, SharedScheduler, TieredEngine};
 use zonemeta_storage::{CachedRead, Engine, OsFileSystem, ScanStep, StorageResult, WriteBatchBuilder};
 
 use crate::Arguments;
-use crate::rows::{ValueShape, compute_tag, generate_key, generate_value};
+use crate::rows::{FIRST_FAMILY, ValueShape, compute_tag, generate_key, generate_value};
 
 /// The row bytes within a node's checkpoint interval.
 const FLUSH_BYTES: u64 = 40 << 20;
@@ -68,7 +68,7 @@ impl Harness {
     /// Adds the garbage row of the last key, as an overwrite or a delete does.
     pub fn put_garbage_row(&mut self) {
         generate_value(ValueShape::Record, compute_tag(self.row_count, 0), &mut self.value);
-        let key = [&[4], &self.key[1..], &[0], &self.value[16..32]].concat();
+        let key = [&[FIRST_FAMILY + 4], &self.key[1..], &[0], &self.value[16..32]].concat();
         self.builder.put_row(&key, &self.value[48..148]);
     }
 
@@ -79,7 +79,7 @@ impl Harness {
 
     pub fn write_rows(&mut self) -> anyhow::Result<()> {
         self.logical_bytes += self.builder.get_size_bytes() as u64;
-        self.builder.put_row(&[0, 0, 0, (self.row_count / 4 % SHARD_COUNT) as u8, 1], &[7; 32]);
+        self.builder.put_row(&[FIRST_FAMILY, 0, 0, (self.row_count / 4 % SHARD_COUNT) as u8, 1], &[7; 32]);
         self.engine.write(&[self.builder.take_batch()])?;
         if self.logical_bytes >= self.flushed_bytes + FLUSH_BYTES {
             self.start_flush()?;

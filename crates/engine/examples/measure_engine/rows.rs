@@ -6,6 +6,8 @@ use rand::{Rng, RngExt, SeedableRng};
 /// One node's third of the stripes of 64 buckets.
 const STRIPE_COUNT: u64 = 340;
 const USER_COUNT: u64 = 4_500;
+/// Keys start above those of a node, which can therefore open an engine that has these rows too.
+pub const FIRST_FAMILY: u8 = 128;
 const HEX_DIGITS: &[u8; 16] = b"123456789:bcdefg";
 /// The family, stripe, user and slash.
 pub const USER_PREFIX_BYTES: usize = 24;
@@ -33,7 +35,7 @@ pub fn generate_key(group: u8, object_index: u64, key: &mut Vec<u8>) {
     let stripe = draw_zipf(random, STRIPE_COUNT, 0.5);
     let user = draw_zipf(random, USER_COUNT, 0.6);
     key.clear();
-    key.push(2);
+    key.push(FIRST_FAMILY + 2);
     key.extend((stripe as u16).wrapping_mul(40_503).to_be_bytes());
     key.extend([0, 0, group, (stripe / 5) as u8]);
     append_hex(key, (user + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15), 16);
