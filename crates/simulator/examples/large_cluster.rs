@@ -30,6 +30,9 @@ struct Arguments {
     /// Whether the controller is reachable; each zone is lost once for each value
     #[arg(long, value_delimiter = ',', default_value = "true,false")]
     controller: Vec<bool>,
+    /// Survivors that lose power during the last outage, 30 s apart
+    #[arg(long, default_value_t = 0)]
+    survivor_failures: usize,
 }
 
 fn main() -> Result<(), String> {
@@ -43,6 +46,7 @@ fn main() -> Result<(), String> {
         balancing_time: Duration::from_secs(arguments.balancing_s),
         is_precomputed: arguments.precompute,
         failovers: arguments.controller.iter().flat_map(list_failovers).collect(),
+        survivor_failure_count: arguments.survivor_failures,
     };
     let start = Instant::now();
     run_large_cluster(options, &mut |event| {
@@ -51,6 +55,12 @@ fn main() -> Result<(), String> {
             LargeClusterEvent::Balancing { elapsed, shard_count, balance } => println!(
                 "after {elapsed:?}: {shard_count} shards; busiest node leads {:.3} and works {:.3} times the mean",
                 balance.leader_ratio, balance.work_ratio
+            ),
+            LargeClusterEvent::SurvivorFailure(report) => println!(
+                "node {} lost{}: writable after {} ms",
+                report.node_id,
+                if report.has_controller_voter { ", with a voter of the controller" } else { "" },
+                report.writable_after.as_millis()
             ),
             LargeClusterEvent::Failover(report) => println!(
                 "zone {} lost, controller {}: writable after {} ms; busiest survivor leads {:.3} and works {:.3} \

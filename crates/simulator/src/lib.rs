@@ -38,7 +38,7 @@ use std::panic::{self, AssertUnwindSafe};
 pub use clients::ResultCounts;
 pub use large_cluster::{
     CongestionOptions, CongestionReport, CongestionSecond, FailoverReport, LargeClusterEvent,
-    LargeClusterOptions, LoadBalance, run_congestion, run_large_cluster,
+    LargeClusterOptions, LoadBalance, SurvivorFailureReport, run_congestion, run_large_cluster,
 };
 pub use report::{Counters, RunReport};
 

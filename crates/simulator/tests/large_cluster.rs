@@ -20,11 +20,13 @@ fn check_failovers(is_precomputed: bool, balancing_s: u64) -> LoadBalance {
             .into_iter()
             .flat_map(|is_reachable| (0..3).map(move |zone| (zone, is_reachable)))
             .collect(),
+        survivor_failure_count: 0,
     };
     let (mut initial_balance, mut failovers) = (None, Vec::new());
     run_large_cluster(options, &mut |event| match event {
         LargeClusterEvent::Balancing { balance, .. } => _ = initial_balance.get_or_insert(balance),
         LargeClusterEvent::Failover(report) => failovers.push(report),
+        LargeClusterEvent::SurvivorFailure(report) => panic!("{report:?} was not requested"),
     })
     .unwrap();
     assert_eq!(failovers.len(), 6);
@@ -42,6 +44,28 @@ fn check_failovers(is_precomputed: bool, balancing_s: u64) -> LoadBalance {
 fn fail_over_evenly_once_the_controller_has_balanced() {
     let initial_balance = check_failovers(false, 40);
     assert!(initial_balance.leader_ratio > 1.2, "{initial_balance:?} needs no planner");
+}
+
+#[test]
+fn stay_writable_while_survivors_fail_one_after_another() {
+    let options = LargeClusterOptions {
+        node_count: 18,
+        seed: 0,
+        shard_rate: 4,
+        balancing_time: Duration::ZERO,
+        is_precomputed: true,
+        failovers: vec![(0, true)],
+        survivor_failure_count: 3,
+    };
+    let mut failover_times = Vec::new();
+    run_large_cluster(options, &mut |event| {
+        if let LargeClusterEvent::SurvivorFailure(report) = event {
+            failover_times.push(report.writable_after);
+        }
+    })
+    .unwrap();
+    assert_eq!(failover_times.len(), 3);
+    assert!(failover_times.iter().all(|&time| time <= Duration::from_secs(5)), "{failover_times:?}");
 }
 
 #[test]

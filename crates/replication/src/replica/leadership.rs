@@ -7,6 +7,7 @@ use zonemeta_protocol::MonotonicTime;
 use super::Replica;
 use super::catch_up::CatchUp;
 use super::confirmation::Rounds;
+use super::standby_membership::StandbyTimers;
 use super::standby_replication::StandbyProgress;
 use super::tail::TailGrant;
 use super::transfer::TransferPhase;
@@ -55,8 +56,7 @@ pub(super) struct Leadership {
     pub followers: Vec<Follower>,
     pub standbys: Vec<StandbyProgress>,
     pub elected_at: MonotonicTime,
-    /// Present while standbys are due, and have no nodes yet.
-    pub standby_search_started_at: Option<MonotonicTime>,
+    pub standby_timers: StandbyTimers,
     /// A cached lower bound. Promises only get longer, so only a membership change resets it.
     lease_expires_at: MonotonicTime,
     pub rounds: Rounds,

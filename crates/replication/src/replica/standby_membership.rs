@@ -1,14 +1,15 @@
 //! When a leader adds and removes [standbys](crate::standby), and on which nodes. The controller plays no part, so
 //! its own shard is protected like any other.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zonemeta_protocol::{DiskFullness, DiskId, MonotonicTime, NodeId};
 
 use super::Replica;
-use crate::ReplicaContext;
 use crate::membership::{Member, MembershipChange};
 use crate::quorum::{SharedVote, StandbyPhase};
+use crate::{ReplicaContext, ReplicaId};
 
 /// A voter's standbys are spread over this many nodes. More would divide the retained entries further, but each
 /// adds about ten peers to every node.
@@ -19,19 +20,21 @@ const CANDIDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// A standby is replaced after this fraction of `standby_delay`, because its shard is unprotected meanwhile.
 const REPLACEMENT_DELAY_DIVISOR: u32 = 3;
 
+#[derive(Default)]
+pub(super) struct StandbyTimers {
+    /// For the members whose nodes are not live.
+    down_since: BTreeMap<ReplicaId, MonotonicTime>,
+    /// Present while standbys are due, and have no nodes yet.
+    search_started_at: Option<MonotonicTime>,
+}
+
 impl Replica {
-    /// Returns how long the member's node has been down. One that was never heard counts from the election.
     fn measure_downtime(&self, context: &ReplicaContext, member: &Member) -> Duration {
-        let (Some(leadership), Some(peer)) =
-            (&self.leadership, context.view.find_peer(member.id.get_node_id()))
-        else {
-            return Duration::ZERO;
-        };
-        match peer.heard_at {
-            _ if peer.is_live => Duration::ZERO,
-            MonotonicTime(0) => context.now.monotonic - leadership.elected_at,
-            heard_at => context.now.monotonic - heard_at,
-        }
+        let down_since = self
+            .leadership
+            .as_ref()
+            .and_then(|leadership| leadership.standby_timers.down_since.get(&member.id));
+        down_since.map_or(Duration::ZERO, |&time| context.now.monotonic - time)
     }
 
     /// Returns the voter for which standbys are due.
@@ -55,11 +58,20 @@ impl Replica {
     }
 
     /// Call at each tick of a leader.
-    pub(super) fn update_standby_search(&mut self, context: &mut ReplicaContext) {
-        let is_due = self.find_absent_voter(context).is_some();
+    pub(super) fn update_standby_timers(&mut self, context: &mut ReplicaContext) {
+        let (is_due, now) = (self.find_absent_voter(context).is_some(), context.now.monotonic);
         let Some(leadership) = &mut self.leadership else { return };
-        if is_due != leadership.standby_search_started_at.is_some() {
-            leadership.standby_search_started_at = is_due.then_some(context.now.monotonic);
+        let (timers, membership) = (&mut leadership.standby_timers, &self.header.membership);
+        let find_failure = |member: &Member| {
+            let peer = context.view.find_peer(member.id.get_node_id()).filter(|peer| !peer.is_live)?;
+            // A new peer or a new process of one has not been heard yet.
+            let heard_at = if peer.heard_at == MonotonicTime::default() { now } else { peer.heard_at };
+            Some((member.id, *timers.down_since.get(&member.id).unwrap_or(&heard_at)))
+        };
+        timers.down_since =
+            membership.iter_voters().chain(&membership.standbys).filter_map(find_failure).collect();
+        if is_due != timers.search_started_at.is_some() {
+            timers.search_started_at = is_due.then_some(now);
             context.are_peers_stale = true;
         }
     }
@@ -82,7 +94,7 @@ impl Replica {
 
     /// Returns the candidates that the search has reached in the zone of each live voter.
     fn list_searched_candidates(&self, context: &ReplicaContext) -> Option<[Vec<NodeId>; 2]> {
-        let elapsed = context.now.monotonic - self.leadership.as_ref()?.standby_search_started_at?;
+        let elapsed = context.now.monotonic - self.leadership.as_ref()?.standby_timers.search_started_at?;
         let count = 1 + elapsed.div_duration_f64(CANDIDATE_INTERVAL) as usize;
         let absent = self.find_absent_voter(context)?;
         let voters = self.header.membership.iter_voters().filter(|voter| voter.id != absent.id);

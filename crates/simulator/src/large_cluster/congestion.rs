@@ -103,6 +103,7 @@ pub fn run_congestion(
         balancing_time: Duration::ZERO,
         is_precomputed: true,
         failovers: Vec::new(),
+        survivor_failure_count: 0,
     };
     let core_speeds = draw_core_speeds(options);
     let initial_speeds =

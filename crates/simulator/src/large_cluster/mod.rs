@@ -4,6 +4,7 @@
 mod congestion;
 mod failover;
 mod precompute;
+mod survivor_failures;
 mod traffic;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use zonemeta_storage::memory::EngineFaults;
 
 pub use congestion::{CongestionOptions, CongestionReport, CongestionSecond, run_congestion};
 pub use failover::{FailoverReport, LoadBalance};
+pub use survivor_failures::SurvivorFailureReport;
 
 use crate::clients::Caller;
 use crate::random::Random;
@@ -47,6 +49,8 @@ pub struct LargeClusterOptions {
     pub is_precomputed: bool,
     /// In order: the zone to lose, and whether the controller is reachable meanwhile.
     pub failovers: Vec<(usize, bool)>,
+    /// The nodes that lose power, one after another, during the last zone's outage.
+    pub survivor_failure_count: usize,
 }
 
 /// What a run reports as it proceeds.
@@ -54,6 +58,7 @@ pub struct LargeClusterOptions {
 pub enum LargeClusterEvent {
     Balancing { elapsed: Duration, shard_count: usize, balance: LoadBalance },
     Failover(FailoverReport),
+    SurvivorFailure(SurvivorFailureReport),
 }
 
 struct LargeCluster {
@@ -101,7 +106,9 @@ pub fn run_large_cluster(
         }
         report(LargeClusterEvent::Failover(cluster.measure_failover(zone, is_controller_reachable)?));
     }
-    Ok(())
+    cluster.measure_survivor_failures(options.survivor_failure_count, |failure| {
+        report(LargeClusterEvent::SurvivorFailure(failure))
+    })
 }
 
 impl LargeCluster {
