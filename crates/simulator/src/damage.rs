@@ -52,7 +52,8 @@ impl Damage {
 
     fn is_intact(&self, replica: &ReplicaInspection) -> bool {
         let mut voters = replica.voter_halves.iter().flatten();
-        voters.all(|voter| self.disk_ids.get(&get_node_index(voter.node_id)) == Some(&voter.disk_id))
+        replica.standby_rules.is_empty()
+            && voters.all(|voter| self.disk_ids.get(&get_node_index(voter.node_id)) == Some(&voter.disk_id))
     }
 }
 

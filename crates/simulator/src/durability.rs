@@ -1,40 +1,143 @@
-//! Checks that any two zones can reconstruct every committed entry.
+//! Checks that every commit spans two zones, and that any two zones can reconstruct every committed entry.
 
 use std::collections::BTreeMap;
 
-use zonemeta_protocol::ReplicaInspection;
+use zonemeta_node::Worker;
+use zonemeta_protocol::{ReplicaInspection, ShardId, StandbyInspection};
 
-use crate::world::CheckResult;
+use crate::scenario::get_zone;
+use crate::world::{CheckResult, World, get_node_id, get_node_index};
 
-/// Whether the rows of `base` and the logs of both reach `commit_index`.
-fn can_reconstruct(base: &ReplicaInspection, other: &ReplicaInspection, commit_index: u64) -> bool {
-    let last_index = base.last_entry.1;
-    let has_tail = other.log_base_index <= last_index && other.last_entry.1 >= commit_index;
-    base.is_replacing_rows || base.is_complete && (last_index >= commit_index || has_tail)
+/// The term and the index.
+type Entry = (u64, u64);
+
+#[derive(Default)]
+pub struct Durability {
+    /// Per node: what its latest process held when it stopped.
+    stopped_logs: BTreeMap<usize, (Vec<ReplicaInspection>, Vec<StandbyInspection>)>,
+    checked_commits: BTreeMap<ShardId, Entry>,
+    failure: Option<String>,
 }
 
-/// Covers the shards whose three voters all run and agree on the membership. No disk may be damaged.
-pub fn check_reconstruction(replicas: &[ReplicaInspection]) -> CheckResult {
-    let mut shards: BTreeMap<_, Vec<&ReplicaInspection>> = BTreeMap::new();
-    for replica in replicas {
-        let [old_half, new_half] = &replica.voter_halves;
-        if old_half == new_half && new_half.iter().any(|voter| voter.replica_id == replica.replica_id) {
-            shards.entry(replica.descriptor.id).or_default().push(replica);
-        }
+/// `logs` are the base and the last index of each log, of replicas and standbys alike.
+fn can_reconstruct(replicas: &[&ReplicaInspection], mut logs: Vec<(u64, u64)>, commit_index: u64) -> bool {
+    let complete_index =
+        replicas.iter().filter(|replica| replica.is_complete).map(|replica| replica.last_entry.1).max();
+    logs.sort_unstable();
+    let extend = |index: u64, (base_index, last_index)| {
+        if base_index <= index { index.max(last_index) } else { index }
+    };
+    replicas.iter().any(|replica| replica.is_replacing_rows)
+        || complete_index.is_some_and(|index| logs.into_iter().fold(index, extend) >= commit_index)
+}
+
+fn check_shard(voters: [&ReplicaInspection; 3], standbys: &[(usize, StandbyInspection)]) -> CheckResult {
+    let commit_index = voters.iter().fold(0, |index, voter| voter.commit_index.max(index));
+    if voters.iter().filter(|voter| voter.is_complete && voter.last_entry.1 >= commit_index).count() >= 2 {
+        return Ok(());
     }
-    for voters in shards.values() {
-        let &[first, second, third] = &voters[..] else { continue };
-        if voters.iter().any(|voter| voter.voter_halves != first.voter_halves) {
-            continue;
-        }
-        let commit_index = first.commit_index.max(second.commit_index).max(third.commit_index);
-        for (left, right) in [(first, second), (first, third), (second, third)] {
-            if !can_reconstruct(left, right, commit_index) && !can_reconstruct(right, left, commit_index) {
-                return Err(format!(
-                    "{left:?} and {right:?} cannot reconstruct committed entry {commit_index}"
-                ));
-            }
+    for lost in &voters[0].voter_halves[0] {
+        let remaining: Vec<_> =
+            voters.into_iter().filter(|voter| voter.replica_id != lost.replica_id).collect();
+        let is_remaining = |(node, standby): &&(usize, StandbyInspection)| {
+            standby.shard_id == voters[0].descriptor.id
+                && get_zone(*node) != get_zone(get_node_index(lost.node_id))
+        };
+        let standbys: Vec<_> = standbys.iter().filter(is_remaining).collect();
+        let logs = remaining.iter().map(|voter| (voter.log_base_index, voter.last_entry.1));
+        let logs =
+            logs.chain(standbys.iter().map(|(_, standby)| (standby.log_base_index, standby.last_entry.1)));
+        if !can_reconstruct(&remaining, logs.collect(), commit_index) {
+            return Err(format!(
+                "{remaining:?} and {standbys:?} cannot reconstruct committed entry {commit_index}"
+            ));
         }
     }
     Ok(())
+}
+
+impl World {
+    fn iter_workers(&self, node: usize) -> impl Iterator<Item = &Worker> {
+        self.machines[node]
+            .get_member()
+            .into_iter()
+            .flat_map(|member| &member.workers)
+            .map(|thread| &thread.worker)
+    }
+
+    fn find_stopped_logs(&self, node: usize) -> Option<&(Vec<ReplicaInspection>, Vec<StandbyInspection>)> {
+        let machine = &self.machines[node];
+        self.durability.stopped_logs.get(&node).filter(|_| machine.get_member().is_none())
+    }
+
+    /// Call before the node's process stops.
+    pub fn record_stopped_logs(&mut self, node: usize) {
+        if self.machines[node].get_member().is_some() {
+            let replicas = self.iter_workers(node).flat_map(Worker::inspect_replicas).collect();
+            let standbys = self.iter_workers(node).flat_map(Worker::inspect_standbys).collect();
+            self.durability.stopped_logs.insert(node, (replicas, standbys));
+        }
+    }
+
+    fn find_last_entry(&self, node: usize, shard_id: ShardId) -> Option<Entry> {
+        let Some((replicas, standbys)) = self.find_stopped_logs(node) else {
+            return self.iter_workers(node).filter_map(|worker| worker.find_last_entry(shard_id)).max();
+        };
+        let replica = replicas.iter().find(|replica| replica.descriptor.id == shard_id);
+        let standby = standbys.iter().find(|standby| standby.shard_id == shard_id);
+        replica.map(|replica| replica.last_entry).max(standby.map(|standby| standby.last_entry))
+    }
+
+    /// Call after each step of a worker. [`World::check_durability`] reports a failure.
+    pub fn check_commits(&mut self, node: usize, worker: usize) {
+        let commits = self.iter_workers(node).skip(worker).take(1).flat_map(Worker::iter_committed_entries);
+        let commits: Vec<_> =
+            commits.filter(|(id, entry)| self.durability.checked_commits.get(id) < Some(entry)).collect();
+        for (shard_id, entry) in commits {
+            self.durability.checked_commits.insert(shard_id, entry);
+            // An acknowledgement can outlive its disk.
+            let has_entry = |&other: &usize| {
+                self.find_last_entry(other, shard_id) >= Some(entry) || self.damage.is_damaged(other)
+            };
+            if !(0..self.machines.len())
+                .filter(|&other| get_zone(other) != get_zone(node))
+                .any(|other| has_entry(&other))
+            {
+                let failure =
+                    format!("node {} committed {entry:?} of shard {shard_id} in one zone", get_node_id(node));
+                self.durability.failure.get_or_insert(failure);
+            }
+        }
+    }
+
+    /// Covers the shards whose three voters agree on the membership, unless a disk is damaged. `replicas` are those of
+    /// the running nodes.
+    pub fn check_durability(&self, replicas: &[ReplicaInspection]) -> CheckResult {
+        if self.durability.failure.is_some() || !self.damage.is_repaired() {
+            return self.durability.failure.clone().map_or(Ok(()), Err);
+        }
+        let (mut replicas, mut standbys) = (Vec::from_iter(replicas), Vec::new());
+        for node in (0..self.machines.len()).filter(|&node| !self.machines[node].conditions.is_switched_off) {
+            standbys.extend(
+                self.iter_workers(node).flat_map(Worker::inspect_standbys).map(|standby| (node, standby)),
+            );
+            if let Some((stopped_replicas, stopped_standbys)) = self.find_stopped_logs(node) {
+                replicas.extend(stopped_replicas);
+                standbys.extend(stopped_standbys.iter().map(|&standby| (node, standby)));
+            }
+        }
+        replicas.retain(|replica| {
+            let [old_half, new_half] = &replica.voter_halves;
+            old_half == new_half && new_half.iter().any(|voter| voter.replica_id == replica.replica_id)
+        });
+        replicas.sort_by_key(|replica| replica.descriptor.id);
+        for voters in replicas.chunk_by(|left, right| left.descriptor.id == right.descriptor.id) {
+            if let Ok(voters) = <[_; 3]>::try_from(voters)
+                && voters.iter().all(|voter| voter.voter_halves == voters[0].voter_halves)
+            {
+                check_shard(voters, &standbys)?;
+            }
+        }
+        Ok(())
+    }
 }

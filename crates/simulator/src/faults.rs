@@ -91,6 +91,7 @@ static ADDITIONAL_FAULTS: &[(f64, Fault)] = &[
     (0.075, define_fault("decommission", Cluster(World::decommission_random_node))),
     (0.02, define_fault("isolation_with_restart", Cluster(World::isolate_node_and_restart_followers))),
     (0.005, define_fault("isolation_with_waiver", Cluster(World::isolate_node_and_waive_it))),
+    (0.1, define_fault("zone_and_survivor_loss", Cluster(World::lose_zone_and_survivor))),
     (0.03, define_fault("unwitnessed_rollback", Damage(World::prepare_unwitnessed_rollback))),
     (0.02, define_fault("isolation_without_lease", Cluster(World::isolate_node_without_lease))),
     (0.04, define_fault("isolation_with_drift", Cluster(World::isolate_node_with_slow_clock))),

@@ -10,7 +10,7 @@ use crate::world::{World, get_node_id};
 pub type Replicas = BTreeMap<ShardId, Vec<(NodeId, ReplicaStatus)>>;
 
 fn is_fully_replicated(status: &ReplicaStatus) -> bool {
-    status.voters.len() == 3 && status.learners.is_empty()
+    status.voters.len() == 3 && status.learners.is_empty() && status.standbys.is_empty()
 }
 
 fn has_leader(replicas: &[(NodeId, ReplicaStatus)]) -> bool {
@@ -92,13 +92,14 @@ impl World {
                         applied_index,
                         voters,
                         learners,
+                        standbys,
                         awaited_nodes,
                         ..
                     } = status;
                     format!(
                         "  node {node_id}: generation={} term={term} is_serving={is_serving} \
                          applied_index={applied_index} voters={voters:?} learners={learners:?} \
-                         awaited_nodes={awaited_nodes:?}",
+                         standbys={standbys:?} awaited_nodes={awaited_nodes:?}",
                         descriptor.generation
                     )
                 }));

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use zonemeta_protocol::{ClusterMap, NodeId, ReplicaInspection, ReplicaStatus, ShardDescriptor, ShardId};
 
-use crate::durability::check_reconstruction;
 use crate::health::Replicas;
 use crate::ranges::{check_bounds, check_disjoint_ranges};
 use crate::scenario::{ZONE_COUNT, get_zone};
@@ -94,9 +93,7 @@ impl World {
             }
             self.record_descriptor(&replica.descriptor)?;
         }
-        if self.damage.is_repaired() {
-            check_reconstruction(&inspections)?;
-        }
+        self.check_durability(&inspections)?;
         let replicas = self.list_replicas();
         self.invariants.check_changed_ranges(&replicas)?;
         let mut leases: Vec<_> =

@@ -27,6 +27,7 @@ mod ranges;
 mod reconfiguration;
 mod report;
 mod scenario;
+mod second_failure;
 mod threads;
 mod time;
 mod waits;

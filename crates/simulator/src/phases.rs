@@ -17,7 +17,7 @@ const FINAL_OPERATION_TIMEOUT: Nanos = 15 * SECOND;
 /// Exceeds the number of clients, each of which may hold a connection to a stopped process.
 const MAX_RETRY_COUNT: u32 = 6;
 /// A put or an outcome lookup is repeated only until the nodes have measured their free space again.
-const MAX_PUT_RETRY_COUNT: u32 = 2;
+pub const MAX_PUT_RETRY_COUNT: u32 = 2;
 const MAX_FINAL_LOOKUP_COUNT: usize = 32;
 
 impl World {
@@ -87,7 +87,7 @@ impl World {
     }
 
     /// Runs `operations` concurrently. Each must have a definitive result.
-    fn run_operations(&mut self, operations: Vec<Operation>, retry_count: u32) -> CheckResult {
+    pub fn run_operations(&mut self, operations: Vec<Operation>, retry_count: u32) -> CheckResult {
         self.workload.results = Some(Vec::new());
         let options = Options::with_timeout(Duration::from_nanos(FINAL_OPERATION_TIMEOUT));
         operations.into_iter().for_each(|operation| self.submit_application_operation(operation, options));

@@ -164,6 +164,7 @@ impl World {
     /// Also schedules the restart, so the caller ensures that none is pending.
     pub fn stop_process(&mut self, node: usize, kind: StopKind, downtime: Nanos) {
         tracing::info!("node {} stops for {downtime} ns: {kind:?}", get_node_id(node));
+        self.record_stopped_logs(node);
         let time = self.get_time();
         let machine = &mut self.machines[node];
         if let Process::Member(mut member) = std::mem::replace(&mut machine.process, Process::Stopped) {

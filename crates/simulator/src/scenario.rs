@@ -32,6 +32,7 @@ pub struct Scenario {
     pub has_small_disks: bool,
     pub initial_map: Option<Arc<ClusterMap>>,
     pub outcome_retention: Duration,
+    pub standby_delay: Nanos,
     pub engine_faults: EngineFaults,
     pub network_latency: Nanos,
     pub sync_latency: Nanos,
@@ -90,6 +91,12 @@ impl Scenario {
             has_small_disks: false,
             initial_map: None,
             outcome_retention: Duration::from_secs(random.choose_item(&[8, 3_600])),
+            standby_delay: random.choose_item(&[
+                600 * MILLISECOND,
+                600 * MILLISECOND,
+                2 * SECOND,
+                15 * SECOND,
+            ]),
             engine_faults: EngineFaults {
                 would_block_probability: random.choose_item(&[0.0, 0.2, 0.9]),
                 incomplete_probability: random.choose_item(&[0.0, 0.2]),
@@ -115,7 +122,10 @@ impl Scenario {
             },
             faults,
             wrong_clock_zone: random.draw_index(ZONE_COUNT),
-            final_outage_zone: random.draw_bool(0.3).then(|| random.draw_index(ZONE_COUNT)),
+            // Only a larger cluster can survive a second failure.
+            final_outage_zone: random
+                .draw_bool(if initial_node_count > 5 { 0.8 } else { 0.3 })
+                .then(|| random.draw_index(ZONE_COUNT)),
         }
     }
 
@@ -162,6 +172,7 @@ impl Scenario {
         settings.replication.repair_bytes_per_second = random.choose_item(&[256 << 10, 8 << 20]);
         settings.replication.leader_return_delay =
             Duration::from_millis(random.choose_item(&[100, 1_000, 3_000]));
+        settings.replication.standby_delay = Duration::from_nanos(self.standby_delay);
         settings.round_cost = random.choose_item(&[1, 8, 1024]);
         if self.has_small_disks {
             settings.checkpoint_bytes = crate::full_disks::SMALL_DISK_CHECKPOINT_BYTES;

@@ -262,6 +262,9 @@ impl World {
         self.wake_worker(node, worker, deadline.max(self.get_time() + MICROSECOND));
         self.machines[node].processors[worker]
             .add_items(self.queue.get_time(), (input_count + effects.len()) as u64);
+        if !self.scenario.has_default_tunables {
+            self.check_commits(node, worker);
+        }
         effects.into_iter().for_each(|effect| self.run_effect(node, worker, effect));
         Ok(())
     }

@@ -7,6 +7,7 @@ use zonemeta_protocol::NodeId;
 
 use crate::clients::{ClientEvent, Clients};
 use crate::damage::Damage;
+use crate::durability::Durability;
 use crate::faults::FaultEvent;
 use crate::invariants::Invariants;
 use crate::machine::Machine;
@@ -63,6 +64,7 @@ pub struct World {
     pub model: ModelWorkload,
     pub operator: Operator,
     pub damage: Damage,
+    pub durability: Durability,
     pub invariants: Invariants,
     pub waits: WaitCauses,
     /// Every fault ends by this time, and so does the random workload.
@@ -98,6 +100,7 @@ impl World {
             model: ModelWorkload::generate(&mut random),
             operator: Operator::new(&scenario),
             damage: Damage::default(),
+            durability: Durability::default(),
             invariants: Invariants::default(),
             waits: WaitCauses::default(),
             faults_end_time: scenario.faults_start_time + scenario.faults_duration,

@@ -1,0 +1,118 @@
+//! The failure of a survivor during a zone outage, once every shard has standbys.
+
+use zonemeta_protocol::Condition;
+
+use crate::faults::FaultEvent;
+use crate::health::Replicas;
+use crate::phases::MAX_PUT_RETRY_COUNT;
+use crate::process::StopKind;
+use crate::scenario::{ZONE_COUNT, get_zone};
+use crate::time::{Nanos, SECOND};
+use crate::workload::{KEYS, STABLE_BUCKET};
+use crate::world::{CheckResult, Event, World, get_node_id, get_node_index};
+
+/// Longer delays would only lengthen the run.
+const MAX_STANDBY_DELAY: Nanos = 2 * SECOND;
+/// From the start of the wait until every shard has its standbys.
+const PROTECTION_TIMEOUT: Nanos = 15 * SECOND;
+/// The guaranteed time from the second failure until every shard accepts writes.
+const FAILOVER_TIMEOUT: Nanos = 5 * SECOND;
+
+impl World {
+    fn can_have_standbys(&self, lost_zone: usize) -> bool {
+        let count_nodes = |zone| {
+            (0..self.machines.len())
+                .filter(|&node| get_zone(node) == zone && self.operator.is_active(node))
+                .count()
+        };
+        self.scenario.standby_delay <= MAX_STANDBY_DELAY
+            && (0..ZONE_COUNT).all(|zone| zone == lost_zone || count_nodes(zone) > 1)
+    }
+
+    /// Powers off a zone for so long that the next random faults meet standbys, and cuts off a survivor meanwhile.
+    pub fn lose_zone_and_survivor(&mut self) -> bool {
+        let (zone, time) = (self.random.draw_index(ZONE_COUNT), self.get_time());
+        let isolation_time =
+            time + self.scenario.standby_delay + self.random.draw_uniform(SECOND..=3 * SECOND);
+        if !self.can_have_standbys(zone) || isolation_time >= self.faults_end_time {
+            return false;
+        }
+        let [return_time, isolation_end_time] = [(); 2]
+            .map(|()| self.faults_end_time.min(isolation_time + self.random.draw_uniform(0..=4 * SECOND)));
+        let (lost, survivors): (Vec<usize>, _) =
+            (0..self.machines.len()).partition(|&node| get_zone(node) == zone);
+        lost.into_iter().for_each(|node| self.kill_process(node, StopKind::PowerLoss, return_time));
+        let survivor = self.random.choose_item(&survivors);
+        self.isolate_node(survivor, isolation_time, isolation_end_time);
+        true
+    }
+
+    /// Whether both surviving voters of every shard know of standbys on two other survivors.
+    fn is_protected(&self, replicas: &Replicas, survivors: &[usize]) -> bool {
+        survivors.iter().all(|&node| self.is_node_ready(node))
+            && replicas.values().all(|replicas| {
+                let Some((_, leader)) = replicas.iter().find(|(_, status)| status.is_serving) else {
+                    return false;
+                };
+                let is_usable = |id| survivors.contains(&get_node_index(id)) && !leader.voters.contains(&id);
+                let voters = replicas.iter().filter(|(id, _)| leader.voters.contains(id));
+                leader.descriptor.pending_move.is_none()
+                    && leader.standbys.iter().filter(|&&id| is_usable(id)).count() == 2
+                    && voters.filter(|(_, status)| status.standbys == leader.standbys).count() == 2
+            })
+    }
+
+    /// Call while every shard is served without `lost_zone`.
+    pub fn run_second_failure(&mut self, lost_zone: usize) -> CheckResult {
+        if !self.can_have_standbys(lost_zone) || !self.operator.is_finished() {
+            return Ok(());
+        }
+        let is_survivor = |&node: &usize| get_zone(node) != lost_zone && self.operator.is_active(node);
+        let survivors: Vec<usize> = (0..self.machines.len()).filter(is_survivor).collect();
+        let (deadline, mut protected_count) = (self.get_time() + PROTECTION_TIMEOUT, 0);
+        // A standby that has just restarted is surveyed a moment after its node is ready.
+        while protected_count < 2 {
+            if self.get_time() > deadline {
+                return Err(format!("shards lack standbys: {}", self.describe_unhealthy_state()));
+            }
+            self.run_until(self.get_time() + SECOND / 2, |_| false)?;
+            let is_protected =
+                self.workload.outstanding_count == 0 && self.is_protected(&self.list_replicas(), &survivors);
+            protected_count = if is_protected { protected_count + 1 } else { 0 };
+        }
+        let (node, start_time) = (self.random.choose_item(&survivors), self.get_time());
+        self.fail_survivor(node);
+        let is_available = |world: &World| world.invariants.available_at > start_time + SECOND;
+        if !self.run_until(start_time + FAILOVER_TIMEOUT, is_available)? {
+            return Err(format!("no service after the second failure: {}", self.describe_unhealthy_state()));
+        }
+        let keys = &KEYS[..self.scenario.key_count];
+        let puts = keys.iter().map(|key| self.generate_put(STABLE_BUCKET, key, Condition::None)).collect();
+        self.run_operations(puts, MAX_PUT_RETRY_COUNT)?;
+        // Some runs last until the planner has rebuilt the node's replicas.
+        let duration =
+            self.random.choose_item(&[0, 0, 1]) * self.random.draw_uniform(9 * SECOND..=15 * SECOND);
+        self.run_until(start_time + duration, |_| false).map(drop)
+    }
+
+    fn fail_survivor(&mut self, node: usize) {
+        let (time, kind) = (self.get_time(), self.random.draw_index(3));
+        let name =
+            ["second_failure_by_power_loss", "second_failure_by_isolation", "second_failure_by_wipe"][kind];
+        tracing::info!("FAULT {name} of node {}", get_node_id(node));
+        self.faults.add_count(name, 1);
+        match kind {
+            0 => {
+                self.kill_process(node, StopKind::PowerLoss, time);
+                self.machines[node].conditions.powered_off_until = Nanos::MAX;
+            }
+            1 => {
+                let links = self.list_peer_links(node);
+                self.network.block_links(&links);
+                self.queue
+                    .schedule_after(FAILOVER_TIMEOUT + SECOND, Event::Fault(FaultEvent::UnblockLinks(links)));
+            }
+            _ => _ = self.wipe_disk(node),
+        }
+    }
+}
