@@ -67,3 +67,47 @@ async fn limit_unread_responses_of_one_connection() {
     unread_responses.clear();
     tokio::time::timeout(TIMEOUT, async { while get_record().await.status() != 200 {} }).await.unwrap();
 }
+
+fn encode_http2_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes()[1..], &[frame_type, flags], &stream_id.to_be_bytes(), payload]
+        .concat()
+}
+
+/// A gRPC client cancels each call that reaches its deadline.
+#[test]
+fn keep_http2_connection_whose_calls_were_cancelled_during_pause() {
+    const HEADERS: u8 = 1;
+    const RST_STREAM: u8 = 3;
+    const SETTINGS: u8 = 4;
+    const GOAWAY: u8 = 7;
+    const END_STREAM_AND_HEADERS: u8 = 5;
+    const CANCEL: u32 = 8;
+    /// `GET`, `http` and `/` in the static table of HPACK.
+    const REQUEST: [u8; 3] = [0x82, 0x86, 0x84];
+    const LAST_STREAM_ID: u32 = 513;
+
+    let cluster = DevCluster::start(3);
+    let node = &cluster.nodes[0];
+    send_signal(node.pid, Signal::STOP);
+    wait_for_thread_states(node.pid, 'T');
+    let mut bytes =
+        [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &encode_http2_frame(SETTINGS, 0, 0, &[])[..]].concat();
+    for stream_id in (1..=LAST_STREAM_ID).step_by(2) {
+        bytes.extend(encode_http2_frame(HEADERS, END_STREAM_AND_HEADERS, stream_id, &REQUEST));
+        if stream_id < LAST_STREAM_ID {
+            bytes.extend(encode_http2_frame(RST_STREAM, 0, stream_id, &CANCEL.to_be_bytes()));
+        }
+    }
+    let mut stream = TcpStream::connect(&node.http_address).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream.write_all(&bytes).unwrap();
+    send_signal(node.pid, Signal::CONT);
+
+    let mut header = [0; 9];
+    while header[3] != HEADERS || header[5..] != LAST_STREAM_ID.to_be_bytes() {
+        stream.read_exact(&mut header).unwrap();
+        let mut payload = vec![0; u32::from_be_bytes([0, header[0], header[1], header[2]]) as usize];
+        stream.read_exact(&mut payload).unwrap();
+        assert_ne!(header[3], GOAWAY, "{}", payload.escape_ascii());
+    }
+}
