@@ -10,6 +10,8 @@ use crate::world::{CheckResult, World, get_node_id, get_node_index};
 
 /// The term and the index.
 type Entry = (u64, u64);
+/// The child of a split starts after this entry, which its parent's log stands for.
+const INITIAL_ENTRY: Entry = (1, 1);
 
 #[derive(Default)]
 pub struct Durability {
@@ -91,8 +93,9 @@ impl World {
     /// Call after each step of a worker. [`World::check_durability`] reports a failure.
     pub fn check_commits(&mut self, node: usize, worker: usize) {
         let commits = self.iter_workers(node).skip(worker).take(1).flat_map(Worker::iter_committed_entries);
-        let commits: Vec<_> =
-            commits.filter(|(id, entry)| self.durability.checked_commits.get(id) < Some(entry)).collect();
+        let commits: Vec<_> = commits
+            .filter(|(id, entry)| self.durability.checked_commits.get(id).unwrap_or(&INITIAL_ENTRY) < entry)
+            .collect();
         for (shard_id, entry) in commits {
             self.durability.checked_commits.insert(shard_id, entry);
             // An acknowledgement can outlive its disk.
