@@ -7,6 +7,7 @@ use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{CatalogEntry, ControlRequest, Reply, RequestBody};
 
 use crate::keys::{LookupKey, OperationKey, Source};
+use crate::listing::repetition::RepetitionCounts;
 use crate::routing::call::{CallRequest, Owner};
 use crate::routing::router::Router;
 
@@ -29,6 +30,7 @@ pub(crate) struct Buckets {
     lookups: FxHashMap<LookupKey, Lookup>,
     /// The scans of all listings of many stripes.
     pub scan_count: Arc<std::sync::atomic::AtomicUsize>,
+    pub repetition_counts: RepetitionCounts,
     /// The lookups that found a bucket since the latest pass over the catalog ended.
     miss_count: usize,
     /// The last name of the current pass so far.

@@ -14,6 +14,8 @@ struct Store {
     max_step_count: usize,
     scan_count: usize,
     fetched_entry_count: usize,
+    /// From the previous page.
+    repetition_count: u16,
 }
 
 impl Store {
@@ -23,7 +25,14 @@ impl Store {
 
     fn with_layout(layout: BucketLayout, keys: &BTreeMap<String, bool>, max_step_count: usize) -> Store {
         let rows = keys.iter().map(|(key, is_live)| (layout.locate_key(key), is_live.then(|| key.clone())));
-        Store { layout, rows: rows.collect(), max_step_count, scan_count: 0, fetched_entry_count: 0 }
+        Store {
+            layout,
+            rows: rows.collect(),
+            max_step_count,
+            scan_count: 0,
+            fetched_entry_count: 0,
+            repetition_count: 1,
+        }
     }
 
     fn scan_stripe(&mut self, scan: &ScanRequest) -> ScanResponse {
@@ -61,11 +70,13 @@ impl Store {
 
     fn fetch_page(&mut self, request: &ListObjects) -> Result<Page, Error> {
         let mut merge = ListingMerge::new(self.layout, request)?;
+        merge.expect_repetition(self.repetition_count);
         loop {
             while let Some((stripe_index, scan)) = merge.poll_scan() {
                 merge.handle_scan(stripe_index, self.scan_stripe(&scan));
             }
             if let Some(page) = merge.take_page() {
+                self.repetition_count = merge.repetition_count.unwrap_or(1);
                 return Ok(page);
             }
         }
@@ -247,4 +258,21 @@ fn fill_page_with_common_prefixes_that_every_stripe_holds() {
     let request = ListObjects { delimiter: "/".into(), ..Default::default() };
     let pages = Store::new(8, &keys, 256).fetch_all_pages(request);
     assert_eq!(pages.iter().map(Vec::len).collect::<Vec<_>>(), [1000, 100]);
+}
+
+#[test]
+fn fetch_prefixes_in_one_round_after_a_similar_directory() {
+    let keys = (0..10_000).map(|index| (format!("{}/{}/{index}", index % 2, index / 50), true)).collect();
+    let mut store = Store::new(16, &keys, usize::MAX);
+    let scan_counts = ["0/", "1/"].map(|prefix| {
+        let request = ListObjects {
+            prefix: prefix.into(),
+            delimiter: "/".into(),
+            max_keys: Some(50),
+            ..Default::default()
+        };
+        assert_eq!(store.fetch_page(&request).unwrap().common_prefixes.len(), 50);
+        std::mem::take(&mut store.scan_count)
+    });
+    assert_eq!(scan_counts, [32, 16]);
 }

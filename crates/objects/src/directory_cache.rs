@@ -87,12 +87,14 @@ impl DirectoryCache {
         let (position, start) = split_start(scan)?;
         let directory = self.directories.get(position).filter(|directory| *start < *directory.end)?;
         self.tick_count = 0;
-        let prefix = PrefixText::from_str(&decode_key(&position[STRIPE_PREFIX_BYTES..])?);
+        let prefix = decode_key(&position[STRIPE_PREFIX_BYTES..])?;
         let names = &directory.names[directory.find_offset(start)..];
-        let entry_count = names.bytes().filter(|&byte| byte == b'/').count().min(scan.max_entries as usize);
-        let (mut names, mut entries) = (names.split_inclusive('/'), Vec::with_capacity(entry_count));
-        entries.extend(names.by_ref().take(entry_count).map(|name| {
-            let mut text = prefix.clone();
+        let max_entries = scan.max_entries as usize;
+        // A name has at least its slash.
+        let (mut entries, mut names) =
+            (Vec::with_capacity(max_entries.min(names.len())), names.split_inclusive('/'));
+        entries.extend(names.by_ref().take(max_entries).map(|name| {
+            let mut text = PrefixText::from_str(&prefix);
             text.push_str(name);
             ListEntry::CommonPrefix(text)
         }));
@@ -100,8 +102,7 @@ impl DirectoryCache {
             Some(name) => position.iter().copied().chain(encode_name(name)).collect(),
             None => [position, &directory.end].concat().into(),
         });
-        let is_complete =
-            entry_count == scan.max_entries as usize || reached >= *shard_end.min(&scan.range.end);
+        let is_complete = entries.len() == max_entries || reached >= *shard_end.min(&scan.range.end);
         is_complete.then_some(ScanResponse { entries, reached, is_size_limited: false })
     }
 

@@ -5,6 +5,7 @@
 //! a key can have several entries.
 
 mod output;
+pub(crate) mod repetition;
 pub(crate) mod token;
 
 use zonemeta_protocol::limits::{MAX_KEY_BYTES, MAX_PAGE_ENTRIES, MAX_SCAN_CONTENT_BYTES, validate_range};
@@ -17,6 +18,8 @@ use zonemeta_protocol::{
 const MAX_ROUND_COUNT: u32 = 8;
 /// Common prefixes repeat in every stripe, so a stripe may have to supply a whole page.
 const REFETCH_GROWTH_FACTOR: usize = 4;
+/// Bounds the cost of a wrong [`ListingMerge::expect_repetition`].
+const MAX_EXPECTED_SHARE: usize = 96;
 /// A page ends with the entry at which its locations and metadata reach this size. The scans of a round
 /// share the same amount.
 pub(crate) const MAX_PAGE_CONTENT_BYTES: usize = 4 << 20;
@@ -55,6 +58,8 @@ pub struct ListingMerge {
     /// Whether `content_bytes_per_scan` has ended a scan of this round.
     is_size_limited: bool,
     round_count: u32,
+    /// The mean number of stripes that returned each settled entry of the first round.
+    pub repetition_count: Option<u16>,
 }
 
 impl ListingMerge {
@@ -80,9 +85,6 @@ impl ListingMerge {
             other_bounds.for_each(|(bound, _)| bound.clone_from(&end));
             stripe_count = 1;
         }
-        // Keys are hashed to stripes, so a stripe's share of a page is binomial. Three standard deviations
-        // above the mean make a second round rare.
-        let mean_share = (max_keys + 1).div_ceil(usize::from(stripe_count));
         let mut merge = ListingMerge {
             layout,
             kind,
@@ -94,15 +96,23 @@ impl ListingMerge {
             entries: Vec::new(),
             unsent_stripes: Vec::new(),
             unanswered_count: 0,
-            entries_per_scan: mean_share + 3 * mean_share.isqrt() + 1,
+            entries_per_scan: compute_scan_length((max_keys + 1).div_ceil(usize::from(stripe_count))),
             has_full_scan: false,
             content_bytes_per_scan: (MAX_PAGE_CONTENT_BYTES as u32 / u32::from(stripe_count))
                 .min(MAX_SCAN_CONTENT_BYTES),
             is_size_limited: false,
             round_count: 0,
+            repetition_count: None,
         };
         merge.plan_round();
         Ok(merge)
+    }
+
+    /// Sizes the first round for entries that are each in `repetition_count` stripes.
+    pub fn expect_repetition(&mut self, repetition_count: u16) {
+        let mean_share = ((self.max_keys + 1) * usize::from(repetition_count)).div_ceil(self.reached.len());
+        self.entries_per_scan =
+            self.entries_per_scan.max(compute_scan_length(mean_share.min(MAX_EXPECTED_SHARE)));
     }
 
     pub(crate) fn count_unsent_scans(&self) -> usize {
@@ -163,7 +173,7 @@ impl ListingMerge {
             return None;
         }
         let lowest_bound = self.reached.iter().min().unwrap_or(&self.end).clone();
-        let settled_count = self.count_entries_below(&lowest_bound);
+        let settled_count = self.count_settled_entries();
         self.entries.truncate(settled_count.min(self.max_keys));
         let after_entries = self.entries.last().map(build_entry_end).unwrap_or_default();
         let next_start =
@@ -195,7 +205,13 @@ impl ListingMerge {
     fn compact_entries(&mut self) {
         // The stable sort merges the sorted run of each scan.
         self.entries.sort_by(|left, right| left.get_order().cmp(&right.get_order()));
+        let is_first_round =
+            self.round_count == 1 && self.unanswered_count == 0 && !self.delimiter.is_empty();
+        let returned_count = if is_first_round { self.count_settled_entries() } else { 0 };
         self.entries.dedup_by(|left, right| left.get_order() == right.get_order());
+        if returned_count > 0 {
+            self.repetition_count = Some((returned_count / self.count_settled_entries()) as u16);
+        }
         let mut content_bytes = 0;
         let last_index = self.entries.iter().position(|entry| {
             content_bytes += entry.estimate_content_bytes();
@@ -203,6 +219,10 @@ impl ListingMerge {
         });
         self.max_keys = last_index.map_or(self.max_keys, |index| self.max_keys.min(index + 1));
         self.entries.truncate(self.max_keys + 1);
+    }
+
+    fn count_settled_entries(&self) -> usize {
+        self.count_entries_below(self.reached.iter().min().unwrap_or(&self.end))
     }
 
     /// Exact while `entries` is sorted, which it is at the start and the end of a round.
@@ -213,6 +233,12 @@ impl ListingMerge {
     fn build_position(&self, stripe_index: u16, bound: &[u8]) -> Position {
         Position::new(self.layout.get_slot(stripe_index), self.layout.bucket_id, bound)
     }
+}
+
+/// Keys are hashed to stripes, so a stripe's share of a page is binomial. Three standard deviations above the mean make
+/// a second round rare.
+fn compute_scan_length(mean_share: usize) -> usize {
+    mean_share + 3 * mean_share.isqrt() + 1
 }
 
 /// Returns the inclusive lower bound of the page.

@@ -9,6 +9,7 @@ use super::scan_limit::ScanPermit;
 use crate::errors::build_protocol_error;
 use crate::keys::Source;
 use crate::listing::ListingMerge;
+use crate::listing::repetition::DirectoryLevel;
 use crate::routing::call::{CallRequest, CallResult, Failure};
 
 pub(crate) struct ListTask {
@@ -17,6 +18,7 @@ pub(crate) struct ListTask {
     start_after_suffix: Option<KeySuffix>,
     resolver: BucketResolver,
     merge: Option<ListingMerge>,
+    level: Option<DirectoryLevel>,
     permit: ScanPermit,
     /// Whether a shard or the controller has confirmed that the bucket exists.
     is_bucket_confirmed: bool,
@@ -31,6 +33,7 @@ impl ListTask {
             start_after_suffix,
             resolver,
             merge: None,
+            level: None,
             permit: ScanPermit::default(),
             is_bucket_confirmed: false,
         }
@@ -50,17 +53,19 @@ impl ListTask {
                     context.cancel_calls();
                 }
                 self.is_bucket_confirmed = matches!(event, Event::Catalog { source: Source::Controller, .. });
-                let bucket = self.resolver.handle_event(context, event)?;
-                self.merge = bucket
-                    .map(|bucket| {
-                        ListingMerge::with_kind(
-                            bucket.layout,
-                            &self.request,
-                            self.kind,
-                            self.start_after_suffix,
-                        )
-                    })
-                    .transpose()?;
+                if let Some(bucket) = self.resolver.handle_event(context, event)? {
+                    let mut merge = ListingMerge::with_kind(
+                        bucket.layout,
+                        &self.request,
+                        self.kind,
+                        self.start_after_suffix,
+                    )?;
+                    self.level = DirectoryLevel::new(bucket.layout.bucket_id, &self.request);
+                    merge.expect_repetition(
+                        self.level.map_or(1, |level| context.buckets.repetition_counts.get_count(level)),
+                    );
+                    self.merge = Some(merge);
+                }
             }
         }
         self.advance_merge(context)
@@ -70,6 +75,9 @@ impl ListTask {
         let Some(merge) = &mut self.merge else { return Ok(None) };
         start_scans(context, merge, &mut self.permit)?;
         let Some(output) = merge.take_output() else { return Ok(None) };
+        if let Some((level, count)) = self.level.zip(merge.repetition_count) {
+            context.buckets.repetition_counts.record_count(level, count);
+        }
         if !self.is_bucket_confirmed {
             // The page needed no scan, and the cached bucket may have been deleted.
             self.resolver = BucketResolver::new(self.request.bucket.clone(), History::None);
