@@ -9,7 +9,9 @@ use zonemeta_bench::arguments::Command;
 use zonemeta_bench::{capacity, merge, run};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+// SAFETY: This is the global allocator.
+static ALLOCATOR: zonemeta_memory::CachingAllocator<mimalloc::MiMalloc> =
+    unsafe { zonemeta_memory::CachingAllocator::new(mimalloc::MiMalloc) };
 
 fn main() -> ExitCode {
     match execute_command(Command::parse()) {

@@ -32,7 +32,9 @@ use zonemeta_protocol::NodeMode;
 use crate::session::{ClientArguments, Session};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+// SAFETY: This is the global allocator.
+static ALLOCATOR: zonemeta_memory::CachingAllocator<mimalloc::MiMalloc> =
+    unsafe { zonemeta_memory::CachingAllocator::new(mimalloc::MiMalloc) };
 
 /// An object metadata store that survives the loss of a zone.
 #[derive(Parser)]

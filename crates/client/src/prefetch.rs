@@ -3,27 +3,13 @@
 use std::ops::{Deref, DerefMut};
 
 use slotmap::{Key, SlotMap};
+use zonemeta_memory::prefetch_range;
 
-const CACHE_LINE_BYTES: usize = 64;
 const MAX_PREFETCHED_BYTES: usize = 512;
 
+/// Loads the start of `value`.
 pub(crate) fn prefetch_value<T: ?Sized>(value: &T) {
-    prefetch_range(std::ptr::from_ref(value).addr(), size_of_val(value));
-}
-
-/// The range need not be valid.
-fn prefetch_range(start: usize, size_bytes: usize) {
-    let end = start + size_bytes.min(MAX_PREFETCHED_BYTES);
-    for _address in (start - start % CACHE_LINE_BYTES..end).step_by(CACHE_LINE_BYTES) {
-        #[cfg(target_arch = "x86_64")]
-        // SAFETY: A prefetch never faults.
-        unsafe {
-            std::arch::x86_64::_mm_prefetch(
-                std::ptr::without_provenance(_address),
-                std::arch::x86_64::_MM_HINT_T0,
-            );
-        }
-    }
+    prefetch_range(std::ptr::from_ref(value).addr(), size_of_val(value).min(MAX_PREFETCHED_BYTES));
 }
 
 /// A slot map in which each insertion prefetches the slot of the next.

@@ -29,6 +29,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use zonemeta_memory::{prefetch_line, prefetch_value as prefetch_bytes};
 use zonemeta_storage::{
     CachedRead, Engine, FileSystem, KeySpan, RowReader, RowVisitor, ScanEnd, StorageError, StorageResult,
     WriteBatch,
@@ -264,21 +265,4 @@ impl Engine for TieredEngine {
     fn get_write_pressure(&self) -> StorageResult<f64> {
         self.store.coordinator.check_failure().map(|()| self.store.compute_write_pressure())
     }
-}
-
-/// Starts loading the cache line at `address`, which need not be valid.
-#[inline(always)]
-fn prefetch_line(address: *const u8) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: A prefetch never faults.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = address;
-}
-
-#[inline(always)]
-fn prefetch_bytes(bytes: &[u8]) {
-    bytes.chunks(64).for_each(|line| prefetch_line(line.as_ptr()));
 }

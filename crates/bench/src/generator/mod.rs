@@ -92,6 +92,7 @@ pub fn create_workers(
 impl Worker {
     /// Runs `phase` on the calling thread. The worker's clients make progress only during this call.
     pub fn run_phase<T>(&mut self, phase: impl AsyncFnOnce(&mut WorkerState) -> T) -> T {
+        let _cache = zonemeta_memory::ThreadCache::enable_cache();
         self.runtime.block_on(phase(&mut self.state))
     }
 

@@ -1,4 +1,4 @@
-//! Feeds an HTTP connection small chunks of its input, and lets all that it writes in one poll share a system call.
+//! Runs an HTTP connection and its requests in small steps, and lets all that one poll writes share a system call.
 //!
 //! By itself, the `h2` crate parses all received frames before it yields the first request. A backlog of parsed
 //! requests exceeds the processor's cache, so each then costs several times as much, even if it is rejected. The crate
@@ -8,17 +8,23 @@ use std::future::poll_fn;
 use std::io::Result;
 use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll, Waker, ready};
+use std::task::{Context, Poll, ready};
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use zonemeta_transport::{ReadHalf, WriteHalf};
 
 /// About 30 small requests.
 const CHUNK_BYTES: usize = 4 << 10;
 /// One poll reads enough for the backlog of a single connection to count as an overload.
-const MAX_CHUNK_COUNT: usize = 128;
+const MAX_STEP_COUNT: usize = 256;
+/// The connection encodes this many responses at a time, while they are in the cache.
+const RESPONSES_PER_STEP: usize = 16;
 const MAX_OUTPUT_BYTES: usize = 16 << 10;
 
+type RequestFuture = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+/// Also the executor of the connection's HTTP/2 requests.
 #[derive(Clone)]
 pub(super) struct ChunkedStream(Arc<Mutex<StreamState>>);
 
@@ -30,34 +36,50 @@ struct StreamState {
     /// Freed after each write, so that an idle connection has no buffer.
     output: Vec<u8>,
     needs_flush: bool,
+    new_requests: Vec<RequestFuture>,
 }
 
 impl ChunkedStream {
     pub fn new(read_half: ReadHalf, write_half: WriteHalf) -> ChunkedStream {
-        let state =
-            StreamState { read_half, write_half, read_bytes: 0, output: Vec::new(), needs_flush: false };
+        let state = StreamState {
+            read_half,
+            write_half,
+            read_bytes: 0,
+            output: Vec::new(),
+            needs_flush: false,
+            new_requests: Vec::new(),
+        };
         ChunkedStream(Arc::new(Mutex::new(state)))
     }
 
     /// Runs `connection`, which does all I/O on a clone of this stream. Call [`ChunkedStream::flush_output`] afterwards.
     pub async fn run_connection<T>(&self, connection: impl Future<Output = T>) -> Result<T> {
-        let mut connection = pin!(connection);
-        poll_fn(|context| {
-            for chunk_number in 1.. {
-                if let Poll::Ready(output) = connection.as_mut().poll(context) {
-                    return Poll::Ready(Ok(output));
-                }
-                if std::mem::take(&mut self.0.lock().unwrap().read_bytes) < CHUNK_BYTES {
+        let (mut connection, mut requests) = (pin!(connection), FuturesUnordered::<RequestFuture>::new());
+        let run_steps = |context: &mut Context| {
+            for step_number in 1.. {
+                let has_more_responses = (0..RESPONSES_PER_STEP)
+                    .all(|_| requests.poll_next_unpin(context) == Poll::Ready(Some(())));
+                self.0.lock().unwrap().read_bytes = if has_more_responses { CHUNK_BYTES } else { 0 };
+                let result = connection.as_mut().poll(context);
+                let mut state = self.0.lock().unwrap();
+                let is_idle = state.read_bytes < CHUNK_BYTES && state.new_requests.is_empty();
+                // Each request holds a clone of this stream, so none may stay in its state.
+                requests.extend(state.new_requests.drain(..));
+                if result.is_ready() {
+                    return result.map(Ok);
+                } else if is_idle {
                     break;
-                } else if chunk_number == MAX_CHUNK_COUNT {
+                }
+                if step_number == MAX_STEP_COUNT {
                     context.waker().wake_by_ref();
                     break;
                 }
             }
             ready!(self.0.lock().unwrap().poll_output(context))?;
             Poll::Pending
-        })
-        .await
+        };
+        // `MAX_STEP_COUNT` replaces the runtime's limit, which would end a poll after 128 requests.
+        tokio::task::unconstrained(poll_fn(run_steps)).await
     }
 
     pub async fn flush_output(&self) -> Result<()> {
@@ -120,16 +142,8 @@ impl AsyncWrite for ChunkedStream {
     }
 }
 
-/// Polls the future of a request while its input is in the processor's cache. A rejected request needs no task.
-#[derive(Clone)]
-pub(super) struct EagerExecutor;
-
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for EagerExecutor {
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for ChunkedStream {
     fn execute(&self, future: F) {
-        let mut future = Box::pin(future);
-        if future.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-            // The first poll of the task replaces the waker.
-            tokio::spawn(future);
-        }
+        self.0.lock().unwrap().new_requests.push(Box::pin(future));
     }
 }

@@ -19,7 +19,7 @@ use zonemeta_client::Client;
 use zonemeta_http::{Connection, MetadataService, ResponseFuture};
 use zonemeta_transport::accept_stream;
 
-use super::chunked_stream::{ChunkedStream, EagerExecutor};
+use super::chunked_stream::ChunkedStream;
 use super::{Frontend, RequestWeight, load};
 use crate::network::listener::AcceptedSocket;
 
@@ -95,7 +95,7 @@ impl Frontend {
             response
         });
         let stream = ChunkedStream::new(stream.read_half, stream.write_half);
-        let builder = configure_connection();
+        let builder = configure_connection(stream.clone());
         let serving = builder.serve_connection(TokioIo::new(stream.clone()), service);
         let result = tokio::select! {
             result = stream.run_connection(serving) => result.unwrap_or_else(|error| Err(error.into())),
@@ -128,8 +128,8 @@ fn read_queue_delay(descriptor: RawFd) -> Duration {
     Duration::from_millis(delay_ms.into()).saturating_sub(MAX_KERNEL_TICK)
 }
 
-fn configure_connection() -> auto::Builder<EagerExecutor> {
-    let mut builder = auto::Builder::new(EagerExecutor);
+fn configure_connection(executor: ChunkedStream) -> auto::Builder<ChunkedStream> {
+    let mut builder = auto::Builder::new(executor);
     builder
         .http1()
         .timer(TokioTimer::new())

@@ -56,6 +56,7 @@ impl Frontend {
             let client = runtime.block_on(async { Client::new(settings.client.clone()) })?;
             let (handle, thread_client) = (runtime.handle().clone(), client.clone());
             spawn_thread(format!("frontend-{index}"), move || {
+                let _cache = zonemeta_memory::ThreadCache::enable_cache();
                 load::initialize_thread(thread_client);
                 runtime.block_on(std::future::pending())
             })?;

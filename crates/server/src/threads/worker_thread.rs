@@ -64,6 +64,7 @@ impl WorkerDriver {
     }
 
     pub fn run_worker(mut self) -> ! {
+        let _cache = zonemeta_memory::ThreadCache::enable_cache();
         let Err(error) = self.run_rounds();
         self.services.terminator.handle_storage_error(error)
     }

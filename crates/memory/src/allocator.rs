@@ -1,0 +1,164 @@
+//! Per-thread free lists in front of another allocator. Each allocation prefetches the block of the next.
+//!
+//! mimalloc waits for a cache miss on each block that it takes from a page's free list, which was 11% of a proxy's time.
+//! A cache of 64 blocks per size saved little, because a round frees thousands before it allocates again.
+//! journal/proxy.md has the figures.
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
+use std::marker::PhantomData;
+use std::ptr::null_mut;
+
+use crate::prefetch_range;
+
+/// The alignment of cached blocks, and the step between their sizes.
+const STEP_BYTES: usize = 16;
+const MAX_BLOCK_BYTES: usize = 1024;
+const SIZE_COUNT: usize = MAX_BLOCK_BYTES / STEP_BYTES;
+/// A thread caches at most 16 MiB.
+const MAX_LIST_BYTES: usize = 256 << 10;
+const MAX_PREFETCHED_BYTES: usize = 512;
+
+/// Invariant: each block has the list's size, belongs to the inner allocator, and starts with a pointer to the next.
+struct FreeList {
+    head: Cell<*mut u8>,
+    /// The blocks that the list may still take.
+    spare_count: Cell<usize>,
+}
+
+thread_local! {
+    static FREE_LISTS: [FreeList; SIZE_COUNT] =
+        const { [const { FreeList { head: Cell::new(null_mut()), spare_count: Cell::new(0) } }; SIZE_COUNT] };
+}
+
+#[inline(always)]
+fn access_list<T>(block: Layout, access: impl FnOnce(&FreeList) -> T) -> T {
+    let lists = FREE_LISTS.with(std::ptr::from_ref);
+    // SAFETY: The lists have no destructor, so they live as long as this thread. `with` is not inlined around `access`.
+    access(&unsafe { &*lists }[block.size() / STEP_BYTES - 1])
+}
+
+/// Returns the layout of the cached blocks that serve `layout`, if any do.
+#[inline(always)]
+fn find_block_layout(layout: Layout) -> Option<Layout> {
+    if layout.size() > MAX_BLOCK_BYTES || layout.align() > STEP_BYTES {
+        return None;
+    }
+    Layout::from_size_align(layout.size().next_multiple_of(STEP_BYTES), STEP_BYTES).ok()
+}
+
+fn iter_block_layouts() -> impl Iterator<Item = Layout> {
+    (1..=SIZE_COUNT).flat_map(|count| Layout::from_size_align(count * STEP_BYTES, STEP_BYTES))
+}
+
+/// Caches only on threads that hold a [`ThreadCache`].
+pub struct CachingAllocator<A>(A);
+
+impl<A> CachingAllocator<A> {
+    /// # Safety
+    ///
+    /// The result must be the global allocator. All instances would share one set of free lists.
+    pub const unsafe fn new(inner: A) -> CachingAllocator<A> {
+        CachingAllocator(inner)
+    }
+}
+
+// SAFETY: The inner allocator allocates and frees each block with the same layout, which is at least as large and as
+// aligned as the caller's. A block is on at most one list, and only while it is free.
+unsafe impl<A: GlobalAlloc> GlobalAlloc for CachingAllocator<A> {
+    // Inlining these two crashes LLVM 22.1.
+    #[inline(never)]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: The caller passes a size above zero, and the invariant of `FreeList` covers the read.
+        unsafe {
+            let Some(block) = find_block_layout(layout) else { return self.0.alloc(layout) };
+            access_list(block, |list| {
+                if list.head.get().is_null() {
+                    return self.0.alloc(block);
+                }
+                let next = list.head.get().cast::<*mut u8>().read();
+                if !next.is_null() {
+                    prefetch_range(next.addr(), block.size().min(MAX_PREFETCHED_BYTES));
+                }
+                list.spare_count.update(|count| count + 1);
+                list.head.replace(next)
+            })
+        }
+    }
+
+    #[inline(never)]
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: The caller gives up a block of this allocator, which has room for a pointer if it is cacheable.
+        unsafe {
+            let Some(block) = find_block_layout(layout) else { return self.0.dealloc(pointer, layout) };
+            access_list(block, |list| match list.spare_count.get().checked_sub(1) {
+                None => self.0.dealloc(pointer, block),
+                Some(spare_count) => {
+                    list.spare_count.set(spare_count);
+                    pointer.cast::<*mut u8>().write(list.head.replace(pointer));
+                }
+            });
+        }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: The caller passes a size above zero, and the block has at least that size.
+        unsafe {
+            if find_block_layout(layout).is_none() {
+                return self.0.alloc_zeroed(layout);
+            }
+            let pointer = self.alloc(layout);
+            if !pointer.is_null() {
+                pointer.write_bytes(0, layout.size());
+            }
+            pointer
+        }
+    }
+
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, size_bytes: usize) -> *mut u8 {
+        // SAFETY: The caller passes a block of this allocator, and a size that is valid for its alignment.
+        unsafe {
+            let new_layout = Layout::from_size_align_unchecked(size_bytes, layout.align());
+            match (find_block_layout(layout), find_block_layout(new_layout)) {
+                (None, None) => return self.0.realloc(pointer, layout, size_bytes),
+                (block, new_block) if block == new_block => return pointer,
+                _ => {}
+            }
+            let new_pointer = self.alloc(new_layout);
+            if !new_pointer.is_null() {
+                new_pointer.copy_from_nonoverlapping(pointer, size_bytes.min(layout.size()));
+                self.dealloc(pointer, layout);
+            }
+            new_pointer
+        }
+    }
+}
+
+/// Enables the free lists of the current thread until it is dropped. Other threads would only accumulate blocks.
+pub struct ThreadCache(PhantomData<*const ()>);
+
+impl ThreadCache {
+    pub fn enable_cache() -> ThreadCache {
+        iter_block_layouts()
+            .for_each(|block| access_list(block, |list| list.spare_count.set(MAX_LIST_BYTES / block.size())));
+        ThreadCache(PhantomData)
+    }
+}
+
+impl Drop for ThreadCache {
+    fn drop(&mut self) {
+        for block in iter_block_layouts() {
+            let mut pointer = access_list(block, |list| {
+                list.spare_count.set(0);
+                list.head.replace(null_mut())
+            });
+            while !pointer.is_null() {
+                // SAFETY: Only the global allocator adds blocks, and the invariant of `FreeList` covers the read.
+                unsafe {
+                    let next = pointer.cast::<*mut u8>().read();
+                    std::alloc::dealloc(std::mem::replace(&mut pointer, next), block);
+                }
+            }
+        }
+    }
+}
