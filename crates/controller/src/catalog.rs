@@ -9,7 +9,7 @@ use zonemeta_protocol::limits::{
 };
 use zonemeta_protocol::{
     BucketId, BucketInfo, BucketLayout, BucketOptions, CatalogEntry, DeletionPhase, Error, Operation,
-    Timestamp,
+    Timestamp, UsedTimes,
 };
 
 use crate::purge_schedule::PurgeSchedule;
@@ -170,6 +170,7 @@ impl Catalog {
         bucket_id: BucketId,
         horizon_ms: u64,
         used_end_ms: u64,
+        used_times: &UsedTimes,
         now: Timestamp,
     ) -> Option<CatalogEntry> {
         let mut entry = self.get_entry(name);
@@ -184,6 +185,10 @@ impl Catalog {
         }
         entry.purged.max_version =
             entry.purged.max_version.max(entry.deleted.remove(index).get_max_version());
+        let mut times = UsedTimes::default();
+        times.insert_times(&entry.purged_times.unwrap_or(UsedTimes::UNKNOWN), entry.purged.horizon_ms);
+        times.insert_times(used_times, used_end_ms);
+        entry.purged_times = Some(times);
         // This bound never decreases, and `horizon_ms` can come from clocks that are ahead.
         entry.purged.horizon_ms = entry.purged.horizon_ms.max(used_end_ms);
         Some(self.assign_version(entry))

@@ -34,21 +34,32 @@ fn encode_row_key(kind: u8, name: &[u8]) -> Vec<u8> {
     encode_shard_key(ShardId::CONTROLLER, &[&[kind], name].concat())
 }
 
-/// The fences are stored only if there are any.
+/// The fences and the purged times are stored only if there are any.
 pub(crate) fn encode_entry(entry: &CatalogEntry) -> Row {
-    let CatalogEntry { name, version, current, deleted, purged, fences, signature: _ } = entry;
+    let CatalogEntry { name, version, current, deleted, purged, purged_times, fences, signature: _ } = entry;
     let mut value = codec::encode_stored(&(name, version, current, deleted, purged));
-    if *fences != RequestFences::default() {
+    if *fences != RequestFences::default() || purged_times.is_some() {
         codec::encode_stored_into(fences, &mut value);
     }
+    purged_times.inspect(|times| codec::encode_stored_into(times, &mut value));
     (encode_row_key(CATALOG_KIND, name.as_bytes()), value)
 }
 
 fn decode_entry(value: &[u8]) -> Result<CatalogEntry, codec::DecodeError> {
     let ((name, version, current, deleted, purged), remainder) = codec::decode_prefix(value)?;
-    let fences =
-        if remainder.is_empty() { RequestFences::default() } else { codec::decode_prefix(remainder)?.0 };
-    Ok(CatalogEntry { name, version, current, deleted, purged, fences, signature: Default::default() })
+    let (fences, remainder) =
+        if remainder.is_empty() { Default::default() } else { codec::decode_prefix(remainder)? };
+    let purged_times = if remainder.is_empty() { None } else { Some(codec::decode_prefix(remainder)?.0) };
+    Ok(CatalogEntry {
+        name,
+        version,
+        current,
+        deleted,
+        purged,
+        purged_times,
+        fences,
+        signature: Default::default(),
+    })
 }
 
 pub(crate) fn encode_fences(name: &str, fences: &RequestFences) -> Row {

@@ -125,7 +125,13 @@ impl ObjectMachine {
                     ScanEnd::Incomplete(key) => reached = reached.min(Position(key[1..].to_vec().into())),
                 }
             }
-            let reply = Reply::RemainingRows { has_rows, reached, horizon_ms, used_end_ms };
+            let reply = Reply::RemainingRows {
+                has_rows,
+                reached,
+                horizon_ms,
+                used_end_ms,
+                used_times: time.wall.used_times.into(),
+            };
             Ok(ReadResult::Reply(reply_id, Ok((reply, None))))
         });
     }

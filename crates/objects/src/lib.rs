@@ -42,7 +42,6 @@ mod stored_types;
 mod sweep;
 mod upload_reads;
 mod uploads;
-mod used_times;
 mod validation;
 mod version_reads;
 mod versions;

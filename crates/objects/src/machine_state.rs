@@ -5,7 +5,6 @@ use zonemeta_protocol::codec;
 use zonemeta_storage::StorageResult;
 
 use crate::shard_time::ShardTime;
-use crate::used_times::UsedTimes;
 
 /// The writes of 80 days at 10,000 per second.
 const MAX_LOST_VERSION_COUNT: u64 = 1 << 36;
@@ -30,7 +29,7 @@ impl MachineState {
         let (mut state, remainder): (MachineState, _) = codec::decode_prefix(bytes)?;
         if remainder.is_empty() {
             // Disk format 4 did not record the used times.
-            state.time.wall.used_times = UsedTimes::UNKNOWN;
+            state.time.wall.used_times = zonemeta_protocol::UsedTimes::UNKNOWN;
             state.time.wall.upgraded_at_ms = u64::MAX;
             state.legacy_version_counter = state.version_counter;
         } else {

@@ -8,10 +8,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
-use zonemeta_protocol::{MonotonicTime, Uuid, get_uuid_time_ms};
+use zonemeta_protocol::{MonotonicTime, UsedTimes, Uuid, get_uuid_time_ms};
 use zonemeta_replication::MedianClock;
-
-use crate::used_times::UsedTimes;
 
 /// The time starts only once the median clock is known this exactly.
 const MAX_START_UNCERTAINTY_MS: u64 = 10_000;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BucketId, BucketLayout, BucketSignature, PlacementRequest, PlacementResponse, RequestFences, Timestamp,
-    Uuid,
+    UsedTimes, Uuid,
 };
 
 /// What a shard knows about a bucket. A bucket without a recorded state is open.
@@ -97,6 +97,9 @@ pub struct CatalogEntry {
     /// not [`crate::Rejection::BucketDeleted`].
     pub deleted: Vec<BucketInfo>,
     pub purged: PurgedBuckets,
+    /// The times that the shards of the purged buckets had used, if they are known. Clocks that were ahead leave
+    /// a `purged.horizon_ms` in the future, and these keep the current request IDs valid.
+    pub purged_times: Option<UsedTimes>,
     /// No write with one of these IDs may be sent to `current`. They change only when a bucket is created.
     pub fences: RequestFences,
     /// Of `current`.
@@ -104,6 +107,11 @@ pub struct CatalogEntry {
 }
 
 impl CatalogEntry {
+    /// Whether a purged bucket may have executed a request ID of `time_ms`.
+    pub fn is_purged_time(&self, time_ms: u64) -> bool {
+        time_ms < self.purged.horizon_ms && self.purged_times.is_none_or(|times| times.contains_time(time_ms))
+    }
+
     /// Returns a version that no deleted bucket of the name has exceeded.
     pub fn get_max_deleted_version(&self) -> u64 {
         self.deleted.last().map_or(0, BucketInfo::get_max_version).max(self.purged.max_version)
@@ -115,7 +123,7 @@ impl CatalogEntry {
 pub struct PurgedBuckets {
     /// None of them has a higher version.
     pub max_version: u64,
-    /// A request ID below this time is expired for the name, even in a shard whose time is behind. Otherwise
+    /// A used request ID below this time is expired for the name, even in a shard whose time is behind. Otherwise
     /// the retry of a write to a purged bucket could commit again in a later one.
     pub horizon_ms: u64,
 }
@@ -146,8 +154,14 @@ pub enum ControlRequest {
     /// Returns `Entry`. Has no effect unless `attempt` of `bucket_id` is decided.
     FinishDeletion { name: String, bucket_id: BucketId, attempt: u64 },
     /// Returns `Entry`. Removes a deleted bucket whose shards have reported no rows. `horizon_ms` and `used_end_ms`
-    /// are the maxima of their reports.
-    PurgeBucket { name: String, bucket_id: BucketId, horizon_ms: u64, used_end_ms: u64 },
+    /// are the maxima of their reports, and `used_times` is their union.
+    PurgeBucket {
+        name: String,
+        bucket_id: BucketId,
+        horizon_ms: u64,
+        used_end_ms: u64,
+        used_times: Box<UsedTimes>,
+    },
     /// Returns `Placement`.
     Placement(Box<PlacementRequest>),
     /// Returns `Entry`. If that has `entry_version` and no current bucket, every later bucket of the name has

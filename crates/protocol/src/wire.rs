@@ -137,6 +137,8 @@ pub enum Reply {
         horizon_ms: u64,
         /// At most `horizon_ms`. Unless `has_rows`, the ID of every purged outcome is below this time.
         used_end_ms: u64,
+        /// Covers the ID of every purged outcome.
+        used_times: Box<crate::UsedTimes>,
     },
     Locations(Vec<Location>),
     Done,

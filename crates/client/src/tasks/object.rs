@@ -112,7 +112,7 @@ impl ObjectTask {
 
     fn call_next_bucket(&mut self, context: &mut Context, event: Event) -> Step {
         let bucket = self.resolver.handle_event(context, event);
-        if !self.uuid.is_nil() && get_uuid_time_ms(self.uuid) < self.resolver.get_horizon_ms() {
+        if !self.uuid.is_nil() && self.resolver.is_purged_time(get_uuid_time_ms(self.uuid)) {
             return self.convert_reply(Ok(Reply::Outcome(WriteOutcome::Expired)), false).map(Some);
         }
         match (bucket, &self.action) {

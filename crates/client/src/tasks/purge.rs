@@ -1,7 +1,7 @@
 //! Removes a deleted bucket from the catalog once none of its stripes holds an outcome or garbage.
 
 use zonemeta_protocol::{
-    BucketInfo, ControlRequest, Output, PositionRange, Reply, ScanKind, ScanRequest, ShardRequest,
+    BucketInfo, ControlRequest, Output, PositionRange, Reply, ScanKind, ScanRequest, ShardRequest, UsedTimes,
 };
 
 use super::context::Context;
@@ -20,12 +20,21 @@ pub(crate) struct PurgeTask {
     unfinished_count: usize,
     horizon_ms: u64,
     used_end_ms: u64,
+    used_times: Box<UsedTimes>,
 }
 
 impl PurgeTask {
     pub fn new(name: String, bucket: BucketInfo) -> PurgeTask {
         let ranges: Vec<_> = bucket.layout.iter_stripe_ranges().collect();
-        PurgeTask { name, bucket, unfinished_count: ranges.len(), ranges, horizon_ms: 0, used_end_ms: 0 }
+        PurgeTask {
+            name,
+            bucket,
+            unfinished_count: ranges.len(),
+            ranges,
+            horizon_ms: 0,
+            used_end_ms: 0,
+            used_times: Box::default(),
+        }
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
@@ -36,7 +45,7 @@ impl PurgeTask {
         if tag == CONTROLLER_TAG {
             return expect_control_response(result.reply).map(|_| Some(Output::Done));
         }
-        let Reply::RemainingRows { has_rows, reached, horizon_ms, used_end_ms } =
+        let Reply::RemainingRows { has_rows, reached, horizon_ms, used_end_ms, used_times } =
             result.reply.map_err(Failure::into_error)?
         else {
             return Err(build_protocol_error("RemainingRows"));
@@ -46,6 +55,7 @@ impl PurgeTask {
         }
         self.horizon_ms = self.horizon_ms.max(horizon_ms);
         self.used_end_ms = self.used_end_ms.max(used_end_ms);
+        self.used_times.insert_times(&used_times, used_end_ms);
         let range = &mut self.ranges[tag as usize];
         if reached < range.end {
             range.start = reached;
@@ -60,6 +70,7 @@ impl PurgeTask {
                 bucket_id,
                 horizon_ms: self.horizon_ms,
                 used_end_ms: self.used_end_ms,
+                used_times: self.used_times.clone(),
             };
             context.start_call(CONTROLLER_TAG, CallRequest::from_control(request));
         }

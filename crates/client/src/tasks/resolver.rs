@@ -66,9 +66,9 @@ impl BucketResolver {
         Ok(None)
     }
 
-    /// Returns the time below which request IDs are expired for the name, as far as the entry is known.
-    pub fn get_horizon_ms(&self) -> u64 {
-        self.entry.as_ref().map_or(0, |entry| entry.purged.horizon_ms)
+    /// Whether request IDs of `time_ms` are expired for the name, as far as the entry is known.
+    pub fn is_purged_time(&self, time_ms: u64) -> bool {
+        self.entry.as_ref().is_some_and(|entry| entry.is_purged_time(time_ms))
     }
 
     /// Requires that the resolver has returned a bucket or `no_such_bucket`.

@@ -240,6 +240,26 @@ fn invalid_requests_are_rejected() {
 }
 
 #[test]
+fn expire_only_the_used_times_of_a_bucket_that_was_purged_while_clocks_were_ahead() {
+    let [used_ms, current_ms, wrong_ms, horizon_ms] = [1, 2, 10, 11].map(|hour_count| hour_count * 3_600_000);
+    let mut controller = Controller::new(3);
+    controller.now.wall_ms = used_ms;
+    let bucket_id = controller.create_bucket("photos", 1);
+    controller.run_deletion("photos", bucket_id, true);
+    controller.now.wall_ms = 2 * horizon_ms;
+    let mut used_times = Box::<UsedTimes>::default();
+    [used_ms, wrong_ms].into_iter().for_each(|time_ms| used_times.insert_time(time_ms));
+    let name = "photos".to_owned();
+    controller.fetch_entry(PurgeBucket { name, bucket_id, horizon_ms, used_end_ms: horizon_ms, used_times });
+    controller.change_leader(3);
+    let entry = controller.fetch_entry(build_create("photos", 2));
+    assert_eq!(
+        [used_ms, current_ms, wrong_ms].map(|time_ms| entry.is_purged_time(time_ms)),
+        [true, false, true]
+    );
+}
+
+#[test]
 fn rule_11_keeps_the_versions_and_the_horizon_of_a_purged_bucket() {
     let mut controller = Controller::new(3);
     controller.now.wall_ms = 1000;
@@ -253,6 +273,7 @@ fn rule_11_keeps_the_versions_and_the_horizon_of_a_purged_bucket() {
         bucket_id,
         horizon_ms,
         used_end_ms: horizon_ms / 2,
+        used_times: UsedTimes::UNKNOWN.into(),
     };
     assert!(controller.execute_request(build_purge(5001)).is_err());
     assert_eq!(
@@ -277,8 +298,13 @@ fn purge_a_bucket_whose_creation_time_is_in_the_future() {
     controller.run_deletion("photos", bucket_id, true);
     for (wall_ms, expected_count) in [(2000, 1), (3001, 0)] {
         controller.now.wall_ms = wall_ms;
-        let purge =
-            PurgeBucket { name: "photos".to_owned(), bucket_id, horizon_ms: wall_ms - 1000, used_end_ms: 0 };
+        let purge = PurgeBucket {
+            name: "photos".to_owned(),
+            bucket_id,
+            horizon_ms: wall_ms - 1000,
+            used_end_ms: 0,
+            used_times: Box::default(),
+        };
         assert_eq!(controller.fetch_entry(purge).deleted.len(), expected_count);
     }
 }

@@ -188,7 +188,13 @@ impl Generator {
                 max_version_counter: self.draw_integer(),
             },
             6 => ControlRequest::FinishDeletion { name, bucket_id, attempt },
-            7 => ControlRequest::PurgeBucket { name, bucket_id, horizon_ms: attempt, used_end_ms: attempt },
+            7 => ControlRequest::PurgeBucket {
+                name,
+                bucket_id,
+                horizon_ms: attempt,
+                used_end_ms: attempt,
+                used_times: zonemeta_protocol::UsedTimes::UNKNOWN.into(),
+            },
             _ => zonemeta_protocol::PlacementRequest::GetStatus { change: None }.into(),
         })
     }

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use crate::{
     BucketId, BucketInfo, ClusterMap, ClusterSettings, Condition, DeletionPhase, DiskId, Mutation, NodeId,
-    ObjectContent, Part, PurgedBuckets, RequestFences, ShardId,
+    ObjectContent, Part, PurgedBuckets, RequestFences, ShardId, UsedTimes,
 };
 
 /// A type whose encoding outlives a release: on disk, or in a stored hash. Implement it only with
@@ -57,6 +57,7 @@ declare_stored_types!(
         ObjectContent,
         Part,
         PurgedBuckets,
+        UsedTimes,
         RequestFences,
         ShardId
     ],

@@ -74,6 +74,7 @@ pub fn list_native_requests(map: &ClusterMap) -> Vec<(Role, RequestBody)> {
                 bucket_id,
                 horizon_ms: 0,
                 used_end_ms: 0,
+                used_times: Box::default(),
             }),
         ),
         (

@@ -9,8 +9,8 @@ const UNIT_MS: u64 = 1 << 16;
 const INTERVAL_COUNT: usize = 3;
 
 /// Half-open intervals in [`UNIT_MS`], in ascending order. Unused ones are `(0, 0)`.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct UsedTimes([(u64, u64); INTERVAL_COUNT]);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UsedTimes([(u64, u64); INTERVAL_COUNT]);
 
 impl UsedTimes {
     /// Covers every time that a UUID can carry.
@@ -25,20 +25,37 @@ impl UsedTimes {
         }
     }
 
-    /// If a fourth interval is needed, the two closest are joined.
+    pub fn contains_time(&self, time_ms: u64) -> bool {
+        self.0.iter().rev().any(|&(start, end)| (start..end).contains(&(time_ms / UNIT_MS)))
+    }
+
+    #[inline]
     pub fn insert_time(&mut self, time_ms: u64) {
-        let time = time_ms / UNIT_MS;
-        if self.0.iter().rev().any(|&(start, end)| (start..end).contains(&time)) {
-            return;
+        if !self.contains_time(time_ms) {
+            self.insert_interval((time_ms / UNIT_MS, time_ms / UNIT_MS + 1));
         }
+    }
+
+    /// Adds the times of `other` below `end_ms`.
+    pub fn insert_times(&mut self, other: &UsedTimes, end_ms: u64) {
+        let clipped = other.0.map(|(start, end)| (start, end.min(end_ms.div_ceil(UNIT_MS))));
+        clipped
+            .into_iter()
+            .filter(|(start, end)| start < end)
+            .for_each(|interval| self.insert_interval(interval));
+    }
+
+    /// If a fourth interval is needed, the two closest are joined.
+    fn insert_interval(&mut self, interval: (u64, u64)) {
         let mut intervals: Vec<_> =
-            self.0.into_iter().filter(|&(_, end)| end > 0).chain([(time, time + 1)]).collect();
+            self.0.into_iter().filter(|&(_, end)| end > 0).chain([interval]).collect();
         intervals.sort_unstable();
-        while let Some((gap, index)) =
-            (1..intervals.len()).map(|index| (intervals[index].0 - intervals[index - 1].1, index)).min()
+        while let Some((gap, index)) = (1..intervals.len())
+            .map(|index| (intervals[index].0.saturating_sub(intervals[index - 1].1), index))
+            .min()
             && (gap == 0 || intervals.len() > INTERVAL_COUNT)
         {
-            intervals[index - 1].1 = intervals.remove(index).1;
+            intervals[index - 1].1 = intervals.remove(index).1.max(intervals[index - 1].1);
         }
         *self = UsedTimes::default();
         self.0[INTERVAL_COUNT - intervals.len()..].copy_from_slice(&intervals);
