@@ -18,6 +18,8 @@ pub struct Durability {
     /// Per node: what its latest process held when it stopped.
     stopped_logs: BTreeMap<usize, (Vec<ReplicaInspection>, Vec<StandbyInspection>)>,
     checked_commits: BTreeMap<ShardId, Entry>,
+    /// The highest that any replica has had among its voters.
+    newest_voter_ids: BTreeMap<ShardId, u64>,
     failure: Option<String>,
 }
 
@@ -115,7 +117,7 @@ impl World {
 
     /// Covers the shards whose three voters agree on the membership, unless a disk is damaged. `replicas` are those of
     /// the running nodes.
-    pub fn check_durability(&self, replicas: &[ReplicaInspection]) -> CheckResult {
+    pub fn check_durability(&mut self, replicas: &[ReplicaInspection]) -> CheckResult {
         if self.durability.failure.is_some() || !self.damage.is_repaired() {
             return self.durability.failure.clone().map_or(Ok(()), Err);
         }
@@ -124,10 +126,19 @@ impl World {
             standbys.extend(
                 self.iter_workers(node).flat_map(Worker::inspect_standbys).map(|standby| (node, standby)),
             );
-            if let Some((stopped_replicas, stopped_standbys)) = self.find_stopped_logs(node) {
+            if self.machines[node].get_member().is_none()
+                && let Some((stopped_replicas, stopped_standbys)) = self.durability.stopped_logs.get(&node)
+            {
                 replicas.extend(stopped_replicas);
                 standbys.extend(stopped_standbys.iter().map(|&standby| (node, standby)));
             }
+        }
+        let find_newest_id = |replica: &ReplicaInspection| {
+            replica.voter_halves.iter().flatten().fold(0, |id, voter| voter.replica_id.max(id))
+        };
+        for replica in &replicas {
+            let newest_id = self.durability.newest_voter_ids.entry(replica.descriptor.id).or_default();
+            *newest_id = find_newest_id(replica).max(*newest_id);
         }
         replicas.retain(|replica| {
             let [old_half, new_half] = &replica.voter_halves;
@@ -137,6 +148,8 @@ impl World {
         for voters in replicas.chunk_by(|left, right| left.descriptor.id == right.descriptor.id) {
             if let Ok(voters) = <[_; 3]>::try_from(voters)
                 && voters.iter().all(|voter| voter.voter_halves == voters[0].voter_halves)
+                // After a restart, all three may have an earlier membership until they apply their logs.
+                && find_newest_id(voters[0]) == self.durability.newest_voter_ids[&voters[0].descriptor.id]
             {
                 check_shard(voters, &standbys)?;
             }
