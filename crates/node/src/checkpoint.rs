@@ -73,9 +73,14 @@ impl LogProgress {
         self.position.sequence
     }
 
+    /// Another worker has seen that the log is durable up to `sequence`.
+    pub fn raise_sequence(&mut self, sequence: u64) {
+        self.position.sequence = self.position.sequence.max(sequence);
+    }
+
     pub fn record_sync(&mut self, write_number: u64, position: LogPosition) {
         self.synced_number = write_number;
-        self.position = position;
+        self.position = LogPosition { sequence: position.sequence.max(self.position.sequence), ..position };
         // A restatement is counted before it is synced.
         let new_bytes =
             position.total_bytes.saturating_sub(self.shared.restated_bytes.load(Ordering::Relaxed));

@@ -43,6 +43,8 @@ pub enum Input {
     Completion(Completion),
     /// From [`Effect::Forward`].
     Child(Box<ChildReplica>),
+    /// From [`Effect::Forward`].
+    Migration(Box<crate::worker::MigratingShard>),
     OperationResult(Result<Output, Error>),
 }
 
@@ -52,7 +54,7 @@ pub enum Effect {
     Respond { connection: ConnectionId, response: Response },
     /// The host may drop the frame.
     Send { to: NodeId, frame: PeerFrame },
-    /// For [`crate::LogWriter::append`], in order.
+    /// For [`crate::LogWriter::append`], in the order in which the host takes the effects of all workers.
     AppendLog { number: u64, record: Bytes },
     /// For [`crate::LogWriter::release`].
     ReleaseLog { sequence: u64 },

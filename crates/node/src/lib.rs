@@ -22,6 +22,7 @@ mod shared_map;
 mod sync_monitor;
 mod worker;
 mod worker_assignment;
+mod worker_balance;
 
 pub use admission::{AdmissionFilter, AdmissionLimit};
 pub use core_speed::CoreSpeedEstimator;

@@ -59,6 +59,8 @@ pub(crate) struct Shard {
     unconfirmed: VecDeque<(ConfirmationRound, AdmittedRequest)>,
     /// Whether [`Shard::advance`] is due.
     pub is_dirty: bool,
+    /// In cached gets, with exponential decay.
+    pub recent_work: u64,
 }
 
 impl Shard {
@@ -70,6 +72,7 @@ impl Shard {
             held: VecDeque::new(),
             unconfirmed: VecDeque::new(),
             is_dirty: false,
+            recent_work: 0,
         }
     }
 
@@ -80,6 +83,15 @@ impl Shard {
     /// Whether this replica leads, and has not lost its quorum.
     pub fn is_serving(&self, context: &ReplicaContext) -> bool {
         self.is_leader() && self.replica.is_serving(context, context.now.monotonic)
+    }
+
+    /// Whether the shard holds no part of its worker's budgets.
+    pub fn is_quiescent(&self) -> bool {
+        let is_idle = |service: &Service| !service.has_callers() && service.proposal_samples.is_empty();
+        !self.is_dirty
+            && self.held.is_empty()
+            && self.unconfirmed.is_empty()
+            && self.service.as_ref().is_none_or(is_idle)
     }
 
     fn drop_stale_service(&mut self, effect_buffer: &mut EffectBuffer) {

@@ -1,17 +1,24 @@
 //! Which of a node's workers owns each shard, and the load that results.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arc_swap::ArcSwap;
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::limits::DEFAULT_STRIPE_COUNT;
 use zonemeta_protocol::{ClusterMap, NodeId, RequestBody, SLOT_COUNT, ShardDescriptor, ShardId};
 
 use crate::flow_control::WorkerLoads;
 
-/// Fixed for the life of a process, so all its threads agree. Nothing on the disk or on a peer depends on it.
+/// Changes only by a migration, and a worker forwards what reaches it late. Nothing on the disk or on a peer depends
+/// on it.
 #[derive(Debug)]
 pub struct WorkerAssignment {
     worker_count: usize,
     /// Any other shard belongs to the worker that its ID selects.
-    worker_indexes: FxHashMap<ShardId, usize>,
+    worker_indexes: ArcSwap<FxHashMap<ShardId, usize>>,
+    /// Increases when a migration begins and when it ends, so it is odd during one.
+    migration_number: AtomicU64,
     pub(crate) loads: WorkerLoads,
 }
 
@@ -20,7 +27,8 @@ impl WorkerAssignment {
     pub fn new(worker_count: usize) -> WorkerAssignment {
         WorkerAssignment {
             worker_count,
-            worker_indexes: FxHashMap::default(),
+            worker_indexes: ArcSwap::default(),
+            migration_number: AtomicU64::new(0),
             loads: WorkerLoads::new(worker_count),
         }
     }
@@ -38,7 +46,10 @@ impl WorkerAssignment {
         // Worker 0 also runs the controller and the catalog, so it is the last to get a remainder.
         let worker_indexes =
             shards.into_iter().map(|(.., id)| id).zip((0..worker_count).cycle().skip(1)).collect();
-        WorkerAssignment { worker_indexes, ..WorkerAssignment::new(worker_count) }
+        WorkerAssignment {
+            worker_indexes: ArcSwap::from_pointee(worker_indexes),
+            ..WorkerAssignment::new(worker_count)
+        }
     }
 
     pub fn get_worker_count(&self) -> usize {
@@ -50,8 +61,30 @@ impl WorkerAssignment {
         if self.worker_count == 1 {
             return 0;
         }
-        let worker_index = self.worker_indexes.get(&shard_id).copied();
+        let worker_index = self.worker_indexes.load().get(&shard_id).copied();
         worker_index.unwrap_or_else(|| (shard_id.0 % self.worker_count as u64) as usize)
+    }
+
+    /// Returns the new migration's number, or `None` while another is in progress.
+    pub(crate) fn begin_migration(&self) -> Option<u64> {
+        let previous = self.migration_number.fetch_or(1, Ordering::AcqRel);
+        previous.is_multiple_of(2).then_some(previous + 1)
+    }
+
+    pub(crate) fn find_migration(&self) -> Option<u64> {
+        Some(self.migration_number.load(Ordering::Acquire)).filter(|number| !number.is_multiple_of(2))
+    }
+
+    pub(crate) fn finish_migration(&self) {
+        let number = self.migration_number.fetch_add(1, Ordering::AcqRel);
+        assert!(!number.is_multiple_of(2), "no migration is in progress at number {number}");
+    }
+
+    /// Only the target of the migration in progress calls this.
+    pub(crate) fn assign_shard(&self, shard_id: ShardId, worker_index: usize) {
+        let mut worker_indexes = FxHashMap::clone(&self.worker_indexes.load());
+        worker_indexes.insert(shard_id, worker_index);
+        self.worker_indexes.store(Arc::new(worker_indexes));
     }
 
     pub(crate) fn find_standby_worker(&self, shard_id: ShardId) -> usize {

@@ -44,7 +44,7 @@ pub use recovery::{LogReplay, RecoveredReplica};
 pub use repair::RepairPacer;
 pub use replica::{ChildReplica, ConfirmationRound, JobOutput, LeaderHint, Replica, RoundStatus};
 pub use replica_rows::{create_initial_replicas, has_replicas};
-pub use rollback::{CoveredReplicas, RollbackChecks, SurveyedShards};
+pub use rollback::{CoveredReplicas, RollbackChecks, ShardChecks, SurveyedShards};
 pub use standby::{Standby, Standbys};
 pub use state_machine::*;
 pub use tombstones::Tombstones;

@@ -22,7 +22,7 @@ use zonemeta_storage::PACING_PRESSURE;
 use self::budget::{Budget, Charge};
 pub use self::filter::AdmissionFilter;
 use self::read_batch::ReadBatch;
-pub(crate) use self::request_queue::{QueueDecision, RequestQueue};
+pub(crate) use self::request_queue::{QueueDecision, RequestQueue, estimate_cost};
 pub(crate) use self::window::Sample;
 use self::window::Window;
 use crate::{ConnectionId, Effect};

@@ -1,6 +1,7 @@
 //! Divides a worker's time. Each round evaluates requests up to a fixed cost, so peer frames and completions
 //! wait for at most one round. The other requests queue fairly, for a limited time.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,9 @@ const MAX_QUEUE_BYTES: usize = 8 << 20;
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(100);
 /// A shorter delay is a burst, which the queue absorbs. A longer one makes the admission filter limit the flow.
 const OVERLOAD_DELAY: Duration = Duration::from_millis(50);
+/// A burst waits in order of arrival, which costs far less than the fair queue, until it exceeds one of these.
+const MAX_BURST_DELAY: Duration = Duration::from_millis(20);
+const MAX_BURST_BYTES: usize = 2 << 20;
 /// A flow's limit ends when no round has left it a backlog for this long.
 const LIMIT_HOLD_TIME: Duration = Duration::from_millis(100);
 /// A limited flow may queue this multiple of what the last round served it, plus one request. The multiple
@@ -43,6 +47,9 @@ pub(crate) struct RequestQueue {
     round_cost: usize,
     /// The cost of the requests that the current round has evaluated.
     used_cost: usize,
+    /// At most one of `burst` and `requests` has items.
+    burst: VecDeque<Arrival>,
+    burst_bytes: usize,
     requests: FairQueue<Arrival>,
     queued_bytes: Budget,
     limited_flows: FxHashMap<Flow, LimitedFlow>,
@@ -57,6 +64,8 @@ impl RequestQueue {
         RequestQueue {
             round_cost,
             used_cost: 0,
+            burst: VecDeque::new(),
+            burst_bytes: 0,
             requests: FairQueue::new(),
             queued_bytes: Budget::default(),
             limited_flows: FxHashMap::default(),
@@ -67,7 +76,7 @@ impl RequestQueue {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.requests.is_empty()
+        self.burst.is_empty() && self.requests.is_empty()
     }
 
     pub fn get_admission_filter(&self) -> Option<Arc<AdmissionFilter>> {
@@ -79,10 +88,19 @@ impl RequestQueue {
         if is_expired(now, &arrival) {
             return Some(QueueDecision::Reject(arrival));
         }
-        if self.requests.is_empty() && self.admission_filter.is_none() && self.used_cost < self.round_cost {
-            self.used_cost += estimate_cost(&arrival);
-            return Some(QueueDecision::Evaluate(arrival));
+        if self.requests.is_empty() && self.admission_filter.is_none() {
+            if self.burst.is_empty() && self.used_cost < self.round_cost {
+                self.used_cost += estimate_cost(&arrival);
+                return Some(QueueDecision::Evaluate(arrival));
+            }
+            let burst_bytes = self.burst_bytes + get_queue_charge(&arrival).amount;
+            if burst_bytes <= MAX_BURST_BYTES {
+                self.burst_bytes = burst_bytes;
+                self.burst.push_back(arrival);
+                return None;
+            }
         }
+        self.end_burst();
         if !self.queued_bytes.has_capacity(arrival.flow, MAX_QUEUE_BYTES) {
             return Some(QueueDecision::Reject(arrival));
         }
@@ -91,15 +109,29 @@ impl RequestQueue {
         None
     }
 
+    fn end_burst(&mut self) {
+        self.burst_bytes = 0;
+        for arrival in self.burst.drain(..) {
+            self.queued_bytes.add_charge(get_queue_charge(&arrival));
+            self.requests.push_item(arrival.flow, arrival);
+        }
+    }
+
     /// Returns `None` once the queue is empty or the round has used its cost.
     pub fn pop_request(&mut self, now: MonotonicTime) -> Option<QueueDecision> {
         if self.used_cost >= self.round_cost {
             return None;
         }
         let get_cost = |arrival: &Arrival| if is_expired(now, arrival) { 0 } else { estimate_cost(arrival) };
-        let (arrival, cost) = self.requests.pop_item(get_cost)?;
+        let (cost, arrival) = if let Some(arrival) = self.burst.pop_front() {
+            self.burst_bytes -= get_queue_charge(&arrival).amount;
+            (get_cost(&arrival), arrival)
+        } else {
+            let (arrival, cost) = self.requests.pop_item(get_cost)?;
+            self.queued_bytes.release_charge(get_queue_charge(&arrival));
+            (cost, arrival)
+        };
         self.used_cost += cost;
-        self.queued_bytes.release_charge(get_queue_charge(&arrival));
         if cost == 0 {
             return Some(QueueDecision::Reject(arrival));
         }
@@ -109,6 +141,9 @@ impl RequestQueue {
 
     pub fn finish_round(&mut self, Now { monotonic: now, wall_ms }: Now) {
         self.used_cost = 0;
+        if self.burst.front().is_some_and(|oldest| now - oldest.received_at >= MAX_BURST_DELAY) {
+            self.end_burst();
+        }
         let served_ratio = self.update_served_ratio();
         for (flow, oldest, queued_count) in self.requests.iter_flows() {
             if now - oldest.received_at > OVERLOAD_DELAY || self.limited_flows.contains_key(&flow) {
@@ -146,7 +181,7 @@ fn get_queue_charge(arrival: &Arrival) -> Charge {
 }
 
 /// Returns the request's processor time on all replicas, in units of one cached get. At least 1.
-fn estimate_cost(arrival: &Arrival) -> usize {
+pub(crate) fn estimate_cost(arrival: &Arrival) -> usize {
     match &arrival.request {
         ShardRequest::Scan(scan) => 4 + scan.max_entries.min(1000) as usize / 8,
         request if request.is_mutation() => 4 + arrival.size_bytes / 512,

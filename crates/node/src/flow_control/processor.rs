@@ -14,6 +14,10 @@ impl WorkerLoads {
     /// Returns the load of the busiest worker. All workers follow it, because they share the log and the connections.
     pub fn publish_load(&self, worker_index: usize, load: f64) -> f64 {
         self.0[worker_index].store(load.to_bits(), Ordering::Relaxed);
-        self.0.iter().map(|bits| f64::from_bits(bits.load(Ordering::Relaxed))).fold(0.0, f64::max)
+        self.iter_loads().fold(0.0, f64::max)
+    }
+
+    pub fn iter_loads(&self) -> impl ExactSizeIterator<Item = f64> {
+        self.0.iter().map(|bits| f64::from_bits(bits.load(Ordering::Relaxed)))
     }
 }

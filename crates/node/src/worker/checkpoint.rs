@@ -15,7 +15,9 @@ const MAX_PART_COUNT: usize = 16;
 impl Worker {
     /// Call only directly after the shards have advanced.
     pub(super) fn drive_checkpoint(&mut self) {
-        if let Some(sequence) = self.log.finish_checkpoint() {
+        if !self.has_unrestated_shard()
+            && let Some(sequence) = self.log.finish_checkpoint()
+        {
             self.effect_buffer.effects.push(Effect::ReleaseLog { sequence });
         }
         if self.log.needs_position(self.context.log_write_number) && self.context.log_buffer.is_empty() {

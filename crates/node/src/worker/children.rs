@@ -4,8 +4,8 @@ use zonemeta_replication::{ChildReplica, Replica, ShardMessage};
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
+use crate::Input;
 use crate::shard::Shard;
-use crate::{Effect, Input};
 
 /// A vote request that is dropped costs its shard a campaign timeout.
 const MAX_EARLY_VOTE_COUNT: usize = 256;
@@ -22,12 +22,14 @@ impl Worker {
 
     pub(super) fn forward_child(&mut self, child: ChildReplica) {
         let worker_index = self.node.assignment.find_shard_worker(child.get_shard_id());
-        self.effect_buffer
-            .effects
-            .push(Effect::Forward { worker_index, input: Input::Child(Box::new(child)) });
+        self.forward_input(worker_index, Input::Child(Box::new(child)));
     }
 
     pub(super) fn start_child(&mut self, child: ChildReplica) -> StorageResult<()> {
+        if let Some(worker_index) = self.find_other_owner(child.get_shard_id()) {
+            self.forward_input(worker_index, Input::Child(Box::new(child)));
+            return Ok(());
+        }
         let replica = child.start_replica(&mut self.context);
         self.insert_replica(replica)
     }

@@ -58,6 +58,7 @@ impl Worker {
         }
         self.limit_retained_log();
         self.check_voters();
+        self.balance_workers();
         if now >= self.maintenance.slow_tick_at {
             self.maintenance.slow_tick_at = now + SLOW_TICK_INTERVAL;
             self.handle_slow_tick()?;

@@ -8,6 +8,7 @@ mod discovery;
 mod leader_hints;
 mod maintenance;
 mod membership;
+mod migration;
 mod pacing;
 mod peers;
 mod quorum_recovery;
@@ -36,6 +37,8 @@ use self::control::ControlLink;
 use self::damage::DamageState;
 use self::discovery::Discovery;
 use self::maintenance::Maintenance;
+pub(crate) use self::migration::MigratingShard;
+use self::migration::Migrations;
 use self::pacing::Pacing;
 pub(crate) use self::recovery_fence::{FenceMessage, RecoveryFence};
 use self::relay::Relay;
@@ -104,6 +107,7 @@ pub struct Worker {
     damage: DamageState,
     suspension_log: SuspensionLog,
     maintenance: Maintenance,
+    migrations: Migrations,
 }
 
 impl Worker {
@@ -131,6 +135,7 @@ impl Worker {
             damage: DamageState::default(),
             suspension_log: SuspensionLog::default(),
             maintenance: Maintenance::default(),
+            migrations: Migrations::default(),
             requests: RequestQueue::new(node.settings.round_cost),
             node,
             context,
@@ -164,6 +169,7 @@ impl Worker {
             Input::LogSynced { number, position } => self.handle_log_synced(number, position),
             Input::Completion(completion) => self.handle_job_result(completion.0?)?,
             Input::Child(child) => self.start_child(*child)?,
+            Input::Migration(migrating) => self.receive_shard(*migrating)?,
             Input::OperationResult(result) => self.handle_operation_result(result)?,
         }
         Ok(())
@@ -183,13 +189,16 @@ impl Worker {
                 self.advance_shards()?;
             }
             self.drive_checkpoint();
+            self.advance_migration()?;
             self.context.release_repair_messages();
             self.send_due_frames();
         } else {
             self.apply_messaged_shards()?;
         }
         self.messaged_shards.clear();
-        self.submit_log_write();
+        if !self.context.log_buffer.is_empty() && self.batching.take_log_slot(now.monotonic) {
+            self.submit_log_write();
+        }
         self.send_relay_frames();
         self.attach_leader_hints();
         self.effect_buffer.take_effects(effects);
@@ -233,6 +242,7 @@ impl Worker {
         self.syncs.record_sync(self.context.now.monotonic, number);
         self.batching.handle_log_synced();
         self.release_children(number);
+        self.finish_migration(number);
         self.release_arbitration_messages(number);
         self.standbys.handle_log_synced(&mut self.context, number);
         for shard_id in std::mem::take(&mut self.unsynced_shards) {
@@ -247,12 +257,15 @@ impl Worker {
         }
     }
 
-    fn handle_job_result(&mut self, result: JobResult) -> StorageResult<()> {
+    fn handle_job_result(&mut self, mut result: JobResult) -> StorageResult<()> {
+        if let JobResult::Read { permit, .. } = &mut result
+            && let Some(permit) = permit.take()
+        {
+            self.effect_buffer.finish_read_job(self.context.now.monotonic, permit);
+        }
+        let Some(result) = self.forward_job_result(result) else { return Ok(()) };
         match result {
-            JobResult::Read { shard_id, service_id, output, permit } => {
-                if let Some(permit) = permit {
-                    self.effect_buffer.finish_read_job(self.context.now.monotonic, permit);
-                }
+            JobResult::Read { shard_id, service_id, output, .. } => {
                 let Some(output) = output else {
                     return self.handle_damaged_read(shard_id, Some(service_id));
                 };
@@ -309,9 +322,6 @@ impl Worker {
     }
 
     fn submit_log_write(&mut self) {
-        if self.context.log_buffer.is_empty() || !self.batching.take_log_slot(self.context.now.monotonic) {
-            return;
-        }
         let has_writes =
             |id: &&ShardId| self.shards.get(id).is_some_and(|shard| shard.replica.has_unsynced_writes());
         self.unsynced_shards.extend(self.dirty_shards.iter().filter(has_writes));

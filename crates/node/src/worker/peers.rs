@@ -10,8 +10,12 @@ use crate::join::JoinMessage;
 use crate::peer_frame::{FrameBody, TARGET_PEER_FRAME_BYTES};
 use crate::{Effect, PeerFrame};
 
+/// Logging and applying this many bytes takes about as long as a cached get.
+const MESSAGE_BYTES_PER_GET: usize = 128;
+
 impl Worker {
-    pub(super) fn handle_frame(&mut self, from: NodeId, frame: PeerFrame) -> StorageResult<()> {
+    pub(super) fn handle_frame(&mut self, from: NodeId, mut frame: PeerFrame) -> StorageResult<()> {
+        self.forward_messages(from, &mut frame);
         match frame.0 {
             FrameBody::Replication { sender, messages } => {
                 // Any other incarnation is dead, or has not passed the witness check in both directions.
@@ -79,8 +83,11 @@ impl Worker {
                 return if is_accepted == Some(true) { self.remove_shard(shard_id) } else { Ok(()) };
             }
             self.messaged_shards.push(shard_id);
-            self.update_shard(shard_id, |shard, context, _| shard.replica.handle_message(context, message))
-                .transpose()?;
+            self.update_shard(shard_id, |shard, context, _| {
+                shard.recent_work += (message.estimate_size_bytes() / MESSAGE_BYTES_PER_GET) as u64;
+                shard.replica.handle_message(context, message)
+            })
+            .transpose()?;
         } else if local_id > Some(message.to) || self.context.tombstones.is_removed(shard_id, message.to) {
             Replica::handle_message_for_removed_replica(&mut self.context, message);
         } else {

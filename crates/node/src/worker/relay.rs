@@ -77,9 +77,31 @@ pub(super) struct Relay {
     batches: BTreeMap<NodeId, Batch>,
 }
 
+/// What keeps a shard's relayed requests from being repeated or refused after a migration.
+pub(super) struct RelaySequences {
+    last_sequence: u64,
+    received_sequences: Vec<((NodeId, u64, ShardId), u64)>,
+}
+
+impl Relay {
+    pub fn has_sent_request(&self, shard_id: ShardId) -> bool {
+        self.sent.values().any(|sent| sent.id.shard_id == shard_id)
+    }
+
+    pub fn take_sequences(&mut self, shard_id: ShardId) -> RelaySequences {
+        let received_sequences = self.received_sequences.extract_if(.., |key, _| key.2 == shard_id).collect();
+        RelaySequences { last_sequence: self.last_sequence, received_sequences }
+    }
+
+    pub fn add_sequences(&mut self, sequences: RelaySequences) {
+        self.last_sequence = self.last_sequence.max(sequences.last_sequence);
+        self.received_sequences.extend(sequences.received_sequences);
+    }
+}
+
 impl ConnectionId {
     /// Reserved for the requests that followers relay.
-    const RELAY: ConnectionId = ConnectionId(u64::MAX - 1);
+    pub(super) const RELAY: ConnectionId = ConnectionId(u64::MAX - 1);
 }
 
 impl Worker {

@@ -56,6 +56,11 @@ impl Worker {
         self.update_histories()
     }
 
+    /// Lasts until the next [`Worker::tick_repair`].
+    pub(super) fn retain_all_changes(&self) {
+        self.node.retained_sequences[self.index].store(0, Ordering::Relaxed);
+    }
+
     /// Lets the engine drop the changes that no replica of the node needs to export.
     fn update_histories(&mut self) -> StorageResult<()> {
         let mut first_sequence = self.context.engine.get_change_sequence();

@@ -8,10 +8,10 @@ use zonemeta_protocol::{Flow, MonotonicTime, Reply, Request, RequestBody};
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
-use crate::ConnectionId;
-use crate::admission::{AdmissionFilter, AdmissionLimit, Arrival, QueueDecision};
+use crate::admission::{AdmissionFilter, AdmissionLimit, Arrival, QueueDecision, estimate_cost};
 use crate::redirect::{build_map_page, reject_missing_shard};
 use crate::shard::{AdmittedRequest, Shard};
+use crate::{ConnectionId, Input};
 
 impl Worker {
     /// Whether requests wait for another round, which is then due at once.
@@ -31,6 +31,15 @@ impl Worker {
         size_bytes: usize,
         received_at: MonotonicTime,
     ) -> StorageResult<()> {
+        let inspected_id = match &request.body {
+            RequestBody::InspectReplica { shard_id } => Some(*shard_id),
+            RequestBody::RecoverReplica(order) => Some(order.shard_id),
+            _ => None,
+        };
+        if let Some(worker_index) = inspected_id.and_then(|shard_id| self.find_other_owner(shard_id)) {
+            self.forward_input(worker_index, Input::Request { connection, request, size_bytes, received_at });
+            return Ok(());
+        }
         let is_large_read = matches!(
             request.body,
             RequestBody::GetMap { .. }
@@ -132,16 +141,22 @@ impl Worker {
         }
     }
 
-    fn evaluate_request(&mut self, arrival: Arrival) -> StorageResult<()> {
+    pub(super) fn evaluate_request(&mut self, arrival: Arrival) -> StorageResult<()> {
+        let Some(arrival) = self.hold_for_migration(arrival) else { return Ok(()) };
         let Arrival { connection, request_id, .. } = arrival;
         let shard_id = arrival.flow.shard_id;
         if !self.shards.contains_key(&shard_id) {
+            if let Some(worker_index) = self.find_other_owner(shard_id) {
+                self.forward_request(worker_index, arrival);
+                return Ok(());
+            }
             let rejection = reject_missing_shard(&self.context, shard_id, &arrival.request);
             self.effect_buffer.send_response(connection, request_id, Err(rejection));
             return Ok(());
         }
         let result = self.update_shard(shard_id, |shard, context, effect_buffer| {
             let now = context.now.monotonic;
+            shard.recent_work += estimate_cost(&arrival) as u64;
             let get_write_pressure = || shard.replica.compute_write_pressure(context);
             let Some(caller) = effect_buffer.admit_request(now, get_write_pressure, &arrival) else {
                 return Ok(());

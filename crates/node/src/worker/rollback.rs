@@ -98,7 +98,7 @@ impl Worker {
         Ok(Reply::Done)
     }
 
-    fn update_suspensions(&mut self) {
+    pub(super) fn update_suspensions(&mut self) {
         if self.index == 0 {
             let context = &self.context;
             let mut suspensions = self.node.lock_suspensions();

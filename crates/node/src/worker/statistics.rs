@@ -20,6 +20,8 @@ pub struct WorkerStatistics {
     pub transfer_count: u64,
     /// Times since the start that a replica began to commit entries before it had its rows.
     pub tail_count: u64,
+    /// Shards that the worker has taken from other workers since the start.
+    pub migration_count: u64,
     pub leader_count: u64,
     pub replica_count: u64,
     /// Voters that neither hold a lease nor hear from a leader.
@@ -52,6 +54,7 @@ impl Worker {
             election_count: self.context.election_count,
             tail_count: self.context.tail_count,
             transfer_count: self.context.transfer_count,
+            migration_count: self.migrations.received_count,
             leader_count: count_shards(&|shard| shard.is_serving(&self.context)),
             replica_count: self.shards.len() as u64,
             leaderless_count: count_shards(&|shard| {

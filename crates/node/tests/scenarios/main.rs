@@ -14,6 +14,7 @@ mod flow_control;
 mod harness;
 mod leases;
 mod load;
+mod migrations;
 mod moves;
 mod preference;
 mod quorum_recovery;

@@ -83,6 +83,14 @@ impl Replica {
         self.wait_for_log_write(context);
     }
 
+    /// Call on a worker that has taken the replica from another, directly after its last [`Replica::advance`]. That
+    /// worker's log writes must be submitted, so that the next sync of this one covers them.
+    pub fn enter_worker(&mut self, context: &mut ReplicaContext) {
+        self.write_checkpoint(context);
+        self.unsynced.iter_mut().for_each(|ready| ready.write_number = context.log_write_number);
+        context.are_peers_stale = true;
+    }
+
     pub fn has_unsynced_writes(&self) -> bool {
         !self.unsynced.is_empty()
     }

@@ -86,6 +86,13 @@ pub struct RollbackChecks {
     delegated_states: BTreeMap<(ShardId, NodeId, NodeId), DelegatedState>,
 }
 
+/// The surveys of one shard's replicas, while the shard moves to another worker. Delegations are sent again.
+pub struct ShardChecks {
+    surveys: BTreeMap<ReplicaKey, Survey>,
+    completed_surveys: BTreeMap<ReplicaKey, Survey>,
+    bounds: BTreeMap<ReplicaKey, Bound>,
+}
+
 impl RollbackChecks {
     pub fn new(
         nonce: u64,
@@ -111,6 +118,21 @@ impl RollbackChecks {
         } else {
             self.unfenced_until
         }
+    }
+
+    pub fn take_shard_checks(&mut self, shard_id: ShardId) -> ShardChecks {
+        let is_moving = |key: &ReplicaKey| key.0 == shard_id && !key.1.is_standby();
+        ShardChecks {
+            surveys: self.surveys.extract_if(.., |key, _| is_moving(key)).collect(),
+            completed_surveys: self.completed_surveys.extract_if(.., |key, _| is_moving(key)).collect(),
+            bounds: self.bounds.extract_if(.., |key, _| is_moving(key)).collect(),
+        }
+    }
+
+    pub fn add_shard_checks(&mut self, checks: ShardChecks) {
+        self.surveys.extend(checks.surveys);
+        self.completed_surveys.extend(checks.completed_surveys);
+        self.bounds.extend(checks.bounds);
     }
 
     /// Returns `None` until the replica's survey is complete.

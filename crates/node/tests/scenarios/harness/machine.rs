@@ -20,6 +20,10 @@ pub const START_WALL_MS: u64 = 1_800_000_000_000;
 pub struct Conditions {
     pub is_paused: bool,
     pub are_workers_paused: bool,
+    /// Delays a migrating shard, and with it every later input of its target.
+    pub are_migrations_delayed: bool,
+    /// By worker, the fraction of time for which it appears to run. Workers without an entry measure nothing.
+    pub worker_loads: Vec<f64>,
     pub sync_latency: Duration,
     pub read_latency: Duration,
     pub background_latency: Duration,
@@ -42,6 +46,8 @@ struct Member {
     scheduler: IoScheduler,
     /// Each with its start time and its worker's index.
     jobs: Vec<(Duration, usize, Job)>,
+    /// By worker.
+    runnable_times: Vec<Duration>,
 }
 
 enum Process {
@@ -61,6 +67,8 @@ pub struct Machine {
     pub exit_error: Option<String>,
     /// Every log record submitted.
     pub log_records: Vec<Bytes>,
+    /// The worker index of every release of the log.
+    pub log_releases: Vec<usize>,
     pub(super) signing_key: Option<SigningKey>,
     pub(super) inbox: Vec<Packet>,
     pub(super) responses: Vec<Response>,
@@ -73,6 +81,8 @@ impl Machine {
         let conditions = Conditions {
             is_paused: false,
             are_workers_paused: false,
+            are_migrations_delayed: false,
+            worker_loads: Vec::new(),
             sync_latency: STEP,
             read_latency: STEP,
             background_latency: STEP,
@@ -85,6 +95,7 @@ impl Machine {
             disk_ids: Vec::new(),
             exit_error: None,
             log_records: Vec::new(),
+            log_releases: Vec::new(),
             signing_key: None,
             inbox: Vec::new(),
             responses: Vec::new(),
@@ -126,6 +137,11 @@ impl Machine {
     pub fn start_drain(&mut self) {
         let Process::Member(member) = &mut self.process else { panic!("the node is not a running member") };
         member.node.liveness.start_drain();
+    }
+
+    pub fn get_workers(&mut self) -> &mut [Worker] {
+        let Process::Member(member) = &mut self.process else { return &mut [] };
+        &mut member.node.workers
     }
 
     pub fn get_node(&self) -> Option<&Node> {
@@ -196,6 +212,7 @@ impl Machine {
                         sync_started_at: time,
                         scheduler: IoScheduler::default(),
                         jobs: Vec::new(),
+                        runnable_times: Vec::new(),
                     }))
                 }
             };
@@ -239,7 +256,7 @@ impl Machine {
         if self.conditions.are_workers_paused {
             return Ok(());
         }
-        for (worker_index, effect) in member.run_workers(now)? {
+        for (worker_index, effect) in member.run_workers(now, &self.conditions)? {
             match effect {
                 Effect::Respond { response, .. } => self.responses.push(response),
                 Effect::Send { to, frame } => network.send_frame(time, self.settings.node_id, to, &frame),
@@ -248,6 +265,7 @@ impl Machine {
                     member.queued_commands.push(LogCommand::Append { worker_index, number, record });
                 }
                 Effect::ReleaseLog { sequence } => {
+                    self.log_releases.push(worker_index);
                     member.queued_commands.push(LogCommand::Release { worker_index, sequence });
                 }
                 Effect::Run(job) => member.jobs.push((time, worker_index, job)),
@@ -343,9 +361,18 @@ impl Member {
         }
     }
 
-    fn run_workers(&mut self, now: Now) -> StorageResult<Vec<(usize, Effect)>> {
-        for (worker_index, input) in self.inputs.drain(..) {
-            self.node.workers[worker_index].handle_input(now, input)?;
+    fn run_workers(&mut self, now: Now, conditions: &Conditions) -> StorageResult<Vec<(usize, Effect)>> {
+        for (worker_index, input) in take(&mut self.inputs) {
+            let is_delayed = matches!(input, Input::Migration(_)) && conditions.are_migrations_delayed;
+            match is_delayed || self.inputs.iter().any(|(index, _)| *index == worker_index) {
+                true => self.inputs.push((worker_index, input)),
+                false => self.node.workers[worker_index].handle_input(now, input)?,
+            }
+        }
+        self.runnable_times.resize(self.node.workers.len(), Duration::ZERO);
+        for (index, &load) in conditions.worker_loads.iter().enumerate() {
+            self.runnable_times[index] += STEP.mul_f64(load);
+            self.node.workers[index].record_runnable_time(now.monotonic, self.runnable_times[index]);
         }
         let mut all_effects = Vec::new();
         for (worker_index, worker) in self.node.workers.iter_mut().enumerate() {
