@@ -82,7 +82,7 @@ fn build_reply(body: RequestBody, map: &Arc<ClusterMap>) -> Reply {
     let layout = BucketLayout::new(BucketId(1), 1);
     match body {
         RequestBody::Ping => Reply::Pong,
-        RequestBody::GetMap { .. } => Reply::Map(Arc::clone(map)),
+        RequestBody::GetMap { .. } | RequestBody::GetShards { .. } => Reply::Map(Arc::clone(map)),
         RequestBody::GetCachedBucket { name } => {
             let bucket = BucketInfo::new(layout, Timestamp(0), 0);
             Reply::CachedBucket(Some(Box::new(CatalogEntry {

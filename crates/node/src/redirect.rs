@@ -38,12 +38,20 @@ pub(crate) fn reject_missing_shard(
 
 /// Returns the registry, the controller, and consecutive shards from the one that contains `start`.
 pub(crate) fn build_map_page(map: &ClusterMap, start: &Position, max_shard_count: u32) -> ClusterMap {
+    build_page(map, map.shards[map.find_shard_index(start)..].iter().take(max_shard_count as usize))
+}
+
+/// Like [`build_map_page`], for the shards that contain `positions`.
+pub(crate) fn select_shards(map: &ClusterMap, positions: &[Position]) -> ClusterMap {
+    build_page(map, positions.iter().map(|position| &map.shards[map.find_shard_index(position)]))
+}
+
+fn build_page<'a>(map: &ClusterMap, shards: impl Iterator<Item = &'a ShardDescriptor>) -> ClusterMap {
     let mut size_bytes = 0;
-    let shards =
-        map.shards[map.find_shard_index(start)..].iter().take(max_shard_count as usize).take_while(|shard| {
-            size_bytes += shard.range.start.0.len() + shard.range.end.0.len() + DESCRIPTOR_OVERHEAD_BYTES;
-            size_bytes <= MAX_PAGE_BYTES
-        });
+    let shards = shards.take_while(|shard| {
+        size_bytes += shard.range.start.0.len() + shard.range.end.0.len() + DESCRIPTOR_OVERHEAD_BYTES;
+        size_bytes <= MAX_PAGE_BYTES
+    });
     let (nodes, controller) = (map.nodes.clone(), map.controller.clone());
     ClusterMap { nodes, controller, shards: shards.cloned().collect(), ..*map }
 }

@@ -103,6 +103,7 @@ impl WorkerAssignment {
             | RequestBody::Ping
             | RequestBody::ExchangeRegistry(_)
             | RequestBody::GetMap { .. }
+            | RequestBody::GetShards { .. }
             | RequestBody::ListCachedBuckets { .. }
             | RequestBody::WaiveNode { .. }
             | RequestBody::GetCachedBucket { .. } => 0,

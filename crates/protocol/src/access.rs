@@ -66,6 +66,7 @@ impl RequestBody {
             RequestBody::Execute(_)
             | RequestBody::Ping
             | RequestBody::GetMap { .. }
+            | RequestBody::GetShards { .. }
             | RequestBody::GetCachedBucket { .. }
             | RequestBody::ListCachedBuckets { .. }
             | RequestBody::GetReplicas { .. } => Access::Read,

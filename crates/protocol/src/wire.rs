@@ -60,6 +60,10 @@ pub enum RequestBody {
     ListCachedBuckets {
         start_after: String,
     },
+    /// Like `GetMap`, for the shards that contain `positions`.
+    GetShards {
+        positions: Vec<Position>,
+    },
     /// For a proxy. Returns `Executed`, or the node's `Record` for `GetObject`.
     Execute(crate::EncodedOperation),
 }

@@ -43,7 +43,7 @@ impl World {
             self.restart_survivors(&survivors)?;
             self.wait_for_service_or_waive(zone, &ExposedNodes::default())?;
         }
-        self.run_second_failure(zone)?;
+        self.run_second_failure(zone, &exposed)?;
         self.machines.iter_mut().for_each(|machine| machine.conditions.powered_off_until = 0);
         Ok(())
     }

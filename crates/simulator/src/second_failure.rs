@@ -8,6 +8,7 @@ use crate::phases::MAX_PUT_RETRY_COUNT;
 use crate::process::StopKind;
 use crate::scenario::{ZONE_COUNT, get_zone};
 use crate::time::{Nanos, SECOND};
+use crate::waits::ExposedNodes;
 use crate::workload::{KEYS, STABLE_BUCKET};
 use crate::world::{CheckResult, Event, World, get_node_id, get_node_index};
 
@@ -62,13 +63,7 @@ impl World {
             })
     }
 
-    /// Call while every shard is served without `lost_zone`.
-    pub fn run_second_failure(&mut self, lost_zone: usize) -> CheckResult {
-        if !self.can_have_standbys(lost_zone) || !self.operator.is_finished() {
-            return Ok(());
-        }
-        let is_survivor = |&node: &usize| get_zone(node) != lost_zone && self.operator.is_active(node);
-        let survivors: Vec<usize> = (0..self.machines.len()).filter(is_survivor).collect();
+    fn wait_for_standbys(&mut self, survivors: &[usize]) -> CheckResult {
         let (deadline, mut protected_count) = (self.get_time() + PROTECTION_TIMEOUT, 0);
         // A standby that has just restarted is surveyed a moment after its node is ready.
         while protected_count < 2 {
@@ -77,8 +72,30 @@ impl World {
             }
             self.run_until(self.get_time() + SECOND / 2, |_| false)?;
             let is_protected =
-                self.workload.outstanding_count == 0 && self.is_protected(&self.list_replicas(), &survivors);
+                self.workload.outstanding_count == 0 && self.is_protected(&self.list_replicas(), survivors);
             protected_count = if is_protected { protected_count + 1 } else { 0 };
+        }
+        Ok(())
+    }
+
+    /// Call while every shard is served without `lost_zone`.
+    pub fn run_second_failure(&mut self, lost_zone: usize, exposed: &ExposedNodes) -> CheckResult {
+        if !self.can_have_standbys(lost_zone) || !self.operator.is_finished() {
+            return Ok(());
+        }
+        let is_survivor = |&node: &usize| get_zone(node) != lost_zone && self.operator.is_active(node);
+        let survivors: Vec<usize> = (0..self.machines.len()).filter(is_survivor).collect();
+        if let Err(failure) = self.wait_for_standbys(&survivors) {
+            // A standby's link waits like any other if its arbiters are lost with the zone.
+            if !exposed.links.iter().any(|(node, peer)| survivors.contains(node) && survivors.contains(peer))
+            {
+                return Err(failure);
+            }
+            self.activity.add_count("standbys_with_waiver", 1);
+            (0..self.machines.len())
+                .filter(|&node| get_zone(node) == lost_zone)
+                .for_each(|node| self.waive_node(node));
+            self.wait_for_standbys(&survivors)?;
         }
         let (node, start_time) = (self.random.choose_item(&survivors), self.get_time());
         self.fail_survivor(node);

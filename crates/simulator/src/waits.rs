@@ -44,7 +44,7 @@ pub struct WaitCauses {
 #[derive(Debug, Default)]
 pub struct ExposedNodes {
     nodes: Vec<usize>,
-    links: Vec<(usize, usize)>,
+    pub links: Vec<(usize, usize)>,
 }
 
 impl WaitCauses {

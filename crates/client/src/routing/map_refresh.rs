@@ -13,7 +13,7 @@ use crate::keys::RouteKey;
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 /// A page holds the registry, and every node is a client, so a large cluster refreshes less often.
 const REFRESH_INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
-const REFRESH_SHARD_COUNT: u32 = 256;
+pub(super) const REFRESH_SHARD_COUNT: u32 = 256;
 /// A short outage dials only the nodes that requests wait for.
 const PROBE_DELAY: Duration = Duration::from_secs(1);
 
@@ -21,7 +21,7 @@ impl Router {
     /// `has_waiters` tells whether an operation waits for the first map.
     #[inline]
     pub fn fetch_map_if_needed(&mut self, has_waiters: bool) {
-        if !self.map_fetch.is_running && (has_waiters || self.routes.refresh_start.is_some()) {
+        if !self.map_fetch.is_running && (has_waiters || !self.routes.stale_positions.is_empty()) {
             self.start_map_fetch();
         }
     }
@@ -37,8 +37,15 @@ impl Router {
             let start = self.map_fetch.partial.as_ref().map(|(_, start)| start.clone()).unwrap_or_default();
             RequestBody::GetMap { start, max_shard_count: u32::MAX }
         } else {
-            let is_due = !self.is_proxied() && now >= self.map_fetch.next_refresh_at;
-            let Some(start) = self.routes.refresh_start.take_if(|_| is_due) else { return };
+            if self.is_proxied() || now < self.map_fetch.next_refresh_at {
+                return;
+            }
+            let body = match std::mem::take(&mut self.routes.stale_positions).as_slice() {
+                [] => return,
+                [start] => RequestBody::GetMap { start: start.clone(), max_shard_count: REFRESH_SHARD_COUNT },
+                // The shards of a failed node are scattered over the map.
+                positions => RequestBody::GetShards { positions: positions.into() },
+            };
             let node_count = self.routes.map.as_ref().map_or(0, |map| map.nodes.len() as u32);
             self.map_fetch
                 .schedule_refresh(now, REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_NODE * node_count));
@@ -49,7 +56,7 @@ impl Router {
                 return self.probe_fallbacks();
             }
             self.map_fetch.probe_at = None;
-            RequestBody::GetMap { start, max_shard_count: REFRESH_SHARD_COUNT }
+            body
         };
         self.map_fetch.is_running = true;
         self.start_shared_call(CallRequest::AnyNode(body), Owner::MapFetch);

@@ -48,7 +48,12 @@ impl Router {
             return self.start_hop(key, None);
         };
         let next_peer = leader_peer.unwrap_or_else(|| route.select_next_peer(&self.peers, copy.peer));
-        if leader.is_some() && leader_peer.is_none_or(|peer| !route.members.contains(&peer)) {
+        // A replica that is cut off names no leader, and the others may have been replaced.
+        let is_stale = match leader {
+            Some(_) => leader_peer.is_none_or(|peer| !route.members.contains(&peer)),
+            None => route.members.iter().all(|&member| member == copy.peer || self.peers.is_suspect(member)),
+        };
+        if is_stale {
             self.routes.request_refresh(route.start.clone());
         }
         match leader_peer {

@@ -7,6 +7,7 @@ use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, Position, ShardDescriptor, ShardId};
 
+use super::map_refresh::REFRESH_SHARD_COUNT;
 use super::peers::Peers;
 use crate::effects::CoreContext;
 use crate::keys::{PeerIndex, RouteKey};
@@ -53,8 +54,8 @@ impl Route {
 
 pub(super) struct Routes {
     pub map: Option<Arc<ClusterMap>>,
-    /// Set when the registry, or the shards from this position on, seem stale and no redirect corrects them.
-    pub refresh_start: Option<Position>,
+    /// Not empty when the registry, or the shards at these positions, seem stale and no redirect corrects them.
+    pub stale_positions: Vec<Position>,
     routes: FxHashMap<RouteKey, Route>,
     seeds: Vec<PeerIndex>,
     /// Counts the draws of any node, from a random start.
@@ -65,7 +66,7 @@ impl Routes {
     pub fn new(peers: &mut Peers, endpoints: &[String]) -> Routes {
         let seeds: Vec<_> = endpoints.iter().map(|address| peers.add_peer(address.clone(), None)).collect();
         let routes = Route::new(seeds.clone()).map(|route| (RouteKey::AnyNode, route)).into_iter().collect();
-        Routes { map: None, refresh_start: None, routes, seeds, draw_number: None }
+        Routes { map: None, stale_positions: Vec::new(), routes, seeds, draw_number: None }
     }
 
     pub fn find_route(&mut self, key: RouteKey) -> Option<&mut Route> {
@@ -192,7 +193,10 @@ impl Routes {
     }
 
     pub fn request_refresh(&mut self, start: Position) {
-        self.refresh_start.get_or_insert(start);
+        if self.stale_positions.len() < REFRESH_SHARD_COUNT as usize && !self.stale_positions.contains(&start)
+        {
+            self.stale_positions.push(start);
+        }
     }
 }
 

@@ -116,7 +116,9 @@ impl Fleet {
             }
             Event::Request(index, connection, request) => {
                 let reply = match request.body {
-                    RequestBody::GetMap { .. } => Reply::Map(self.map.clone()),
+                    RequestBody::GetMap { .. } | RequestBody::GetShards { .. } => {
+                        Reply::Map(self.map.clone())
+                    }
                     RequestBody::GetCachedBucket { .. } => {
                         Reply::CachedBucket(Some(build_entry(&[], Some(1)).into()))
                     }

@@ -120,6 +120,32 @@ fn ask_any_node_when_every_known_replica_is_unreachable() {
 }
 
 #[test]
+fn fetch_moved_shards_together_when_the_only_reachable_replica_names_no_leader() {
+    let mut map = build_map();
+    map.nodes.extend(build_moved_map().nodes);
+    let moved_map = Arc::new(ClusterMap { nodes: map.nodes.clone(), ..build_moved_map() });
+    let mut harness = Harness::new_cold(build_settings());
+    harness.silent_nodes.extend([2, 3]);
+    for shard_id in [1, 2] {
+        harness.submit(Operation::VerifyShard { shard_id: ShardId(shard_id) });
+    }
+    harness.answer_map_request(map.clone());
+    loop {
+        let sent = harness.wait_for_request().expect("the operations ended before reaching a moved replica");
+        match &sent.request.body {
+            _ if (2..=3).contains(&sent.node) => harness.disconnect(sent.connection, Disconnect::Lost),
+            RequestBody::GetMap { .. } => harness.answer(&sent, Ok(Reply::Map(Arc::new(map.clone())))),
+            RequestBody::GetShards { positions } => {
+                assert_eq!(positions.len(), 2);
+                harness.answer(&sent, Ok(Reply::Map(moved_map.clone())));
+            }
+            _ if sent.node == 1 => harness.answer(&sent, Err(Rejection::NotLeader { leader: None })),
+            _ => return,
+        }
+    }
+}
+
+#[test]
 fn return_to_the_endpoints_when_every_known_node_is_gone() {
     let mut harness = Harness::new();
     harness.silent_nodes.extend([1, 2, 3]);

@@ -9,7 +9,7 @@ use zonemeta_storage::StorageResult;
 
 use super::Worker;
 use crate::admission::{AdmissionFilter, AdmissionLimit, Arrival, QueueDecision, estimate_cost};
-use crate::redirect::{build_map_page, reject_missing_shard};
+use crate::redirect::{build_map_page, reject_missing_shard, select_shards};
 use crate::shard::{AdmittedRequest, Shard};
 use crate::{ConnectionId, Input};
 
@@ -43,6 +43,7 @@ impl Worker {
         let is_large_read = matches!(
             request.body,
             RequestBody::GetMap { .. }
+                | RequestBody::GetShards { .. }
                 | RequestBody::GetCachedBucket { .. }
                 | RequestBody::ListCachedBuckets { .. }
                 | RequestBody::GetReplicas { .. }
@@ -90,6 +91,9 @@ impl Worker {
             RequestBody::Ping => Ok(Reply::Pong),
             RequestBody::GetMap { start, max_shard_count } => {
                 Ok(Reply::Map(Arc::new(build_map_page(&self.context.map, &start, max_shard_count))))
+            }
+            RequestBody::GetShards { positions } => {
+                Ok(Reply::Map(Arc::new(select_shards(&self.context.map, &positions))))
             }
             RequestBody::GetCachedBucket { name } => {
                 Ok(Reply::CachedBucket(self.catalog.get_entry(&name).cloned().map(Box::new)))

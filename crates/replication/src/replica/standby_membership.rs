@@ -111,7 +111,10 @@ impl Replica {
     fn choose_standby_node(context: &ReplicaContext, candidates: Vec<NodeId>) -> Option<(NodeId, DiskId)> {
         let mut peers = candidates.into_iter().filter_map(|node_id| context.view.find_live_peer(node_id));
         let peer = peers.find(|peer| {
-            !peer.is_draining && !peer.is_lossy && peer.disk.fullness == DiskFullness::Available
+            context.rollback.suspensions.find_link(peer.node_id).is_none()
+                && !peer.is_draining
+                && !peer.is_lossy
+                && peer.disk.fullness == DiskFullness::Available
         })?;
         Some((peer.node_id, peer.incarnation?.disk_id))
     }
