@@ -105,9 +105,7 @@ impl Replica {
 
     /// Sends the entries that were proposed since the last call, if commits need that.
     pub(super) fn replicate_to_standbys(&mut self, context: &mut ReplicaContext) {
-        if !self.header.membership.are_standbys_voting()
-            || self.raft.get_commit_index() == self.raft.get_last_index()
-        {
+        if !self.is_using_standbys(context) || self.raft.get_commit_index() == self.raft.get_last_index() {
             return;
         }
         for index in 0..self.get_standby_progress().len() {
