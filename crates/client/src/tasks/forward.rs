@@ -20,7 +20,9 @@ pub(super) fn forward_operation(operation: &mut Operation, context: &mut Context
     assign_request_id(operation, &mut context.router.core_context);
     // The proxy makes the attempts at the nodes. Pings detect a proxy that hangs.
     let options = context.progress.options;
-    let options = Options { attempt_timeout: options.get_request_timeout(), ..options };
+    // Without the lower `timeout`, the call could wait `max_attempts` times as long for the window.
+    let timeout = options.get_request_timeout();
+    let options = Options { timeout, attempt_timeout: timeout, ..options };
     let body = RequestBody::Execute(EncodedOperation::new(operation));
     context.start_call_with_options(0, CallRequest::AnyNode(body), options);
     Ok(None)
