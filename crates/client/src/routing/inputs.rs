@@ -23,6 +23,11 @@ const LEADER_CONFIRMATION_TIME: Duration = Duration::from_millis(500);
 impl Router {
     pub fn handle_response(&mut self, connection: ConnectionId, response: Response) {
         let Some(peer) = self.peers.find_peer(connection) else { return };
+        response.congested_node.into_iter().for_each(|node_id| self.record_congested_node(node_id));
+        let (now, is_congested) = (self.get_time(), self.peers.is_delay_excessive(&self.core_context, peer));
+        self.peers[peer].coalescer.record_response(now, response.id, is_congested, |request| {
+            self.core_context.effects.push_back(Effect::Send { connection, request })
+        });
         let copy_key = CopyKey::from(KeyData::from_ffi(response.id));
         let copy = self.copies.find_copy(copy_key).filter(|copy| copy.peer == peer);
         let timed_request = self.peers[peer].timed_request.take_if(|(id, _)| *id == response.id);
@@ -33,7 +38,6 @@ impl Router {
             self.remove_copy(copy_key, matches!(response.result, Err(Rejection::Indeterminate)));
         }
         self.peers.record_answer(&mut self.core_context, peer);
-        response.congested_node.into_iter().for_each(|node_id| self.record_congested_node(node_id));
         // A follower names the leader whose reply it passes on.
         let is_from_leader = response.leader_hints.is_empty();
         for (shard_id, leader) in response.leader_hints {

@@ -118,6 +118,17 @@ impl Peers {
         shared.max(peer.round_trip.get_duration(now)).max(distance).min(MAX_ROUND_TRIP)
     }
 
+    /// Whether the network alone makes attempts time out: without a lease, each takes two round trips.
+    pub fn is_delay_excessive(&self, core_context: &CoreContext, index: PeerIndex) -> bool {
+        let (window, max_delay) = (&core_context.window, (self.attempt_timeout / 2).max(2 * TARGET_DELAY));
+        self[index].round_trip.duration > max_delay
+            && !window.silence.is_overtaken(self[index].answered_sent_at)
+            || window.estimator.mean.round_trip > max_delay
+            || self[index].silent_since.is_some_and(|since| {
+                core_context.now.monotonic - since > max_delay && !window.silence.is_overtaken(since)
+            })
+    }
+
     /// Returns the time after which an answer of the peer is late.
     pub fn get_answer_timeout(&self, core_context: &CoreContext, index: PeerIndex) -> Duration {
         self.ping_after + 2 * self.get_round_trip(core_context, index)
@@ -246,13 +257,15 @@ impl Peers {
             return core_context.window.keep_spare_capacity();
         }
         core_context.window.silence.record_answer(sent_at, latency - queueing_delay);
-        // Later requests have met no queue, so this one's is at its node. A smaller window would fill up with the
+        // If the node is reported as congested, or later requests have met no queue, this one's is at the node.
+        // A smaller window would fill up with the
         // requests for such nodes, and see only their answers.
         let window = &mut core_context.window;
         let shared_delay = window.estimator.shared_delay;
         let max_delay =
             if shared_delay < EMPTY_QUEUE_DELAY { TARGET_DELAY } else { MIN_OUTAGE_DELAY + 4 * shared_delay };
-        if queueing_delay <= max_delay || !window.silence.is_overtaken(sent_at) {
+        let is_reported = self[index].pending_relay_count > 0 && shared_delay < TARGET_DELAY / 4;
+        if !is_reported && (queueing_delay <= max_delay || !window.silence.is_overtaken(sent_at)) {
             window.record_answer(now, Delays { latency, round_trip, queueing_delay });
         }
     }
@@ -287,6 +300,7 @@ impl Peers {
         // The jitter keeps the clients that lost the node together from returning together.
         peer.next_background_dial_at =
             now + core_context.random.random_range(MAX_REDIAL_INTERVAL..2 * MAX_REDIAL_INTERVAL);
+        peer.coalescer = Default::default();
         (peer.connection, peer.timed_request, peer.disconnect) = (None, None, Some(Box::new(cause)));
     }
 
@@ -384,7 +398,10 @@ impl Peers {
         let connection = self[index].connection.unwrap_or_else(|| self.dial_peer(core_context, index));
         core_context.window.silence.record_request(now, self[index].zone_index);
         self[index].last_sent_at = now;
-        core_context.effects.push_back(Effect::Send { connection, request });
+        let is_congested = self.is_delay_excessive(core_context, index);
+        self[index].coalescer.add_request(now, request, is_congested, |request| {
+            core_context.effects.push_back(Effect::Send { connection, request })
+        });
         if self[index].silent_since.is_none() {
             self[index].silent_since = Some(now);
             self.set_timer(core_context, index, now + self.ping_after);

@@ -214,6 +214,29 @@ fn reject_nothing_after_the_first_timely_answer_that_follows_congestion() {
 }
 
 #[test]
+fn send_every_immediate_request_in_few_packets_on_a_congested_network() {
+    let mut harness = Harness::new_large();
+    harness.run_reads(&[1], 10, |_| 0);
+    let (start_ms, mut send_times_ms) = (harness.now_ms, Vec::new());
+    for time_ms in 0..15_000 {
+        if time_ms < 10_000 && time_ms % 50 == 0 {
+            harness.submit_with_options(build_shard_read(1), build_options(500, 2, RetryPolicy::Immediate));
+        }
+        let now_ms = harness.now_ms;
+        while let Some(sent) = harness.requests.pop_front_if(|sent| sent.sent_at_ms * 11 / 10 + 500 <= now_ms)
+        {
+            send_times_ms.push(sent.sent_at_ms - start_ms);
+            harness.answer(&sent, NOT_FOUND);
+        }
+        harness.advance_time(1);
+    }
+    assert!(send_times_ms.len() >= 400, "{} requests", send_times_ms.len());
+    send_times_ms.retain(|&time_ms| time_ms > 4000);
+    send_times_ms.dedup();
+    assert!(send_times_ms.len() < 20, "{send_times_ms:?}");
+}
+
+#[test]
 fn accept_a_route_that_has_become_longer() {
     let mut harness = Harness::new_large();
     assert_eq!(harness.run_reads(&[1, 2, 3], 1000, |_| 1), 0);
