@@ -145,6 +145,12 @@ impl ClientCore {
         self.router.core_context.timers.get_deadline().map(|deadline| deadline.max(self.router.get_time()))
     }
 
+    /// Whether the host should keep only one unacknowledged packet per connection, as Nagle's algorithm does. That bounds
+    /// the network's queue even if callers bypass the window, and drops no request.
+    pub fn should_coalesce_packets(&self) -> bool {
+        self.router.core_context.window.is_delay_excessive(self.router.get_time())
+    }
+
     pub fn poll_effect(&mut self) -> Option<Effect> {
         self.router.core_context.effects.pop_front()
     }

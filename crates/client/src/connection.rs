@@ -59,6 +59,7 @@ pub(crate) struct Connection {
     batches: VecDeque<Batch>,
     delay: Duration,
     capacity_bytes: usize,
+    is_coalescing: bool,
 }
 
 impl Connection {
@@ -66,6 +67,7 @@ impl Connection {
         waker.wake_by_ref();
         Connection {
             socket: None,
+            is_coalescing: false,
             waker,
             pacer: RequestPacer::default(),
             output: Vec::new(),
@@ -73,6 +75,14 @@ impl Connection {
             delay: settings.delay,
             capacity_bytes: settings.queue_capacity_bytes.max(MAX_REQUEST_BYTES),
             dial: Some(Dial(tokio::spawn(dial_node(settings)))),
+        }
+    }
+
+    /// See [`crate::ClientCore::should_coalesce_packets`].
+    pub fn set_coalescing(&mut self, is_coalescing: bool) {
+        if let Some(socket) = self.socket.as_ref().filter(|_| is_coalescing != self.is_coalescing) {
+            socket.frames.set_coalescing(is_coalescing);
+            self.is_coalescing = is_coalescing;
         }
     }
 

@@ -52,6 +52,7 @@ impl Connections {
         is_concurrent: bool,
     ) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
+        connection.set_coalescing(core.should_coalesce_packets());
         match connection.queue_request(now.monotonic, request, is_concurrent, self.min_interval_ms) {
             Ok(write_time) => self.write_times.extend(write_time.map(|time| Reverse((time, id)))),
             Err(disconnect) => self.end_connection(now, core, id, disconnect),

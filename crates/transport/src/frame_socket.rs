@@ -88,6 +88,11 @@ impl FrameSocket {
         crate::connection::set_user_timeout(&self.socket, user_timeout)
     }
 
+    /// Turns Nagle's algorithm on or off. It fails only for a broken socket, which the next write reports.
+    pub fn set_coalescing(&self, is_coalescing: bool) {
+        _ = self.socket.set_nodelay(!is_coalescing);
+    }
+
     /// Once a delayed acknowledgement has timed out, Linux acknowledges the next request at once, in a packet of its own.
     /// This lets that acknowledgement wait for the response again. A failure only costs the packet.
     pub fn resume_delayed_acks(&self) {

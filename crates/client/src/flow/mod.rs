@@ -1,7 +1,6 @@
 //! Flow control across all connections of a client. docs/flow-control.md describes it.
 
 pub(crate) mod budget;
-pub(crate) mod coalescing;
 pub(crate) mod delay;
 pub(crate) mod distance;
 pub(crate) mod silence;

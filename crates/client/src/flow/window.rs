@@ -68,6 +68,13 @@ impl Window {
         matches!(self.state, State::Congested)
     }
 
+    /// Whether all paths queue for longer than the window would allow.
+    pub fn is_delay_excessive(&self, now: MonotonicTime) -> bool {
+        (self.is_congested() && self.estimator.mean.round_trip > 2 * TARGET_DELAY)
+            || self.silence.get_send_time() > now + TARGET_DELAY
+            || self.estimator.shared_delay > TARGET_DELAY
+    }
+
     /// Whether a delay that has been steady since the size was `earlier_size` may be the queue that the window aims at.
     pub fn may_sustain_queue(&self, earlier_size: f64) -> bool {
         self.is_congested() && self.size > (earlier_size / 2.0).max(8.0 * ADDITIVE_INCREASE)

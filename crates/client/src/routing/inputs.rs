@@ -24,10 +24,6 @@ impl Router {
     pub fn handle_response(&mut self, connection: ConnectionId, response: Response) {
         let Some(peer) = self.peers.find_peer(connection) else { return };
         response.congested_node.into_iter().for_each(|node_id| self.record_congested_node(node_id));
-        let (now, is_congested) = (self.get_time(), self.peers.is_delay_excessive(&self.core_context, peer));
-        self.peers[peer].coalescer.record_response(now, response.id, is_congested, |request| {
-            self.core_context.effects.push_back(Effect::Send { connection, request })
-        });
         let copy_key = CopyKey::from(KeyData::from_ffi(response.id));
         let copy = self.copies.find_copy(copy_key).filter(|copy| copy.peer == peer);
         let timed_request = self.peers[peer].timed_request.take_if(|(id, _)| *id == response.id);

@@ -5,7 +5,6 @@ use std::time::Duration;
 use zonemeta_protocol::{Error, MonotonicTime, NodeInfo};
 
 use crate::effects::{ConnectionId, Disconnect};
-use crate::flow::coalescing::Coalescer;
 use crate::flow::delay::RecentDelay;
 use crate::keys::RouteKey;
 use crate::timer_wheel::TimerKey;
@@ -47,7 +46,6 @@ pub(super) struct Peer {
     pub last_sent_at: MonotonicTime,
     /// The latest send time among the answered requests.
     pub answered_sent_at: MonotonicTime,
-    pub coalescer: Coalescer,
     pub round_trip: RecentDelay,
     /// How many further calls to the peer's shards go through followers.
     pub pending_relay_count: u32,

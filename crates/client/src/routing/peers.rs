@@ -118,17 +118,6 @@ impl Peers {
         shared.max(peer.round_trip.get_duration(now)).max(distance).min(MAX_ROUND_TRIP)
     }
 
-    /// Whether the network alone makes attempts time out: without a lease, each takes two round trips.
-    pub fn is_delay_excessive(&self, core_context: &CoreContext, index: PeerIndex) -> bool {
-        let (window, max_delay) = (&core_context.window, (self.attempt_timeout / 2).max(2 * TARGET_DELAY));
-        self[index].round_trip.duration > max_delay
-            && !window.silence.is_overtaken(self[index].answered_sent_at)
-            || window.estimator.mean.round_trip > max_delay
-            || self[index].silent_since.is_some_and(|since| {
-                core_context.now.monotonic - since > max_delay && !window.silence.is_overtaken(since)
-            })
-    }
-
     /// Returns the time after which an answer of the peer is late.
     pub fn get_answer_timeout(&self, core_context: &CoreContext, index: PeerIndex) -> Duration {
         self.ping_after + 2 * self.get_round_trip(core_context, index)
@@ -300,7 +289,6 @@ impl Peers {
         // The jitter keeps the clients that lost the node together from returning together.
         peer.next_background_dial_at =
             now + core_context.random.random_range(MAX_REDIAL_INTERVAL..2 * MAX_REDIAL_INTERVAL);
-        peer.coalescer = Default::default();
         (peer.connection, peer.timed_request, peer.disconnect) = (None, None, Some(Box::new(cause)));
     }
 
@@ -398,10 +386,7 @@ impl Peers {
         let connection = self[index].connection.unwrap_or_else(|| self.dial_peer(core_context, index));
         core_context.window.silence.record_request(now, self[index].zone_index);
         self[index].last_sent_at = now;
-        let is_congested = self.is_delay_excessive(core_context, index);
-        self[index].coalescer.add_request(now, request, is_congested, |request| {
-            core_context.effects.push_back(Effect::Send { connection, request })
-        });
+        core_context.effects.push_back(Effect::Send { connection, request });
         if self[index].silent_since.is_none() {
             self[index].silent_since = Some(now);
             self.set_timer(core_context, index, now + self.ping_after);

@@ -214,26 +214,20 @@ fn reject_nothing_after_the_first_timely_answer_that_follows_congestion() {
 }
 
 #[test]
-fn send_every_immediate_request_in_few_packets_on_a_congested_network() {
+fn coalesce_packets_only_while_every_path_is_delayed() {
     let mut harness = Harness::new_large();
-    harness.run_reads(&[1], 10, |_| 0);
-    let (start_ms, mut send_times_ms) = (harness.now_ms, Vec::new());
-    for time_ms in 0..15_000 {
-        if time_ms < 10_000 && time_ms % 50 == 0 {
-            harness.submit_with_options(build_shard_read(1), build_options(500, 2, RetryPolicy::Immediate));
-        }
-        let now_ms = harness.now_ms;
-        while let Some(sent) = harness.requests.pop_front_if(|sent| sent.sent_at_ms * 11 / 10 + 500 <= now_ms)
-        {
-            send_times_ms.push(sent.sent_at_ms - start_ms);
-            harness.answer(&sent, NOT_FOUND);
-        }
-        harness.advance_time(1);
+    harness.run_reads(&[1, 2, 3], 1000, |sent| if sent.node == 1 { 300 } else { 1 });
+    assert!(!harness.core.should_coalesce_packets());
+    for shard_id in [1, 2, 3] {
+        harness.advance_time(200);
+        harness
+            .submit_with_options(build_shard_read(shard_id), build_options(500, 4, RetryPolicy::Immediate));
     }
-    assert!(send_times_ms.len() >= 400, "{} requests", send_times_ms.len());
-    send_times_ms.retain(|&time_ms| time_ms > 4000);
-    send_times_ms.dedup();
-    assert!(send_times_ms.len() < 20, "{send_times_ms:?}");
+    assert!(harness.core.should_coalesce_packets());
+    harness.answer_live_nodes();
+    harness.results.clear();
+    harness.run_reads(&[1, 2, 3], 3000, |_| 1);
+    assert!(!harness.core.should_coalesce_packets());
 }
 
 #[test]
