@@ -12,7 +12,7 @@ use crate::log_record::EntryId;
 use crate::replica_rows::{AppliedState, ReplicaHeader};
 
 /// The chunks of one snapshot that may be unacknowledged.
-pub(crate) const WINDOW_CHUNK_COUNT: usize = 8;
+pub(crate) const WINDOW_CHUNK_COUNT: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SnapshotOffer {

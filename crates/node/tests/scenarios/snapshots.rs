@@ -1,6 +1,6 @@
 //! What a snapshot copies, and how it resumes.
 
-use zonemeta_protocol::NodeId;
+use zonemeta_protocol::{NodeId, ShardRequest};
 use zonemeta_storage::FileSystem;
 use zonemeta_storage::memory::MemoryFileSystem;
 
@@ -164,8 +164,19 @@ fn estimate_the_size_and_the_time_of_a_rebuild() {
 fn repeat_no_verification_after_a_restart() {
     let (mut cluster, [.., third]) = Cluster::start();
     cluster.assert_recovery();
-    cluster.put_values(SHARD, 10, 1);
     cluster[third].cycle_power();
     cluster.wait_for_health();
     assert_eq!(cluster.find_replica(third, SHARD).unwrap().verification, None);
+}
+
+#[test]
+fn hash_a_large_shard_in_several_jobs() {
+    let (mut cluster, [leader, ..]) = start_with_stopped_follower();
+    cluster[leader].conditions.background_latency = 100 * MILLISECOND;
+    let start = cluster.time;
+    cluster.call_leader(SHARD, ShardRequest::StartVerification).unwrap();
+    let find_digest = |cluster: &Cluster| cluster.find_replica(leader, SHARD).unwrap().verification;
+    cluster.wait_until("the leader has a digest", |cluster| find_digest(cluster).is_some());
+    assert!(cluster.time - start > SECOND, "the digest took {:?}", cluster.time - start);
+    assert_eq!(find_digest(&cluster).unwrap().row_count, KEY_COUNT as u64);
 }

@@ -48,8 +48,6 @@ impl Replica {
                 Command::Split { child_id, start } => {
                     self.apply_split(context, &mut batches, child_id, start)?
                 }
-                // A start replays it before the survey. Nobody waits for that digest, which reads the whole shard.
-                Command::Verify if !self.is_surveyed(context) => {}
                 Command::Verify => {
                     self.write_applied_rows(context, &mut batches)?;
                     self.start_digest(context);

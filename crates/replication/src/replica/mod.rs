@@ -57,6 +57,7 @@ pub use self::status::LeaderHint;
 use self::tail::Tail;
 pub(crate) use self::tail::{RETRANSMISSION_INTERVAL as TAIL_RETRANSMISSION_INTERVAL, TailMessage};
 pub(crate) use self::tail_handoff::TailSource;
+use self::verification::DigestScan;
 use crate::change_history::ChangeHistory;
 use crate::command::Command;
 use crate::consensus::{RaftNode, RaftRole};
@@ -71,7 +72,7 @@ enum JobResult {
     ChunksRead(ChunksRead),
     ChunksStaged { session_id: u64, staging: Option<Box<dyn RowStaging>> },
     Installed,
-    Verified(ReplicaDigest),
+    RowsHashed(Box<DigestScan>),
     HeaderFlushed,
     TailStartFlushed { leader: ReplicaId, term: u64 },
     RowsRead { peer: ReplicaId, rows: SpanRows },
@@ -92,6 +93,8 @@ pub struct Replica {
     catch_up_bytes: Option<usize>,
     /// Every replica has the entries up to this index, so none will ask for them.
     replicated_index: u64,
+    /// The last index of the log with which the replica started.
+    recovered_index: u64,
     verification: Option<ReplicaDigest>,
     row_repair: RowRepair,
     tail: Tail,
@@ -110,6 +113,7 @@ impl Replica {
             header_state: HeaderState::Durable,
             applied,
             history,
+            recovered_index: raft.get_last_index(),
             raft,
             unsynced: VecDeque::new(),
             election: Election::default(),
@@ -335,7 +339,7 @@ impl Replica {
                 self.handle_chunks_staged(context, session_id, staging)
             }
             JobResult::Installed => self.finish_installation(context),
-            JobResult::Verified(digest) => self.record_digest(digest),
+            JobResult::RowsHashed(scan) => self.continue_digest(context, scan),
             JobResult::RowsRead { peer, rows } => {
                 self.send_body(context, peer, Body::RowResponse(Some(rows)))
             }

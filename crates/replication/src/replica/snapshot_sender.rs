@@ -16,10 +16,11 @@ use crate::repair::RepairMessage;
 use crate::snapshot::{RangeBase, SnapshotAcceptance, SnapshotChunk, SnapshotOffer, WINDOW_CHUNK_COUNT};
 use crate::{ReplicaContext, ReplicaId, ReplicaJob, ShardMessage, row_keys};
 
-/// Per worker. Each snapshot pins engine files and log entries until it ends.
-const MAX_CONCURRENT_SNAPSHOT_COUNT: usize = 4;
-/// One half of the window is read while the other is in transit.
-const READ_CHUNK_COUNT: usize = WINDOW_CHUNK_COUNT / 2;
+/// Per worker. Each snapshot pins engine files and log entries until it ends, and repeats its latest chunks after an
+/// interruption. The second one runs while the first waits for an answer or a sync.
+const MAX_CONCURRENT_SNAPSHOT_COUNT: usize = 2;
+/// Per job.
+const READ_CHUNK_COUNT: usize = 4;
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(500);
 const REFUSAL_BACKOFF: Duration = Duration::from_millis(200);
 
@@ -254,6 +255,7 @@ impl Replica {
             sender.unacknowledged_chunks.push_back(chunk);
         }
         (sender.offer.sent_count, sender.remaining_bytes) = (end_number, remaining_bytes.or(Some(0)));
+        sender.fill_window(context, None);
     }
 
     /// Whatever ended the snapshot, the leader next probes at its index. A follower that did not install it

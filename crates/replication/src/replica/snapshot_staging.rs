@@ -1,9 +1,10 @@
 //! Puts the chunks of one accepted snapshot in order, and stages them in the engine with one job at a time.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{Position, codec};
+use zonemeta_protocol::{MonotonicTime, Position, codec};
 use zonemeta_storage::{Engine, RowStaging, StorageResult};
 
 use super::{JobOutput, JobResult};
@@ -17,6 +18,11 @@ use crate::{ReplicaContext, ReplicaId, ReplicaJob, ShardMessage};
 const COMMITS_PER_SNAPSHOT: u64 = 8;
 /// The longest interval between commits, as a multiple of the shortest.
 const MAX_COMMIT_FACTOR: u64 = 4;
+/// A slow snapshot also commits this often, as long as each commit doubles its durable size. Tables that grow so
+/// are few, and the engine does not merge them again.
+const EARLY_COMMIT_INTERVAL: Duration = Duration::from_millis(250);
+/// The first early commit is at least this fraction of the shortest regular interval.
+const EARLY_COMMIT_DIVISOR: u64 = 16;
 
 /// Stored with the staged chunks.
 #[derive(Serialize, Deserialize)]
@@ -50,6 +56,8 @@ pub(super) struct SnapshotReceiver {
     received_bytes: u64,
     staged_bytes: u64,
     committed_bytes: u64,
+    /// Absent before the first chunk.
+    early_commit_at: Option<MonotonicTime>,
     /// `None` once the last chunk was passed to a job.
     pub remaining_bytes: Option<u64>,
 }
@@ -77,6 +85,7 @@ impl SnapshotReceiver {
             received_bytes: 0,
             staged_bytes: 0,
             committed_bytes: 0,
+            early_commit_at: None,
             remaining_bytes: Some(0),
         }
     }
@@ -137,8 +146,10 @@ impl SnapshotReceiver {
             self.is_full_copy = Some(self.is_full_copy != Some(false) && chunk.table.is_replacement);
             chunks.push(chunk);
         }
+        let next_commit_at = Some(context.now.monotonic + EARLY_COMMIT_INTERVAL);
+        self.early_commit_at = self.early_commit_at.or(next_commit_at);
         let progress = self.is_commit_due(context).then(|| {
-            self.committed_bytes = self.received_bytes;
+            (self.committed_bytes, self.early_commit_at) = (self.received_bytes, next_commit_at);
             self.build_progress(&chunks[chunks.len() - 1].table.end)
         });
         let session_id = self.session_id;
@@ -152,8 +163,12 @@ impl SnapshotReceiver {
     fn is_commit_due(&self, context: &ReplicaContext) -> bool {
         let min_bytes = context.settings.snapshot_commit_bytes;
         self.remaining_bytes.is_some_and(|remaining_bytes| {
-            let interval_bytes = (self.received_bytes.saturating_add(remaining_bytes) / COMMITS_PER_SNAPSHOT)
+            let mut interval_bytes = (self.received_bytes.saturating_add(remaining_bytes)
+                / COMMITS_PER_SNAPSHOT)
                 .clamp(min_bytes, MAX_COMMIT_FACTOR * min_bytes);
+            if self.early_commit_at <= Some(context.now.monotonic) {
+                interval_bytes = self.committed_bytes.clamp(min_bytes / EARLY_COMMIT_DIVISOR, interval_bytes);
+            }
             self.received_bytes - self.committed_bytes >= interval_bytes
         })
     }

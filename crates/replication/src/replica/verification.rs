@@ -1,14 +1,62 @@
 //! Digests of a replica's rows, for comparison with the other replicas at the same log index.
 
+use std::sync::Arc;
+
 use xxhash_rust::xxh3::Xxh3;
 use zonemeta_protocol::ReplicaDigest;
 use zonemeta_storage::{
-    Engine, KeySpan, ScanStep, StorageError, StorageResult, intersect_spans, subtract_spans,
+    Engine, KeySpan, RowReader, ScanStep, StorageError, StorageResult, intersect_spans, subtract_spans,
 };
 
 use super::{JobOutput, JobResult, Replica};
 use crate::command::Command;
 use crate::{ReplicaContext, ReplicaJob, row_keys};
+
+/// A job for a whole shard would hold its thread for many seconds, and a few of them would stop checkpoints.
+const CHUNKS_PER_JOB: usize = 16;
+
+pub(super) struct DigestScan {
+    reader: Arc<dyn RowReader>,
+    unread_spans: Vec<KeySpan>,
+    hasher: Xxh3,
+    log_index: u64,
+    row_count: u64,
+    damaged_range_count: u64,
+}
+
+impl DigestScan {
+    fn hash_rows(&mut self, engine: &dyn Engine, max_bytes: usize) -> StorageResult<()> {
+        let (mut size_bytes, mut next_key) = (0, None);
+        while let Some((start, end)) = self.unread_spans.first() {
+            let result = self.reader.scan_fully(start, end, &mut |key, value| {
+                if size_bytes >= max_bytes {
+                    next_key = Some(key.to_vec());
+                    return ScanStep::Stop;
+                }
+                for bytes in [key, value] {
+                    self.hasher.update(&(bytes.len() as u64).to_le_bytes());
+                    self.hasher.update(bytes);
+                    size_bytes += bytes.len();
+                }
+                self.row_count += 1;
+                ScanStep::Continue
+            });
+            if let Err(StorageError::DamagedRows(_)) = result {
+                // The range may be repaired already.
+                self.damaged_range_count =
+                    count_damaged_ranges(engine, &std::mem::take(&mut self.unread_spans))?.max(1);
+                break;
+            }
+            result?;
+            if let Some(key) = next_key {
+                self.unread_spans[0].0 = key;
+                break;
+            }
+            self.unread_spans.remove(0);
+        }
+        Ok(())
+    }
+}
 
 /// Reads all of `spans`, so that the engine knows each damaged block in them.
 fn count_damaged_ranges(engine: &dyn Engine, spans: &[KeySpan]) -> StorageResult<u64> {
@@ -35,45 +83,35 @@ impl Replica {
         self.propose_command(&Command::Verify)
     }
 
-    /// The engine holds exactly the applied entries.
-    pub(super) fn start_digest(&self, context: &mut ReplicaContext) {
-        let reader = context.engine.clone().create_snapshot();
-        let spans = row_keys::list_spans(&self.header.descriptor);
-        let applied = self.applied.clone();
-        let job: ReplicaJob = Box::new(move |engine| {
-            let mut hasher = Xxh3::new();
-            let (mut row_count, mut damaged_range_count) = (0, 0);
-            hasher.update(&applied.machine_state);
-            for (index, (start, end)) in spans.iter().enumerate() {
-                let result = reader.scan_fully(start, end, &mut |key, value| {
-                    for bytes in [key, value] {
-                        hasher.update(&(bytes.len() as u64).to_le_bytes());
-                        hasher.update(bytes);
-                    }
-                    row_count += 1;
-                    ScanStep::Continue
-                });
-                if let Err(StorageError::DamagedRows(_)) = result {
-                    // The range may be repaired already.
-                    damaged_range_count = count_damaged_ranges(engine, &spans[index..])?.max(1);
-                    break;
-                }
-                result?;
-            }
-            let digest = ReplicaDigest {
-                log_index: applied.entry.index,
-                row_count,
-                digest: hasher.digest(),
-                damaged_range_count,
-            };
-            Ok(JobOutput(JobResult::Verified(digest)))
+    /// The engine holds exactly the applied entries. Nobody waits for the digest of an entry that a start replays.
+    pub(super) fn start_digest(&mut self, context: &mut ReplicaContext) {
+        if self.applied.entry.index <= self.recovered_index {
+            return;
+        }
+        let mut scan = Box::new(DigestScan {
+            reader: context.engine.clone().create_snapshot(),
+            unread_spans: row_keys::list_spans(&self.header.descriptor),
+            hasher: Xxh3::new(),
+            log_index: self.applied.entry.index,
+            row_count: 0,
+            damaged_range_count: 0,
         });
-        context.jobs.push((self.get_shard_id(), self.header.replica_id, job));
+        scan.hasher.update(&self.applied.machine_state);
+        self.continue_digest(context, scan);
     }
 
-    pub(super) fn record_digest(&mut self, digest: ReplicaDigest) {
-        if self.verification.is_none_or(|previous| previous.log_index < digest.log_index) {
-            self.verification = Some(digest);
+    pub(super) fn continue_digest(&mut self, context: &mut ReplicaContext, mut scan: Box<DigestScan>) {
+        if !scan.unread_spans.is_empty() {
+            let max_bytes = CHUNKS_PER_JOB * context.settings.snapshot_chunk_bytes;
+            let job: ReplicaJob = Box::new(move |engine| {
+                scan.hash_rows(engine, max_bytes).map(|()| JobOutput(JobResult::RowsHashed(scan)))
+            });
+            return context.jobs.push((self.get_shard_id(), self.header.replica_id, job));
+        }
+        let DigestScan { log_index, row_count, damaged_range_count, hasher, .. } = *scan;
+        if self.verification.is_none_or(|previous| previous.log_index < log_index) {
+            self.verification =
+                Some(ReplicaDigest { log_index, row_count, digest: hasher.digest(), damaged_range_count });
         }
     }
 }
