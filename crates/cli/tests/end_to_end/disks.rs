@@ -56,6 +56,45 @@ fn find_first_large_table(data_directory: &Path) -> Option<PathBuf> {
         .min()
 }
 
+/// `compute_offset` takes the file's length.
+fn flip_bit(path: &Path, compute_offset: impl Fn(usize) -> usize) {
+    let contents = fs::read(path).unwrap();
+    let (file, offset) =
+        (fs::File::options().write(true).open(path).unwrap(), compute_offset(contents.len()));
+    file.write_all_at(&[contents[offset] ^ 1], offset as u64).unwrap();
+}
+
+#[test]
+fn keep_disks_with_damaged_manifests_and_headers_and_report_all_damaged_blocks_at_once() {
+    let mut cluster = start_small_nodes();
+    let client = cluster.connect_http(0);
+    client.call_operation("create_bucket", json!({ "bucket": "photos", "stripe_count": 1 })).expect_success();
+    for index in 0..400 {
+        client.put_object("photos", &format!("key-{index}"), generate_content()).expect_version();
+    }
+    restart_nodes(&mut cluster, |cluster, index| {
+        let path = find_first_large_table(&cluster.nodes[index].data_dir).unwrap();
+        flip_bit(&path.with_file_name("manifest"), |_| 20);
+        match index {
+            0 => (1..=5).for_each(|number| flip_bit(&path, |length| length * number / 7)),
+            // A flush's first block holds the replica headers.
+            _ => flip_bit(&path, |_| 20),
+        }
+    });
+    wait_until_ready(&cluster);
+    cluster.run_cli(&["admin", "verify"]);
+    // Whether it or the scrubber has found the damage, all of it is being repaired.
+    for index in 0..3 {
+        wait_until(|| {
+            let log = cluster.read_node_log(index);
+            assert!(!log.contains("the disk is corrupt"), "{log}");
+            let is_repairing = log.rfind("repairing their rows") > log.rfind("rows are repaired");
+            if is_repairing || index == 0 && !log.contains("rows are repaired") { Err(log) } else { Ok(()) }
+        });
+    }
+    cluster.run_cli(&["admin", "verify"]).expect_success();
+}
+
 #[test]
 fn repair_a_flipped_bit_on_every_node_without_any_read() {
     let mut cluster = start_small_nodes();
@@ -66,10 +105,7 @@ fn repair_a_flipped_bit_on_every_node_without_any_read() {
     let versions: Vec<u64> = keys.iter().map(put_key).collect();
     restart_nodes(&mut cluster, |cluster, index| {
         let path = find_first_large_table(&cluster.nodes[index].data_dir).unwrap();
-        let contents = fs::read(&path).unwrap();
-        let offset = contents.len() * (index + 1) / 4;
-        let file = fs::File::options().write(true).open(path).unwrap();
-        file.write_all_at(&[contents[offset] ^ 1], offset as u64).unwrap();
+        flip_bit(&path, |length| length * (index + 1) / 4);
     });
     for index in 0..3 {
         wait_until(|| {
@@ -105,11 +141,11 @@ struct SmallDisks(Vec<PathBuf>);
 
 impl SmallDisks {
     /// Returns `None` without the privilege to mount.
-    fn mount_in(directory: &Path) -> Option<SmallDisks> {
+    fn mount_in(directory: &Path, node_count: usize) -> Option<SmallDisks> {
         // SAFETY: The flags leave the table of file descriptors shared.
         unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS) }.ok()?;
         run_command(Command::new("mount").args(["--make-rprivate", "/"])).expect_success();
-        let paths = Vec::from_iter((1..=3).map(|id| directory.join(format!("node-{id}/data"))));
+        let paths = Vec::from_iter((1..=node_count).map(|id| directory.join(format!("node-{id}/data"))));
         for path in &paths {
             fs::create_dir_all(path).unwrap();
             run_command(Command::new("mount").args(["-t", "tmpfs", "-o", "size=96m", "none"]).arg(path))
@@ -146,7 +182,7 @@ fn acknowledge_garbage(client: &HttpClient, bucket: &str) {
 #[test]
 fn serve_reads_restart_and_regain_space_on_full_disks() {
     let directory = tempfile::tempdir().unwrap();
-    let Some(disks) = SmallDisks::mount_in(directory.path()) else {
+    let Some(disks) = SmallDisks::mount_in(directory.path(), 3) else {
         return eprintln!("skipped: mounting a tmpfs needs root");
     };
     let (mut cluster, disks) = (DevCluster::start_in_directory(directory, 3), disks);
@@ -188,4 +224,33 @@ fn serve_reads_restart_and_regain_space_on_full_disks() {
         wait_until(|| client.put_object(&bucket, &key, content.clone()).check_success());
     }
     cluster.wait_until_replicated();
+}
+
+/// Each zone has room for about 6,000 records, and repair would add half of the data to each surviving one.
+#[test]
+fn keep_accepting_puts_when_a_zone_is_lost_and_its_repair_does_not_fit() {
+    let directory = tempfile::tempdir().unwrap();
+    let Some(disks) = SmallDisks::mount_in(directory.path(), 6) else {
+        return eprintln!("skipped: mounting a tmpfs needs root");
+    };
+    let (mut cluster, _disks) = (DevCluster::start_in_directory(directory, 6), disks);
+    let (client, content) = (cluster.connect_http(0), generate_content());
+    client
+        .call_operation("create_bucket", json!({ "bucket": "photos", "stripe_count": 384 }))
+        .expect_success();
+    let put_key = |index: usize| client.put_object("photos", &format!("key-{index}"), content.clone());
+    (0..4300).for_each(|index| _ = wait_until(|| put_key(index).check_success()));
+
+    cluster.run_admin("configure --zone-repair-delay-s 1 --max-copies-per-node 16").expect_success();
+    let lost = Vec::from_iter((0..6).filter(|&index| cluster.nodes[index].zone == "c"));
+    lost.iter().for_each(|&index| cluster.kill_node(index));
+    let plan = cluster.wait_for_plan(|plan| {
+        for key in (0..20).map(|index| format!("small-{index}")) {
+            assert_ne!(client.put_object("photos", &key, json!({})).status, 507, "{plan}");
+        }
+        plan["nodes"][lost[0]]["down_for_s"].as_u64() >= Some(20) && plan["extra_copy_count"] != 0
+    });
+    assert!(plan["extra_copy_count"].as_u64() < Some(97), "every copy fits: {plan}");
+    // The copies give their space back.
+    (4300..5400).for_each(|index| _ = wait_until(|| put_key(index).check_success()));
 }

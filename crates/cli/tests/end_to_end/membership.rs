@@ -12,7 +12,7 @@ use crate::process::*;
 const KEY_COUNT: usize = 200;
 
 impl DevCluster {
-    fn run_admin(&self, line: &str) -> CommandOutput {
+    pub fn run_admin(&self, line: &str) -> CommandOutput {
         // Commands that print progress wait without a limit.
         let mut command = self.build_client_command("timeout");
         command.arg(TIMEOUT.as_secs().to_string()).args([PROGRAM, "--timeout", "100s", "--json", "admin"]);
@@ -35,7 +35,7 @@ impl DevCluster {
     }
 
     /// Waits until the controller's status satisfies `is_expected`.
-    fn wait_for_plan(&self, is_expected: impl Fn(&Value) -> bool) -> Value {
+    pub fn wait_for_plan(&self, is_expected: impl Fn(&Value) -> bool) -> Value {
         wait_until(|| {
             let plan = self.run_admin("plan").expect_json();
             if is_expected(&plan) { Ok(plan) } else { Err(plan.to_string()) }
