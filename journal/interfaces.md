@@ -14,7 +14,11 @@ gRPC uses the HTTP port, which saves a setting and a firewall rule. A size limit
 
 ## The Python client uses HTTP
 
-A native client would need the routing, failover and listing merge again, or a compiled extension per platform. Over HTTP, urllib3 and msgspec do the plumbing, and only the retry rule is its own: once an attempt may have run, only an error that is recorded under the request ID is definitive. `insufficient_storage` after a lost response is reported as `outcome_unknown`, because the first copy may still commit.
+A native client would need the routing, failover and listing merge again, or a compiled extension per platform. Over HTTP, httptools and msgspec do the plumbing, and only the retry rule is its own: once an attempt may have run, only an error that is recorded under the request ID is definitive. `insufficient_storage` after a lost response is reported as `outcome_unknown`, because the first copy may still commit.
+
+It began on urllib3, which took five sixths of the 350 µs of CPU per call, the widest gap among the interfaces. libcurl is fast, but
+repeats a request when a reused connection breaks, which would hide an ambiguous write. The client now keeps its own idle sockets, and
+httptools parses the responses. [Front ends](../docs/front-ends.md#interfaces) has the figures.
 
 ## The dashboard reads the controller
 

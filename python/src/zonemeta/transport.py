@@ -8,8 +8,8 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-import urllib3
 
+from zonemeta.connection_pool import ConnectError, ConnectionPool
 from zonemeta.errors import Error, build_error
 
 # The node answers at `timeout_ms`, so only a silent node takes this much longer.
@@ -22,13 +22,12 @@ class Transport:
     def __init__(self, endpoints: Sequence[str], credentials: str | os.PathLike[str] | None, pool_size: int) -> None:
         if isinstance(endpoints, str) or not endpoints or any("/" in endpoint for endpoint in endpoints):
             raise ValueError(f"endpoints is {endpoints!r}; expected a list of HOST:PORT")
-        scheme, options = "http", dict[str, Any](maxsize=pool_size, retries=False)
+        context = None
         if credentials is not None:
             directory = Path(credentials)
             context = ssl.create_default_context(cafile=directory / "ca.pem")
             context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
-            scheme, options["ssl_context"] = "https", context
-        self._pools = [urllib3.connection_from_url(f"{scheme}://{endpoint}", **options) for endpoint in endpoints]
+        self._pools = [ConnectionPool(endpoint, context, pool_size) for endpoint in endpoints]
         random.shuffle(self._pools)
         self._index = 0
 
@@ -42,14 +41,12 @@ class Transport:
         pool = self._pools[index]
         data = msgspec.json.encode({**body, "timeout_ms": max(round(timeout_s * 1000), 1)})
         try:
-            response = pool.urlopen("POST", f"/v1/{operation}", data, timeout=timeout_s + RESPONSE_MARGIN_S)
-            result = convert_error(msgspec.json.decode(response.data))
-        except urllib3.exceptions.ConnectTimeoutError as error:  # The base class of a refused connection.
-            result = build_error("retry_later", f"cannot connect to {pool.host}:{pool.port}: {error}")
-        except urllib3.exceptions.ClosedPoolError:
-            raise ValueError("the client is closed") from None
-        except (urllib3.exceptions.HTTPError, msgspec.DecodeError) as error:
-            result = build_error("outcome_unknown", f"no valid response from {pool.host}:{pool.port}: {error}")
+            response = pool.post_request(f"/v1/{operation}", data, timeout_s + RESPONSE_MARGIN_S)
+            result = convert_error(msgspec.json.decode(response))
+        except ConnectError as error:
+            result = build_error("retry_later", f"cannot connect to {pool.endpoint}: {error}")
+        except (OSError, msgspec.DecodeError) as error:
+            result = build_error("outcome_unknown", f"no valid response from {pool.endpoint}: {error}")
         if isinstance(result, Error) and result.code in ("retry_later", "outcome_unknown"):
             self._index = (index + 1) % len(self._pools)
         return result
