@@ -83,6 +83,9 @@ impl World {
         let delay = self.random.draw_uniform(CHECK_INTERVAL / 2..=CHECK_INTERVAL * 3 / 2);
         self.queue.schedule_after(delay, Event::CheckInvariants);
         self.check_maps()?;
+        if self.is_shard_between_workers() {
+            return Ok(());
+        }
         let members = self.machines.iter().filter_map(|machine| machine.get_member());
         let workers = members.flat_map(|member| &member.workers);
         let inspections: Vec<_> = workers.flat_map(|thread| thread.worker.inspect_replicas()).collect();

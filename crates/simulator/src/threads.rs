@@ -16,6 +16,9 @@ use crate::process::StopKind;
 use crate::time::{MICROSECOND, MILLISECOND, Nanos};
 use crate::world::{CheckResult, Event, World, get_node_id, get_node_index};
 
+/// Per tick of a worker.
+const MIGRATION_PROBABILITY: f64 = 0.05;
+
 /// What a machine receives from the network.
 #[derive(Clone)]
 #[allow(clippy::large_enum_variant, reason = "most messages are requests and responses")]
@@ -287,7 +290,10 @@ impl World {
                     .draw_disk_time(node, if job.is_foreground() { MILLISECOND } else { 60 * MILLISECOND });
                 self.schedule_thread_event(node, time, ThreadEvent::RunJob { worker, job });
             }
-            Effect::Forward { worker_index, input } => self.send_to_worker(node, worker_index, input),
+            Effect::Forward { worker_index, input } => {
+                self.activity.add_count("migrations", matches!(input, Input::Migration(_)).into());
+                self.send_to_worker(node, worker_index, input)
+            }
             Effect::RunOperation(operation) => {
                 let client = self.get_member(node).client;
                 self.submit_operation(client, operation, Options::default(), Caller::Worker(worker));
@@ -300,8 +306,31 @@ impl World {
                 member.workers[worker].worker.update_scheduler(&mut member.scheduler, now);
                 zonemeta_node::Worker::add_disk_estimates(&mut report, &member.scheduler, now);
                 member.liveness.reports.push(report);
+                self.start_random_migration(node, worker);
             }
         }
+    }
+
+    /// The load of a fault run is too low for workers to start many themselves.
+    fn start_random_migration(&mut self, node: usize, worker: usize) {
+        let worker_count = self.get_member(node).workers.len();
+        if worker_count == 1 || !self.is_injecting_faults() || !self.random.draw_bool(MIGRATION_PROBABILITY) {
+            return;
+        }
+        let replicas = self.get_member(node).workers[worker].worker.inspect_replicas();
+        let shard_ids: Vec<_> = replicas.map(|replica| replica.descriptor.id).collect();
+        if !shard_ids.is_empty() {
+            let shard_id = self.random.choose_item(&shard_ids);
+            let source = &mut self.get_member(node).workers[worker].worker;
+            source.start_migration(shard_id, (worker + 1) % worker_count);
+        }
+    }
+
+    /// No worker lists such a shard.
+    pub fn is_shard_between_workers(&self) -> bool {
+        let members = self.machines.iter().filter_map(|machine| machine.get_member());
+        let mut inputs = members.flat_map(|member| &member.workers).flat_map(|thread| &thread.inputs);
+        inputs.any(|input| matches!(input, Input::Migration(_)))
     }
 
     fn queue_log_command(&mut self, node: usize, command: LogCommand) {

@@ -19,6 +19,7 @@ fn check_seeds(seeds: Range<u64>) {
         "disks_replaced",
         "splits",
         "moves",
+        "migrations",
         "extra_copies",
         "nodes_decommissioned",
     ] {

@@ -37,6 +37,7 @@ pub(crate) struct Metrics {
     admission_rejections: Family<[(&'static str, &'static str); 1], Counter>,
     elections: Counter,
     transfers: Counter,
+    worker_migrations: Counter,
     leaders: Gauge,
     replicas: Gauge,
     leaderless_replicas: Gauge,
@@ -149,6 +150,10 @@ impl Metrics {
             log_bytes: register_counter("log_bytes", "Size of the records appended to the log"),
             elections: register_counter("elections", "Elections that this node won, including transfers"),
             transfers: register_counter("transfers", "Leadership transfers that this node ordered"),
+            worker_migrations: register_counter(
+                "worker_migrations",
+                "Shards moved between this node's workers",
+            ),
             catch_up_bytes: register_counter(
                 "catch_up_bytes",
                 "Size of the entries received as paced catch-up",
@@ -200,6 +205,7 @@ impl Metrics {
         let (_, previous) = workers[worker_index].unwrap_or_default();
         self.elections.inc_by(statistics.election_count - previous.election_count);
         self.transfers.inc_by(statistics.transfer_count - previous.transfer_count);
+        self.worker_migrations.inc_by(statistics.migration_count - previous.migration_count);
         self.leaders.inc_by(statistics.leader_count as i64 - previous.leader_count as i64);
         self.replicas.inc_by(statistics.replica_count as i64 - previous.replica_count as i64);
         self.leaderless_replicas
