@@ -77,7 +77,11 @@ impl World {
     /// Call before the node's process stops.
     pub fn record_stopped_logs(&mut self, node: usize) {
         if self.machines[node].get_member().is_some() {
-            let replicas = self.iter_workers(node).flat_map(Worker::inspect_replicas).collect();
+            let replicas = self
+                .iter_workers(node)
+                .flat_map(Worker::inspect_replicas)
+                .chain(self.find_migrating_replica(node).cloned())
+                .collect();
             let standbys = self.iter_workers(node).flat_map(Worker::inspect_standbys).collect();
             self.durability.stopped_logs.insert(node, (replicas, standbys));
         }
@@ -85,7 +89,10 @@ impl World {
 
     fn find_last_entry(&self, node: usize, shard_id: ShardId) -> Option<Entry> {
         let Some((replicas, standbys)) = self.find_stopped_logs(node) else {
-            return self.iter_workers(node).filter_map(|worker| worker.find_last_entry(shard_id)).max();
+            let migrating =
+                self.find_migrating_replica(node).filter(|replica| replica.descriptor.id == shard_id);
+            let entries = self.iter_workers(node).filter_map(|worker| worker.find_last_entry(shard_id));
+            return entries.chain(migrating.map(|replica| replica.last_entry)).max();
         };
         let replica = replicas.iter().find(|replica| replica.descriptor.id == shard_id);
         let standby = standbys.iter().find(|standby| standby.shard_id == shard_id);

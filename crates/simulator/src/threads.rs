@@ -326,11 +326,17 @@ impl World {
         }
     }
 
-    /// No worker lists such a shard.
+    /// Returns the replica that is on its way between two workers of `node`.
+    pub fn find_migrating_replica(&self, node: usize) -> Option<&zonemeta_protocol::ReplicaInspection> {
+        let mut inputs = self.machines[node].get_member()?.workers.iter().flat_map(|thread| &thread.inputs);
+        inputs.find_map(|input| match input {
+            Input::Migration(migrating) => Some(&migrating.inspection),
+            _ => None,
+        })
+    }
+
     pub fn is_shard_between_workers(&self) -> bool {
-        let members = self.machines.iter().filter_map(|machine| machine.get_member());
-        let mut inputs = members.flat_map(|member| &member.workers).flat_map(|thread| &thread.inputs);
-        inputs.any(|input| matches!(input, Input::Migration(_)))
+        (0..self.machines.len()).any(|node| self.find_migrating_replica(node).is_some())
     }
 
     fn queue_log_command(&mut self, node: usize, command: LogCommand) {

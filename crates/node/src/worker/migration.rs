@@ -14,7 +14,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use zonemeta_liveness::LivenessView;
-use zonemeta_protocol::{MonotonicTime, NodeId, Rejection, Request, RequestBody, ShardId};
+use zonemeta_protocol::{MonotonicTime, NodeId, Rejection, ReplicaInspection, Request, RequestBody, ShardId};
 use zonemeta_replication::ShardChecks;
 use zonemeta_storage::StorageResult;
 
@@ -35,6 +35,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// A shard on its way to another worker, with all that the source knew about it.
 pub struct MigratingShard {
+    /// No worker lists the replica meanwhile.
+    pub inspection: ReplicaInspection,
     shard: Shard,
     held_requests: Vec<Arrival>,
     checks: ShardChecks,
@@ -170,6 +172,7 @@ impl Worker {
             self.submit_log_write();
         }
         let input = Input::Migration(Box::new(MigratingShard {
+            inspection: self.shards[&shard_id].replica.inspect_replica(&self.context),
             shard: self.take_shard(shard_id).expect("the shard can migrate"),
             held_requests,
             checks: self.context.rollback.take_shard_checks(shard_id),
@@ -182,7 +185,7 @@ impl Worker {
     }
 
     pub(super) fn receive_shard(&mut self, migrating: MigratingShard) -> StorageResult<()> {
-        let MigratingShard { mut shard, held_requests, checks, relay_sequences, view, log_sequence } =
+        let MigratingShard { mut shard, held_requests, checks, relay_sequences, view, log_sequence, .. } =
             migrating;
         let shard_id = shard.replica.get_descriptor().id;
         // A replica must never see an older view, map, fence or suspension than it has acted on.
