@@ -236,6 +236,12 @@ impl ControlMachine {
         if !empty_since.is_empty() {
             map.iter_groups()
                 .flat_map(ShardDescriptor::iter_replica_nodes)
+                .chain(
+                    self.measurements
+                        .iter_shards(now)
+                        .filter_map(|(_, _, load)| load?.standby_nodes)
+                        .flatten(),
+                )
                 .for_each(|id| _ = empty_since.remove(&id));
         }
         let removed = empty_since.extract_if(.., |_, &mut time| may_remove && now - time >= REMOVAL_DELAY);

@@ -206,7 +206,7 @@ impl Shard {
             is_load_divisible: (read_rate > 0 || write_rate > 0) && meter.find_median().is_some(),
             are_voters_caught_up: self.replica.are_voters_caught_up(),
             is_extra_copy_complete: self.replica.is_extra_copy_complete(),
-            has_standbys: self.replica.has_standbys(),
+            standby_nodes: self.replica.find_standby_nodes(),
         })
     }
 

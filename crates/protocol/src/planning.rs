@@ -18,8 +18,8 @@ pub struct ShardLoad {
     pub are_voters_caught_up: bool,
     /// True if the descriptor has an `extra_copy`, and that learner has finished its snapshot.
     pub is_extra_copy_complete: bool,
-    /// True if the shard has standby voters. It then needs only one live voter, and does not split.
-    pub has_standbys: bool,
+    /// A shard with standby voters needs only one live voter, and does not split.
+    pub standby_nodes: Option<[NodeId; 2]>,
 }
 
 /// What the operator wants of a node.

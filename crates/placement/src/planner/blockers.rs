@@ -21,9 +21,17 @@ pub fn find_blockers(input: &PlannerInput, node_ids: &[NodeId]) -> Vec<Blocker> 
         .for_each(|node| is_selected[node] = true);
     let mut blockers = BTreeMap::new();
     for shard in &cluster.shards {
-        for node in shard.voters.into_iter().filter(|&node| is_selected[node]) {
+        for node in
+            shard.voters.into_iter().chain(cluster.iter_standbys(shard)).filter(|&node| is_selected[node])
+        {
             let cause = match cluster.nodes[node].state.mode {
                 NodeMode::Active => None,
+                NodeMode::Decommissioning if !shard.voters.contains(&node) => {
+                    Some(BlockerCause::HoldsStandby)
+                }
+                NodeMode::Drained if !shard.voters.contains(&node) => {
+                    (cluster.count_live_voters(shard) < 2).then_some(BlockerCause::NeededForQuorum)
+                }
                 NodeMode::Drained => find_drain_blocker(&cluster, shard, node),
                 NodeMode::Decommissioning => find_move_blocker(&cluster, &mut replicas, shard, node),
             };
@@ -45,6 +53,10 @@ fn find_drain_blocker(cluster: &Cluster, shard: &Shard, node: usize) -> Option<B
         Some(BlockerCause::NoQuorum)
     } else if others.clone().all(|other| other.is_drained() || !other.is_live()) {
         Some(BlockerCause::NoOtherLeader)
+    } else if cluster.iter_standbys(shard).filter(|&standby| cluster.nodes[standby].is_available()).count()
+        == 2
+    {
+        None
     } else {
         others.any(|other| other.is_drained() || !other.is_live()).then_some(BlockerCause::NeededForQuorum)
     }

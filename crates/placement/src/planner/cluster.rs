@@ -90,7 +90,7 @@ impl Shard<'_> {
     }
 
     pub fn has_standbys(&self) -> bool {
-        self.load.is_some_and(|load| load.has_standbys)
+        self.load.is_some_and(|load| load.standby_nodes.is_some())
     }
 
     pub fn get_size_bytes(&self) -> u64 {
@@ -180,7 +180,8 @@ impl<'a> Cluster<'a> {
         let rates = load.unwrap_or_default();
         let (leader_work, replica_work) = (compute_leader_work(&rates), compute_replica_work(&rates));
         let mut live_voters = voters.into_iter().filter(|&node| self.nodes[node].is_live());
-        let sender = live_voters.next().filter(|_| rates.has_standbys || live_voters.next().is_some());
+        let sender =
+            live_voters.next().filter(|_| rates.standby_nodes.is_some() || live_voters.next().is_some());
         let is_controller = descriptor.id == ShardId::CONTROLLER;
         let is_stable = load.is_some()
             && !is_controller
@@ -219,6 +220,11 @@ impl<'a> Cluster<'a> {
     /// Returns the extra tolerance for padded work. One shard is a larger part of a slow node's share.
     pub fn compute_idle_margin(&self, node: usize) -> f64 {
         IDLE_TOLERANCE * self.padding_share / self.nodes[node].core_weight
+    }
+
+    pub fn iter_standbys(&self, shard: &Shard) -> impl Iterator<Item = usize> {
+        let node_ids = shard.load.and_then(|load| load.standby_nodes).into_iter().flatten();
+        node_ids.filter_map(|node_id| self.find_node(node_id))
     }
 
     pub fn count_live_voters(&self, shard: &Shard) -> usize {

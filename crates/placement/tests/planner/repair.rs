@@ -37,6 +37,24 @@ fn rebuild_a_survivor_of_a_zone_outage_after_ten_seconds() {
 }
 
 #[test]
+fn let_standbys_allow_a_drain_and_block_their_decommission() {
+    let mut model = Model::new([3; 3], 16, 0);
+    let (lost_zone, node_id) = (model.list_zone(2), model.list_zone(0)[0]);
+    model.stop_nodes(&lost_zone);
+    for (has_standbys, mode, expected) in [
+        (false, NodeMode::Drained, vec![BlockerCause::NeededForQuorum]),
+        (true, NodeMode::Drained, vec![]),
+        (true, NodeMode::Decommissioning, vec![BlockerCause::HoldsStandby]),
+    ] {
+        model.has_standbys = has_standbys;
+        model.set_modes(&[node_id], mode);
+        model.measure_loads();
+        let blockers = zonemeta_placement::find_blockers(&model.input, &[node_id]);
+        assert_eq!(Vec::from_iter(blockers.iter().map(|blocker| blocker.cause)), expected);
+    }
+}
+
+#[test]
 fn keep_peers_bounded_while_nodes_are_replaced() {
     let mut model = Model::new([20; 3], 16, 1);
     model.set_skewed_load();

@@ -66,7 +66,9 @@ impl Replica {
         }
         let promotion = self.iter_promotions(context).find(|(learner, voter)| {
             let is_disk_lost = voter.id.get_node_id() == learner.id.get_node_id();
-            voter.id != local_id && (is_disk_lost || self.is_caught_up(learner.id))
+            voter.id != local_id
+                && (is_disk_lost || self.is_caught_up(learner.id))
+                && !self.must_standbys_leave_first(context, learner)
         });
         match promotion {
             Some((learner, voter)) => {

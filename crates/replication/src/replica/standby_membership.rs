@@ -42,7 +42,9 @@ impl Replica {
         let (membership, delay) = (&self.header.membership, context.settings.standby_delay);
         let absent = membership.iter_voters().find(|voter| self.measure_downtime(context, voter) >= delay);
         absent.filter(|_| {
-            !self.has_standbys() && !membership.is_joint() && self.is_voter_majority_current(context)
+            membership.standbys.is_empty()
+                && !membership.is_joint()
+                && self.is_voter_majority_current(context)
         })
     }
 
@@ -82,7 +84,10 @@ impl Replica {
         let (map, node_id) = (&context.map, voter.id.get_node_id());
         let zone = map.find_node(node_id).map(|node| &node.zone);
         let (lower, higher) = map.nodes.split_at(map.nodes.partition_point(|node| node.id < node_id));
-        let others = higher.iter().chain(lower).filter(|node| Some(&node.zone) == zone && node.id != node_id);
+        let others = higher
+            .iter()
+            .chain(lower)
+            .filter(|node| Some(&node.zone) == zone && !self.is_voter_node(node.id));
         let mut candidates: Vec<NodeId> = others.map(|node| node.id).take(MAX_CANDIDATE_COUNT).collect();
         if let Some(preferred) = candidates.get_mut(..PREFERRED_CANDIDATE_COUNT) {
             // The IDs of a node's shards follow a pattern, which their lowest bit alone would keep.
@@ -119,11 +124,26 @@ impl Replica {
         Some((peer.node_id, peer.incarnation?.disk_id))
     }
 
+    /// A voter cannot reach a standby on its own node.
+    fn is_voter_node(&self, node_id: NodeId) -> bool {
+        let descriptor = &self.header.descriptor;
+        descriptor.nodes.contains(&node_id)
+            || descriptor.pending_move.is_some_and(|pending| pending.to == node_id)
+    }
+
+    /// Whether the standby on the learner's node can leave before the promotion. It cannot if the learner is to be
+    /// the second live voter.
+    pub(super) fn must_standbys_leave_first(&self, context: &ReplicaContext, learner: &Member) -> bool {
+        self.find_standby_nodes().is_some_and(|nodes| nodes.contains(&learner.id.get_node_id()))
+            && self.header.membership.find_voter_majority_value(|voter| {
+                voter.id == self.header.replica_id || Self::find_live_member(context, voter).is_some()
+            })
+    }
+
     fn is_standby_lost(&self, context: &ReplicaContext, standby: &Member) -> bool {
-        let node_id = standby.id.get_node_id();
         self.measure_downtime(context, standby) >= context.settings.standby_delay / REPLACEMENT_DELAY_DIVISOR
             || Self::find_replacement_disk(context, standby).is_some()
-            || self.header.membership.iter_voters().any(|voter| voter.id.get_node_id() == node_id)
+            || self.is_voter_node(standby.id.get_node_id())
     }
 
     /// Both standbys leave to replace one. Every change of standbys thereby commits an entry on two voters, and a

@@ -3,7 +3,7 @@
 //! They receive only uncommitted entries, and only while the voters cannot commit without them. A standby that lacks
 //! a committed entry skips to it, so none ever catches up.
 
-use zonemeta_protocol::MonotonicTime;
+use zonemeta_protocol::{MonotonicTime, NodeId};
 
 use super::Replica;
 use super::leadership::find_promise_expiry;
@@ -61,8 +61,9 @@ impl Replica {
         })
     }
 
-    pub fn has_standbys(&self) -> bool {
-        !self.header.membership.standbys.is_empty()
+    pub fn find_standby_nodes(&self) -> Option<[NodeId; 2]> {
+        let standbys: &[Member; 2] = self.header.membership.standbys.first_chunk()?;
+        Some(standbys.map(|standby| standby.id.get_node_id()))
     }
 
     /// Whether new writes must wait until a second voter has the entries that the standbys hold.

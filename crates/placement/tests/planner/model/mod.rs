@@ -142,6 +142,13 @@ impl Model {
         shard.nodes.iter().filter(|&&node_id| self.is_live(node_id)).count()
     }
 
+    /// The planner does not depend on their zones.
+    fn choose_standbys(&self, shard: &ShardDescriptor) -> [NodeId; 2] {
+        let node_ids = self.input.map.nodes.iter().map(|node| node.id);
+        let mut candidates = node_ids.filter(|&id| self.is_live(id) && !shard.has_replica_on(id));
+        [(); 2].map(|()| candidates.next().unwrap())
+    }
+
     fn has_quorum(&self, shard: &ShardDescriptor) -> bool {
         self.count_live_voters(shard) + usize::from(self.has_standbys) >= 2
     }
@@ -179,7 +186,7 @@ impl Model {
                     && descriptor.nodes.iter().all(is_settled),
                 is_extra_copy_complete: descriptor.extra_copy.is_some()
                     && self.round >= state.extra_copy_done_at,
-                has_standbys: self.has_standbys,
+                standby_nodes: self.has_standbys.then(|| self.choose_standbys(descriptor)),
                 ..self.build_load(state.operation_rate * factor)
             };
             if self.round >= state.measured_at && self.has_quorum(descriptor) {
