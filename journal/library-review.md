@@ -95,7 +95,10 @@ operator must empty it.
 ## The second review
 
 It read the code added between 0.1.0 and `47b4042`: the event loop, the frame socket, the heartbeat socket, the HTTP
-front end, the reserve file, the scrub's reads, and the uses of raft-rs by tails and rollback checks.
+front end, the reserve file, the scrub's reads, and the uses of raft-rs by tails and rollback checks. A later pass read
+the io_uring reads, core pinning and the chunked HTTP stream as of `b942f67`. The libraries were checked against their
+source. Linux was checked from knowledge of its calls, without its source, and each suspected mismatch by experiment.
+Each of the four fixes has a test that fails without it.
 
 ### Dead peers blocked the heartbeats to live ones
 
@@ -152,6 +155,9 @@ therefore lost the connection, with every write in flight on it. The limit is no
 | rustls: `process_new_packets` consumes every complete record; a write refreshes the keys at their limit | No record stays behind when a connection leaves tokio-rustls. All pending records are written with each chunk |
 | epoll: an edge-triggered short read can hide the end of the stream | The server reads again after `EPOLLRDHUP`. For the client, tokio never clears `READ_CLOSED` |
 | `SIOCGSTAMPNS` uses the wall clock | A step distorts one sample of the delay estimate, and no lease |
+| h2 closes a connection after 1,024 resets for `DATA` on forgotten streams | The body of a rejected call is read before the response |
+| io_uring: a wait can end early, and a read can be short | The wait repeats until every read has completed. A short read is not used |
+| A new thread and `execve` inherit the core mask | The thread that restarts the node is never pinned |
 | Without `fallocate`, or with it failing | The node runs without a reserve |
 
 One guess was wrong. We expected hyper-util to wait without limit on a partial HTTP/2 preface, because our own timeout

@@ -23,6 +23,8 @@ One gap remains. A node that is rolled back within seconds before `admin upgrade
 
 `scripts/check-upgrade` with three nodes at 27,600 operations/s: nine restarts and the switch failed none of 2,347,586 operations, and no shard was unwritable for over 0.17 s. An earlier run at 9,000 operations/s, on 22 cores with a load average of 50, answered 57 of 764,425 with `retry_later` around the last restart.
 
+At `b942f67`, one run on five reserved cores again failed none of 2,347,586. Until then the patch had inserted its variants before the last one of `FrameBody`, which renumbered a message that the check never sends.
+
 ## Stored types and wire types
 
 `ShardDescriptor`, `BucketInfo`, `Location`, `WriteOutcome` and about twenty other types of `protocol` are both sent and

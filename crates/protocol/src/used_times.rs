@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 const UNIT_MS: u64 = 1 << 16;
 const INTERVAL_COUNT: usize = 3;
 
-/// Half-open intervals in [`UNIT_MS`], in ascending order. Unused ones are `(0, 0)`.
+/// Half-open intervals in `UNIT_MS`, in ascending order. Unused ones are `(0, 0)`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UsedTimes([(u64, u64); INTERVAL_COUNT]);
 
