@@ -147,8 +147,12 @@ impl Replica {
         let mut node_ids: Vec<NodeId> = checks.iter_awaited_nodes(self.get_key()).collect();
         let bound = checks.find_bound(self.get_key()).filter(|&bound| !self.has_reached_bound(bound));
         node_ids.extend(bound.map(|bound| bound.source));
-        let voters = self.header.membership.iter_quorum_members();
-        let links = voters.filter_map(|voter| checks.suspensions.find_link(voter.id.get_node_id()));
+        // Without a leader, the candidate may be a voter whose addition this replica has missed.
+        let is_leaderless = self.leadership.is_none() && self.election.get_bound_leader().is_none();
+        let links = checks.suspensions.links.iter().filter(|link| {
+            let mut voters = self.header.membership.iter_quorum_members();
+            is_leaderless || voters.any(|voter| voter.id.get_node_id() == link.suspension.key.peer_id)
+        });
         node_ids.extend(links.flat_map(|link| &link.awaited_arbiters));
         node_ids.extend(checks.fenced_shards.get(&self.get_shard_id()).into_iter().flatten());
         node_ids.retain(|&id| id != context.node_id && context.view.find_live_peer(id).is_none());
