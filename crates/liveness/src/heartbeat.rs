@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{ClusterId, DiskFullness, MonotonicTime, NodeId};
 
-use crate::{Witness, WitnessList};
+use crate::{ProcessorCondition, Witness, WitnessList};
 
 /// One datagram. It may be lost, duplicated, reordered or delayed without limit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,7 @@ pub struct Heartbeat {
     /// Whether a replica of the sender needs the receiver, which then keeps the sender as a peer.
     pub(crate) is_needed: bool,
     pub(crate) disk: DiskCondition,
+    pub(crate) processor: ProcessorCondition,
     /// What the sender has seen of the receiver's disks.
     pub(crate) witnesses: WitnessList,
     pub(crate) echo: Option<Echo>,
@@ -89,6 +90,8 @@ pub struct WorkerReport {
     /// When the worker submitted its oldest log write that is not synced yet.
     pub unsynced_since: Option<MonotonicTime>,
     pub disk: DiskCondition,
+    /// Whether requests wait so long for the worker that it limits them.
+    pub is_overloaded: bool,
     /// The senders of the frames received since the previous report.
     pub senders: Vec<(NodeId, Witness)>,
     /// The nodes that the worker's replicas need, or `None` if they are as last reported.

@@ -11,6 +11,7 @@
 //!   that position learns so before anyone accepts a message from it.
 
 mod heartbeat;
+mod leader_shedding;
 mod network_health;
 mod peer;
 mod suspension;
@@ -21,6 +22,7 @@ mod witness;
 use std::time::Duration;
 
 pub use heartbeat::*;
+pub use leader_shedding::ProcessorCondition;
 pub use suspension::*;
 pub use tracker::*;
 pub use view::*;

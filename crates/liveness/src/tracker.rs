@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::{ClusterId, MonotonicTime, NodeId, Now};
 
+use crate::leader_shedding::LeaderShedding;
 use crate::network_health::NetworkHealth;
 use crate::peer::{Grantor, Peer};
 use crate::{
@@ -33,6 +34,7 @@ struct WorkerHealth {
     /// The latest time at which both the worker and its log writes were making progress.
     progressed_at: Option<MonotonicTime>,
     disk: DiskCondition,
+    is_overloaded: bool,
 }
 
 pub struct Liveness {
@@ -48,6 +50,7 @@ pub struct Liveness {
     workers: Vec<WorkerHealth>,
     is_draining: bool,
     network: NetworkHealth,
+    shedding: LeaderShedding,
     round_count: u64,
     next_round_at: MonotonicTime,
     rollback_evidence: Option<String>,
@@ -76,6 +79,7 @@ impl Liveness {
             workers: vec![WorkerHealth::default(); worker_count],
             is_draining: false,
             network: NetworkHealth::default(),
+            shedding: LeaderShedding::default(),
             round_count: 0,
             next_round_at: MonotonicTime::default(),
             rollback_evidence: None,
@@ -123,8 +127,11 @@ impl Liveness {
     pub fn handle_report(&mut self, now: Now, report: WorkerReport) {
         self.exclude_pause(now.monotonic);
         self.position.log_sequence = self.position.log_sequence.max(report.log_sequence);
-        self.workers[report.worker_index] =
-            WorkerHealth { progressed_at: report.unsynced_since.or(Some(now.monotonic)), disk: report.disk };
+        self.workers[report.worker_index] = WorkerHealth {
+            progressed_at: report.unsynced_since.or(Some(now.monotonic)),
+            disk: report.disk,
+            is_overloaded: report.is_overloaded,
+        };
         if report.peers.is_some() {
             self.needed_peers[report.worker_index] = report.peers;
         }
@@ -152,6 +159,8 @@ impl Liveness {
             self.round_count += 1;
             self.update_peers(now.monotonic);
             self.update_network_health(now.monotonic);
+            self.shedding
+                .record_round(self.workers.iter().any(|worker| worker.is_overloaded), &self.view.peers);
             output.heartbeats = self.build_heartbeats(now);
         }
         let mut view = self.build_view();
@@ -227,6 +236,7 @@ impl Liveness {
             is_congested: self.network.is_congested,
             local_delay: self.network.local_delay,
             disk: self.get_disk_condition(),
+            processor: self.shedding.condition,
             peers: self.peers.values().map(Peer::get_view).collect(),
         }
     }
@@ -254,6 +264,7 @@ impl Liveness {
             gap_count: peer.count_inbound_gaps(),
             is_needed: self.needed_peers.iter().flatten().any(|node_ids| node_ids.contains(&to)),
             disk,
+            processor: self.shedding.condition,
             witnesses: peer.get_witnesses().clone(),
             echo: peer.build_echo(now.monotonic),
         };

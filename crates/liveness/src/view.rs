@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::{MonotonicTime, NodeId};
 
-use crate::{DiskCondition, Incarnation, WitnessList};
+use crate::{DiskCondition, Incarnation, ProcessorCondition, WitnessList};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Support {
@@ -50,6 +50,7 @@ pub struct PeerView {
     /// The queueing delay that all of the peer's links share.
     pub local_delay: Duration,
     pub disk: DiskCondition,
+    pub processor: ProcessorCondition,
     pub witnesses: WitnessList,
 }
 
@@ -69,6 +70,7 @@ pub struct LivenessView {
     /// The queueing delay that the paths to all live peers share. It arises at this node's own link.
     pub local_delay: Duration,
     pub disk: DiskCondition,
+    pub processor: ProcessorCondition,
     /// Sorted by node ID.
     pub peers: Vec<PeerView>,
 }
@@ -77,7 +79,14 @@ impl LivenessView {
     /// Whether the two views may share a generation.
     pub(crate) fn is_equivalent(&self, other: &LivenessView) -> bool {
         let summarize_node = |view: &LivenessView| {
-            (view.is_started, view.is_draining, view.is_lossy, view.is_congested, view.disk.is_slow)
+            (
+                view.is_started,
+                view.is_draining,
+                view.is_lossy,
+                view.is_congested,
+                view.disk.is_slow,
+                view.processor.shedding_level,
+            )
         };
         let summarize_peer = |peer: &PeerView| {
             let received_epoch = peer.received_support.map(|support| support.epoch);
@@ -91,6 +100,7 @@ impl LivenessView {
                 received_epoch,
                 peer.is_draining,
                 peer.disk.is_slow,
+                peer.processor.shedding_level,
             )
         };
         summarize_node(self) == summarize_node(other)

@@ -226,6 +226,7 @@ impl Peer {
         self.view.witnesses.record_witness(heartbeat.sender);
         self.view.wall_offset_ms = (heartbeat.wall_ms as i64).saturating_sub((now.0 / 1_000_000) as i64);
         self.view.disk = heartbeat.disk;
+        self.view.processor = heartbeat.processor;
         self.view.is_draining = heartbeat.is_draining;
         self.view.is_lossy = heartbeat.is_lossy;
         self.view.is_congested = heartbeat.is_congested;

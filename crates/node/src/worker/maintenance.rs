@@ -126,6 +126,7 @@ impl Worker {
                 // For `add_disk_estimates`.
                 ..DiskCondition::default()
             },
+            is_overloaded: self.requests.get_admission_filter().is_some(),
             senders: std::mem::take(&mut self.senders),
             peers,
         }));

@@ -4,10 +4,18 @@ use zonemeta_liveness::{LivenessView, PeerView};
 use zonemeta_protocol::MonotonicTime;
 
 pub(super) fn log_view_changes(previous_view: &LivenessView, view: &LivenessView, now: MonotonicTime) {
-    let summarize_node = |view: &LivenessView| (view.is_lossy, view.is_congested, view.disk.is_slow);
+    let summarize_node = |view: &LivenessView| {
+        (view.is_lossy, view.is_congested, view.disk.is_slow, view.processor.shedding_level)
+    };
     if summarize_node(previous_view) != summarize_node(view) {
-        let (is_lossy, is_congested, is_disk_slow) = summarize_node(view);
-        tracing::debug!(is_lossy, is_congested, is_disk_slow, "this node's health has changed");
+        let (is_lossy, is_congested, is_disk_slow, shedding_level) = summarize_node(view);
+        tracing::debug!(
+            is_lossy,
+            is_congested,
+            is_disk_slow,
+            shedding_level,
+            "this node's health has changed"
+        );
     }
     let summarize_peer = |peer: &PeerView| (peer.is_live, peer.granted_epoch);
     for peer in &view.peers {

@@ -41,3 +41,27 @@ fn follow_new_preference_when_idle_after_slow_sync() {
     cluster[first].conditions.sync_latency = STEP;
     cluster.wait_until("the preferred node leads", |cluster| cluster.find_leader(SHARD) == Some(third));
 }
+
+#[test]
+fn shed_some_leaders_of_an_overloaded_survivor_and_take_them_back() {
+    let (mut cluster, [first, _, third]) = Cluster::start_with(0, |settings| {
+        (settings.shards_per_node, settings.round_cost) = (8, 1);
+    });
+    cluster[third].power_off();
+    cluster.run_for(10 * SECOND);
+    let leader_count = cluster.count_leaders(first);
+    let request = cluster.build_get(SHARD, "key");
+    for _ in 0..5000 {
+        for _ in 0..8 {
+            cluster.submit_request(first, SHARD, request.clone());
+        }
+        cluster.run_step();
+    }
+    let remaining_count = cluster.count_leaders(first);
+    assert!(
+        (1..leader_count).contains(&remaining_count),
+        "{remaining_count} of {leader_count} leaders remain"
+    );
+    cluster.run_for(70 * SECOND);
+    assert_eq!(cluster.count_leaders(first), leader_count);
+}

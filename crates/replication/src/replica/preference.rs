@@ -14,6 +14,7 @@ struct Rank {
     is_lossy: bool,
     is_slow: bool,
     is_congested: bool,
+    is_shedding: bool,
     /// The node's index in the shard descriptor.
     preference: usize,
 }
@@ -21,17 +22,25 @@ struct Rank {
 impl Replica {
     /// Returns `None` for a voter that is not live.
     fn rank_voter(&self, context: &ReplicaContext, voter: &Member) -> Option<Rank> {
-        let (is_draining, is_lossy, is_congested, disk) = if voter.id == self.header.replica_id {
+        let (is_draining, is_lossy, is_congested, disk, processor) = if voter.id == self.header.replica_id {
             let view = &context.view;
-            (view.is_draining, view.is_lossy, view.is_congested, view.disk)
+            (view.is_draining, view.is_lossy, view.is_congested, view.disk, view.processor)
         } else {
             let peer = Self::find_live_member(context, voter)?;
-            (peer.is_draining, peer.is_lossy, peer.is_congested, peer.disk)
+            (peer.is_draining, peer.is_lossy, peer.is_congested, peer.disk, peer.processor)
         };
         let node_id = self.get_replaced_node(voter.id.get_node_id());
         let preference = self.header.descriptor.nodes.iter().position(|&id| id == node_id)?;
         let is_leaving = self.is_leaving(context, voter);
-        Some(Rank { is_draining, is_leaving, is_lossy, is_slow: disk.is_slow, is_congested, preference })
+        Some(Rank {
+            is_draining,
+            is_leaving,
+            is_lossy,
+            is_slow: disk.is_slow,
+            is_congested,
+            is_shedding: processor.sheds_shard(self.get_shard_id()),
+            preference,
+        })
     }
 
     /// Returns the live voters, this replica included, best first.

@@ -151,7 +151,14 @@ impl Replica {
                 || self.leadership.as_ref().is_some_and(|leadership| {
                     now - leadership.elected_at >= settling_time.min(FAILURE_BACKOFF)
                 });
+            // A new leader would have to resume the copy, and a shedding level can change every few seconds.
+            let is_copying = self
+                .leadership
+                .iter()
+                .flat_map(|leadership| &leadership.followers)
+                .any(|follower| follower.catch_up.find_sender().is_some());
             is_target_suitable
+                && (!is_copying || context.view.disk.is_slow || context.view.is_congested)
                 && is_path_usable
                 && is_settled
                 && has_recovered(context, peer, self.get_shard_id())
