@@ -73,7 +73,10 @@ struct BackgroundThread {
 
 impl BackgroundThread {
     fn run(&self, work: fn(&BackgroundThread) -> StorageResult<()>) {
-        lower_thread_priority();
+        // One thread flushes the writes of all pinned workers, which takes more than a quarter of one core.
+        if self.class != WriteClass::Flush || !self.store.options.rotates_cores {
+            lower_thread_priority();
+        }
         if catch_unwind(AssertUnwindSafe(|| work(self))).is_err() {
             self.store.coordinator.record_failure(&io::Error::other("a background thread panicked").into());
         }
