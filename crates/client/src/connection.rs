@@ -22,7 +22,6 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(20);
 /// A larger buffer is freed after its write.
 const RETAINED_BUFFER_BYTES: usize = 64 << 10;
 
-#[derive(Clone)]
 pub(crate) struct ConnectionSettings {
     pub address: String,
     pub hello: Hello,

@@ -6,7 +6,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::task::Waker;
 
 use rustc_hash::FxHashMap;
-use zonemeta_protocol::{MonotonicTime, Now, Request, RequestBody, Response, WORKER_CONNECTIONS};
+use zonemeta_protocol::{MonotonicTime, Now, Request, Response};
 use zonemeta_transport::SocketBuffers;
 
 use crate::client_core::ClientCore;
@@ -33,27 +33,13 @@ pub(crate) struct Connections {
     write_times: BinaryHeap<Reverse<(MonotonicTime, ConnectionId)>>,
 }
 
-fn list_socket_ids(id: ConnectionId) -> impl Iterator<Item = ConnectionId> {
-    let count = WORKER_CONNECTIONS.count_client_sockets();
-    (0..count).map(move |index| ConnectionId(id.0 * count + index))
-}
-
-fn find_core_id(socket_id: ConnectionId) -> ConnectionId {
-    ConnectionId(socket_id.0 / WORKER_CONNECTIONS.count_client_sockets())
-}
-
 impl Connections {
     pub fn open_connection(&mut self, id: ConnectionId, settings: ConnectionSettings) {
-        for (id, index) in list_socket_ids(id).zip(0..) {
-            let mut settings = settings.clone();
-            settings.hello.worker_index = WORKER_CONNECTIONS.is_used_by_clients.then_some(index);
-            self.connections
-                .insert(id, Box::new(Connection::new(settings, self.ready_queue.create_waker(id))));
-        }
+        self.connections.insert(id, Box::new(Connection::new(settings, self.ready_queue.create_waker(id))));
     }
 
     pub fn close_connection(&mut self, id: ConnectionId) {
-        list_socket_ids(id).for_each(|id| drop(self.connections.remove(&id)));
+        self.connections.remove(&id);
     }
 
     /// See [`Connection::queue_request`] for `is_concurrent`.
@@ -65,17 +51,10 @@ impl Connections {
         request: &Request,
         is_concurrent: bool,
     ) {
-        let worker_index = match request.body {
-            RequestBody::Shard(shard_id, _) if WORKER_CONNECTIONS.is_used_by_clients => {
-                WORKER_CONNECTIONS.find_worker(shard_id).unwrap_or(0)
-            }
-            _ => 0,
-        };
-        let socket_id = list_socket_ids(id).nth(worker_index as usize).expect("each worker has a socket");
-        let Some(connection) = self.connections.get_mut(&socket_id) else { return };
+        let Some(connection) = self.connections.get_mut(&id) else { return };
         connection.set_coalescing(core.should_coalesce_packets());
         match connection.queue_request(now.monotonic, request, is_concurrent, self.min_interval_ms) {
-            Ok(write_time) => self.write_times.extend(write_time.map(|time| Reverse((time, socket_id)))),
+            Ok(write_time) => self.write_times.extend(write_time.map(|time| Reverse((time, id)))),
             Err(disconnect) => self.end_connection(now, core, id, disconnect),
         }
     }
@@ -91,13 +70,13 @@ impl Connections {
             self.ready_queue.take_ids(task_waker, &mut self.ready_ids);
         }
         let id = self.ready_ids.pop_front()?;
-        let Some(connection) = self.connections.get_mut(&id) else { return Some((find_core_id(id), Ok(()))) };
+        let Some(connection) = self.connections.get_mut(&id) else { return Some((id, Ok(()))) };
         let result = BUFFERS.with_borrow_mut(|buffers| {
             connection.poll_socket(now.monotonic, buffers, &mut { MAX_DECODED_BYTES }, |response| {
                 responses.push(response)
             })
         });
-        Some((find_core_id(id), result))
+        Some((id, result))
     }
 
     pub fn get_write_time(&self) -> Option<MonotonicTime> {
@@ -110,7 +89,7 @@ impl Connections {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             let result =
                 BUFFERS.with_borrow_mut(|buffers| connection.write_due_requests(now.monotonic, buffers));
-            result.unwrap_or_else(|disconnect| self.end_connection(now, core, find_core_id(id), disconnect));
+            result.unwrap_or_else(|disconnect| self.end_connection(now, core, id, disconnect));
         }
     }
 

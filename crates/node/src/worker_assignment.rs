@@ -61,9 +61,6 @@ impl WorkerAssignment {
         if self.worker_count == 1 {
             return 0;
         }
-        if let Some(index) = zonemeta_protocol::WORKER_CONNECTIONS.find_worker(shard_id) {
-            return index as usize;
-        }
         let worker_index = self.worker_indexes.load().get(&shard_id).copied();
         worker_index.unwrap_or_else(|| (shard_id.0 % self.worker_count as u64) as usize)
     }

@@ -28,8 +28,6 @@ pub struct Hello {
     pub cluster_id: Option<ClusterId>,
     /// `None` for a client. A node that opens a connection with its ID sends peer messages on it.
     pub node_id: Option<NodeId>,
-    /// The worker that should read the connection.
-    pub worker_index: Option<u8>,
 }
 
 impl Hello {
@@ -40,7 +38,6 @@ impl Hello {
             cluster_version: MIN_WIRE_VERSION,
             cluster_id,
             node_id,
-            worker_index: None,
         }
     }
 
@@ -48,32 +45,5 @@ impl Hello {
     pub fn get_usable_versions(&self, other: &Hello) -> RangeInclusive<u32> {
         let are_nodes = self.node_id.is_some() && other.node_id.is_some();
         self.min_wire_version.max(if are_nodes { self.cluster_version } else { 0 })..=self.wire_version
-    }
-}
-
-/// The switches of an experiment with one connection per worker. All are off by default; journal/multi-core.md has the
-/// results.
-pub struct WorkerConnections {
-    /// Every node has this many workers, and assigns shards by [`WorkerConnections::find_worker`].
-    pub worker_count: Option<u64>,
-    pub is_used_by_clients: bool,
-    pub is_used_by_peers: bool,
-}
-
-pub static WORKER_CONNECTIONS: std::sync::LazyLock<WorkerConnections> =
-    std::sync::LazyLock::new(|| WorkerConnections {
-        worker_count: std::env::var("ZONEMETA_FIXED_WORKERS").ok().and_then(|count| count.parse().ok()),
-        is_used_by_clients: std::env::var("ZONEMETA_DIRECT_CLIENTS").is_ok(),
-        is_used_by_peers: std::env::var("ZONEMETA_DIRECT_PEERS").is_ok(),
-    });
-
-impl WorkerConnections {
-    /// The initial preference orders repeat every six shards.
-    pub fn find_worker(&self, shard_id: crate::ShardId) -> Option<u64> {
-        self.worker_count.map(|count| shard_id.0.saturating_sub(1) / 6 % count)
-    }
-
-    pub fn count_client_sockets(&self) -> u64 {
-        self.worker_count.filter(|_| self.is_used_by_clients).unwrap_or(1)
     }
 }

@@ -111,7 +111,6 @@ impl Worker {
     fn can_migrate(&self, shard_id: ShardId) -> bool {
         // Worker 0 serves the catalog beside the controller. Readiness and draining are judged per worker.
         shard_id != ShardId::CONTROLLER
-            && zonemeta_protocol::WORKER_CONNECTIONS.worker_count.is_none()
             && self.node.incomplete_worker_count.load(Ordering::Acquire) == 0
             && !self.context.view.is_draining
             && (self.shards.get(&shard_id))

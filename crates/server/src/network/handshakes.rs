@@ -79,15 +79,14 @@ impl Acceptor {
             })
             .await
             .inspect_err(|_| _ = host.get_metrics().failed_handshakes.inc())?;
-        let (origin, worker_index) = (socket.remote_hello.node_id, socket.remote_hello.worker_index);
+        let origin = socket.remote_hello.node_id;
         let connection = match origin {
             Some(peer_id) => self.admit_peer(peer_id, socket)?,
             None => self.admit_client(socket)?,
         };
         let mut counts = self.connection_counts.lock().unwrap();
         let count = counts.entry(origin).and_modify(|count| *count += 1).or_default();
-        host.inboxes[worker_index.map_or(*count, usize::from) % host.inboxes.len()]
-            .push_connection(connection);
+        host.inboxes[*count % host.inboxes.len()].push_connection(connection);
         Ok(())
     }
 
@@ -120,17 +119,17 @@ impl Acceptor {
 
 /// Delivers the result to the inbox of `worker_index`.
 pub(crate) async fn dial_peer(host: Arc<Host>, worker_index: usize, peer: NodeInfo, options: DialOptions) {
-    let mut hello = host.build_hello();
-    hello.worker_index = zonemeta_protocol::WORKER_CONNECTIONS.is_used_by_peers.then_some(worker_index as u8);
-    let result = dial_frame_socket(&peer.address, &hello, &options).await.and_then(|socket| {
-        match socket.remote_hello.node_id {
+    let result =
+        dial_frame_socket(&peer.address, &host.build_hello(), &options).await.and_then(|socket| match socket
+            .remote_hello
+            .node_id
+        {
             Some(node_id) if node_id == peer.id => Ok(NewConnection::DialedPeer(peer.id, socket)),
             node_id => Err(TransportError::Unauthenticated(format!(
                 "the remote node_id is {node_id:?}; expected {}",
                 peer.id
             ))),
-        }
-    });
+        });
     host.inboxes[worker_index].push_connection(result.unwrap_or_else(|error| {
         let remote = format_args!("node {} at {}", peer.id, peer.address);
         host.process.log_limiter.log_connection_error(remote, &error);
