@@ -36,7 +36,8 @@ impl Router {
         self.peers.record_answer(&mut self.core_context, peer);
         // A follower names the leader whose reply it passes on.
         let is_from_leader = response.leader_hints.is_empty();
-        for (shard_id, leader) in response.leader_hints {
+        // An answer that has outlived its call may name the leaders from before an outage.
+        for (shard_id, leader) in response.leader_hints.into_iter().filter(|_| copy.is_some()) {
             self.record_leader(RouteKey::Shard(shard_id), peer, leader);
         }
         let is_redirect =

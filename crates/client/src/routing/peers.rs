@@ -115,7 +115,9 @@ impl Peers {
         let (now, peer) = (core_context.now.monotonic, &self[index]);
         let shared = core_context.window.estimator.get_round_trip().get_duration(now);
         let distance = self.zones[peer.zone_index].distance.get_min_round_trip();
-        shared.max(peer.round_trip.get_duration(now)).max(distance).min(MAX_ROUND_TRIP)
+        // Followers serve a node that is much slower than the others, so its own delay postpones that only so long.
+        let own = peer.round_trip.get_duration(now).min(shared.max(distance) + 2 * TARGET_DELAY);
+        shared.max(own).max(distance).min(MAX_ROUND_TRIP)
     }
 
     /// Returns the time after which an answer of the peer is late.

@@ -112,6 +112,32 @@ fn accept_first_copy_from_paused_leader() {
 }
 
 #[test]
+fn trust_neither_leaders_nor_round_trip_of_answer_that_waited_for_an_outage() {
+    let mut harness = Harness::new();
+    harness.silent_nodes.insert(1);
+    harness.submit(build_put(None));
+    let delayed = harness.take_request(1);
+    for _ in 0..50 {
+        let sent = harness.wait_for_request().unwrap();
+        harness.answer(&sent, Ok(COMMITTED));
+        harness.take_output();
+        harness.advance_time(100);
+        harness.submit(build_put(None));
+    }
+    harness.answer_next(2, Ok(COMMITTED));
+    harness.take_output();
+    let leader_hints = [1, 2].map(|shard_id| (ShardId(shard_id), Some(NodeId(1)))).into();
+    let response = Response { leader_hints, ..Response::new(delayed.request.id, build_redirect(3)) };
+    harness.core.handle_response(harness.get_now(), delayed.connection, response);
+
+    harness.submit(build_put(None));
+    harness.answer_next(2, build_redirect(1));
+    let lost = harness.take_request(1);
+    let copy = harness.wait_for_request().unwrap();
+    assert!(copy.node == 2 && copy.sent_at_ms - lost.sent_at_ms < 1500, "{lost:?} {copy:?}");
+}
+
+#[test]
 fn keep_waiting_for_slow_node_that_answers_pings() {
     let mut harness = Harness::new();
     let [sent, ..] = send_three_puts(&mut harness);
