@@ -113,3 +113,52 @@ it hides the cost without removing it, and a restart would replay three times as
 **The rebuild's idle disk.** After a flush for snapshots, the next one waited twice as long, to spare RocksDB's level 0. Removing the wait raised the share of spare bandwidth from 49% (one run) to 58–64% (three).
 
 **Memory.** `zone-return.toml` with `memory_mib = 256` on 9 nodes: the kernel killed all six survivors when the zone returned. 240 of their 254 MiB were huge pages, and the resident set was about 100 MiB above the shares. The node now reserves 64 MiB, uses no huge pages below 1 GiB, and keeps less log for snapshots in transit. One run on 3 nodes then peaked at 216 MiB and no node was killed. The three changes were not measured separately, and the machine was too loaded for latencies.
+
+## One estimator
+
+**Problem.** Each worker judged the disk from its own syncs, for admission and for leaders, and each of the two budgets learned a baseline.
+Two thresholds and one correction existed because the testbed's throttle has a period of 100 ms.
+
+We looked for one number that would serve all users, and found none. Admission asks whether smaller *batches* would shorten a sync, and
+the budgets whether less *background I/O* would. Uneven syncs have a base of 1 ms and a baseline of 50.
+
+| Option | Assessment |
+|---|---|
+| Pause background I/O while a sync is overdue, so that the next sync measures the base | Rejected on paper: a log that saturates the disk would starve its own flush |
+| The highest delivered rate, as in BBR, without latency | Rejected on paper: a throttle's credit inflates every short sample |
+| **One estimator per node with both results** | Built in `c481f57` |
+
+The correction for the throttle became a rule without a period: what large batches add to the base is deducted from it. The other constant
+equalled admission's target delay, and meant that the base counts toward that target. The baseline keeps the lowest latency that it was
+learned from, so a uniform delay is forgotten with the first fast sync. Its test needs 5 stalls again, and not 15.
+
+On three nodes of a busy machine, `overload-disk.toml` had no timeout before or after, and its worst second had 5,860 and 5,490 puts per node.
+`slow-fsync.toml` rejected nothing in the seconds that we compared. These are single runs.
+
+## Pacing by demand
+
+The first window of `zone-loss.toml` failed because the preload, on an uncapped disk, left a budget of about 30 MiB/s, and the next flush
+used all of it. Replay pressure began halfway through a normal flush, so the budget even kept growing. A disk whose burst credit ends
+would do the same to a real node. A flush gains nothing from ending long before the next is due, so it now follows the log's rate until
+something is behind. Replay pressure starts at two checkpoint intervals. The two changes were not measured separately.
+
+| First 5 s at 40,000 operations/s per core, on an idle machine | Write p99 | Disk writes of the first seconds |
+|---|---|---|
+| 0.1.0, three runs | 52, 50 and 56 ms | 29 MiB/s |
+| `7145b28`, one run; [more](capacity.md#third-round) | 18 ms | 25 MiB/s |
+
+**Wrong guess.** We had suspected the zeros that extend a new log segment. They are still written.
+
+## Stalls of another cause
+
+On a shared disk with a long sync every few seconds, two senders' budgets stayed at 2 MiB/s for 70 s. Each stall lowered the budget and
+was recorded as the disk's limit, and the test of halving only spanned stalls within 1 s. In the model of a disk with 122 MiB/s to spare and
+a stall of 90 ms every 2 s:
+
+| Change | Result |
+|---|---|
+| The test of halving spans stalls up to 10 s apart | 34 MiB/s. The budget regained each decrease, and never more |
+| **Also, only repeated stalls record a limit** | Over 67 MiB/s, for stalls 1 to 5 s apart |
+| Also, eight decreases end the backoff | Syncs of 181 ms under a throttle with a period of 250 ms. Not kept |
+
+The scrubber's four reads per second had also counted as a merge, which halved the rate of repair for 40% of the time.

@@ -1,0 +1,29 @@
+# Sustained load through a zone's return
+
+**Problem.** `sustained.toml` at 30,000 operations/s per core had never run since repair began to copy only the changed rows. A run of
+`7145b28`, cut to 370 s with the outage from 230 to 290 s, met the target through the outage and most of the repair. From 315 to 360 s,
+p99 exceeded 200 ms, and in two periods over 1% of operations failed.
+
+**Wrong guess.** We expected the disk's write limit: with two tiers of merges, live traffic takes about 23 of 32 MiB/s. But lookups
+slowed as much as writes, and only once nodes had finished their repair. A power loss empties the page cache. A full copy used to refill
+it, and a delta does not. We inferred that leaders returned to nodes whose lookups needed more than their 3,000 IOPS; that run did not
+print those nodes' reads.
+
+| Option | Assessment |
+|---|---|
+| Return leaders only while the target's reads are fast | Rejected on paper. All 16 leaders arrive within a second, before the queue shows. A throttled disk has no delay until it is saturated |
+| Read a whole chunk on each miss | Rejected on paper. The first 128 misses of each second would use the whole bandwidth |
+| **Read the newest tables after a start, and take no optional leader until then** | Built in `ca4fe01` |
+
+The node reports that state with the flag of a repair. Leaders therefore also ignore its write pressure meanwhile; its own limit on that
+pressure still holds. The reads begin after the first log sync, so that they do not slow the log's replay.
+
+The whole workload then met its target: one run of `b942f67` on an idle machine, beside another cluster. The returned node read 30 MiB/s
+in 122 operations per second while it wrote 31 MiB/s. No shard was under-replicated 40 s after the return.
+
+| Period | Worst window's p99 of writes; lookups |
+|---|---|
+| Before the loss | 25; 19 ms |
+| Zone down | 26; 19 ms |
+| Repair | 39; 23 ms |
+| From 500 s | 22; 19 ms |
