@@ -93,6 +93,19 @@ impl<'a> Bounds<'a> {
         !self.ends_after(self.start)
     }
 
+    /// Returns the first part that lies entirely inside one of `ranges` or outside all, and whether it is inside.
+    pub fn find_first_part(self, ranges: &'a [KeyRange]) -> (Bounds<'a>, bool) {
+        let (mut part, mut is_inside) = (self, false);
+        for range in ranges.iter().map(KeyRange::get_bounds) {
+            if range.contains(self.start) {
+                (part, is_inside) = (part.intersect(range), true);
+            } else if range.start > self.start {
+                part = part.intersect(Bounds::new(self.start, range.start));
+            }
+        }
+        (part, is_inside)
+    }
+
     pub fn intersect(&self, other: Bounds<'a>) -> Bounds<'a> {
         Bounds { start: self.start.max(other.start), end: self.end.into_iter().chain(other.end).min() }
     }

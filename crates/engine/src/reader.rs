@@ -102,15 +102,9 @@ impl<'a> Reader<'a> {
         let deleted_ranges = self.list_deleted_ranges(Bounds::new(start, end));
         while &position[..] < end {
             let index = layout.find_partition(&position);
-            let mut bounds = layout.get_bounds(index).intersect(Bounds::new(&position, end));
-            let mut runs = &layout.get_partitions()[index].runs[..];
-            for deleted in deleted_ranges.iter().map(KeyRange::get_bounds) {
-                if deleted.contains(&position) {
-                    (bounds, runs) = (bounds.intersect(deleted), &[]);
-                } else if deleted.start > &position[..] {
-                    bounds = bounds.intersect(Bounds::new(&position, deleted.start));
-                }
-            }
+            let bounds = layout.get_bounds(index).intersect(Bounds::new(&position, end));
+            let (bounds, is_deleted) = bounds.find_first_part(&deleted_ranges);
+            let runs = if is_deleted { &[] } else { &layout.get_partitions()[index].runs[..] };
             if let Some(scan_end) = scan.visit_rows(self.merge_sources(runs, bounds)?, bounds, visitor)? {
                 return Ok(scan_end);
             }

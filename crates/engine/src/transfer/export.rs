@@ -101,13 +101,16 @@ impl Export {
         let (layout, missed_bytes) = (&self.version.layout, Cell::new(0));
         let index = layout.find_partition(&span.start);
         let bounds = layout.get_bounds(index).intersect(get_bounds(span));
-        let cursor = BufferCursor::new(&self.version.buffers[0], u32::MAX, bounds);
-        let (mut merge, deleted_ranges) = (MergeCursor::default(), cursor.list_deleted_ranges());
-        merge.add_source(cursor, bounds.start, &[])?;
-        for run in iter_changed_runs(layout, index, span.first_sequence) {
+        let create_cursor = |bounds| BufferCursor::new(&self.version.buffers[0], u32::MAX, bounds);
+        let deleted_ranges = create_cursor(bounds).list_deleted_ranges();
+        // A repair deletes the range of a damaged block, which stays in its table until the next flush.
+        let (bounds, is_deleted) = bounds.find_first_part(&deleted_ranges);
+        let mut merge = MergeCursor::default();
+        merge.add_source(create_cursor(bounds), bounds.start, &[])?;
+        for run in iter_changed_runs(layout, index, span.first_sequence).filter(|_| !is_deleted) {
             let cursor =
                 TableCursor::new(&run.table, bounds.end, Access::Merge { missed_bytes: &missed_bytes });
-            merge.add_source(cursor, bounds.start, &deleted_ranges)?;
+            merge.add_source(cursor, bounds.start, &[])?;
         }
         let mut start = span.start.clone();
         loop {

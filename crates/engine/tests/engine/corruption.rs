@@ -7,8 +7,8 @@ use rand::seq::IndexedRandom;
 use zonemeta_engine::TieredEngine;
 use zonemeta_storage::memory::{MemoryEngine, MemoryFileSystem};
 use zonemeta_storage::{
-    BLOCK_BYTES, CachedRead, Engine, FileSystem, KeySpan, LOCAL_ROW_PREFIX, RowReader, StorageError,
-    StorageResult, subtract_spans,
+    BLOCK_BYTES, CachedRead, Engine, ExportSpan, FileSystem, KeySpan, LOCAL_ROW_PREFIX, RowReader,
+    RowTransfer, StorageError, StorageResult, subtract_spans,
 };
 
 use crate::support::{
@@ -185,6 +185,11 @@ fn repair_a_truncated_or_missing_table() {
         );
         finish_scrub(&engine);
         repair_spans(&engine, &source);
+        let mut export = engine.create_export();
+        export
+            .select_spans(vec![ExportSpan { start: vec![1], end: vec![u8::MAX], first_sequence: None }])
+            .unwrap();
+        export.read_chunks(1 << 20, usize::MAX).expect("an export reads no repaired block");
         engine.flush().unwrap();
         assert_eq!(count_damaged_rows(&open_engine(&fs).unwrap()), 0);
     }
