@@ -16,7 +16,8 @@ fn find_worker(cluster: &Cluster, node_id: NodeId, shard_id: ShardId) -> usize {
     cluster[node_id].get_node().unwrap().assignment.find_shard_worker(shard_id)
 }
 
-fn start_migration(cluster: &mut Cluster, node_id: NodeId) -> bool {
+/// Moves [`SHARD`] to the other of two workers.
+pub fn start_migration(cluster: &mut Cluster, node_id: NodeId) -> bool {
     let source_index = find_worker(cluster, node_id, SHARD);
     cluster[node_id].get_workers()[source_index].start_migration(SHARD, 1 - source_index)
 }

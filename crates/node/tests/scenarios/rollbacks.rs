@@ -149,6 +149,24 @@ fn serve_when_zone_is_lost_right_after_rolling_restart() {
 }
 
 #[test]
+fn keep_delegated_state_when_shard_migrates_between_workers() {
+    let (mut cluster, [leader, successor, third]) = start_with_node_count(6);
+    cluster[third].power_off();
+    cluster.run_for(SUSPENSION_DELAY);
+    cluster.put_value(SHARD, "key", 1);
+    cluster[leader].power_off();
+    cluster[NodeId(4)].power_off();
+    cluster.run_for(SECOND);
+    assert!(crate::migrations::start_migration(&mut cluster, successor));
+    cluster.wait_until("the shard has migrated", |cluster| {
+        cluster.sum_statistic(&[successor], |statistics| statistics.migration_count) == 1
+    });
+    cluster[third].power_on();
+    cluster.put_value(SHARD, "other", 1);
+    assert_eq!(cluster.get_value(SHARD, "key"), Some(1));
+}
+
+#[test]
 fn serve_when_zone_is_lost_while_node_reboots_only_with_outside_arbiters() {
     for node_count in [3, 6] {
         let (mut cluster, [leader, successor, third]) = start_with_node_count(node_count);

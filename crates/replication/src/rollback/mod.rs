@@ -86,8 +86,9 @@ pub struct RollbackChecks {
     delegated_states: BTreeMap<(ShardId, NodeId, NodeId), DelegatedState>,
 }
 
-/// The surveys of one shard's replicas, while the shard moves to another worker. Delegations are sent again.
+/// One shard's part of [`RollbackChecks`], while the shard moves to another worker.
 pub struct ShardChecks {
+    delegated_states: BTreeMap<(ShardId, NodeId, NodeId), DelegatedState>,
     surveys: BTreeMap<ReplicaKey, Survey>,
     completed_surveys: BTreeMap<ReplicaKey, Survey>,
     bounds: BTreeMap<ReplicaKey, Bound>,
@@ -123,6 +124,7 @@ impl RollbackChecks {
     pub fn take_shard_checks(&mut self, shard_id: ShardId) -> ShardChecks {
         let is_moving = |key: &ReplicaKey| key.0 == shard_id && !key.1.is_standby();
         ShardChecks {
+            delegated_states: self.delegated_states.extract_if(.., |key, _| key.0 == shard_id).collect(),
             surveys: self.surveys.extract_if(.., |key, _| is_moving(key)).collect(),
             completed_surveys: self.completed_surveys.extract_if(.., |key, _| is_moving(key)).collect(),
             bounds: self.bounds.extract_if(.., |key, _| is_moving(key)).collect(),
@@ -130,6 +132,7 @@ impl RollbackChecks {
     }
 
     pub fn add_shard_checks(&mut self, checks: ShardChecks) {
+        self.delegated_states.extend(checks.delegated_states);
         self.surveys.extend(checks.surveys);
         self.completed_surveys.extend(checks.completed_surveys);
         self.bounds.extend(checks.bounds);
