@@ -14,7 +14,7 @@ use crate::keys::{CallKey, PeerIndex, RouteKey};
 use crate::options::{Options, RetryPolicy};
 
 /// A shard's voters. The route of a shard without known nodes lists the whole cluster.
-const MAX_PROBED_MEMBER_COUNT: usize = 3;
+pub(super) const MAX_PROBED_MEMBER_COUNT: usize = 3;
 /// The hops of a call that an empty budget does not delay: to the successor, then to the winner of the election.
 const RESERVED_HOP_COUNT: u32 = 2;
 /// The longest time for which a follower's wait for an election or a leader causes no further copy and no suspicion.

@@ -6,6 +6,7 @@ use zonemeta_protocol::{Error, NodeId, ShardDescriptor};
 
 use super::call::CallRequest;
 use super::copies::RequestCopy;
+use super::dispatch::MAX_PROBED_MEMBER_COUNT;
 use super::router::Router;
 use crate::keys::{PeerIndex, RouteKey};
 
@@ -54,6 +55,12 @@ impl Router {
             None => route.members.iter().all(|&member| member == copy.peer || self.peers.is_suspect(member)),
         };
         if is_stale {
+            // Nothing else probes a member whose suspicion dates from an earlier fault.
+            for &member in route.members.iter().take(MAX_PROBED_MEMBER_COUNT) {
+                if leader.is_none() && member != copy.peer {
+                    self.peers.request_answer(&mut self.core_context, member, route_key, false);
+                }
+            }
             self.routes.request_refresh(route.start.clone());
         }
         match leader_peer {

@@ -388,3 +388,25 @@ fn relay_through_a_follower_until_the_leader_is_reachable() {
         assert_eq!(harness.answer_next(expected_node, Ok(COMMITTED)).is_relayed, is_relayed);
     }
 }
+
+#[test]
+fn probe_members_suspected_earlier_when_the_only_responsive_one_names_no_leader() {
+    let mut harness = Harness::new();
+    harness.silent_nodes.extend([1, 2]);
+    harness.submit(build_put(None));
+    let sent =
+        std::iter::repeat_with(|| harness.wait_for_request().unwrap()).find(|sent| sent.node == 3).unwrap();
+    harness.silent_nodes.clear();
+    let mut sent = Some(sent);
+    for _ in 0..3 {
+        while let Some(request) = sent.take().or_else(|| harness.wait_for_request()) {
+            if request.node != 3 {
+                return;
+            }
+            harness.answer(&request, Err(Rejection::NotLeader { leader: None }));
+        }
+        harness.take_error();
+        harness.submit(build_put(None));
+    }
+    panic!("three puts have asked only node 3");
+}
