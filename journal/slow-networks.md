@@ -61,7 +61,7 @@ In the simulator, with 30 nodes, 1,500 clients and two machines at half speed, w
 | 50 ms for 200 ms (chosen) | 70 to 90% | 2.1 s; 2.5 s |
 | 15 ms for 200 ms, held for 3 s | 65 to 89% | 1.2 s; 1.4 s |
 
-With only 3 s before the cut, 100 ms gave 2.7 s and never, and 40 ms gave 1.6 and 3.2 s. No threshold prevents the queue: a redirect costs the node as many packets as a lookup, and each client asks it only every few seconds. Such a node needs fewer leaders before the cut, which takes a planner that knows each node's capacity. That is not built.
+With only 3 s before the cut, 100 ms gave 2.7 s and never, and 40 ms gave 1.6 and 3.2 s. No threshold prevents the queue: a redirect costs the node as many packets as a lookup, and each client asks it only every few seconds. Such a node needs fewer leaders before the cut, which takes a planner that knows [each node's speed](core-speed.md).
 
 On 600 real nodes, shedding during a zone outage did harm: transfers timed out over a queue of seconds, and left up to 340 of one machine's 384 replicas without a leader. The last two voters of a shard now keep their leader once the queue exceeds 300 ms or drops packets.
 
