@@ -114,7 +114,7 @@ impl Manifest {
     }
 
     pub fn load(fs: &dyn FileSystem, directory: &Path) -> StorageResult<Manifest> {
-        let reader = fs.open_reader(&directory.join(MANIFEST_NAME))?;
+        let reader = fs.open_direct_reader(&directory.join(MANIFEST_NAME))?;
         let length = reader.get_length()? as usize;
         for extent in [0..length, 0..length / 2, length / 2..length] {
             let is_damaged = extent.len() < length;
