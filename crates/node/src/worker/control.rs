@@ -15,6 +15,7 @@ use zonemeta_storage::StorageResult;
 use super::Worker;
 use crate::core_speed::CoreSpeedEstimator;
 use crate::effect::JobResult;
+use crate::shard::Shard;
 use crate::{ConnectionId, Effect, Job};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -44,6 +45,12 @@ pub(super) struct ControlLink {
     is_updating_map: Arc<AtomicBool>,
 }
 
+/// A recovered shard serves only after a whole copy, and former voters trust the controller's map meanwhile.
+fn is_recovery_unmapped(shard: &Shard, map: &ClusterMap) -> bool {
+    let local = shard.replica.get_descriptor();
+    local.get_era() > 0 && local.get_era() > map.get_group_at(local.id, &local.range.start).get_era()
+}
+
 impl Worker {
     /// Gives worker 0 the totals of all workers, for its reports.
     pub fn set_node_traffic(&mut self, traffic: Traffic) {
@@ -65,7 +72,10 @@ impl Worker {
     pub(super) fn tick_control(&mut self) {
         let now = self.context.now.monotonic;
         self.control.is_overloaded |= self.get_admission_filter().is_some();
-        let leaders = self.shards.values().filter(|shard| shard.is_leader());
+        let leaders = self
+            .shards
+            .values()
+            .filter(|shard| shard.is_leader() || is_recovery_unmapped(shard, &self.context.map));
         let generations =
             leaders.map(|shard| shard.replica.get_descriptor().generation).fold(0, u64::wrapping_add);
         let control = &mut self.control;
@@ -86,9 +96,13 @@ impl Worker {
 
     fn build_load_report(&mut self, is_measuring: bool) -> LoadReport {
         let traffic = is_measuring.then(|| self.measure_traffic());
-        let leaders = self.shards.values_mut().filter(|shard| shard.is_serving(&self.context));
+        let leaders = self.shards.values_mut().filter(|shard| {
+            shard.is_serving(&self.context) || is_recovery_unmapped(shard, &self.context.map)
+        });
         let shards = leaders.map(|shard| {
-            let load = is_measuring.then(|| shard.take_load(&self.context)).flatten();
+            let load = (is_measuring && shard.is_serving(&self.context))
+                .then(|| shard.take_load(&self.context))
+                .flatten();
             (shard.replica.get_descriptor().clone(), load)
         });
         let node = NodeReport {

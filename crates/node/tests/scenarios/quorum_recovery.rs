@@ -78,6 +78,9 @@ fn serve_nothing_until_second_zone_has_rows() {
     cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
     recover_shard(&mut cluster, SHARD, [third, leader, successor]);
     cluster.assert_throughout(3 * SECOND, "the shard has no leader", |c| c.find_leader(SHARD).is_none());
+    // The controller must learn of the recovery meanwhile, because former voters trust its map.
+    let recovered = format!("{:?}", cluster.find_replica(third, SHARD).unwrap().descriptor);
+    assert!(format!("{:?}", cluster[third].operations).contains(&recovered), "{recovered} is not reported");
     cluster.network.remove_all_rules();
     cluster.put_value(SHARD, "key", 2);
     // This node was down during the recovery, and still has its earlier replica.

@@ -67,6 +67,8 @@ pub struct Machine {
     pub exit_error: Option<String>,
     /// Every log record submitted.
     pub log_records: Vec<Bytes>,
+    /// For the node's own client. None is executed.
+    pub operations: Vec<zonemeta_protocol::Operation>,
     /// The worker index of every release of the log.
     pub log_releases: Vec<usize>,
     pub(super) signing_key: Option<SigningKey>,
@@ -95,6 +97,7 @@ impl Machine {
             disk_ids: Vec::new(),
             exit_error: None,
             log_records: Vec::new(),
+            operations: Vec::new(),
             log_releases: Vec::new(),
             signing_key: None,
             inbox: Vec::new(),
@@ -275,7 +278,7 @@ impl Machine {
                     member.node.liveness.handle_report(now, report)
                 }
                 // These machines have no client, so their catalog caches stay empty.
-                Effect::RunOperation(_) => {}
+                Effect::RunOperation(operation) => self.operations.push(operation),
             }
         }
         Ok(())
