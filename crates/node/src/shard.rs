@@ -207,6 +207,7 @@ impl Shard {
             are_voters_caught_up: self.replica.are_voters_caught_up(),
             is_extra_copy_complete: self.replica.is_extra_copy_complete(),
             standby_nodes: self.replica.find_standby_nodes(),
+            single_voter_time_s: self.replica.measure_single_voter_time(context).as_secs() as u32,
         })
     }
 

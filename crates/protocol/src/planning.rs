@@ -20,6 +20,8 @@ pub struct ShardLoad {
     pub is_extra_copy_complete: bool,
     /// A shard with standby voters needs only one live voter, and does not split.
     pub standby_nodes: Option<[NodeId; 2]>,
+    /// For how long both other voters have been down. A new controller could not tell for half a minute.
+    pub single_voter_time_s: u32,
 }
 
 /// What the operator wants of a node.

@@ -20,6 +20,7 @@ pub struct NodeInspection {
     /// The highest Raft ID that the node has or had for the shard, or 0. It never creates a lower one.
     pub highest_replica_id: u64,
     pub replica: Option<ReplicaInspection>,
+    pub standby: Option<StandbyInspection>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,7 +51,7 @@ pub struct VoterIdentity {
     pub replica_id: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StandbyInspection {
     pub shard_id: ShardId,
     pub replica_id: u64,

@@ -62,10 +62,20 @@ pub enum RequestBody {
     },
     /// Like `GetMap`, for the shards that contain `positions`.
     GetShards {
+        #[serde(deserialize_with = "deserialize_positions")]
         positions: Vec<Position>,
     },
     /// For a proxy. Returns `Executed`, or the node's `Record` for `GetObject`.
     Execute(crate::EncodedOperation),
+}
+
+/// The most positions in a [`RequestBody::GetShards`].
+pub const MAX_POSITION_COUNT: usize = 256;
+
+fn deserialize_positions<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<Position>, D::Error> {
+    arrayvec::ArrayVec::<Position, MAX_POSITION_COUNT>::deserialize(deserializer).map(Vec::from_iter)
 }
 
 impl RequestBody {
@@ -74,6 +84,7 @@ impl RequestBody {
         match self {
             RequestBody::Shard(_, request) => request.estimate_size_bytes(encoded_bytes),
             RequestBody::Relay(_, request) => request.estimate_size_bytes(encoded_bytes),
+            RequestBody::GetShards { positions } => encoded_bytes + size_of_val(&positions[..]),
             _ => encoded_bytes,
         }
     }

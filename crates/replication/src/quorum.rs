@@ -54,6 +54,10 @@ impl<'a> QuorumRule<'a> {
         self.membership.iter_half(self.excluded).chain(standbys)
     }
 
+    pub fn is_absent(self, id: ReplicaId) -> bool {
+        self.absent == Some(id)
+    }
+
     /// Iterates over the votes, each with the members of which a majority casts it.
     pub fn iter_votes(self) -> impl Iterator<Item = impl Iterator<Item = &'a Member>> {
         self.membership.iter_half(self.excluded).map(move |voter| {
@@ -130,6 +134,31 @@ impl Membership {
         self.iter_quorum_rules().map(|rule| rule.find_value(&get_value)).min().expect("each half has a rule")
     }
 
+    /// Like [`Membership::find_quorum_value`], for the votes and the acknowledgements that `leader` counts.
+    ///
+    /// The absent voter needs both standbys to cast the shared vote. Its quorums therefore remain quorums if a standby
+    /// is rolled back, and the survey of a standby need not wait for it.
+    pub fn find_leader_quorum_value<T: Ord + Copy + Default>(
+        &self,
+        leader: ReplicaId,
+        get_value: impl Fn(&Member) -> T,
+    ) -> T {
+        if self.standbys.is_empty() {
+            return self.find_voter_majority_value(get_value);
+        }
+        let find_value = |rule: QuorumRule| {
+            rule.find_value(|member| {
+                if member.id == leader && rule.is_absent(leader) { T::default() } else { get_value(member) }
+            })
+        };
+        self.iter_quorum_rules().map(find_value).min().expect("each half has a rule")
+    }
+
+    /// Whether `id` is the voter that shares its vote with the standbys.
+    pub fn is_absent(&self, id: ReplicaId) -> bool {
+        self.iter_quorum_rules().any(|rule| rule.is_absent(id))
+    }
+
     /// Returns the highest value that a majority of the voters of each half reaches, whatever the standbys do.
     pub fn find_voter_majority_value<T: Ord + Copy>(&self, get_value: impl Fn(&Member) -> T) -> T {
         self.iter_voter_rules().map(|rule| rule.find_value(&get_value)).min().expect("there is a half")
@@ -195,6 +224,30 @@ mod tests {
                 assert!(!quorums.contains(&zone));
                 assert!(quorums.contains(&(0b111_111 ^ zone)));
             }
+        }
+    }
+
+    #[test]
+    fn quorum_of_absent_leader_remains_one_without_either_standby() {
+        let (mut membership, disk_id) = (Membership::default(), DiskId::default());
+        let [_, _, absent] = [0, 1, 2].map(|id| membership.add_member(NodeId(id), disk_id, Role::Voter));
+        membership.apply_change(MembershipChange::AddStandbys {
+            absent,
+            nodes: [3, 4].map(|id| (NodeId(id), disk_id)),
+        });
+        membership.apply_change(MembershipChange::SetStandbyPhase(StandbyPhase::Voting));
+        let is_counted = |&nodes: &u8| {
+            membership.find_leader_quorum_value(absent, |member| nodes >> member.id.get_node_id().0 & 1 == 1)
+        };
+        let counted: Vec<u8> =
+            (0..1 << NODE_COUNT).filter(|nodes| nodes & 0b100 != 0).filter(is_counted).collect();
+        assert!(counted.contains(&0b011_101));
+        for (nodes, standby) in counted.into_iter().flat_map(|nodes| [(nodes, 0b001_000), (nodes, 0b010_000)])
+        {
+            assert!(
+                list_quorums(&membership).contains(&(nodes & !standby)),
+                "{nodes:06b} needs {standby:06b}"
+            );
         }
     }
 

@@ -61,7 +61,7 @@ fn check_shard(voters: [&ReplicaInspection; 3], standbys: &[(usize, StandbyInspe
 }
 
 impl World {
-    fn iter_workers(&self, node: usize) -> impl Iterator<Item = &Worker> {
+    pub fn iter_workers(&self, node: usize) -> impl Iterator<Item = &Worker> {
         self.machines[node]
             .get_member()
             .into_iter()

@@ -115,7 +115,11 @@ impl World {
         for (shard_id, replicas) in self.list_replicas() {
             let statuses = || replicas.iter().map(|(_, status)| status);
             let members = statuses().flat_map(|status| status.voters.iter().chain(&status.learners));
-            let nodes: Vec<_> = members.filter(|id| !is_in_zone(id)).map(|&id| get_node_index(id)).collect();
+            let nodes: Vec<_> = members
+                .filter(|id| !is_in_zone(id))
+                .map(|&id| get_node_index(id))
+                .chain(self.iter_standby_nodes(shard_id))
+                .collect();
             // A child that one survivor lacks waits with its parent.
             let voter_count = replicas.iter().filter(|(id, status)| status.voters.contains(id)).count();
             let may_wait = self.waits.may_wait(exposed, shard_id, &nodes)

@@ -1,6 +1,7 @@
 //! The failure of a survivor during a zone outage, once every shard has standbys.
 
-use zonemeta_protocol::Condition;
+use zonemeta_node::Worker;
+use zonemeta_protocol::{Condition, ShardId};
 
 use crate::faults::FaultEvent;
 use crate::health::Replicas;
@@ -46,6 +47,12 @@ impl World {
         let survivor = self.random.choose_item(&survivors);
         self.isolate_node(survivor, isolation_time, isolation_end_time);
         true
+    }
+
+    pub fn iter_standby_nodes(&self, shard_id: ShardId) -> impl Iterator<Item = usize> {
+        let has_standby =
+            move |worker: &Worker| worker.inspect_standbys().any(|standby| standby.shard_id == shard_id);
+        (0..self.machines.len()).filter(move |&node| self.iter_workers(node).any(has_standby))
     }
 
     /// Whether both surviving voters of every shard know of standbys on two other survivors.

@@ -57,7 +57,9 @@ impl Survey {
             return false;
         };
         if !candidate.voter_halves.iter().any(|half| half.contains(voter)) {
-            return true;
+            return node.standby.is_some_and(|standby| {
+                standby.replica_id == voter.replica_id && standby.log_base_index <= candidate.last_entry.1
+            });
         }
         match node.replica.as_ref().filter(|replica| replica.replica_id == voter.replica_id) {
             Some(replica) => replica.last_entry <= candidate.last_entry,
@@ -113,17 +115,16 @@ pub fn list_missed_children<'a>(map: &'a ClusterMap, descriptor: &ShardDescripto
 
 #[cfg(test)]
 mod tests {
-    use zonemeta_protocol::{ClusterId, NodeInfo};
+    use zonemeta_protocol::{ClusterId, NodeInfo, StandbyInspection};
 
     use super::*;
 
+    fn build_voter(id: u16) -> VoterIdentity {
+        VoterIdentity { node_id: NodeId(id), disk_id: DiskId(id.into()), replica_id: id.into() }
+    }
+
     /// Node N has disk N and is in zone N % 3. Its replica has ID N, and nodes 1 to 3 are the voters.
     fn build_survey(last_indexes: &[(u16, Option<u64>)]) -> Survey {
-        let build_voter = |id: u16| VoterIdentity {
-            node_id: NodeId(id),
-            disk_id: DiskId(id.into()),
-            replica_id: id.into(),
-        };
         let inspect_node = |&(id, last_index): &(u16, Option<u64>)| {
             let replica = last_index.map(|index| ReplicaInspection {
                 replica_id: id.into(),
@@ -156,6 +157,26 @@ mod tests {
             });
             assert_eq!(survey.has_quorum(), has_quorum);
             assert_eq!(survey.find_survivor().unwrap().0, NodeId(1));
+        }
+    }
+
+    #[test]
+    fn count_only_standbys_that_exist_and_continue_the_log() {
+        for (base_index, has_quorum) in [(Some(5), true), (Some(6), false), (None, false)] {
+            let mut survey = build_survey(&[(1, Some(5)), (4, None), (5, None)]);
+            let replica = survey.0.get_mut(&NodeId(1)).unwrap().replica.as_mut().unwrap();
+            replica.standby_rules =
+                vec![[1..=1, 2..=2, 3..=5].map(|ids| ids.map(build_voter).collect()).into()];
+            for id in [4, 5] {
+                survey.0.get_mut(&NodeId(id)).unwrap().standby =
+                    base_index.map(|log_base_index| StandbyInspection {
+                        shard_id: ShardId(1),
+                        replica_id: id.into(),
+                        log_base_index,
+                        last_entry: (2, 9),
+                    });
+            }
+            assert_eq!(survey.has_quorum(), has_quorum);
         }
     }
 

@@ -7,7 +7,6 @@ use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, Position, ShardDescriptor, ShardId};
 
-use super::map_refresh::REFRESH_SHARD_COUNT;
 use super::peers::Peers;
 use crate::effects::CoreContext;
 use crate::keys::{PeerIndex, RouteKey};
@@ -193,7 +192,8 @@ impl Routes {
     }
 
     pub fn request_refresh(&mut self, start: Position) {
-        if self.stale_positions.len() < REFRESH_SHARD_COUNT as usize && !self.stale_positions.contains(&start)
+        if self.stale_positions.len() < zonemeta_protocol::MAX_POSITION_COUNT
+            && !self.stale_positions.contains(&start)
         {
             self.stale_positions.push(start);
         }

@@ -11,7 +11,8 @@ use crate::{Effect, Job};
 impl Worker {
     pub(super) fn inspect_replica(&self, shard_id: ShardId) -> Reply {
         let replica = self.shards.get(&shard_id).map(|shard| &shard.replica);
-        Reply::Inspection(Box::new(Replica::inspect_node(&self.context, shard_id, replica)))
+        let standby = self.find_node_standby(shard_id);
+        Reply::Inspection(Box::new(Replica::inspect_node(&self.context, shard_id, replica, standby)))
     }
 
     /// The shard's claim stays, so no message creates a replica until the recovered one starts.

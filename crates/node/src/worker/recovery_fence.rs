@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use zonemeta_liveness::Suspension;
 use zonemeta_protocol::{
     ClusterMap, MIN_RECOVERY_SILENCE, MonotonicTime, NodeId, Position, ShardDescriptor, ShardId,
+    StandbyInspection,
 };
 use zonemeta_replication::ReplicaContext;
 use zonemeta_storage::StorageResult;
@@ -53,6 +54,8 @@ pub(crate) struct RecoveryFence {
     /// From local replicas and from answers. The map may lack them.
     recovered: BTreeMap<ShardId, ShardDescriptor>,
     live_peers: BTreeSet<NodeId>,
+    /// By worker, as of its latest tick. An inspection may run on another worker.
+    standbys: BTreeMap<usize, Vec<StandbyInspection>>,
     queried_at: MonotonicTime,
 }
 
@@ -227,6 +230,10 @@ impl Worker {
                 fence.record_recovery(local);
             }
         }
+        self.standbys.remove_superseded(&mut self.context, |map, shard_id, start| {
+            fence.find_recovery(map, shard_id, start).map_or(0, ShardDescriptor::get_era)
+        });
+        fence.standbys.insert(self.index, self.standbys.inspect_standbys().collect());
         self.context.rollback.unfenced_until = fence.open_until;
         self.context.rollback.fenced_shards.clear();
         if let Some(check) = &fence.check
@@ -243,6 +250,16 @@ impl Worker {
             self.remove_shard(shard_id)?;
         }
         Ok(())
+    }
+
+    pub(super) fn find_node_standby(&self, shard_id: ShardId) -> Option<StandbyInspection> {
+        self.node
+            .lock_fence()
+            .standbys
+            .values()
+            .flatten()
+            .find(|standby| standby.shard_id == shard_id)
+            .copied()
     }
 
     /// Call when the controller has confirmed that the worker's map is current. That map has every recovery.

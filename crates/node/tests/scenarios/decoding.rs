@@ -65,6 +65,15 @@ fn fuzz_decoder(samples: &[Vec<u8>], mut decode: impl FnMut(&[u8]) -> bool) {
 }
 
 #[test]
+fn refuse_too_many_positions_while_decoding() {
+    use zonemeta_protocol::{MAX_POSITION_COUNT, RequestBody, codec};
+    for count in [MAX_POSITION_COUNT, MAX_POSITION_COUNT + 1] {
+        let bytes = codec::encode(&RequestBody::GetShards { positions: vec![Default::default(); count] });
+        assert_eq!(codec::decode::<RequestBody>(&bytes).is_ok(), count == MAX_POSITION_COUNT);
+    }
+}
+
+#[test]
 fn decode_mutated_frames_and_heartbeats() {
     let (_, mut packets) = record_traffic();
     fuzz_decoder(&packets.remove(&Kind::NodeHeartbeat).unwrap(), |bytes| {

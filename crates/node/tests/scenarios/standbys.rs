@@ -152,6 +152,38 @@ fn wait_after_rollback_of_standby_whose_entries_no_reachable_node_has() {
 }
 
 #[test]
+fn wait_for_leader_that_still_counts_forgotten_acknowledgement_of_standby() {
+    let Outage { mut cluster, leader, follower, absent, standbys: [first, second] } =
+        start_with_standbys(|settings| settings.replication.standby_delay = 12 * SECOND);
+    cluster.put_values(SHARD, 30, 2);
+    cluster.network.hold_packets(move |header| {
+        header.to == absent && [Kind::Append, Kind::SnapshotOffer, Kind::Tail].contains(&header.kind)
+    });
+    cluster[absent].power_on();
+    cluster.network.cut_link(leader, follower);
+    cluster.run_for(2 * SECOND);
+    let old_disk = cluster[first].disk.copy_image();
+    let delay = cluster
+        .network
+        .hold_packets(move |header| header.to == second && header.is_message(SHARD, Kind::StandbyAppend));
+    // Only the leader witnesses the acknowledgement.
+    let silence = cluster.network.hold_packets(move |header| header.from == first && header.to != leader);
+    let request_id = cluster.submit_put(leader, SHARD, "key", 3);
+    cluster.run_for(20 * MILLISECOND);
+    cluster.network.cut_link(leader, first);
+    cluster[first].replace_disk(old_disk);
+    cluster.network.remove_rule(silence);
+    cluster.run_for(1500 * MILLISECOND);
+    cluster.network.remove_rule(delay);
+    cluster.wait_for_commit(request_id);
+    [leader, second].into_iter().for_each(|node_id| cluster[node_id].power_off());
+    cluster.assert_throughout(5 * SECOND, "the shard has no leader", |c| c.find_leader(SHARD).is_none());
+    assert_eq!(cluster.find_replica(follower, SHARD).unwrap().awaited_nodes, [leader]);
+    assert_recovery_without_standbys(&mut cluster);
+    assert_eq!(cluster.get_value(SHARD, "key"), Some(3));
+}
+
+#[test]
 fn restart_each_survivor_without_delaying_writes() {
     let Outage { mut cluster, leader, follower, standbys, .. } =
         start_with_standbys(|settings| settings.replication.standby_delay = 9 * SECOND);

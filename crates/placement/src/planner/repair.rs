@@ -15,9 +15,8 @@ const TARGET_DOWN_DELAY: Duration = Duration::from_secs(10);
 const URGENT_REPAIR_DELAY: Duration = Duration::from_secs(10);
 
 fn is_repair_urgent(cluster: &Cluster, shard: &Shard, source: usize) -> bool {
-    shard.has_standbys()
-        && cluster.nodes[source].is_down_for(URGENT_REPAIR_DELAY)
-        && cluster.count_live_voters(shard) == 1
+    let single_voter_time = Duration::from_secs(shard.load.map_or(0, |load| load.single_voter_time_s.into()));
+    single_voter_time >= URGENT_REPAIR_DELAY && !cluster.nodes[source].is_live()
 }
 
 /// Whether a copy to `target` that is still in progress should be abandoned.

@@ -55,13 +55,15 @@ impl RaftNode {
         }
         let raft = &mut self.node.raft;
         let term = raft.term;
-        let index = self.membership.find_quorum_value(|member| match raft.prs().get(member.id.0) {
-            Some(progress) => progress.matched,
-            None => self
-                .standby_matches
-                .get(&member.id)
-                .filter(|matched| matched.0 == term)
-                .map_or(0, |matched| matched.1),
+        let index = self.membership.find_leader_quorum_value(ReplicaId(raft.id), |member| {
+            match raft.prs().get(member.id.0) {
+                Some(progress) => progress.matched,
+                None => self
+                    .standby_matches
+                    .get(&member.id)
+                    .filter(|matched| matched.0 == term)
+                    .map_or(0, |matched| matched.1),
+            }
         });
         if raft.raft_log.maybe_commit(index, term) && raft.should_bcast_commit() {
             raft.bcast_append();
@@ -77,8 +79,9 @@ impl RaftNode {
         };
         let votes = self.node.raft.prs().votes();
         let has_quorum = |is_missing_granted| {
-            self.membership
-                .find_quorum_value(|member| votes.get(&member.id.0).copied().unwrap_or(is_missing_granted))
+            self.membership.find_leader_quorum_value(self.get_replica_id(), |member| {
+                votes.get(&member.id.0).copied().unwrap_or(is_missing_granted)
+            })
         };
         let (term, reject_hint) = match (has_quorum(false), has_quorum(true)) {
             (true, _) => (request_term, None),

@@ -82,7 +82,9 @@ impl Replica {
         }
         let better = ranked.into_iter().take_while(|(_, voter)| voter.id != self.header.replica_id);
         better
-            .filter(|(rank, voter)| !rank.is_draining && voter.role == Role::Voter)
+            .filter(|(rank, voter)| {
+                !rank.is_draining && voter.role == Role::Voter && !self.header.membership.is_absent(voter.id)
+            })
             .map(|(_, voter)| voter)
             .collect()
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_range};
 use zonemeta_protocol::{
     ERA_SHIFT, MissedSplit, NodeInspection, RecoveryOrder, ReplicaInspection, ShardDescriptor, ShardId,
-    VoterIdentity,
+    StandbyInspection, VoterIdentity,
 };
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
@@ -28,6 +28,7 @@ impl Replica {
         context: &ReplicaContext,
         shard_id: ShardId,
         replica: Option<&Replica>,
+        standby: Option<StandbyInspection>,
     ) -> NodeInspection {
         let highest_id =
             replica.map(Replica::get_replica_id).max(context.tombstones.find_removed_id(shard_id));
@@ -36,6 +37,7 @@ impl Replica {
             map_version: context.map.version,
             highest_replica_id: highest_id.map_or(0, |id| id.0),
             replica: replica.map(|replica| replica.inspect_replica(context)),
+            standby,
         }
     }
 

@@ -149,6 +149,15 @@ impl Replica {
         node_ids.extend(bound.map(|bound| bound.source));
         // Without a leader, the candidate may be a voter whose addition this replica has missed.
         let is_leaderless = self.leadership.is_none() && self.election.get_bound_leader().is_none();
+        let membership = &self.header.membership;
+        if membership.are_standbys_voting()
+            && self.has_live_quorum(context)
+            && !self.is_serving(context, context.now.monotonic)
+        {
+            // The survey of a standby waits for these.
+            let voters = membership.iter_voters().filter(|voter| !membership.is_absent(voter.id));
+            node_ids.extend(voters.map(|voter| voter.id.get_node_id()));
+        }
         let links = checks.suspensions.links.iter().filter(|link| {
             let mut voters = self.header.membership.iter_quorum_members();
             is_leaderless || voters.any(|voter| voter.id.get_node_id() == link.suspension.key.peer_id)

@@ -37,6 +37,11 @@ impl Replica {
         down_since.map_or(Duration::ZERO, |&time| context.now.monotonic - time)
     }
 
+    /// Returns for how long this leader has been the only live voter.
+    pub fn measure_single_voter_time(&self, context: &ReplicaContext) -> Duration {
+        self.header.membership.find_voter_majority_value(|voter| self.measure_downtime(context, voter))
+    }
+
     /// Returns the voter for which standbys are due.
     fn find_absent_voter(&self, context: &ReplicaContext) -> Option<&Member> {
         let (membership, delay) = (&self.header.membership, context.settings.standby_delay);
@@ -57,6 +62,15 @@ impl Replica {
 
     fn is_voter_majority_current(&self, context: &ReplicaContext) -> bool {
         self.header.membership.find_voter_majority_value(|voter| self.is_voter_current(context, voter))
+    }
+
+    /// Whether this replica shares its vote with the standbys, and only another voter could commit with the live nodes.
+    pub(super) fn must_yield_to_other_voter(&self, context: &ReplicaContext) -> bool {
+        let (membership, id) = (&self.header.membership, self.header.replica_id);
+        let is_live = |member: &Member| member.id == id || Self::find_live_member(context, member).is_some();
+        membership.is_absent(id)
+            && membership.find_quorum_value(is_live)
+            && !membership.find_leader_quorum_value(id, is_live)
     }
 
     /// Call at each tick of a leader.

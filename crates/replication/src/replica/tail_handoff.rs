@@ -88,7 +88,8 @@ impl Replica {
     }
 
     pub(super) fn announce_tail(&self, context: &mut ReplicaContext, to: ReplicaId) {
-        if self.header.is_installing {
+        // Without both standbys, the voter that shares its vote with them cannot lead either.
+        if self.header.is_installing || self.header.membership.is_absent(self.header.replica_id) {
             self.send_body(context, to, self.get_tail_source().build_announcement());
         }
     }

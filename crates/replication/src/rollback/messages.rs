@@ -74,7 +74,6 @@ impl ReplicaContext {
                     self.rollback.surveys.get_mut(&key).filter(|_| nonce == self.rollback.nonce)
                 {
                     survey.states.insert(from, state);
-                    survey.delegating_ids.remove(&from);
                     let delegated = delegated_states.into_iter().map(|state| (state.replica_id, state));
                     survey.delegated_states.extend(delegated);
                     survey.delegated_states.retain(|id, _| !survey.states.contains_key(id));

@@ -57,8 +57,6 @@ pub(super) struct Survey {
     pub states: BTreeMap<ReplicaId, VoterState>,
     /// Those whose suspension is not confirmed yet.
     pub delegated_states: BTreeMap<ReplicaId, DelegatedState>,
-    /// The voters whose entry in `states` is delegated. It covers only what passed between the two nodes.
-    pub delegating_ids: BTreeSet<ReplicaId>,
     /// Replicas that have sent a message. They may know a later membership.
     pub senders: BTreeSet<ReplicaId>,
     pub queried_at: BTreeMap<ReplicaId, MonotonicTime>,
@@ -69,10 +67,7 @@ impl Survey {
         let confirmed =
             self.delegated_states.extract_if(.., |_, state| confirmed_keys.contains(&state.suspension.key));
         for (replica_id, delegated) in confirmed {
-            self.states.entry(replica_id).or_insert_with(|| {
-                self.delegating_ids.insert(replica_id);
-                delegated.state
-            });
+            self.states.entry(replica_id).or_insert(delegated.state);
         }
     }
 
@@ -91,9 +86,9 @@ impl Survey {
 
     /// Returns the voters whose state is still needed, or `None` while no membership is known.
     ///
-    /// Each quorum must contain another member whose state is known, unless it cannot have formed: a quorum passes
-    /// messages only between its leader and each other member. `is_covered` selects the nodes to which the replica has
-    /// sent nothing that its disk lacks.
+    /// Each quorum must contain another member whose state is known. So must every voter be known that can have led
+    /// the replica, because it may still count what the replica has forgotten. `is_covered` selects the nodes to which
+    /// the replica has sent nothing that its disk lacks.
     pub fn list_awaited_voters(
         &self,
         local_id: ReplicaId,
@@ -104,25 +99,25 @@ impl Survey {
         let mut awaited = Vec::new();
         for rule in membership.iter_quorum_rules() {
             let is_local_member = rule.iter_members().any(|member| member.id == local_id);
-            let has_answer = |member: &Member| {
+            let is_known = |member: &Member| {
+                let node_id = member.id.get_node_id();
                 member.id == local_id
                     || !member.has_disk()
-                    || suspensions.waived_nodes.contains(&member.id.get_node_id())
                     || self.states.contains_key(&member.id)
-                        && !(is_local_member && self.delegating_ids.contains(&member.id))
+                    || suspensions.waived_nodes.contains(&node_id)
+                    || is_local_member && is_covered(node_id)
             };
-            let is_awaited = |member: &Member| {
-                let is_link_known = self.states.contains_key(&member.id)
-                    || is_local_member && is_covered(member.id.get_node_id());
-                !has_answer(member) && !is_link_known
+            let has_unknown_quorum = rule.find_value(|member| member.id == local_id || !is_known(member));
+            // See `Membership::find_leader_quorum_value`.
+            let may_have_led = |member: &Member| {
+                is_local_member
+                    && !member.id.is_standby()
+                    && !(local_id.is_standby() && rule.is_absent(member.id))
             };
-            let may_have_led = rule.find_value(|member| member.id == local_id || is_awaited(member));
-            let may_have_followed =
-                rule.iter_members().any(|member| is_awaited(member) && !member.id.is_standby())
-                    && rule.find_value(|member| member.id == local_id || !has_answer(member));
-            if may_have_led || may_have_followed {
-                awaited.extend(rule.iter_members().filter(|member| is_awaited(member)));
-            }
+            awaited.extend(
+                rule.iter_members()
+                    .filter(|member| !is_known(member) && (has_unknown_quorum || may_have_led(member))),
+            );
         }
         Some(awaited)
     }

@@ -12,7 +12,7 @@ mod voter;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use zonemeta_protocol::{NodeId, ShardId, StandbyInspection};
+use zonemeta_protocol::{ClusterMap, NodeId, Position, ShardId, StandbyInspection};
 
 pub(crate) use self::messages::{StandbyAppend, StandbyResponse};
 pub use self::voter::{Standby, StandbyHeader};
@@ -90,6 +90,15 @@ impl Standbys {
 
     pub fn handle_tick(&mut self, context: &mut ReplicaContext) {
         self.by_shard.values_mut().for_each(|standby| standby.handle_tick(context));
+    }
+
+    /// `find_era` returns the era of the latest recovery of the shard that starts at a position, or 0.
+    pub fn remove_superseded(
+        &mut self,
+        context: &mut ReplicaContext,
+        find_era: impl Fn(&ClusterMap, ShardId, &Position) -> u64,
+    ) {
+        self.by_shard.values_mut().for_each(|standby| standby.remove_if_superseded(context, &find_era));
     }
 
     pub fn has_standby(&self, shard_id: ShardId, replica_id: ReplicaId) -> bool {

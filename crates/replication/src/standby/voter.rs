@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{DiskFullness, MonotonicTime, NodeId, ShardId, StandbyInspection};
+use zonemeta_protocol::{
+    ClusterMap, DiskFullness, ERA_SHIFT, MonotonicTime, NodeId, Position, ShardId, StandbyInspection,
+};
 
 use super::{StandbyAppend, StandbyResponse};
 use crate::log_record::{EntryId, LogChange, ReplicaRecord, VoteState};
@@ -52,7 +54,11 @@ impl LocalVoter for Standby {
 }
 
 impl Standby {
-    pub(crate) fn new(header: StandbyHeader, vote_state: VoteState, log: LogStore) -> Standby {
+    pub(crate) fn new(header: StandbyHeader, vote_state: VoteState, mut log: LogStore) -> Standby {
+        // A replay keeps the entries before a checkpoint.
+        if header.is_removed {
+            log.truncate_prefix(log.get_last_index());
+        }
         let (announce_at, check_membership_at) = Default::default();
         Standby { header, vote_state, log, binding: None, announce_at, check_membership_at }
     }
@@ -299,6 +305,19 @@ impl Standby {
 
     fn get_tail_source(&self) -> TailSource<'_> {
         TailSource { log: &self.log, vote_state: self.vote_state }
+    }
+
+    pub(super) fn remove_if_superseded(
+        &mut self,
+        context: &mut ReplicaContext,
+        find_era: impl Fn(&ClusterMap, ShardId, &Position) -> u64,
+    ) {
+        let Configuration { generation, unsplit_range, .. } = &self.header.configuration;
+        if !self.is_removed()
+            && find_era(&context.map, self.header.shard_id, &unsplit_range.start) > generation >> ERA_SHIFT
+        {
+            self.remove(context);
+        }
     }
 
     /// The term and the last entry stay, for the surveys of replicas that do not know of the removal.

@@ -149,6 +149,16 @@ impl Model {
         [(); 2].map(|()| candidates.next().unwrap())
     }
 
+    fn measure_single_voter_time(&self, shard: &ShardDescriptor) -> Duration {
+        let get_downtime = |id| match self.input.nodes[id].health {
+            NodeHealth::Down(duration) => duration,
+            _ => Duration::ZERO,
+        };
+        let mut downtimes: Vec<_> = shard.nodes.iter().map(get_downtime).collect();
+        downtimes.sort();
+        downtimes[1]
+    }
+
     fn has_quorum(&self, shard: &ShardDescriptor) -> bool {
         self.count_live_voters(shard) + usize::from(self.has_standbys) >= 2
     }
@@ -187,6 +197,7 @@ impl Model {
                 is_extra_copy_complete: descriptor.extra_copy.is_some()
                     && self.round >= state.extra_copy_done_at,
                 standby_nodes: self.has_standbys.then(|| self.choose_standbys(descriptor)),
+                single_voter_time_s: self.measure_single_voter_time(descriptor).as_secs() as u32,
                 ..self.build_load(state.operation_rate * factor)
             };
             if self.round >= state.measured_at && self.has_quorum(descriptor) {
