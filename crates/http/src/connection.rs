@@ -22,6 +22,8 @@ const MAX_CONNECTION_UNSENT_BYTES: usize = 32 << 20;
 const MAX_NODE_UNSENT_BYTES: usize = 4 * MAX_CONNECTION_UNSENT_BYTES;
 /// A response up to this size is never refused. Its request permit bounds the total.
 const MAX_SMALL_RESPONSE_BYTES: usize = 16 << 10;
+/// A response up to this size skips the counter that all threads share. Request permits limit these to 16 MiB.
+const MAX_UNCOUNTED_BYTES: usize = 512;
 /// An HTTP/2 client can answer pings and still never open its window, so TCP's timeouts do not detect it.
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 /// After a queueing delay of zero, the next requests skip its system call for this long.
@@ -114,6 +116,18 @@ impl Connection {
 pub(crate) struct ResponseBudget(AtomicUsize);
 
 impl ResponseBudget {
+    fn add_bytes(&self, size_bytes: usize) {
+        if size_bytes > MAX_UNCOUNTED_BYTES {
+            self.0.fetch_add(size_bytes, Ordering::Relaxed);
+        }
+    }
+
+    fn remove_bytes(&self, size_bytes: usize) {
+        if size_bytes > MAX_UNCOUNTED_BYTES {
+            self.0.fetch_sub(size_bytes, Ordering::Relaxed);
+        }
+    }
+
     pub fn check_capacity(&self, connection: &Connection) -> Result<(), Error> {
         let (scope, limit) = if connection.unsent.lock().unwrap().size_bytes >= MAX_CONNECTION_UNSENT_BYTES {
             ("connection", MAX_CONNECTION_UNSENT_BYTES)
@@ -188,7 +202,7 @@ impl UnsentBody {
         budget: &'static ResponseBudget,
         permit: SemaphorePermit<'static>,
     ) -> UnsentBody {
-        budget.0.fetch_add(data.len(), Ordering::Relaxed);
+        budget.add_bytes(data.len());
         let mut unsent = connection.unsent.lock().unwrap();
         let number = unsent.next_number;
         unsent.next_number += 1;
@@ -207,7 +221,7 @@ impl AsRef<[u8]> for UnsentBody {
 
 impl Drop for UnsentBody {
     fn drop(&mut self) {
-        self.budget.0.fetch_sub(self.data.len(), Ordering::Relaxed);
+        self.budget.remove_bytes(self.data.len());
         let mut unsent = self.connection.unsent.lock().unwrap();
         unsent.size_bytes -= self.data.len();
         unsent.deadlines.remove(&self.number);

@@ -7,7 +7,7 @@ use crate::MonotonicTime;
 /// The level rises from 0 to 1 between these loads. A load includes the worker's waits for the log thread, flushes
 /// and merges, so these need no margin of their own.
 const LOW_LOAD: f64 = 0.7;
-const HIGH_LOAD: f64 = 0.92;
+const HIGH_LOAD: f64 = 0.978;
 /// The time constant of the moving average.
 const SMOOTHING_TIME: Duration = Duration::from_millis(200);
 

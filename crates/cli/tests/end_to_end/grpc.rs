@@ -43,6 +43,26 @@ fn assert_error<T: std::fmt::Debug>(result: Result<T, Status>, code: Code, error
 }
 
 #[tokio::test]
+async fn answer_every_call_of_a_burst_beyond_the_stream_limit() {
+    let cluster = DevCluster::start(3);
+    let mut client = MetadataClient::new(connect_channel(&cluster).await);
+    call_method!(client.create_bucket(CreateBucketRequest { bucket: "burst" })).unwrap();
+    let start_call = |index: u32| {
+        let (mut client, key) = (client.clone(), format!("<{index}>"));
+        async move {
+            let status =
+                call_method!(client.get_object(GetObjectRequest { bucket: "burst", key: &key })).unwrap_err();
+            match status.code() {
+                Code::NotFound => assert!(status.message().contains(&key), "{status:?}"),
+                _ => assert_error::<()>(Err(status), Code::Unavailable, "retry_later"),
+            }
+        }
+    };
+    let calls: tokio::task::JoinSet<_> = (0..10_000).map(start_call).collect();
+    tokio::time::timeout(TIMEOUT, calls.join_all()).await.unwrap();
+}
+
+#[tokio::test]
 async fn serve_objects_versions_and_garbage() {
     let cluster = get_shared_cluster();
     let mut client = MetadataClient::new(connect_channel(&cluster).await);

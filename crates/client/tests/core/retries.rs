@@ -1,6 +1,17 @@
 use crate::harness::*;
 
 #[test]
+fn end_forwarded_operations_within_the_time_of_their_attempts() {
+    let mut harness = Harness::new_cold(build_settings());
+    for _ in 0..100 {
+        harness.submit_with_options(build_get(), build_options(500, 4, RetryPolicy::Backoff));
+    }
+    harness.answer_next(0, Ok(Reply::Proxy));
+    harness.advance_time(2010);
+    assert_eq!(harness.results.len(), 100);
+}
+
+#[test]
 fn back_off_exponentially_until_max_attempts() {
     let mut harness = Harness::new_warm(
         CoreSettings { has_retry_budget: false, ..build_settings() },

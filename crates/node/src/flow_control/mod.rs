@@ -17,12 +17,16 @@ use zonemeta_protocol::compute_level;
 pub(crate) use self::cycle::Batching;
 pub(crate) use self::processor::WorkerLoads;
 
+/// From this load on, a worker has no time to spare for background work.
+pub(crate) const SATURATED_LOAD: f64 = 0.92;
 /// The replication cycle at level 1.
-const MAX_CYCLE_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_CYCLE_INTERVAL: Duration = Duration::from_millis(8);
 /// Workers share a grid, and so their syncs, only if their cycles are exactly equal.
 const CYCLE_STEP: Duration = Duration::from_micros(500);
-/// The longest delay of a request or a response at level 1.
-const MAX_CLIENT_DELAY: Duration = Duration::from_millis(22);
+/// The longest delay of a request or a response, and the level that reaches it. Above that level, a longer delay would
+/// add more latency than it removes from the queues.
+const MAX_CLIENT_DELAY: Duration = Duration::from_millis(26);
+const MAX_CLIENT_DELAY_LEVEL: f64 = 0.67;
 /// On a congested path, a message waits this many times as long for others as its packet waits in the network.
 const INTERVAL_PER_QUEUEING_DELAY: u32 = 2;
 /// Just below the 40 ms after which Linux sends an acknowledgement in a packet of its own.
@@ -43,7 +47,7 @@ pub(crate) fn compute_network_interval(queueing_delay: Duration) -> Duration {
 pub(crate) fn compute_request_interval_ms(load: f64, view: &LivenessView) -> u8 {
     let queueing_delay = view.local_delay;
     // A connection has far fewer messages than a cycle, so a short delay would batch none of them.
-    let level = compute_level(load);
+    let level = (compute_level(load) / MAX_CLIENT_DELAY_LEVEL).min(1.0);
     MAX_CLIENT_DELAY
         .mul_f64(level * level)
         .max(compute_network_interval(queueing_delay).min(MAX_CONGESTED_CLIENT_DELAY))
@@ -70,7 +74,7 @@ mod tests {
         };
         assert_eq!(run_phase(100, 15), Duration::ZERO);
         assert_eq!(run_phase(1, 50), Duration::ZERO);
-        assert_eq!(run_phase(10, 50), MAX_CYCLE_INTERVAL);
+        assert_eq!(run_phase(20, 50), MAX_CYCLE_INTERVAL);
         assert_eq!(run_phase(4, 15), Duration::ZERO);
     }
 

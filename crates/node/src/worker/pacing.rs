@@ -7,7 +7,8 @@ use zonemeta_replication::ShardMessage;
 
 use super::Worker;
 use crate::flow_control::{
-    LoadEstimator, compute_cycle_interval, compute_network_interval, compute_request_interval_ms,
+    LoadEstimator, SATURATED_LOAD, compute_cycle_interval, compute_network_interval,
+    compute_request_interval_ms,
 };
 
 #[derive(Default)]
@@ -33,8 +34,7 @@ impl Worker {
             .loads
             .publish_load(self.index, self.pacing.load.record_sample(now, runnable_time));
         // Longer cycles can no longer make room for repair.
-        self.context.repair.usage.is_processor_busy =
-            compute_cycle_interval(load) == compute_cycle_interval(1.0);
+        self.context.repair.usage.is_processor_busy = load >= SATURATED_LOAD;
         self.batching.requested_interval = compute_cycle_interval(load);
         self.effect_buffer.request_interval_ms = compute_request_interval_ms(load, &self.context.view);
     }

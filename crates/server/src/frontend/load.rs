@@ -12,7 +12,7 @@ use crate::system::runnable_clock::RunnableClock;
 
 /// The longest wait for a shared packet at level 1. A caller's request and its response can each wait this long, on top of
 /// the delays that the nodes ask for.
-const MAX_DELAY_MS: f64 = 5.0;
+const MAX_DELAY_MS: f64 = 8.0;
 /// A longer time between two rounds ends the backlog.
 const IDLE_TIME: Duration = Duration::from_millis(250);
 

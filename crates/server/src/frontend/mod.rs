@@ -38,8 +38,6 @@ pub(crate) struct FrontendThread {
     pub runtime: Handle,
     /// Connects only when it is used.
     pub client: Client,
-    /// Each connection holds a clone.
-    connection_token: Arc<()>,
 }
 
 pub(crate) struct Frontend {
@@ -60,7 +58,7 @@ impl Frontend {
                 load::initialize_thread(thread_client);
                 runtime.block_on(std::future::pending())
             })?;
-            anyhow::Ok(FrontendThread { runtime: handle, client, connection_token: Arc::default() })
+            anyhow::Ok(FrontendThread { runtime: handle, client })
         };
         Ok(Arc::new(Frontend {
             threads: (0..settings.thread_count).map(start_thread).collect::<Result<_, _>>()?,
@@ -78,19 +76,20 @@ impl Frontend {
         self.settings.max_connection_count - self.connection_permits.available_permits()
     }
 
-    /// Runs `serve_connection` for each connection to `listener`, on the thread that has the fewest.
+    /// Runs `serve_connection` for each connection to `listener`, on the thread that has the fewest of them.
     pub fn serve_listener<F: Future<Output = ()> + Send + 'static>(
         self: &Arc<Self>,
         listener: TcpListener,
         serve_connection: impl Fn(AcceptedSocket, Client) -> F + Send + Sync + 'static,
     ) {
         let frontend = self.clone();
+        // Each connection holds a clone of its thread's token.
+        let tokens: Vec<_> = self.threads.iter().map(|_| Arc::new(())).collect();
         let assign_socket = move |socket| {
-            let thread =
-                frontend.threads.iter().min_by_key(|thread| Arc::strong_count(&thread.connection_token));
-            let thread = thread.expect("thread_count is at least 1");
-            let (token, task) =
-                (thread.connection_token.clone(), serve_connection(socket, thread.client.clone()));
+            let choice =
+                frontend.threads.iter().zip(&tokens).min_by_key(|(_, token)| Arc::strong_count(token));
+            let (thread, token) = choice.expect("thread_count is at least 1");
+            let (token, task) = (token.clone(), serve_connection(socket, thread.client.clone()));
             thread.runtime.spawn(async move {
                 task.await;
                 drop(token);
