@@ -176,17 +176,21 @@ fn learn_the_limit_of_slow_and_fast_disks() {
     }
 }
 
+/// Merges get 85% of the spare bandwidth, or three times the log's rate if that is less.
 #[test]
 fn rarely_probe_a_known_limit_while_the_engine_is_not_behind() {
-    let mut model = Model { is_engine_current: true, ..Model::new(22, &[WriteClass::Compaction]) };
-    model.run_seconds(30);
-    let summaries: Vec<_> = (0..120).map(|_| model.run_seconds(1)).collect();
-    let stall_count = summaries.iter().filter(|summary| summary.max_sync_latency > 8 * STEP).count();
-    let compaction_rate = summaries.iter().map(|summary| summary.compaction_rate).sum::<f64>() / 120.0;
-    assert!(
-        stall_count <= 8 && compaction_rate > 0.85 * 16.0,
-        "{stall_count} stalls at {compaction_rate} MiB/s"
-    );
+    for (disk_mib_s, min_rate) in [(22, 0.85 * 16.0), (32, 0.99 * 18.0)] {
+        let mut model =
+            Model { is_engine_current: true, ..Model::new(disk_mib_s, &[WriteClass::Compaction]) };
+        model.run_seconds(30);
+        let summaries: Vec<_> = (0..120).map(|_| model.run_seconds(1)).collect();
+        let stall_count = summaries.iter().filter(|summary| summary.max_sync_latency > 8 * STEP).count();
+        let compaction_rate = summaries.iter().map(|summary| summary.compaction_rate).sum::<f64>() / 120.0;
+        assert!(
+            stall_count <= 8 && compaction_rate > min_rate,
+            "{stall_count} stalls at {compaction_rate} MiB/s; disk_mib_s={disk_mib_s}"
+        );
+    }
 }
 
 #[test]
@@ -371,11 +375,13 @@ fn react_to_stalls_that_are_shorter_than_an_outdated_baseline() {
     let (mut scheduler, mut now) = (model.scheduler, model.now);
     let initial_rate = scheduler.get_bytes_per_second();
     // A throttle lets syncs pass until the period's allowance is used, and then holds one until the next.
-    for latency_ms in [[1; 40].as_slice(), &[60]].concat().repeat(5) {
-        run_sync(&mut scheduler, &mut now, Duration::from_millis(latency_ms), 4096);
-        _ = scheduler.request_write(now, WriteClass::Compaction, CHUNK_BYTES);
+    for stall_count in [5, 10] {
+        for latency_ms in [[1; 40].as_slice(), &[60]].concat().repeat(stall_count) {
+            run_sync(&mut scheduler, &mut now, Duration::from_millis(latency_ms), 4096);
+            _ = scheduler.request_write(now, WriteClass::Compaction, CHUNK_BYTES);
+        }
+        assert!(scheduler.get_bytes_per_second() < initial_rate * 3 / 4, "after {stall_count} more stalls");
     }
-    assert!(scheduler.get_bytes_per_second() < initial_rate * 3 / 4);
 }
 
 #[test]
