@@ -34,9 +34,9 @@ pub struct WaitCauses {
     ready_process_numbers: BTreeMap<usize, u32>,
     /// The pairs of nodes that have not heard each other, since the cluster was last undisturbed.
     silent_links: Vec<(usize, usize)>,
-    /// By shard and replica ID.
-    configurations: BTreeMap<(ShardId, u64), Configuration>,
-    /// Per shard: when one of those last changed.
+    /// All that each replica has had, by shard and replica ID. A restart passes through earlier ones again.
+    configurations: BTreeMap<(ShardId, u64), Vec<Configuration>>,
+    /// Per shard: when a replica last had a new one.
     reconfigured_at: BTreeMap<ShardId, Nanos>,
 }
 
@@ -55,12 +55,9 @@ impl WaitCauses {
 
     pub fn record_configuration(&mut self, replica: &ReplicaInspection, time: Nanos) {
         let (key, end) = ((replica.descriptor.id, replica.replica_id), &replica.descriptor.range.end);
-        if self
-            .configurations
-            .get(&key)
-            .is_none_or(|known| (&known.0, &known.1) != (&replica.voter_halves, end))
-        {
-            self.configurations.insert(key, (replica.voter_halves.clone(), end.clone()));
+        let known = self.configurations.entry(key).or_default();
+        if !known.iter().rev().any(|known| (&known.0, &known.1) == (&replica.voter_halves, end)) {
+            known.push((replica.voter_halves.clone(), end.clone()));
             self.reconfigured_at.insert(key.0, time);
         }
     }
