@@ -36,6 +36,9 @@ and writes again. With it forced on in every seed:
 | Snapshots write bounded tables | 2 of 500 | A snapshot, and a burst of deletes, left the log too little |
 | Snapshots leave four write buffers, and unflushed bytes count twice | 0 of 600 | |
 
+One seed in 55,000 still failed. A read job's snapshot kept the inputs of merges, so the merges filled the disk, and a flush
+gave up in the same call in which that space was freed. Merges now wait while such tables exceed half of the spare space.
+
 Most causes need rows larger than a block, which no earlier test had on a small disk.
 
 ## Repair

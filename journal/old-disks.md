@@ -63,9 +63,9 @@ sixteenth counted pre-votes sent to a dead node, and now counts those to the liv
 
 With the old rule as a deliberate bug, 12 of 600 seeds fail, five of them with a wrong answer to a client.
 
-The simulator no longer finds the deliberate bug `vote-after-restart` (2 seeds before; none in 1,200, also with the leader isolated
-up to 400 ms later). A restarted voter now needs the leader's answer first. The patch is removed, and
-`start_only_after_support_from_before_restart_has_expired` still covers the wait.
+The simulator then no longer found the deliberate bug `vote-after-restart` (2 seeds before; none in 1,200, also with the leader isolated
+up to 400 ms later). Two other waits hid it: a restarted voter needs the leader's answer to its survey, and the recovery fence
+waits 400 ms for it. Only a waiver ends both, so a fault now delivers one as the followers start. That finds the bug in 30 seeds.
 
 The promise check twice saw a wait after a graceful stop. A node with 139 replicas ran out of its 8 s at ten transfers per second,
 and never announced its departure. It now transfers 100 per second.

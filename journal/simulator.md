@@ -102,3 +102,23 @@ are injected in addition to the others, because two more kinds in the random sub
 | `omit-drift-margin` | 1 of 3,000 | 5 of 300 |
 
 The weakest detection is now `keep-removed-leader`, after 324 seeds.
+
+## Halving the cost of a seed
+
+Not reached. The profile is flat: no function has over 2%, apart from allocation (13%) and copying (7%). Invariant checks take 13 to 17%,
+and the engine's flushes and merges 11 to 16%. Processor seconds for seeds 0 to 199, one run each, side by side on a busy machine:
+
+| Build | Seconds |
+|---|--:|
+| `a2183f7` | 76 |
+| An in-memory file system without linear scans, and fewer repeated checks; manifests are now stored twice | 73 |
+| The first two changes with link-time optimization | 55 |
+| Profile-guided too | 49 |
+
+**Wrong guess:** that the allocator was the cause, because 91% of its time is one cache miss on its free list. glibc, jemalloc and
+tcmalloc were all within 9% of mimalloc. The miss only moves to the first use of the memory.
+
+## Which waits are allowed
+
+The first rule let any shard wait if the outage directly followed the random faults. `waits.rs` now evaluates the documented table. It
+uses the faults, the stops and the heartbeats, because asking the protocol why it waits would excuse every wait.
