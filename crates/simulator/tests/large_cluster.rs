@@ -137,3 +137,18 @@ fn confine_failures_to_the_shards_of_a_slow_machine() {
         );
     }
 }
+
+/// Without relays, the first case collapses. In the second, their followers saturate too, and clients must reject.
+#[test]
+fn keep_serving_when_machines_run_out_of_packets() {
+    for (packet_rate, min_success_ratio) in [(2500, 0.999), (2000, 0.9)] {
+        let report = cut_off_zone(&format!(
+            "--slow-percent 11 --sudden-slowdown --packet-rate {packet_rate} --before-s 1 --after-s 6"
+        ));
+        let success_ratio = compute_success_ratio(&report.seconds[6..]);
+        assert!(
+            success_ratio >= min_success_ratio,
+            "packet_rate={packet_rate}: success_ratio is {success_ratio}"
+        );
+    }
+}

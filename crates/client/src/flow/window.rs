@@ -182,9 +182,12 @@ impl Window {
             delay += RISE_GAIN * delay.saturating_sub(previous_delay);
         }
         let factor = 1.5 / (0.5 + delay.div_duration_f64(TARGET_DELAY));
-        // A change shows in the delay about two rounds later, so the full correction would oscillate.
-        let factor =
-            if self.state == State::Open || delay < EMPTY_QUEUE_DELAY { factor } else { factor.sqrt() };
+        // A small window sees the effect of a change two rounds later, so the full correction would oscillate.
+        let factor = if self.state == State::Open || delay < EMPTY_QUEUE_DELAY || self.size >= INITIAL_SIZE {
+            factor
+        } else {
+            factor.sqrt()
+        };
         if factor >= 1.0 {
             let decayed_size = self.size / (1.0 + round_duration.div_duration_f64(MEMORY_TIME));
             let max_size = decayed_size.max(HEADROOM_FACTOR * peak_count);

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::call::{Failure, Phase};
+use super::peer::Peer;
 use super::router::Router;
 use super::waiters::Waiter;
 use crate::effects::Timer;
@@ -18,8 +19,25 @@ const MAX_PREDICTED_WAIT: Duration = Duration::from_secs(2);
 pub(super) const LONG_TIMEOUT: Duration = MAX_PREDICTED_WAIT.saturating_mul(TIMEOUT_PER_WAIT);
 
 impl Router {
+    /// Rejects a call for a congested node, for which no follower can relay it. Returns whether it did.
+    fn shed_for_congested_node(&mut self, key: CallKey) -> bool {
+        let call = &self.calls[key];
+        let is_shed = |peer: &&Peer| {
+            peer.pending_relay_count > 0
+                && self.get_time() < peer.congested_until
+                && call.can_fail_at_once()
+                && call.options.get_request_timeout() < LONG_TIMEOUT
+        };
+        let Some(peer) = call.last_peer.map(|peer| &self.peers[peer]).filter(is_shed) else { return false };
+        self.shed_call(key, format!("the path to {} is congested, and no follower can relay", peer.address));
+        true
+    }
+
     /// Returns whether the call was queued or rejected.
     pub(super) fn wait_for_window(&mut self, key: CallKey) -> bool {
+        if self.shed_for_congested_node(key) {
+            return true;
+        }
         let (now, window) = (self.core_context.now.monotonic, &mut self.core_context.window);
         let call = &self.calls[key];
         if !call.needs_admission
@@ -79,6 +97,10 @@ impl Router {
     pub(super) fn reject_call(&mut self, key: CallKey) {
         let round_trip_ms = self.core_context.window.estimator.mean.round_trip.as_millis();
         let message = format!("the client's congestion window is full; the round trip is {round_trip_ms} ms");
+        self.shed_call(key, message);
+    }
+
+    fn shed_call(&mut self, key: CallKey, message: String) {
         let waiter_count = self.window_waiters.count_predecessors(self.calls[key].request.get_bucket_id());
         let retry_after = self.core_context.window.estimate_wait(waiter_count + 1);
         let retry_after_ms = retry_after.clamp(TARGET_DELAY, MAX_PREDICTED_WAIT).as_millis() as u32;

@@ -71,6 +71,10 @@ impl Router {
         }
         let node = self.routes.find_route(RouteKey::AnyNode).map(|route| route.leader);
         for peer in node.into_iter().chain(self.routes.draw_unregistered_seed(&mut self.core_context)) {
+            // The failures of other nodes say little about this one when every zone has them.
+            if self.peers[peer].suspect_since.is_none() {
+                self.peers.get_zone(peer).failure_count = 0;
+            }
             self.peers.probe_peer(&mut self.core_context, peer);
         }
     }

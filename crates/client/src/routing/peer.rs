@@ -49,6 +49,8 @@ pub(super) struct Peer {
     pub round_trip: RecentDelay,
     /// How many further calls to the peer's shards go through followers.
     pub pending_relay_count: u32,
+    /// Until then, a report of congestion is recent enough to reject calls.
+    pub congested_until: MonotonicTime,
     pub timer: Option<(TimerKey, MonotonicTime)>,
     /// The routes that wait for the next answer or failure.
     pub waiters: Vec<RouteKey>,

@@ -142,6 +142,11 @@ impl Peers {
     /// Pings the peer, unless a ping is unanswered or it is too early.
     pub fn probe_peer(&mut self, core_context: &mut CoreContext, index: PeerIndex) {
         self.allow_reconnect(core_context, index);
+        // A ping costs a congested node as much as a request, so it counts like a relayed one.
+        if let Some(remaining_count) = self[index].pending_relay_count.checked_sub(1) {
+            self[index].pending_relay_count = remaining_count;
+            return;
+        }
         let earliest_time = self[index].next_dial_at.max(core_context.window.silence.get_send_time());
         if self[index].ping_sent_at.is_none() && core_context.now.monotonic >= earliest_time {
             self.send_ping(core_context, index);

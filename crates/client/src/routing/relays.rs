@@ -17,11 +17,14 @@ const RELAY_DELAY: Duration = Duration::from_millis(750);
 /// The calls that are relayed after the latest report of a node's congestion. A count instead of a duration suits every
 /// request rate, and returns the clients to the node gradually.
 const RELAYED_CALLS_PER_REPORT: u32 = 4;
+/// A stale report may cause a relay, which costs only latency, but no rejection.
+const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 
 impl Router {
     pub(super) fn record_congested_node(&mut self, node_id: NodeId) {
         if let Some(peer) = self.routes.find_node_peer(node_id) {
             self.peers[peer].pending_relay_count = RELAYED_CALLS_PER_REPORT;
+            self.peers[peer].congested_until = self.get_time() + REPORT_LIFETIME;
         }
     }
 
@@ -40,8 +43,7 @@ impl Router {
         self.peers[peer].pending_relay_count = remaining_count;
         let members = route.members.iter().copied().filter(|&member| {
             member != peer
-                && self.peers[member].established_at.is_some()
-                && self.peers[member].pending_relay_count == 0
+                && self.peers[member].congested_until <= self.core_context.now.monotonic
                 && !self.peers.is_suspect(member)
         });
         // The other zone may have failed without this client's knowledge.

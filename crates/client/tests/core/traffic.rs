@@ -114,6 +114,19 @@ fn avoid_a_silent_zone_after_a_few_of_its_nodes_and_keep_its_connections() {
 }
 
 #[test]
+fn fetch_the_map_when_removed_nodes_have_made_every_zone_suspect() {
+    let mut harness = Harness::new_large();
+    harness.run_reads(&Vec::from_iter(1..=9), 100, |_| 0);
+    harness.silent_nodes.extend(0..=NODE_COUNT);
+    for connection in harness.connections.clone().into_keys() {
+        harness.disconnect(connection, Disconnect::Lost);
+    }
+    harness.submit_with_options(build_shard_read(1), build_options(30_000, 1, RetryPolicy::Backoff));
+    let sent = harness.wait_for_request().unwrap();
+    assert!(sent.node > 9 && matches!(sent.request.body, RequestBody::GetMap { .. }), "{sent:?}");
+}
+
+#[test]
 fn limit_concurrent_handshakes_of_a_new_client() {
     let mut harness = Harness::new_large();
     for shard_id in 1..=NODE_COUNT {

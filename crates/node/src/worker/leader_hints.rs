@@ -3,6 +3,8 @@
 //! A node's leaders move together when it fails or returns. A client would otherwise pay a redirect for each. It
 //! also hears from a node's peers several times as often as from the node, and through no queue.
 
+use std::time::Duration;
+
 use zonemeta_protocol::{NodeId, PeerObservations, Rejection, ShardId};
 use zonemeta_replication::LeaderHint;
 
@@ -11,13 +13,18 @@ use crate::Effect;
 
 /// Keeps a redirect within one packet.
 const MAX_HINT_COUNT: usize = 192;
+/// A peer with this queueing delay may hear too few nodes to judge itself.
+const SEVERE_DELAY: Duration = Duration::from_millis(200);
 
 impl Worker {
     pub(super) fn attach_leader_hints(&mut self) {
         let mut effects = std::mem::take(&mut self.effect_buffer.effects);
         let mut hints = None;
         let view = &self.context.view;
-        let congested_peers = view.peers.iter().filter(|peer| peer.is_live && peer.is_congested);
+        let congested_peers = view
+            .peers
+            .iter()
+            .filter(|peer| peer.is_congested || peer.latest_delay > SEVERE_DELAY.max(4 * view.local_delay));
         let congested_nodes = Vec::from_iter(
             congested_peers.map(|peer| peer.node_id).chain(view.is_congested.then_some(self.context.node_id)),
         );
