@@ -6,7 +6,7 @@ received it row by row, one chunk at a time, at up to 32 MiB/s. An outage of 200
 
 ## Options
 
-Only the last was built. The figures of the others are estimates.
+The figures of the first three are estimates. The first was [built and compared](#the-log-on-disk) later.
 
 | Option | Bytes sent | Cost during the outage | Why not |
 |---|---|---|---|
@@ -23,6 +23,36 @@ Both are recorded as *replaced ranges*, which an export copies in full. They hol
 
 The sender merges its runs into new blocks. Sending the stored blocks of each run would save it that work, but would also
 copy superseded rows and other shards' edges, and could not leave out unchanged rows.
+
+## The log on disk
+
+Commit `da8a2b7` has `compare_catch_up`, which builds both designs on the real log and engine, and checks that they give
+the same rows. It is one thread without Raft or a network, and it verifies no log checksum. An outage of 60 s at 7,500
+writes/s in 48 shards, on 500,000 rows; one run on a busy machine, from an empty page cache:
+
+| Design | Sent | Read by both sides | Written | CPU | Time |
+|---|---|---|---|---|---|
+| Log, each shard by its index, as Raft asks for entries | 120 MB | 1,780 MB in 463,000 calls | 219 MB | 28.4 s | 91 s |
+| Log, all shards in one pass | 120 MB | 178 MB in 27 calls | 221 MB | 1.2 s | 2.7 s |
+| **Changed rows** | 93 MB | 97 MB in 1,340 calls | 192 MB | 1.1 s | 2.1 s |
+
+One pass is nearly as cheap as changed rows, which we had not expected. It loses for other reasons. All shards must advance
+together. The survivors retain 178 MB of log and 7 MB of index per minute, or 256 GB and 10 GB in a day. And a wiped node
+or an interrupted copy needs the other mechanism anyway.
+
+## At 50 million records
+
+| Fault | Cause | Fix |
+|---|---|---|
+| After a start, a quarter of all operations were rejected for 25 s | The start replayed the previous run's 49 verifications. Each digest held one of four background threads for a shard of 200 MB, and the checkpoint's flush waited behind them | A start skips them, and a digest is a chain of jobs of 4 MiB. Skipping only the entries known as committed was not enough: an idle shard ends with its verification |
+| A start took 3.2 to 5.7 s | Partly the above. It also read the tables' indexes one at a time | It starts all those reads first. 1.4 s, but on a less busy disk |
+| `status` showed 3.3 GB left of 9.7 | A wiped node's replica had become a voter, for which only recent runs were counted | The unconfirmed promotion marks it as empty. The time now follows the decrease of the estimate, and not the bytes sent |
+| Ten interruptions added 44 to 91% on small data | 16 snapshots were in transit, and each lost its uncommitted chunks | Eight are, and a slow one commits early. 13% at this size; the two changes were not measured apart |
+
+With all three nodes on one virtual disk that compilers also used, the lookups alone needed 21,000 reads/s. Syncs were then
+slow whatever the repair did, the senders' budgets stayed at 2 MiB/s, and a rebuild ran at 4 to 13 MB/s.
+
+The rebuild of 121 MiB/s on small data was mostly the growth of the budgets, which takes about 6 s.
 
 ## Single runs
 
