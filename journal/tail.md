@@ -53,6 +53,6 @@ were that had completed meanwhile.
 Seed 1634 found that erasing old rows on a full disk rewrote the applied row while a tail's start was being flushed. The next
 start then took the log for damaged.
 
-A review by reading found four more faults, which are fixed but have no test of their own: a full disk erased the rows that
+A review by reading found four more faults, which `race_tests.rs` now covers: a full disk erased the rows that
 another voter's tail relied on; an installation kept a commit index beyond entries that raft-rs had just replaced; a delayed
 handoff could conflict with committed entries and panic; and a snapshot older than the last checkpoint was accepted.
