@@ -64,7 +64,9 @@ pub fn build_router(
 }
 
 async fn handle_operation(request: Request) -> Result<Response, Failure> {
-    let (parts, body) = request.into_parts();
+    let (mut parts, body) = request.into_parts();
+    // One HTTP/2 connection can have thousands of requests that wait for their bodies.
+    parts.headers = Default::default();
     // The body is read before any rejection: closing a connection with unread data resets it, and the reset
     // can discard the response.
     let BufferedBody { bytes, reservation: _reservation, permit } =

@@ -1,8 +1,10 @@
 //! The flow control of the current frontend thread: first requests share packets, and then some are rejected.
 
 use std::cell::RefCell;
+use std::sync::LazyLock;
 use std::time::Duration;
 
+use prometheus_client::metrics::counter::Counter;
 use zonemeta_client::Client;
 use zonemeta_protocol::{LoadEstimator, MonotonicTime, compute_level};
 use zonemeta_transport::read_monotonic_clock;
@@ -16,6 +18,9 @@ const MAX_DELAY_MS: f64 = 8.0;
 /// A longer time between two rounds ends the backlog.
 const IDLE_TIME: Duration = Duration::from_millis(250);
 
+/// The requests that all frontend threads have not admitted.
+pub(crate) static REJECTIONS: LazyLock<Counter> = LazyLock::new(Counter::default);
+
 thread_local! {
     static LOAD: RefCell<Option<ThreadLoad>> = const { RefCell::new(None) };
 }
@@ -26,6 +31,8 @@ struct ThreadLoad {
     clock: RunnableClock,
     estimator: LoadEstimator,
     max_delay_ms: u8,
+    /// Of the current round.
+    rejection_count: u64,
     round_finished_at: MonotonicTime,
 }
 
@@ -37,6 +44,7 @@ pub(super) fn initialize_thread(client: Client) {
         clock: RunnableClock::open(),
         estimator: LoadEstimator::default(),
         max_delay_ms: 0,
+        rejection_count: 0,
         round_finished_at: MonotonicTime::default(),
     }));
 }
@@ -50,7 +58,9 @@ pub(crate) fn admit_request(weight: RequestWeight) -> bool {
         if load.limiter.is_round_empty() {
             load.start_round();
         }
-        load.limiter.admit_request(weight)
+        let is_admitted = load.limiter.admit_request(weight);
+        load.rejection_count += u64::from(!is_admitted);
+        is_admitted
     })
 }
 
@@ -71,6 +81,9 @@ impl ThreadLoad {
     fn finish_round(&mut self) {
         let now = read_monotonic_clock();
         self.round_finished_at = now;
+        if self.rejection_count > 0 {
+            REJECTIONS.inc_by(std::mem::take(&mut self.rejection_count));
+        }
         if self.limiter.finish_round(now) {
             let load = self.estimator.record_sample(now, self.clock.read_time());
             self.max_delay_ms = (MAX_DELAY_MS * compute_level(load)) as u8;

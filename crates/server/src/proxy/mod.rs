@@ -14,7 +14,7 @@ use zonemeta_client::{Client, ClientConfig, Options};
 use zonemeta_protocol::Operation;
 use zonemeta_transport::Identity;
 
-use crate::frontend::{Frontend, FrontendSettings, Monitored};
+use crate::frontend::{Frontend, FrontendSettings, Monitored, load};
 use crate::lifecycle::process::{build_runtime, install_handlers};
 use crate::monitoring::metrics::encode_registry;
 use crate::network::listener::{bind_listener, resolve_listen_address};
@@ -132,6 +132,11 @@ impl Monitored for Proxy {
         let mut registry = Registry::with_prefix("zonemeta");
         registry.register("requests", "Native requests received", self.native_requests.clone());
         registry.register("http_requests", "HTTP requests received", self.http_requests.clone());
+        registry.register(
+            "shed_requests",
+            "Requests rejected for lack of processor time",
+            load::REJECTIONS.clone(),
+        );
         registry.register(
             "failed_handshakes",
             "Connections that failed TLS or Hello",
