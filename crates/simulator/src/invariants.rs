@@ -83,12 +83,11 @@ impl World {
         let delay = self.random.draw_uniform(CHECK_INTERVAL / 2..=CHECK_INTERVAL * 3 / 2);
         self.queue.schedule_after(delay, Event::CheckInvariants);
         self.check_maps()?;
-        if self.is_shard_between_workers() {
-            return Ok(());
-        }
         let members = self.machines.iter().filter_map(|machine| machine.get_member());
         let workers = members.flat_map(|member| &member.workers);
-        let inspections: Vec<_> = workers.flat_map(|thread| thread.worker.inspect_replicas()).collect();
+        let mut inspections: Vec<_> = workers.flat_map(|thread| thread.worker.inspect_replicas()).collect();
+        inspections
+            .extend((0..self.machines.len()).filter_map(|node| self.find_migrating_replica(node).cloned()));
         for replica in &inspections {
             check_zones(replica)?;
             if self.scenario.final_outage_zone.is_some() {
@@ -103,6 +102,10 @@ impl World {
             replicas.values().flatten().filter(|(_, status)| status.is_serving).collect();
         leases.sort_by_key(|(_, status)| std::cmp::Reverse(status.term));
         leases.iter().try_for_each(|(node_id, status)| self.invariants.record_lease(*node_id, status))?;
+        // The rest checks nothing, and would take a migrating replica for a lost one.
+        if self.is_shard_between_workers() {
+            return Ok(());
+        }
         leases.retain(|(_, status)| status.has_lease);
         self.update_repair_state(&leases, &inspections);
         self.update_health(&replicas);
