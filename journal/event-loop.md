@@ -64,6 +64,26 @@ where nothing measures or rejects it, so a round reads an eighth of the readable
   from 10 s after it, presumably because merges then take part of the core; we did not confirm that.
 - We expected the longer cycle to free 4% of the core and close the gap. Its gain is within the spread, so it was not kept.
 
+## Second attempt
+
+With a cheaper engine and [allocator](proxy.md#cache-misses), a full run at 21,000 had a median window of 37 ms and a worst one of 57.
+We then compared settings on three nodes with 999 clients at 21,000, for 24 s. Each figure is the worst window's p99 in one run, in ms.
+
+| Change | p99 |
+|---|---|
+| None: a cycle of 5 ms, `max_delay` of 22 ms, 32 reads per round | 62, 53, 63 |
+| 16 reads per round | 69, 59, 59 |
+| A cycle of 8 ms | 44, 51, 57 |
+| `max_delay` of 30 ms | 53, 61, 48 |
+| A packet of only reads waits up to 34 ms, because its response need not wait for a commit | 63, 61, 44 |
+| That, a cycle of 7 ms, and 16 ms for a mutation's request | 54, 52, 46 |
+
+The rule for reads was no better than a longer `max_delay`, so it was dropped. The curves of both intervals now continue above 92% load,
+to 8 ms and 26 ms at 98%. They are unchanged below it, so lighter loads keep their latency.
+
+A survivor's profile then had sends at 21%, receives 8%, TLS 5%, page faults 5% and Raft 8%. Acknowledgements that a receive sends at
+once are 3 of those 8 points. Peeking would avoid them at the cost of a second system call, and was not built.
+
 ## Cost elsewhere
 
 `zone-loss.toml` at 36,000, in three alternating runs. p99 is in ms.

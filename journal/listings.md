@@ -42,7 +42,20 @@ directory was not built: the subdirectories of a user would again be in all stri
 
 The depth shares the varint of `stripe_count`, so stored buckets decode unchanged.
 
-## Not built
+## One round for prefixes
 
-A page of prefixes still takes two rounds in a large directory, and every stripe sends each prefix in full. Asking for the whole page at
-once would fetch five times too much from a directory of plain objects.
+Scans were sized for objects, so a page of 50 prefixes took 32 to 35 scans.
+
+| Option | Drawback |
+|---|---|
+| Ask every stripe for the whole page | Fetches five times too much from a directory of plain objects |
+| A node counts only objects toward the limit | The same, for subdirectories of one key |
+| **The client remembers in how many stripes an entry was, by bucket and depth** | The first listing still takes two rounds. A wrong prediction fetches up to 124 entries per stripe, once |
+
+The page now takes 16 scans. We did not measure its gain in CPU time apart from other changes. Every stripe still sends each prefix in full.
+
+## Checking the stripe
+
+A node trusted the stripe that a client named, so a faulty client could store a key where only listings found it. A shard has no catalog
+by bucket ID, but each write already carries the controller's signature of its bucket. That now covers the stripes too, for about 5 bytes
+and one hash per write. Reads are not checked: it would add 13 bytes to each, and a wrong one misleads only its own client.
