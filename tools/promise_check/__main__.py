@@ -13,6 +13,7 @@ from contract import probe_contract
 from entry_point import configure_process, write_report
 from fault_run import run_faults
 from history import Violation
+from namespaces import enter_namespaces
 
 MAX_SLICE_COUNT = 16
 
@@ -64,6 +65,8 @@ async def run_part(options: argparse.Namespace, node_count: int, seed: int | Non
 def run_checks() -> bool:
     options = parse_arguments()
     configure_process()
+    if not enter_namespaces():
+        print("skipping the scenarios with network faults or full disks: they require root, nft and ip")
     self_tests = unittest.defaultTestLoader.loadTestsFromName("test_checker")
     results = [unittest.TextTestRunner().run(self_tests).wasSuccessful()]
     parts: list[tuple[int, int | None]] = []

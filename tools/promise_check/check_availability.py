@@ -3,16 +3,19 @@
 import bisect
 import itertools
 import math
+from collections import Counter
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from client import MAX_IDLE_S
 from faults import RECOVERY_TIMEOUT_S, WRITE_AVAILABILITY_LIMIT_S
 from history import Outage, Violation
+from second_failures import SECOND_FAILURE_DELAY_S
 
 # A start and an end.
 Interval = tuple[float, float]
-FAULT_KINDS = ("down", "isolated")
+FAULT_KINDS = ("down", "isolated", "full")
+MIN_ZONE_SIZE_FOR_SECOND_FAILURE = 3
 
 
 @dataclass
@@ -20,6 +23,7 @@ class Fault:
     start_s: float
     end_s: float
     # A node that is `isolated` from its peers must still answer its clients. One that is `down` need not.
+    # One whose disk is `full` need not either, and its shards may refuse writes.
     kind: str
     node_ids: list[int]
 
@@ -35,6 +39,8 @@ class Timeline:
     ready_intervals: dict[int, list[Interval]] = field(default_factory=dict)
     # By probe key: the start of its probing, each acknowledgement, and the end of its probing, in order.
     probe_times_s: dict[str, list[float]] = field(default_factory=dict)
+    # By node ID, the times at which `get_status` listed it as a voter of no shard.
+    repaired_times_s: dict[int, list[float]] = field(default_factory=dict)
 
 
 def parse_faults(text: str, timeline: Timeline) -> list[Fault]:
@@ -67,23 +73,46 @@ def find_recovery(timeline: Timeline, fault: Fault, node_id: int) -> Outage:
     """Extends `fault` until the node is ready again."""
     intervals = timeline.ready_intervals[node_id]
     index = bisect.bisect_left(intervals, (fault.end_s, fault.end_s))
-    return Outage(node_id, fault.start_s, intervals[index][1] if index < len(intervals) else math.inf)
+    end_s = intervals[index][1] if index < len(intervals) else math.inf
+    return Outage(node_id, fault.start_s, end_s, is_disk_full=fault.kind == "full")
 
 
 def list_client_outages(timeline: Timeline, faults: list[Fault]) -> list[Outage]:
     """A power loss closes no connection, so a client finds its idle ones broken for up to MAX_IDLE_S."""
-    outages = [find_recovery(timeline, f, node_id) for f in faults if f.kind == "down" for node_id in f.node_ids]
-    return [Outage(each.node_id, each.start_s, max(each.end_s, each.start_s + MAX_IDLE_S)) for each in outages]
+    outages = [find_recovery(timeline, f, node_id) for f in faults if f.kind != "isolated" for node_id in f.node_ids]
+    return [replace(each, end_s=max(each.end_s, each.start_s + MAX_IDLE_S)) for each in outages]
+
+
+def is_tolerated(timeline: Timeline, outage: Outage, outages: list[Outage]) -> bool:
+    """True if `outage` is a second failure: all other unrepaired ones are in one zone, and at least 30 s older."""
+    others = [
+        other
+        for other in outages
+        if other is not outage
+        and other.start_s <= outage.start_s < other.end_s
+        and not any(other.start_s < t < outage.start_s for t in timeline.repaired_times_s.get(other.node_id, ()))
+    ]
+    return (
+        min(Counter(timeline.zones.values()).values()) >= MIN_ZONE_SIZE_FOR_SECOND_FAILURE
+        and len({timeline.zones[other.node_id] for other in others}) <= 1
+        and all(other.start_s + SECOND_FAILURE_DELAY_S <= outage.start_s for other in others)
+    )
 
 
 def list_exempt_intervals(timeline: Timeline, faults: list[Fault]) -> list[Interval]:
-    """Returns the disjoint intervals, in order, in which nodes of two zones had a fault or had not recovered from one."""
+    """Returns the disjoint intervals, in order, in which writes may fail.
+
+    In those, a disk was full, or nodes of two zones had not recovered from faults and the later one is not tolerated.
+    """
     outages = [find_recovery(timeline, fault, node_id) for fault in faults for node_id in fault.node_ids]
     overlaps = {
-        (max(left.start_s, right.start_s), min(left.end_s, right.end_s))
-        for left, right in itertools.combinations(outages, 2)
-        if timeline.zones[left.node_id] != timeline.zones[right.node_id]
+        (later.start_s, min(earlier.end_s, later.end_s))
+        for later in outages
+        if not is_tolerated(timeline, later, outages)
+        for earlier in outages
+        if earlier.start_s <= later.start_s and timeline.zones[earlier.node_id] != timeline.zones[later.node_id]
     }
+    overlaps |= {(outage.start_s, outage.end_s) for outage in outages if outage.is_disk_full}
     merged: list[Interval] = []
     for start_s, end_s in sorted(overlaps):
         if merged and start_s <= merged[-1][1]:
@@ -104,7 +133,7 @@ def subtract_intervals(start_s: float, end_s: float, excluded: list[Interval]) -
 
 
 def list_write_gaps(timeline: Timeline, faults: list[Fault]) -> Iterator[tuple[float, float, str]]:
-    """Yields the length, start and key of each time without an acknowledged probe while two zones were intact."""
+    """Yields the length, start and key of each time without an acknowledged probe outside the exempt intervals."""
     exempt_intervals = list_exempt_intervals(timeline, faults)
     for key, times_s in timeline.probe_times_s.items():
         for gap in itertools.pairwise(times_s):

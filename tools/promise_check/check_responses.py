@@ -5,6 +5,8 @@ from collections.abc import Iterator
 
 from history import ERROR_STATUSES, NO_RESPONSE, WRITES, Call, Json, Outage, Violation
 
+# How long after a disk has space again its shards may refuse writes.
+FREED_SPACE_DELAY_S = 5
 OBJECT_WRITE_ERRORS = {"no_such_bucket", "request_aborted", "precondition_failed"}
 DEFINITIVE_ERRORS = {
     "put_object": OBJECT_WRITE_ERRORS,
@@ -35,18 +37,26 @@ def list_voter_zones(status: Json) -> list[list[str]]:
 def is_fully_replicated(status: Json) -> bool:
     return (
         all(zones == ["a", "b", "c"] for zones in list_voter_zones(status))
-        and all(shard["leader"] and not shard["learners"] for shard in list_shards(status))
+        and all(
+            shard["leader"] and not shard["learners"] and not shard.get("standbys") for shard in list_shards(status)
+        )
         and all(node["is_live"] for node in status["nodes"])
     )
 
 
-def check_error(call: Call) -> Iterator[Violation]:
+def check_error(call: Call, full_disks: list[Outage]) -> Iterator[Violation]:
     """The workload sends only valid requests, so `invalid_argument` is a violation too."""
     code = call.get_error_code()
     error = call.response.get("error", {})
     allowed_codes = {"retry_later", *DEFINITIVE_ERRORS.get(call.operation, ())}
     if call.operation in WRITES:
         allowed_codes.add("outcome_unknown")
+    if (
+        call.operation in (*WRITES, "get_outcome")
+        and call.operation != "acknowledge_garbage"
+        and any(each.start_s <= call.end_s and call.start_s <= each.end_s + FREED_SPACE_DELAY_S for each in full_disks)
+    ):
+        allowed_codes.add("insufficient_storage")
     if code not in allowed_codes or ERROR_STATUSES[code] != call.status or not error["message"]:
         yield Violation("errors", f"{call.operation} returned {call.status} {code}", [call])
     if code == "retry_later" and not (call.has_retry_after and "retry_after_ms" in error):
@@ -58,6 +68,7 @@ def check_error(call: Call) -> Iterator[Violation]:
 
 
 def check_responses(calls: list[Call], outages: list[Outage]) -> Iterator[Violation]:
+    full_disks = [outage for outage in outages if outage.is_disk_full]
     for call in calls:
         if call.status <= NO_RESPONSE:
             if not any(
@@ -66,7 +77,7 @@ def check_responses(calls: list[Call], outages: list[Outage]) -> Iterator[Violat
             ):
                 yield Violation("explicit_answer", "a node without a fault did not answer", [call])
         elif call.status != 200:
-            yield from check_error(call)
+            yield from check_error(call, full_disks)
         elif call.operation == "get_status":
             for zones in list_voter_zones(call.response):
                 if zones and 2 * max(Counter(zones).values()) > len(zones):

@@ -14,7 +14,7 @@ from collections.abc import AsyncIterator
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from history import DEFAULT_TIMEOUT_MS, ERROR_STATUSES, NO_RESPONSE, NOT_SENT, Call, Json, compact_record
+from history import DEFAULT_TIMEOUT_MS, ERROR_STATUSES, NO_RESPONSE, NOT_SENT, PROXY_ID, Call, Json, compact_record
 
 Connection = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 
@@ -26,6 +26,7 @@ MARGIN_TICK_COUNT = 30
 MAX_IDLE_S = 10.0
 # Per node. Hundreds of TLS handshakes at once stall this event loop beyond the server's handshake timeout.
 MAX_HANDSHAKE_COUNT = 4
+PROXY_CALL_FRACTION = 0.25
 TRANSPORT_ERRORS = (OSError, TimeoutError, asyncio.IncompleteReadError)
 
 
@@ -40,6 +41,8 @@ class ClientConfig:
     # Holds ca.pem, certificate.pem and key.pem. None selects plain HTTP.
     credentials_directory: Path | None = None
     definitive_timeout_s: float = 60.0
+    # The HTTP address of a `zonemeta proxy`, which gets PROXY_CALL_FRACTION of the calls that name no node.
+    proxy_address: str = ""
 
 
 def create_tls_context(ca_directory: Path, identity_directory: Path | None) -> ssl.SSLContext:
@@ -137,7 +140,9 @@ class Client:
         self.random = random.Random(seed)
         self.history_file = history_path.open("w")
         self.pending_counts: Counter[int] = Counter()
-        self.handshake_permits = {node_id: asyncio.Semaphore(MAX_HANDSHAKE_COUNT) for node_id in self.addresses}
+        self.handshake_permits = {
+            node_id: asyncio.Semaphore(MAX_HANDSHAKE_COUNT) for node_id in (*self.addresses, PROXY_ID)
+        }
         self.idle: dict[int, list[tuple[float, Connection]]] = defaultdict(list)
 
     def close(self) -> None:
@@ -148,6 +153,8 @@ class Client:
 
     def choose_node(self) -> int:
         """Prefers responsive nodes, but a paused node still receives requests."""
+        if self.config.proxy_address and self.random.random() < PROXY_CALL_FRACTION:
+            return PROXY_ID
         weights = [(8 + count) ** -2 for count in (self.pending_counts[id_] for id_ in self.addresses)]
         return self.random.choices(list(self.addresses), weights)[0]
 
@@ -158,7 +165,8 @@ class Client:
             if not is_closed and time.monotonic() - released_s < MAX_IDLE_S:
                 return reader, writer
             writer.transport.abort()
-        return await open_connection(self.addresses[node_id], self.tls)
+        address = self.config.proxy_address if node_id == PROXY_ID else self.addresses[node_id]
+        return await open_connection(address, self.tls)
 
     async def send_request(
         self, operation: str, request: Json, node_id: int | None = None, listing_id: str = ""

@@ -9,12 +9,13 @@ import signal
 import ssl
 import subprocess
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 from client import RunError, encode_request, exchange_bytes
 from command_line import CommandLine
+from namespaces import get_group_id
 
 MAX_COMMAND_ATTEMPTS = 10
 RETRYABLE_EXIT_STATUSES = (5, 6)
@@ -70,9 +71,9 @@ class Cluster:
         self.nodes: list[Node] = []
         self.processes: list[subprocess.Popen[bytes]] = []
 
-    def spawn_process(self, command: list[str], log_name: str) -> subprocess.Popen[bytes]:
+    def spawn_process(self, command: list[str], log_name: str, group_id: int | None = None) -> subprocess.Popen[bytes]:
         with (self.directory / log_name).open("ab") as log_file:
-            process = subprocess.Popen(command, stdout=log_file, stderr=log_file)
+            process = subprocess.Popen(command, stdout=log_file, stderr=log_file, group=group_id)
         self.processes.append(process)
         return process
 
@@ -126,6 +127,26 @@ class Cluster:
             path.write_text("\n".join(["" if value is None else f"{name} = {value}", *lines, ""]))
         await self.start()
 
+    @contextlib.asynccontextmanager
+    async def run_proxy(self) -> AsyncIterator[str]:
+        """Yields the HTTP address of a proxy that outlives every restart of the cluster."""
+        address, http_address = self.allocate_addresses()
+        command = [str(self.binary), "proxy", "--threads", "1", "--listen-address", address]
+        command += ["--http-address", http_address, "--endpoint", ",".join(node.address for node in self.nodes)]
+        process = self.spawn_process(command, "proxy.log")
+        self.processes.remove(process)
+        try:
+            await wait_until(lambda: is_node_ready(http_address), 30, "the proxy is ready")
+            yield http_address
+        finally:
+            process.kill()
+            process.wait()
+
+    def allocate_addresses(self) -> tuple[str, str]:
+        """Returns an unused native address and HTTP address."""
+        port, self.next_port = self.next_port, self.next_port + 4
+        return f"127.0.0.1:{port}", f"127.0.0.1:{port + 1}"
+
     def get_http_addresses(self) -> dict[int, str]:
         return {node.id: node.http_address for node in self.nodes}
 
@@ -133,18 +154,17 @@ class Cluster:
         if not node.has_exited(30_000):
             raise RunError(f"node {node.id} is still running 30 s after its signal")
         os.close(node.pidfd)
-        node.process = self.spawn_process(node.command, f"node-{node.id}.log")
+        node.process = self.spawn_process(node.command, f"node-{node.id}.log", get_group_id(node.id))
         node.pidfd = os.pidfd_open(node.process.pid)
 
     async def add_node(self, zone: str) -> Node:
-        address, http_address = f"127.0.0.1:{self.next_port}", f"127.0.0.1:{self.next_port + 1}"
-        self.next_port += 4
+        address, http_address = self.allocate_addresses()
         options = ("--output-dir", str(self.directory / "cluster"), f"{zone}={address}")
         added = json.loads(await self.run_admin_command("add-node", *options))
         node_id, config_path = added["nodes"][0]["id"], Path(added["node_configs"][0])
         command = [str(self.binary), "node", "--config", str(config_path)]
         config_path.write_text(f"worker_count = 2\n{config_path.read_text()}")
-        process = self.spawn_process(command, f"node-{node_id}.log")
+        process = self.spawn_process(command, f"node-{node_id}.log", get_group_id(node_id))
         pidfd = os.pidfd_open(process.pid)
         self.nodes.append(
             Node(node_id, zone, address, http_address, config_path.parent / "data", command, pidfd, process)

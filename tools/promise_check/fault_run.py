@@ -8,12 +8,12 @@ from client import Client, ClientConfig, RunError
 from cluster import Cluster
 from history import Json, Violation
 from load_run import check_recorded_calls, create_buckets, read_back, read_back_model, run_load_processes
-from membership_faults import MembershipFaultInjector
+from second_failures import SecondFailureInjector
 
 SPLIT_INTERVAL_S = 2
 
 
-async def apply_faults(injector: MembershipFaultInjector, options: argparse.Namespace) -> None:
+async def apply_faults(injector: SecondFailureInjector, options: argparse.Namespace) -> None:
     try:
         await asyncio.sleep(3)
         slice_index, slice_count = options.slice
@@ -27,9 +27,17 @@ async def apply_faults(injector: MembershipFaultInjector, options: argparse.Name
 
 async def run_faults(cluster: Cluster, options: argparse.Namespace, seed: int) -> tuple[list[Violation], Json]:
     """Returns the violations and the statistics of one run on a started cluster."""
-    config, directory = ClientConfig(cluster.get_http_addresses()), cluster.directory
+    async with cluster.run_proxy() as proxy_address:
+        config = ClientConfig(cluster.get_http_addresses(), proxy_address=proxy_address)
+        return await record_and_check(cluster, config, options, seed)
+
+
+async def record_and_check(
+    cluster: Cluster, config: ClientConfig, options: argparse.Namespace, seed: int
+) -> tuple[list[Violation], Json]:
+    directory = cluster.directory
     client = Client(config, directory / "main.jsonl", str(seed))
-    injector = MembershipFaultInjector(cluster, client, seed)
+    injector = SecondFailureInjector(cluster, client, seed)
     statistics: Json = {"faults": injector.events}
     try:
         await create_buckets(client)

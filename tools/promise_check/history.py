@@ -12,6 +12,8 @@ Json = dict[str, Any]
 NOT_SENT = -1
 NO_RESPONSE = 0
 DEFAULT_TIMEOUT_MS = 5000
+# The `node_id` of calls through `zonemeta proxy`. No node has it, so no fault excuses the proxy from answering.
+PROXY_ID = 2**16
 OBJECT_WRITES = ("put_object", "delete_object")
 UPLOAD_WRITES = ("create_upload", "put_part", "complete_upload", "abort_upload")
 MAINTENANCE_WRITES = ("relocate_object", "acknowledge_garbage", "split_shard")
@@ -27,6 +29,7 @@ ERROR_STATUSES = {
     "precondition_failed": 412,
     "retry_later": 503,
     "outcome_unknown": 504,
+    "insufficient_storage": 507,
 }
 
 
@@ -68,6 +71,8 @@ class Outage:
     node_id: int
     start_s: float
     end_s: float
+    # Also allows `insufficient_storage` from every node.
+    is_disk_full: bool = False
 
 
 @dataclass

@@ -15,7 +15,7 @@ from check_responses import check_responses
 from checker import check_history
 from client import Client, ClientConfig, RunError
 from command_line import CommandLine
-from history import Call, Json, Outage, Violation, read_calls
+from history import PROXY_ID, Call, Json, Outage, Violation, read_calls
 from model_workload import MODEL_BUCKETS, MODEL_STRIPE_COUNT, ModelWorkload, run_model_process
 from shard_probes import PROBE_SUFFIX
 from workload import STRIPE_COUNTS, run_load_process
@@ -126,4 +126,5 @@ def check_recorded_calls(directory: Path, outages: list[Outage], statistics: Jso
     violations = check_model_calls(directory / "model", outages, statistics)
     calls = read_calls(directory.glob("*.jsonl"))
     statistics |= {"call_count": len(calls), "results": count_results(calls)}
+    statistics["proxy_call_count"] = sum(call.node_id == PROXY_ID for call in calls)
     return violations + check_history(calls, outages)

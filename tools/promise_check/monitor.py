@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 
 from check_availability import Timeline
+from check_responses import list_shards
 from client import Client
 from cluster import is_node_ready
 from shard_probes import ShardProbes, Target
@@ -15,6 +16,7 @@ PROBE_INTERVAL_S = 2
 PROBE_TIMEOUT_S = 1
 PROBE_RETRY_DELAY_S = 0.25
 HEALTH_INTERVAL_S = 0.5
+STATUS_INTERVAL_S = 1
 DISCOVERY_INTERVAL_S = 20
 
 
@@ -33,6 +35,15 @@ class Monitor:
             is_last, start_s = is_stopped(), time.monotonic()
             if await is_node_ready(self.client.addresses[node_id], self.client.tls):
                 intervals.append((start_s, time.monotonic()))
+
+    async def poll_repairs(self, is_stopped: Callable[[], bool]) -> None:
+        while not is_stopped():
+            await asyncio.sleep(STATUS_INTERVAL_S)
+            call = await self.client.send_request("get_status", {})
+            voter_lists = [shard["voters"] for shard in list_shards(call.response)] if call.status == 200 else [[]]
+            if all(voter_lists):
+                for node_id in set(self.timeline.zones).difference(*voter_lists):
+                    self.timeline.repaired_times_s.setdefault(node_id, []).append(call.end_s)
 
     def choose_node(self, zone: str) -> int:
         return self.client.random.choice([id_ for id_, each in self.timeline.zones.items() if each == zone])

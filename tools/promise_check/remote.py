@@ -100,7 +100,9 @@ class Recorder:
         async with run_load_processes(self.client.config, options.output_dir, options.seed, options.rate) as is_stopped:
             print(f"load from {time.time():.0f} to {time.time() + options.duration_s:.0f}", flush=True)
             writers = asyncio.gather(
-                monitor.probe_shards(is_stopped), self.probes.split_shards(SPLIT_INTERVAL_S, is_stopped)
+                monitor.probe_shards(is_stopped),
+                monitor.poll_repairs(is_stopped),
+                self.probes.split_shards(SPLIT_INTERVAL_S, is_stopped),
             )
             await asyncio.sleep(options.duration_s)
         await writers
@@ -118,7 +120,9 @@ class Recorder:
 
 
 async def record_run(options: argparse.Namespace) -> bool:
-    config = ClientConfig(dict(options.endpoint), options.credentials / "administrator")
+    config = ClientConfig(
+        dict(options.endpoint), options.credentials / "administrator", proxy_address=options.proxy or ""
+    )
     options.output_dir.mkdir(parents=True)
     client = Client(config, options.output_dir / "main.jsonl", str(options.seed))
     recorder = Recorder(client, (await client.retry_until_definitive("get_status", {})).response, options)
@@ -153,12 +157,18 @@ def check_run(options: argparse.Namespace) -> bool:
     return not violations
 
 
+def parse_address(text: str) -> str:
+    host, _, port = text.rpartition(":")
+    if not (host and port.isdecimal() and 0 < int(port) < 2**16):
+        raise argparse.ArgumentTypeError(f"{text!r} is not HOST:PORT")
+    return text
+
+
 def parse_endpoint(text: str) -> tuple[int, str]:
     node_id, _, address = text.partition("=")
-    host, _, port = address.rpartition(":")
-    if not (node_id.isdecimal() and host and port.isdecimal() and 0 < int(port) < 2**16):
+    if not node_id.isdecimal():
         raise argparse.ArgumentTypeError(f"{text!r} is not NODE_ID=HOST:PORT")
-    return int(node_id), address
+    return int(node_id), parse_address(address)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -166,6 +176,7 @@ def parse_arguments() -> argparse.Namespace:
     commands = parser.add_subparsers(dest="command", required=True)
     add_option = commands.add_parser("record").add_argument
     add_option("--endpoint", type=parse_endpoint, nargs="+", required=True, help="NODE_ID=HOST:HTTPS_PORT of each node")
+    add_option("--proxy", type=parse_address, help="HOST:HTTPS_PORT of a proxy with the administrator role")
     add_option("--credentials", type=Path, required=True, help=f"has the directories {', '.join(ROLES)}")
     add_option("--output-dir", type=Path, required=True, help="must not exist")
     add_option("--binary", type=Path, default=Path("target/release/zonemeta"), help="for verify, export and import")
@@ -174,7 +185,7 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--seed", type=int, default=1)
     add_option = commands.add_parser("check").add_argument
     add_option("directory", type=Path, help="the output directory of `record`")
-    add_option("--fault-file", type=Path, help="lines of START END down|isolated NODE_ID..., in Unix seconds")
+    add_option("--fault-file", type=Path, help="lines of START END down|isolated|full NODE_ID..., in Unix seconds")
     options = parser.parse_args()
     if options.command == "record":
         for path in (options.binary, *(options.credentials / role / "key.pem" for role in ROLES)):

@@ -4,6 +4,7 @@ import unittest
 
 from check_availability import Timeline, check_availability, list_client_outages, parse_faults
 from check_garbage import Blob, check_garbage
+from check_responses import check_responses
 from checker import check_history
 from history import Call, Json, Outage
 from object_model import KeyState, Result, list_next_states
@@ -197,6 +198,34 @@ class AvailabilityTest(unittest.TestCase):
             self.assertEqual(self.list_broken_promises(text), ["availability"], text)
         for text in ("1020 1026 down 1 2 # comment", "1020 1040 isolated 1\n1010 1011 down 2"):
             self.assertEqual(self.list_broken_promises(text), [], text)
+
+    def test_require_writes_after_a_tolerated_second_failure(self) -> None:
+        self.timeline.zones = {node_id: "abc"[(node_id - 1) % 3] for node_id in range(1, 10)}
+        self.timeline.ready_intervals = dict.fromkeys(self.timeline.zones, self.timeline.ready_intervals[1])
+        self.timeline.probe_times_s = {"b/k": [99, 115]}
+        third_failure = "1010 1120 down 1 4 7\n1050 1120 down 3\n1100 1120 down 2"
+        for text, expected in (
+            ("1070 1120 down 1 4 7\n1100 1120 down 2", ["availability"]),
+            ("1071 1120 down 1 4 7\n1100 1120 down 2", []),
+            ("1070 1120 down 1 4 7\n1100 1120 down 2 5", []),
+            (third_failure, []),
+        ):
+            self.assertEqual(self.list_broken_promises(text), expected, text)
+        self.timeline.repaired_times_s = {3: [90]}
+        self.assertEqual(self.list_broken_promises(third_failure), ["availability"])
+
+    def test_allow_insufficient_storage_only_for_writes_while_a_disk_is_full(self) -> None:
+        self.assertEqual(self.list_broken_promises("1020 1040 full 1"), [])
+        response = {"error": {"code": "insufficient_storage", "message": "full"}}
+        for text, operation, expected_count in (
+            ("1020 1040 full 1", "put_object", 0),
+            ("1020 1040 full 1", "get_object", 1),
+            ("1020 1040 down 1", "put_object", 1),
+            ("1001 1002 full 1", "put_object", 1),
+        ):
+            outages = list_client_outages(self.timeline, parse_faults(text, self.timeline))
+            violations = list(check_responses([Call(operation, {}, 2, 30, 31, 507, response)], outages))
+            self.assertEqual(len(violations), expected_count, (text, operation))
 
     def test_require_recovery(self) -> None:
         self.assertIn("recovery", self.list_broken_promises("1000 1001 down 3"))
