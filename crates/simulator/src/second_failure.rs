@@ -64,7 +64,11 @@ impl World {
                 };
                 let is_usable = |id| survivors.contains(&get_node_index(id)) && !leader.voters.contains(&id);
                 let voters = replicas.iter().filter(|(id, _)| leader.voters.contains(id));
-                leader.descriptor.pending_move.is_none()
+                // A move within the lost zone cannot proceed, and changes no quorum.
+                leader
+                    .descriptor
+                    .pending_move
+                    .is_none_or(|pending| !survivors.contains(&get_node_index(pending.to)))
                     && leader.standbys.iter().filter(|&&id| is_usable(id)).count() == 2
                     && voters.filter(|(_, status)| status.standbys == leader.standbys).count() == 2
             })
