@@ -136,6 +136,10 @@ impl Router {
         self.calls[key].needs_admission = false;
         if self.needs_copy(key, peer) {
             let call = &mut self.calls[key];
+            // The redials of removed nodes keep the budget empty, and only a new map ends them.
+            if matches!(call.owner, Owner::MapFetch) && !self.peers.is_suspect(peer) {
+                call.reserve_retry_token(&mut self.core_context.budget);
+            }
             let is_exempt =
                 std::mem::take(&mut call.has_retry_token) || call.options.retry == RetryPolicy::Immediate;
             if is_exempt || self.core_context.withdraw_token() {
