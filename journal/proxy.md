@@ -73,7 +73,7 @@ a rising load, on reserved cores of that machine. Differences under 10% are nois
 
 **Wrong guesses.**
 
-- We expected passing records through to close most of the native gap. It changed no miss, and showed no gain until the misses were gone.
+- We expected passing records through to close most of the native gap. The proxy stayed near 100,000 with it.
 - We expected a rejected gRPC call to be cheap. It cost 18 µs, because `h2` parsed the whole backlog before it yielded the first call.
 - We expected LIFO reuse to keep freed memory in the cache. A round frees thousands of blocks before it allocates again, and even
   the slot that was freed last had left the cache. Only prefetching helped.
