@@ -26,9 +26,10 @@ pub(crate) struct Budget {
 }
 
 impl Budget {
-    /// A hop that has found the leader gets its token back, so an empty budget does not slow a recovered cluster.
-    pub fn record_success(&mut self, is_after_hop: bool) {
-        let token_count = if is_after_hop { 1.0 } else { TOKENS_PER_SUCCESS };
+    /// A request that succeeds after a hop or a rejection gets its token back, so an empty budget does not slow a
+    /// recovered cluster.
+    pub fn record_success(&mut self, is_repeated: bool) {
+        let token_count = if is_repeated { 1.0 } else { TOKENS_PER_SUCCESS };
         self.spent_count = (self.spent_count - token_count).max(0.0);
     }
 

@@ -159,7 +159,8 @@ impl Router {
             route.leader = copy.peer;
             route.last_success = Some((self.core_context.now.monotonic, copy.peer));
         }
-        self.core_context.budget.record_success(self.calls[copy.call].hop_count > 0);
+        let call = &self.calls[copy.call];
+        self.core_context.budget.record_success(call.hop_count > 0 || call.attempts.rejected > 0);
         self.finish_search(route_key);
     }
 

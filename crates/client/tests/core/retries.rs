@@ -93,6 +93,28 @@ fn wait_for_the_budget_with_a_long_timeout() {
 }
 
 #[test]
+fn finish_rejected_calls_soon_after_an_overload_has_emptied_the_budget() {
+    let mut harness = Harness::new();
+    let options = Options::with_timeout(std::time::Duration::from_secs(120));
+    (0..300).for_each(|_| harness.submit_with_options(build_get(), options));
+    let overload_end_ms = harness.now_ms + 30_000;
+    while harness
+        .results
+        .iter()
+        .filter(|(result, _)| result.as_ref().is_err_and(|error| error.code == ErrorCode::NoSuchKey))
+        .count()
+        < 300
+    {
+        harness.advance_time(1);
+        while let Some(sent) = harness.requests.pop_front() {
+            let is_overloaded = harness.now_ms < overload_end_ms;
+            harness.answer(&sent, if is_overloaded { Err(OVERLOADED) } else { Ok(Reply::Record(None)) });
+        }
+        assert!(harness.now_ms < overload_end_ms + 5000, "{} of 300 calls finished", harness.results.len());
+    }
+}
+
+#[test]
 fn retry_a_whole_batch_that_one_stall_rejected() {
     let mut harness = Harness::new();
     (0..1000).for_each(|_| harness.submit(build_get()));
