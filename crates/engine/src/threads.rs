@@ -147,7 +147,9 @@ impl BackgroundThread {
             // After a failure, one worker loses more time than the others.
             _ = move_to_next_core();
         }
-        if self.class != WriteClass::Flush {
+        // Beside saturated workers, a merge that yields gets a sixth of a core, which a slow machine's writes exceed.
+        let is_behind = self.store.options.rotates_cores && self.store.compute_write_pressure() > 0.0;
+        if self.class != WriteClass::Flush && !is_behind {
             std::thread::yield_now();
         }
         if size_bytes == 0 {

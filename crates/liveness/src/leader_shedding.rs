@@ -15,8 +15,8 @@ use crate::{HEARTBEAT_INTERVAL, PeerView};
 
 /// Each level sheds one shard in 16.
 const SHARD_HASH_BITS: u32 = 4;
-/// A node that is overloaded with half of its leaders needs a split or fewer replicas.
-const MAX_SHEDDING_LEVEL: u8 = 8;
+/// Only the difference from a peer's level moves leaders, and the peers' levels rise as they take them.
+const MAX_SHEDDING_LEVEL: u8 = 14;
 /// Long enough for a level's transfers to show in the load.
 const PERIOD: Duration = Duration::from_millis(500);
 const ROUNDS_PER_PERIOD: u32 = (PERIOD.as_millis() / HEARTBEAT_INTERVAL.as_millis()) as u32;
@@ -25,8 +25,8 @@ const RECOVERY_PERIOD_COUNT: u32 = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProcessorCondition {
-    /// Whether some worker limited its requests during most of the latest period.
-    pub is_overloaded: bool,
+    /// For how many periods in a row some worker has limited its requests most of the time.
+    pub overloaded_period_count: u8,
     pub shedding_level: u8,
 }
 
@@ -58,11 +58,11 @@ impl LeaderShedding {
             return;
         }
         let is_overloaded = 2 * std::mem::take(&mut self.overloaded_round_count) > ROUNDS_PER_PERIOD;
-        let was_overloaded = std::mem::replace(&mut self.condition.is_overloaded, is_overloaded);
+        let ProcessorCondition { overloaded_period_count, shedding_level: level } = &mut self.condition;
+        *overloaded_period_count = if is_overloaded { overloaded_period_count.saturating_add(1) } else { 0 };
         self.quiet_period_count = if is_overloaded { 0 } else { self.quiet_period_count + 1 };
-        let level = &mut self.condition.shedding_level;
         // A single period may be the backlog of a stall.
-        if is_overloaded && was_overloaded && has_spare_capacity(peers) {
+        if *overloaded_period_count > 1 && has_spare_capacity(peers, *overloaded_period_count) {
             *level = MAX_SHEDDING_LEVEL.min(*level + 1);
         } else if self.quiet_period_count == RECOVERY_PERIOD_COUNT {
             (*level, self.quiet_period_count) = (level.saturating_sub(1), 0);
@@ -70,12 +70,12 @@ impl LeaderShedding {
     }
 }
 
-/// While most peers are overloaded too, a transfer would only pause its shard.
-fn has_spare_capacity(peers: &[PeerView]) -> bool {
-    let count_peers = |is_overloaded| {
-        peers.iter().filter(|peer| peer.is_live && peer.processor.is_overloaded == is_overloaded).count()
-    };
-    count_peers(false) >= count_peers(true).max(1)
+/// While most peers have been overloaded for about as long as this node, a transfer would only pause its shard.
+fn has_spare_capacity(peers: &[PeerView], overloaded_period_count: u8) -> bool {
+    let live_peers = peers.iter().filter(|peer| peer.is_live);
+    let has_capacity =
+        |peer: &&PeerView| peer.processor.overloaded_period_count < overloaded_period_count / 2;
+    2 * live_peers.clone().filter(has_capacity).count() >= live_peers.count().max(1)
 }
 
 #[cfg(test)]
@@ -85,7 +85,10 @@ mod tests {
     /// Returns the level afterwards.
     fn run_periods(shedding: &mut LeaderShedding, period_count: u32, overloads: [bool; 2]) -> u8 {
         let [is_overloaded, is_peer_overloaded] = overloads;
-        let processor = ProcessorCondition { is_overloaded: is_peer_overloaded, shedding_level: 0 };
+        let processor = ProcessorCondition {
+            overloaded_period_count: 20 * u8::from(is_peer_overloaded),
+            shedding_level: 0,
+        };
         let peers = [PeerView { is_live: true, processor, ..PeerView::default() }, PeerView::default()];
         (0..period_count * ROUNDS_PER_PERIOD).for_each(|_| shedding.record_round(is_overloaded, &peers));
         shedding.condition.shedding_level
@@ -96,6 +99,8 @@ mod tests {
         let mut shedding = LeaderShedding::default();
         assert_eq!(run_periods(&mut shedding, 1, [true, false]), 0);
         assert_eq!(run_periods(&mut shedding, 20, [true, true]), 0);
+        // The peer's overloads are now much shorter than this node's.
+        assert_eq!(run_periods(&mut shedding, 22, [true, true]), 2);
     }
 
     #[test]
@@ -104,12 +109,12 @@ mod tests {
         assert_eq!(run_periods(&mut shedding, 4, [true, false]), 3);
         assert_eq!(run_periods(&mut shedding, RECOVERY_PERIOD_COUNT, [false, false]), 2);
         assert_eq!(run_periods(&mut shedding, 100, [true, false]), MAX_SHEDDING_LEVEL);
-        assert_eq!(run_periods(&mut shedding, 9 * RECOVERY_PERIOD_COUNT, [false, true]), 0);
+        assert_eq!(run_periods(&mut shedding, 15 * RECOVERY_PERIOD_COUNT, [false, true]), 0);
     }
 
     #[test]
     fn shed_a_proportional_share_of_any_progression() {
-        let condition = ProcessorCondition { is_overloaded: true, shedding_level: 4 };
+        let condition = ProcessorCondition { overloaded_period_count: 0, shedding_level: 4 };
         for step in [1, 3, 9, 60, 600, 610] {
             let shed_count = (1..=256).filter(|index| condition.sheds_shard(ShardId(index * step))).count();
             assert!((40..=88).contains(&shed_count), "{shed_count} of 256 shards with step {step}");

@@ -62,6 +62,6 @@ fn shed_some_leaders_of_an_overloaded_survivor_and_take_them_back() {
         (1..leader_count).contains(&remaining_count),
         "{remaining_count} of {leader_count} leaders remain"
     );
-    cluster.run_for(70 * SECOND);
+    cluster.run_for(90 * SECOND);
     assert_eq!(cluster.count_leaders(first), leader_count);
 }

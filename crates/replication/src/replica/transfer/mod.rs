@@ -116,7 +116,10 @@ impl Replica {
         let TransferPhase::Draining { target, started_at, .. } = self.get_transfer_phase() else { return };
         let last_index = self.raft.get_last_index();
         if self.applied.entry.index == last_index && self.get_matched_index(target) == last_index {
-            if !self.must_transfer(context) && !context.view.disk.is_slow && !context.view.is_congested {
+            let is_impaired = context.view.disk.is_slow
+                || context.view.is_congested
+                || context.view.processor.sheds_shard(self.get_shard_id());
+            if !self.must_transfer(context) && !is_impaired {
                 // Finishing the mutations in progress took about one commit.
                 let now = context.now.monotonic;
                 let interval = ((now - started_at) * COMMITS_PER_OPTIONAL_TRANSFER).min(FAILURE_BACKOFF);
