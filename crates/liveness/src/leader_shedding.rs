@@ -22,6 +22,7 @@ const PERIOD: Duration = Duration::from_millis(500);
 const ROUNDS_PER_PERIOD: u32 = (PERIOD.as_millis() / HEARTBEAT_INTERVAL.as_millis()) as u32;
 /// The level falls after this many periods in a row without overload.
 const RECOVERY_PERIOD_COUNT: u32 = 16;
+const PERIODS_PER_FURTHER_LEVEL: u32 = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProcessorCondition {
@@ -31,6 +32,11 @@ pub struct ProcessorCondition {
 }
 
 impl ProcessorCondition {
+    /// A single period may be the backlog of a stall.
+    pub fn is_overloaded(self) -> bool {
+        self.overloaded_period_count > 1
+    }
+
     /// Whether another voter should lead `shard_id`, unless that one sheds it too.
     pub fn sheds_shard(self, shard_id: ShardId) -> bool {
         // A node's shard IDs may be an arithmetic progression, which one multiplication would not spread.
@@ -45,7 +51,7 @@ pub(crate) struct LeaderShedding {
     /// In the current period.
     round_count: u32,
     overloaded_round_count: u32,
-    /// Since the last overload, or the last fall of the level.
+    /// The level falls when this reaches [`RECOVERY_PERIOD_COUNT`].
     quiet_period_count: u32,
 }
 
@@ -58,14 +64,16 @@ impl LeaderShedding {
             return;
         }
         let is_overloaded = 2 * std::mem::take(&mut self.overloaded_round_count) > ROUNDS_PER_PERIOD;
-        let ProcessorCondition { overloaded_period_count, shedding_level: level } = &mut self.condition;
-        *overloaded_period_count = if is_overloaded { overloaded_period_count.saturating_add(1) } else { 0 };
-        self.quiet_period_count = if is_overloaded { 0 } else { self.quiet_period_count + 1 };
-        // A single period may be the backlog of a stall.
-        if *overloaded_period_count > 1 && has_spare_capacity(peers, *overloaded_period_count) {
-            *level = MAX_SHEDDING_LEVEL.min(*level + 1);
+        let condition = &mut self.condition;
+        (condition.overloaded_period_count, self.quiet_period_count) = match is_overloaded {
+            true => (condition.overloaded_period_count.saturating_add(1), 0),
+            false => (0, self.quiet_period_count + 1),
+        };
+        if condition.is_overloaded() && has_spare_capacity(peers, condition.overloaded_period_count) {
+            condition.shedding_level = MAX_SHEDDING_LEVEL.min(condition.shedding_level + 1);
         } else if self.quiet_period_count == RECOVERY_PERIOD_COUNT {
-            (*level, self.quiet_period_count) = (level.saturating_sub(1), 0);
+            condition.shedding_level = condition.shedding_level.saturating_sub(1);
+            self.quiet_period_count -= PERIODS_PER_FURTHER_LEVEL;
         }
     }
 }
@@ -109,7 +117,7 @@ mod tests {
         assert_eq!(run_periods(&mut shedding, 4, [true, false]), 3);
         assert_eq!(run_periods(&mut shedding, RECOVERY_PERIOD_COUNT, [false, false]), 2);
         assert_eq!(run_periods(&mut shedding, 100, [true, false]), MAX_SHEDDING_LEVEL);
-        assert_eq!(run_periods(&mut shedding, 15 * RECOVERY_PERIOD_COUNT, [false, true]), 0);
+        assert_eq!(run_periods(&mut shedding, 5 * RECOVERY_PERIOD_COUNT, [false, true]), 0);
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Changes to a shard's order of preference.
 
-use zonemeta_protocol::{Reconfiguration, Rejection, Reply, ShardChange, ShardRequest};
+use zonemeta_protocol::{NodeId, Reconfiguration, Rejection, Reply, ShardChange, ShardRequest};
 
 use crate::harness::*;
 
@@ -42,26 +42,49 @@ fn follow_new_preference_when_idle_after_slow_sync() {
     cluster.wait_until("the preferred node leads", |cluster| cluster.find_leader(SHARD) == Some(third));
 }
 
-#[test]
-fn shed_some_leaders_of_an_overloaded_survivor_and_take_them_back() {
-    let (mut cluster, [first, _, third]) = Cluster::start_with(0, |settings| {
+/// Returns a cluster of 24 shards whose third node is down.
+fn start_two_survivors() -> (Cluster, [NodeId; 3]) {
+    let (mut cluster, nodes) = Cluster::start_with(0, |settings| {
         (settings.shards_per_node, settings.round_cost) = (8, 1);
     });
-    cluster[third].power_off();
+    cluster[nodes[2]].power_off();
     cluster.run_for(10 * SECOND);
-    let leader_count = cluster.count_leaders(first);
+    (cluster, nodes)
+}
+
+/// Offers the node eight times what it evaluates, for 5 s.
+fn overload_node(cluster: &mut Cluster, node_id: NodeId) {
     let request = cluster.build_get(SHARD, "key");
     for _ in 0..5000 {
         for _ in 0..8 {
-            cluster.submit_request(first, SHARD, request.clone());
+            cluster.submit_request(node_id, SHARD, request.clone());
         }
         cluster.run_step();
     }
+}
+
+#[test]
+fn shed_some_leaders_of_an_overloaded_survivor_and_take_them_back() {
+    let (mut cluster, [first, ..]) = start_two_survivors();
+    let leader_count = cluster.count_leaders(first);
+    overload_node(&mut cluster, first);
     let remaining_count = cluster.count_leaders(first);
     assert!(
         (1..leader_count).contains(&remaining_count),
         "{remaining_count} of {leader_count} leaders remain"
     );
-    cluster.run_for(90 * SECOND);
+    cluster.run_for(40 * SECOND);
     assert_eq!(cluster.count_leaders(first), leader_count);
+}
+
+#[test]
+fn shed_nothing_to_a_node_that_returns_after_both_survivors_were_overloaded() {
+    let (mut cluster, [first, second, third]) = start_two_survivors();
+    overload_node(&mut cluster, first);
+    overload_node(&mut cluster, second);
+    cluster[third].power_on();
+    cluster.run_for(11 * SECOND);
+    for group in cluster.get_map().iter_groups().filter(|group| group.nodes[2] == third) {
+        assert_ne!(cluster.find_leader(group.id), Some(third), "shard {}", group.id);
+    }
 }

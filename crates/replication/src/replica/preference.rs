@@ -32,13 +32,17 @@ impl Replica {
         let node_id = self.get_replaced_node(voter.id.get_node_id());
         let preference = self.header.descriptor.nodes.iter().position(|&id| id == node_id)?;
         let is_leaving = self.is_leaving(context, voter);
+        // Once its overload has ended, a node only declines further leaders. Otherwise the levels that survivors reach
+        // during an outage would give most leaders to the zone that returns.
+        let keeps_leader =
+            voter.id == self.header.replica_id && self.leadership.is_some() && !processor.is_overloaded();
         Some(Rank {
             is_draining,
             is_leaving,
             is_lossy,
             is_slow: disk.is_slow,
             is_congested,
-            is_shedding: processor.sheds_shard(self.get_shard_id()),
+            is_shedding: processor.sheds_shard(self.get_shard_id()) && !keeps_leader,
             preference,
         })
     }
