@@ -73,8 +73,8 @@ struct BackgroundThread {
 
 impl BackgroundThread {
     fn run(&self, work: fn(&BackgroundThread) -> StorageResult<()>) {
-        // One thread flushes the writes of all pinned workers, which takes more than a quarter of one core.
-        if self.class != WriteClass::Flush || !self.store.options.rotates_cores {
+        // Beside pinned workers, a quarter of one core per thread does not keep up with the writes of all of them.
+        if self.class == WriteClass::Scrub || !self.store.options.rotates_cores {
             lower_thread_priority();
         }
         if catch_unwind(AssertUnwindSafe(|| work(self))).is_err() {
