@@ -225,10 +225,81 @@ queues of 250,000 and 300 packets.
 
 The model missed run 1 entirely, because it has no keepalive and its clients have no processor cost. It did predict the failure of run 2.
 
+## Fourth round
+
+### Attributing an outage
+
+The third round could not tell the code from the machines, or from the probes' own client. A report now names the shards of its longest
+outages with their probes' errors, and nodes log liveness changes and a new leader's first commit. Each machine's steal time, packets and
+thread times were sampled every second. Load processes agree on time 0 through the cluster, and none missed it again.
+
+Each large cluster started with a few spare machines. A burn of 2.5 s and a connection to every other machine ranked them, and the worst stayed
+unused. That twice removed a machine without links. The burn did not predict which machines would be slow under load.
+
+| One machine | Measured |
+|---|---|
+| Its network thread | About 6 µs per packet and 3 ns per byte, in either direction: 80,000 small messages/s each way, or 160 MB/s |
+| The first touch of a page, again a few seconds after it was freed | 17 µs. That is 10% of a busy node's cores, or 5% if the allocator never returns memory |
+| A cut | Takes effect on all machines within 0.3 s, so it explains no outage |
+
+### 600 nodes
+
+Commit `8f52854`, on one cluster of 120 machines of 4 cores, with 3,000 clients on 60 more. No history had a violation.
+
+| Clients | Operations/s | Zone | Success | Longest outage | Requests; packets per operation |
+|---|---|---|---|---|---|
+| Direct | 504,000 | a | 99.9997% | 1.27 s | 1.18; 7.6 |
+| Through 60 proxies of two threads | 1,500,000 | b | 99.94% | 5.8 s; 6.9 s later on | 1.01; 2.1 |
+| The same | 2,010,000 | c | 99.37% | 51 s, from 8 s before the cut | 1.02; 1.7 |
+
+These packets are counted before the network thread, which merges some; the third round counted after it.
+
+In all three, every peer was declared dead within 0.51 s of its last heartbeat. The slowest shards of the first run had a leader 0.7 s after the
+cut, which transferred to the successor at once and so lost 0.3 s more. A new leader now waits before it does that.
+
+The other two runs saturated the load machines, which had 3.1 of 4 cores busy and lost 0.5 to the host. The median load process saw an outage
+of about 1.5 s. In the worst ones, calls waited up to 8 s for their own client's window, with or without a fault. `1854eb2` bounds that wait. In both runs, one
+server machine's links stayed down for over 30 s after the zone's return.
+
+### The whole peak again
+
+A survivor of 60 nodes serves 137,000 operations/s, with about 32 MB/s and 22,000 packets/s each way. That takes 0.6 of its network thread, so 30 nodes
+of 8 cores would exceed it. Each node therefore gets 4 of its machine's 6 cores, and the clients share few proxy threads.
+
+Rehearsals had 6 or 12 such nodes, with the same objects per node. Their rate is scaled to 60 nodes here. No checked history had a violation.
+
+| Nodes | Commit, some before a rebase | Scaled rate | Success | Outage | Finding |
+|---|---|---|---|---|---|
+| 6 | `52e17d9` | 5.5M | 99.72% | 1.24 s | Workers run 56% of the time and wait 29%, on cores that are not full |
+| 6 | The same; no return | 7.0M | 99.85% | 1.14 s | |
+| 6 | `64af793`; no return | 7.0M | | | Three of four proxies fell to no success, and stayed there. `40c3ca9` rejects instead. One history was checked |
+| **60** | `7162ac4` | 5.5M | **95.2%** | **2.09 s** | Six of 40 survivors made over half of the rejections |
+| 6 | The same, with 132 proxy threads; no return | 7.2M | 91.6% | 2.11 s | Pinning the workers, every other 5 s: 2, 2, 3 and 14% more served |
+| 12 | `2cddaf2`: pinned workers and [shedding](leader-shedding.md) | 6.5M | 86.6% | 3.32 s | The flush thread ran 25% of the time and waited 75%. Without huge pages, an operation took about 20% more processor time |
+| 12 | The same, flushing at nice 0 | | | | The preload stalled: rejected calls drained at two per second from an idle cluster. `d5995ef` refunds their tokens |
+| 12 | The same cluster, with a tenth of the objects in use | 5.75M | 99.9994% | 1.59 s | |
+| **60** | `d5995ef` | 5.5M | **97.3%** of all types | | Stopped after 90 s, unchecked. Three nodes needed over 15 s to shed enough leaders |
+| 12 | `f66d6b2`: faster shedding | 6.0M | 97.9% | 2.97 s | The returning zone received most leaders |
+| **60** | `689015e`, on the best of 78 machines | 5.5M | **97.3%**; lookups 99.9% | **2.81 s** | Write pressure |
+| **75** | The same, on 75 of them | 5.5M | **99.85%**; lookups 99.999% | **2.42 s** | Write pressure. All outages above 2 s were refusals by one proxy's window |
+| 12 | The same, merging at nice 0 as in `9a05543` | 6.0M | 99.98% | 2.09 s | |
+
+A rehearsal of 30 one-worker nodes with 1,200 direct clients at 25,000 operations/s had 99.93% and 1.37 s.
+
+**Wrong guesses.**
+
+- That six nodes predict sixty. They had 12 proxy connections each instead of about 100, and no unusually slow machine.
+- That pinning gains nothing, as in the second round. Below saturation, a worker spends any gain on smaller batches.
+- That pinning is harmless. Background threads had been living on the idle time that it removes. At nice 5 they get a quarter of a core, and merges also wait for flushes. The slowest machines need more.
+- That the retries of 3,000 clients keep an overloaded node overloaded. One served 143,000 requests/s while it rejected 368,000, and 139,000 while it rejected 92,000. A retry budget per node was not built.
+- That the slow nodes held the stripes of a hot bucket. Before the cut they had the same traffic as the others.
+
+At this load a new leader has committed within 0.9 s of the cut. The rest of an outage is `retry_later`: the survivors take several seconds to clear the requests that
+waited for the failover, and a probe has no priority among them.
+
 ## Open problems
 
-- A few shards take 2 to 7 s to fail over on 600 real nodes, while the median load process usually sees about 1.3 s. The cause is unknown.
-- The benchmark's preparation pings every node, so one unreachable machine makes load processes miss their start.
-- The planner assumes that cores are equally fast, so a machine that loses a core to its host rejects requests while others idle.
-- A client is one task, and saturates at 20,000 to 50,000 operations/s on these machines. It does not batch more when it runs short of
-  processor time.
+- The whole peak has not run on 60 nodes since merges got their share of the cores.
+- The allocator returns memory that these hosts then map again. Keeping it would save about 4% of the cores.
+- The benchmark's preparation pings every node, and its comparison of replicas waits for every node, so one broken link delays a run by minutes.
+- A second run on one cluster cannot probe the shards inside the first run's buckets: about 80 of 9,900.
