@@ -197,3 +197,16 @@ fn apply_no_log_entry_to_partial_snapshot_after_restart() {
     cluster[leader].power_on();
     cluster.assert_recovery();
 }
+
+#[test]
+fn verify_a_restarted_replica_whose_longer_log_was_replaced() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    cluster.network.isolate_node(leader);
+    for value in 0..50 {
+        cluster.submit_put(leader, SHARD, &format!("lost-{value}"), value);
+        cluster.run_for(5 * MILLISECOND);
+    }
+    cluster.wait_for_failover(SHARD, leader);
+    cluster[leader].cycle_power();
+    cluster.assert_shard_recovery(SHARD);
+}

@@ -93,8 +93,8 @@ pub struct Replica {
     catch_up_bytes: Option<usize>,
     /// Every replica has the entries up to this index, so none will ask for them.
     replicated_index: u64,
-    /// The last index of the log with which the replica started.
-    recovered_index: u64,
+    /// The end of the log with which the replica started.
+    recovered_log_end: crate::rollback::LogEnd,
     verification: Option<ReplicaDigest>,
     row_repair: RowRepair,
     tail: Tail,
@@ -113,7 +113,7 @@ impl Replica {
             header_state: HeaderState::Durable,
             applied,
             history,
-            recovered_index: raft.get_last_index(),
+            recovered_log_end: raft.get_log_end(),
             raft,
             unsynced: VecDeque::new(),
             election: Election::default(),
