@@ -31,6 +31,7 @@ struct Model {
     writers: Vec<(WriteClass, MonotonicTime)>,
     write_bytes: u64,
     is_repairing: bool,
+    is_leading: bool,
     /// Whether the write pressure is 0.
     is_engine_current: bool,
     /// Each write needs a read of its size, and cache misses queue behind those.
@@ -142,6 +143,7 @@ impl Model {
             RepairUsage {
                 size_bytes,
                 is_receiving: self.is_repairing,
+                is_leading: self.is_leading,
                 is_limited: self.is_repairing,
                 uses_budget: self.is_repairing,
                 ..RepairUsage::default()
@@ -512,4 +514,22 @@ fn keep_sending_snapshots_when_another_cause_stalls_a_sync_every_few_seconds() {
         }
         assert!(read_bytes / 120 > 80 * MIB, "{} MiB/s; gap_ms={gap_ms}", read_bytes / 120 / MIB);
     }
+}
+
+#[test]
+fn stall_less_and_merge_no_faster_for_repair_that_a_leader_receives() {
+    let [follower, leader] = [false, true].map(|is_leading| {
+        let mut model =
+            Model { is_repairing: true, is_engine_current: true, is_leading, ..Model::new(128, &[]) };
+        model.throttle_period_ms = Some(100);
+        model.run_seconds(10);
+        let summaries: Vec<_> = (0..60).map(|_| model.run_seconds(1)).collect();
+        let repair_rate = summaries.iter().map(|summary| summary.repair_rate).sum::<f64>() / 60.0;
+        assert!(repair_rate > 0.8 * 122.0, "repair_rate={repair_rate} is_leading={is_leading}");
+        model.writers.push((WriteClass::Compaction, model.now));
+        let stall_count = summaries.iter().filter(|summary| summary.max_sync_latency > 8 * STEP).count();
+        (stall_count, model.run_seconds(10).compaction_rate)
+    });
+    assert!(leader.0 < follower.0 / 2, "stalls and merge rates: {leader:?}; without leaders {follower:?}");
+    assert!((6.0..18.5).contains(&leader.1) && follower.1 > 30.0, "{leader:?}; without leaders {follower:?}");
 }

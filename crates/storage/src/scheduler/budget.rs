@@ -19,7 +19,7 @@ pub enum Urgency {
     None,
     /// Flushes, merges or the snapshots to send are behind, and all writes are still admitted.
     Behind,
-    /// The node receives repair. Other replicas commit without it meanwhile, so a stall costs little.
+    /// The node receives repair and leads no shard. Other replicas commit without it, so a stall costs little.
     Repairing,
     /// Admission control rejects writes, or is about to.
     RejectingWrites,

@@ -49,6 +49,8 @@ pub struct RepairUsage {
     pub size_bytes: u64,
     /// Whether entries or snapshots arrived.
     pub is_receiving: bool,
+    /// Whether the worker leads a shard, whose requests a stall would delay.
+    pub is_leading: bool,
     /// Whether repair waited for its share of the budget.
     pub is_limited: bool,
     /// Whether repair drew on the budget, also by reading snapshots.
@@ -191,7 +193,9 @@ impl IoScheduler {
     pub fn record_demand(&mut self, now: MonotonicTime, usage: RepairUsage, urgency: Urgency) {
         self.demand.urgency = self.demand.urgency.max(urgency);
         if usage.is_receiving {
-            self.demand.urgency = self.demand.urgency.max(Urgency::Repairing);
+            if !usage.is_leading {
+                self.demand.urgency = self.demand.urgency.max(Urgency::Repairing);
+            }
             self.receive_active_until = now + CONTROL_INTERVAL;
         }
         self.demand.is_limited |= usage.is_limited;
@@ -264,7 +268,11 @@ impl IoScheduler {
         let share = if now < self.receive_active_until { 0.5 } else { 1.0 };
         // A table is smaller than the log of its rows. At the log's full rate, a queue might never drain.
         let min_rate = self.log_bytes_per_second * 31.0 / 32.0;
-        self.flush_ramp.scale_rate((share * self.limit_rate(FLUSH_RATE_FACTOR)).max(min_rate))
+        self.flush_ramp.scale_rate(
+            (share * self.budget.get_bytes_per_second())
+                .min(self.limit_rate(FLUSH_RATE_FACTOR))
+                .max(min_rate),
+        )
     }
 
     /// Returns whether the engine has to wait, and a larger budget would shorten that.
@@ -305,7 +313,13 @@ impl IoScheduler {
         self.flush_ramp.record_interval(self.estimator.is_log_delayed(), self.flush_backlog.is_flushing(now));
         let throughput = (demand.size_bytes + read_demand.size_bytes) as f64 / duration_s;
         let state = self.estimator.finish_interval(throughput, self.urgency == Urgency::RejectingWrites);
-        self.budget.record_interval(duration_s, demand, state);
+        // Repair that a leader receives is a backlog too, but no reason for the engine to write faster.
+        let urgency = if now < self.receive_active_until {
+            demand.urgency.max(Urgency::Behind)
+        } else {
+            demand.urgency
+        };
+        self.budget.record_interval(duration_s, Demand { urgency, ..demand }, state);
         self.read_budget.record_interval(duration_s, read_demand, state);
         // A writer that is still waiting may not ask again within the new interval.
         self.demand.is_limited = self.is_engine_limited(now);
