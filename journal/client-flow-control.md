@@ -49,7 +49,7 @@ machines at half speed (30 simulated nodes, 1,500 clients, 7,680 operations/s). 
 | Also ask a follower, which sees the node's queue in its heartbeats | 89%, and every shard writable after 1.8 s |
 
 The figures exclude the second of the cut. Relaying whenever the leader was suspect was a mistake: a relayed reply does not name the
-leader, so clients kept relaying after a failover.
+leader, so clients kept relaying after a failover. [Batched relays](congested-nodes.md) have since replaced all these options.
 
 ## The budget
 
@@ -57,13 +57,43 @@ A fixed burst of 1,000 tokens is 200 s of load for a client with five operations
 that one stall has rejected. The capacity therefore follows the window. Calls with long timeouts wait for tokens: failing them at
 once broke bulk loads.
 
+## Ten times the capacity
+
+Throughput was 65% of the best, and we blamed the first surge. Samples of the queue showed an oscillation instead: 4,290 packets, 0, 1,534, 0, and
+later 3,535. A fractional window sees the effect of a change two rounds later, and corrected two thirds of its error in each. With the square root
+of that factor, the queue stays between 550 and 720 packets. Windows of 16 or more keep the full factor: 27 clients took 15 s to reach their best rate without it.
+
+A stable queue then looked like a longer route to some clients, and crept upward. A plateau now counts only if the window has halved meanwhile.
+
+We switched off each remaining rule, to find one to delete. None could go. One run each:
+
+| Without | Seconds 2 to 4 of 26,700 offered per second | Timeouts at 8,100/s behind 300 packets |
+|---|---|---|
+| Nothing | 1,244; 2,844; 2,844 | 0.2% |
+| The backoff under silence | 855; 1,885; 3,144 | |
+| Extrapolating a rising delay | 131; 480; 1,766 | 1.1% |
+| Both | 65; 124; 214 | |
+| The extra weight of retransmissions | | 3.0% |
+
+## Immediate retries
+
+`RetryPolicy::Immediate` may not wait, cancel or throttle. At 8,100 operations/s for 15 s, then 810. One run each:
+
+| Design | Queue of 1,000: successes/s; normal after | Of 5,000: normal after | Of 250,000: peak length; normal after |
+|---|---|---|---|
+| Every request is its own packet | 1,240; 6 s | Not in 15 s | 64,600; not in 15 s |
+| Nagle's algorithm under congestion (chosen) | 2,440; 5 s | Not in 15 s, at 70% | 37,600; not in 15 s, at 50 to 70% |
+| A connection waits for a response (commit "Keep one request packet in flight per connection under congestion") | | 8 s | 35,300; 13 s |
+
+The last design delays retries by seconds inside the library, so it defeats the purpose of the policy, and it still missed 5 s. Its first trigger,
+the queueing delay, hardly ever fired.
+
+Two things block a faster recovery. 4,860 connections with one packet in flight each, their acknowledgements and TCP's retransmissions already make a
+queue of seconds. And the *normal* load is nearly self-sustaining at a round trip of 0.5 to 0.75 s: without leases every operation takes two round trips
+and so three attempts of four packets. 980 requests/s, probes and scans included, then need 11,800 of the 12,000 packets/s before any traffic between nodes.
+
 ## What remains
 
-- A step to ten times the capacity leaves about 5 s of almost no throughput on real nodes, against 1 s in the model. Each client has
-  sent several requests before its first delayed answer. A minimum window of one might halve that, but would serialize the occasional
-  parallel requests of every idle client. It was not built.
-- `RetryPolicy::Immediate` bypasses the window and the budget, as the workload format requires. After an overload, a queue of 250,000
-  packets had not drained in 16 s. With 1,000 packets, success was back at 99% after 10 s.
 - In the model, 2,000 cold clients on 12,000 packets/s did not start within 14 s.
 - Under overload, the window also rejects a benchmark's probes, so a shard can appear unwritable for as long as the overload lasts.
 

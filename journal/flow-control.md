@@ -47,5 +47,4 @@ The last row's two changes were not measured apart; in its steady state the peer
 
 - A shard that has no further write for 100 ms sends its commit index in a Raft heartbeat, which doubles the frames of a lone write. A
   longer wait would help only nearly idle shards, whose frames a congested path batches anyway.
-- The disk still has two estimators: the I/O scheduler's baseline and the worker's `SyncMonitor`.
 - The client's ACK of each response, a third of its packets, can only go with a datagram transport.

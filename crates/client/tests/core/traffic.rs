@@ -161,6 +161,36 @@ fn relay_through_followers_while_any_node_reports_the_leader_congested() {
 }
 
 #[test]
+fn serve_other_shards_while_one_node_is_slow() {
+    let mut harness = Harness::new_large();
+    harness.run_reads(&[1, 2, 3, 4, 5], 100, |_| 0);
+    let (mut delayed_requests, mut healthy_count) = (Vec::<Sent>::new(), 0);
+    for shard_id in [1, 2, 3, 4, 5].into_iter().cycle().take(20_000) {
+        harness.submit(build_shard_read(shard_id));
+        while let Some(sent) = harness.requests.pop_front() {
+            match sent.request.body {
+                _ if sent.node == 1 => delayed_requests.push(sent),
+                _ if sent.is_relayed => harness.answer(&sent, Err(OVERLOADED)),
+                RequestBody::Shard(ShardId(1), _) => harness.answer(&sent, build_redirect(1)),
+                _ => {
+                    healthy_count += 1;
+                    harness.answer(&sent, NOT_FOUND);
+                }
+            }
+        }
+        let now_ms = harness.now_ms;
+        for sent in delayed_requests.extract_if(.., |sent| sent.sent_at_ms + 600 + now_ms % 200 <= now_ms) {
+            harness.answer(&sent, NOT_FOUND);
+        }
+        harness.advance_time(1);
+    }
+    assert_eq!(healthy_count, 16_000);
+    harness.advance_time(5000);
+    harness.results.clear();
+    assert_eq!(harness.run_reads(&[1, 2, 3, 4, 5], 1000, |_| 0), 0);
+}
+
+#[test]
 fn reject_only_the_calls_of_the_bucket_that_overloads_the_network() {
     let mut harness = Harness::new_large();
     harness.run_reads(&[1], 100, |_| 0);
