@@ -248,11 +248,11 @@ Commit `8f52854`, on one cluster of 120 machines of 4 cores, with 3,000 clients 
 
 | Clients | Operations/s | Zone | Success | Longest outage | Requests; packets per operation |
 |---|---|---|---|---|---|
-| Direct | 504,000 | a | 99.9997% | 1.27 s | 1.18; 7.6 |
-| Through 60 proxies of two threads | 1,500,000 | b | 99.94% | 5.8 s; 6.9 s later on | 1.01; 2.1 |
-| The same | 2,010,000 | c | 99.37% | 51 s, from 8 s before the cut | 1.02; 1.7 |
+| Direct | 504,000 | a | 99.9997% | 1.27 s | 1.18; 5.1 |
+| Through 60 proxies of two threads | 1,500,000 | b | 99.94% | 5.8 s; 6.9 s later on | 1.01; 2.4 |
+| The same | 2,010,000 | c | 99.37% | 51 s, from 8 s before the cut | 1.02; 1.9 |
 
-These packets are counted before the network thread, which merges some; the third round counted after it.
+Packets are the sum of what each machine sent. The reports count only the load machines' interfaces, once per process.
 
 In all three, every peer was declared dead within 0.51 s of its last heartbeat. The slowest shards of the first run had a leader 0.7 s after the
 cut, which transferred to the successor at once and so lost 0.3 s more. A new leader now waits before it does that.
@@ -294,7 +294,7 @@ A rehearsal of 30 one-worker nodes with 1,200 direct clients at 25,000 operation
 - That the retries of 3,000 clients keep an overloaded node overloaded. One served 143,000 requests/s while it rejected 368,000, and 139,000 while it rejected 92,000. A retry budget per node was not built.
 - That the slow nodes held the stripes of a hot bucket. Before the cut they had the same traffic as the others.
 
-At this load a new leader has committed within 0.9 s of the cut. The rest of an outage is `retry_later`: the survivors take several seconds to clear the requests that
+At this load a new leader has committed within about 1 s of the cut. The rest of an outage is `retry_later`: the survivors take several seconds to clear the requests that
 waited for the failover, and a probe has no priority among them.
 
 ## Open problems
