@@ -66,9 +66,18 @@ impl TailSource<'_> {
 }
 
 impl Replica {
-    /// Announces the end of an incomplete replica's log while it has no leader. Returns whether it does.
+    /// Without both standbys, the voter that shares its vote with them cannot lead either.
+    fn may_be_unelectable(&self) -> bool {
+        self.header.is_installing || self.header.membership.is_absent(self.header.replica_id)
+    }
+
+    /// Announces the end of an unelectable replica's log while it has no leader. A voter that lacks that entry may not
+    /// be current, and then sends no pre-vote to answer. Returns whether it announces.
     pub(super) fn tick_tail_handoff(&mut self, context: &mut ReplicaContext) -> bool {
-        if !self.header.is_installing || self.election.get_bound_leader().is_some() {
+        if !self.may_be_unelectable()
+            || self.leadership.is_some()
+            || self.election.get_bound_leader().is_some()
+        {
             return false;
         }
         if self.tail.send_at <= context.now.monotonic {
@@ -88,8 +97,7 @@ impl Replica {
     }
 
     pub(super) fn announce_tail(&self, context: &mut ReplicaContext, to: ReplicaId) {
-        // Without both standbys, the voter that shares its vote with them cannot lead either.
-        if self.header.is_installing || self.header.membership.is_absent(self.header.replica_id) {
+        if self.may_be_unelectable() {
             self.send_body(context, to, self.get_tail_source().build_announcement());
         }
     }
