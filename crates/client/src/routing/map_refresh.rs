@@ -13,7 +13,7 @@ use crate::keys::RouteKey;
 const REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 /// A page holds the registry, and every node is a client, so a large cluster refreshes less often.
 const REFRESH_INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
-pub(super) const REFRESH_SHARD_COUNT: u32 = 256;
+const REFRESH_SHARD_COUNT: u32 = 256;
 /// A short outage dials only the nodes that requests wait for.
 const PROBE_DELAY: Duration = Duration::from_secs(1);
 
