@@ -22,13 +22,43 @@ round, so a node's 16 shard IDs are random, and one worker can get 11. The plann
 | Option | Assessment |
 |---|---|
 | Choose the initial shard IDs so that each node's residues are even | Not built. It fits one worker count, and no map after moves |
-| Move shards between workers by load | Not built. A replica has log writes, jobs and requests in flight on its worker |
+| Move shards between workers by load | [Added later](#migrations) |
 | **A table per process, computed from the map at the start** | Kept. All three figures are 1.00 for every node of 60 (a unit test), and no thread needs a lock |
 
 The table deals out the shards that the node leads, then those that it inherits from each zone, then the rest.
 
 ## Limits
 
-- It balances counts and not load. Shards that a node gets after its start, by splits or moves, still go by ID until it restarts.
+- It balances counts and not load. Shards that a node gets after its start, by splits or moves, go by ID.
 - Two nodes no longer give a shard the same worker, so a frame is divided among several workers.
 - Its gain in throughput was not measured alone: one machine holds only three nodes of 4 cores, where the leaders were even.
+
+## Migrations
+
+A replica has log writes, jobs and requests in flight on its worker.
+
+| Option | Assessment |
+|---|---|
+| Drop the replica and recover it on the target | Not built. It costs an election and a survey |
+| Hold all inputs until the source's log writes are synced, and again until the target's are | Not built. It adds two syncs to the pause, and the replica misses its timers |
+| Move the requests in progress with their budgets | Not built. Four budgets and their samples belong to the worker |
+| **Wait for the requests in progress, and rely on the log's order** | Kept. The log is one queue, so the target's next sync covers the source's writes. A follower does not pause at all |
+
+The policy uses measured time and not request counts, because connections, interrupts and other processes load cores unevenly.
+
+We ran a busy loop at nice 2 on one of a survivor's two cores, with migrations off and on, alternately. The machine had other work.
+
+| Rate per node | Measure | Off | On |
+|---|---|---|---|
+| 55,000; two runs | Loads of the two workers | 89% and 61%; 91% and 62% | 84% and 81%; 83% and 80%, after 4 and 7 migrations |
+| 75,000; three runs of 14 s | Operations that failed from 2 s after the fault | 41,903; 57,194; 256,927 | 279; 7,952; 91,823 |
+
+At 55,000, latency was no better with them.
+
+**Wrong guesses.**
+
+- That a shard's delegated states need not move, because they are sent again each second. Only a live node does that, and the copy left behind
+  missed the query that voids it. A review found this, and 600 seeds had not.
+- That the simulator could skip its checks while a shard is between workers. A paused target then turned them off for seconds.
+
+The replica lists of `zonemeta status` come from one worker at a time, so they can miss or repeat a replica that migrates meanwhile.
