@@ -51,7 +51,7 @@ We ran a busy loop at nice 2 on one of a survivor's two cores, with migrations o
 | Rate per node | Measure | Off | On |
 |---|---|---|---|
 | 55,000; two runs | Loads of the two workers | 89% and 61%; 91% and 62% | 84% and 81%; 83% and 80%, after 4 and 7 migrations |
-| 75,000; three runs of 14 s | Operations that failed from 2 s after the fault | 41,903; 57,194; 256,927 | 279; 7,952; 91,823 |
+| 75,000; three runs of 14 s | Operations that failed from 2 s after the fault | 41,903; 57,194; 231,907 | 279; 8,042; 91,823 |
 
 At 55,000, latency was no better with them.
 
