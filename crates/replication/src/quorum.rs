@@ -135,9 +135,6 @@ impl Membership {
     }
 
     /// Like [`Membership::find_quorum_value`], for the votes and the acknowledgements that `leader` counts.
-    ///
-    /// The absent voter needs both standbys to cast the shared vote. Its quorums therefore remain quorums if a standby
-    /// is rolled back, and the survey of a standby need not wait for it.
     pub fn find_leader_quorum_value<T: Ord + Copy + Default>(
         &self,
         leader: ReplicaId,
@@ -146,12 +143,24 @@ impl Membership {
         if self.standbys.is_empty() {
             return self.find_voter_majority_value(get_value);
         }
+        let needs_both_standbys = self.needs_both_standbys(leader);
         let find_value = |rule: QuorumRule| {
             rule.find_value(|member| {
-                if member.id == leader && rule.is_absent(leader) { T::default() } else { get_value(member) }
+                if needs_both_standbys && rule.is_absent(member.id) {
+                    T::default()
+                } else {
+                    get_value(member)
+                }
             })
         };
         self.iter_quorum_rules().map(find_value).min().expect("each half has a rule")
+    }
+
+    /// Whether `leader` counts the shared vote only with both standbys. Its quorums then remain quorums if a standby
+    /// is rolled back. The survey of a standby does not wait for the absent voter, and may not know an incoming one.
+    pub fn needs_both_standbys(&self, leader: ReplicaId) -> bool {
+        let is_incoming = self.find_role(Role::Incoming).is_some_and(|voter| voter.id == leader);
+        self.are_standbys_voting() && (is_incoming || self.is_absent(leader))
     }
 
     /// Whether `id` is the voter that shares its vote with the standbys.

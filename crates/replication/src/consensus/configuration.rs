@@ -65,6 +65,9 @@ impl RaftNode {
                     .map_or(0, |matched| matched.1),
             }
         });
+        // Standbys can elect a rolled-back voter without this leader's survey, so its answer to theirs must cover its commits.
+        let index =
+            if self.membership.standbys.is_empty() { index } else { index.min(raft.raft_log.persisted) };
         if raft.raft_log.maybe_commit(index, term) && raft.should_bcast_commit() {
             raft.bcast_append();
         }

@@ -64,11 +64,11 @@ impl Replica {
         self.header.membership.find_voter_majority_value(|voter| self.is_voter_current(context, voter))
     }
 
-    /// Whether this replica shares its vote with the standbys, and only another voter could commit with the live nodes.
+    /// Whether this replica needs both standbys, and only another voter could commit with the live nodes.
     pub(super) fn must_yield_to_other_voter(&self, context: &ReplicaContext) -> bool {
         let (membership, id) = (&self.header.membership, self.header.replica_id);
         let is_live = |member: &Member| member.id == id || Self::find_live_member(context, member).is_some();
-        membership.is_absent(id)
+        membership.needs_both_standbys(id)
             && membership.find_quorum_value(is_live)
             && !membership.find_leader_quorum_value(id, is_live)
     }

@@ -66,9 +66,9 @@ impl TailSource<'_> {
 }
 
 impl Replica {
-    /// Without both standbys, the voter that shares its vote with them cannot lead either.
+    /// A voter that needs both standbys may be unable to lead too.
     fn may_be_unelectable(&self) -> bool {
-        self.header.is_installing || self.header.membership.is_absent(self.header.replica_id)
+        self.header.is_installing || self.header.membership.needs_both_standbys(self.header.replica_id)
     }
 
     /// Announces the end of an unelectable replica's log while it has no leader. A voter that lacks that entry may not

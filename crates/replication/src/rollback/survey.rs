@@ -108,7 +108,7 @@ impl Survey {
                     || is_local_member && is_covered(node_id)
             };
             let has_unknown_quorum = rule.find_value(|member| member.id == local_id || !is_known(member));
-            // See `Membership::find_leader_quorum_value`.
+            // See `Membership::needs_both_standbys`.
             let may_have_led = |member: &Member| {
                 is_local_member
                     && !member.id.is_standby()
