@@ -47,12 +47,34 @@ or an interrupted copy needs the other mechanism anyway.
 | After a start, a quarter of all operations were rejected for 25 s | The start replayed the previous run's 49 verifications. Each digest held one of four background threads for a shard of 200 MB, and the checkpoint's flush waited behind them | A start skips them, and a digest is a chain of jobs of 4 MiB. Skipping only the entries known as committed was not enough: an idle shard ends with its verification |
 | A start took 3.2 to 5.7 s | Partly the above. It also read the tables' indexes one at a time | It starts all those reads first. 1.4 s, but on a less busy disk |
 | `status` showed 3.3 GB left of 9.7 | A wiped node's replica had become a voter, for which only recent runs were counted | The unconfirmed promotion marks it as empty. The time now follows the decrease of the estimate, and not the bytes sent |
-| Ten interruptions added 44 to 91% on small data | 16 snapshots were in transit, and each lost its uncommitted chunks | Eight are, and a slow one commits early. 13% at this size; the two changes were not measured apart |
+| Ten interruptions added 44 to 91% on small data | 16 snapshots were in transit, and each lost its uncommitted chunks | Eight are, and a slow one commits early. At this size they added 18% to the previous rebuild, whose data was 1 to 2% smaller. The two changes were not measured apart |
 
 With all three nodes on one virtual disk that compilers also used, the lookups alone needed 21,000 reads/s. Syncs were then
 slow whatever the repair did, the senders' budgets stayed at 2 MiB/s, and a rebuild ran at 4 to 13 MB/s.
 
 The rebuild of 121 MiB/s on small data was mostly the growth of the budgets, which takes about 6 s.
+
+Senders back off at a load of 92%. One run each with three cores gave 174 MiB/s and a p99 of 52 ms with that threshold, and
+151 MiB/s and 44 ms with 86%. Neither met both targets, so it stayed.
+
+With disks capped at 128 MiB/s, lookups took about 73 MB/s of each sender's 134. The senders averaged about 116, and the rebuild
+79 MB/s of a spare 122. Operations were rejected in its first 20 s, while the reads of the just started senders were at the cap.
+
+Once, 26 s after a repair, a fifth of the operations were rejected for one second, while the throughput of one node's disk halved.
+Other programs used that disk. We did not trace it.
+
+## The simulator
+
+On `63ef007`, with a temporary print in each path, seeds 0 to 999 passed and ran:
+
+| Path | Count | Path | Count |
+|---|--:|---|--:|
+| Changed rows | 8,499 | Tail on old rows | 764 |
+| Full copy | 14,105 | Tail without rows | 108 |
+| Resumed copy | 61 | Entries of a tail handed over | 53 |
+| Skipped split | 470 | Old rows erased for space | 9 |
+
+`skip-delete-in-snapshot` fails at seed 0, and `lead-while-incomplete` at seed 52.
 
 ## Single runs
 

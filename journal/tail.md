@@ -56,3 +56,13 @@ start then took the log for damaged.
 A review by reading found four more faults, which `race_tests.rs` now covers: a full disk erased the rows that
 another voter's tail relied on; an installation kept a commit index beyond entries that raft-rs had just replaced; a delayed
 handoff could conflict with committed entries and panic; and a snapshot older than the last checkpoint was accepted.
+
+## At 50 million records
+
+The first `lagging-follower-40` cut the second zone off 3 s after the return, when the node had served for 0.15 s and had not
+surveyed it. Half of the shards then waited for the zone that failed last, 13.8 s. That fits the rule for old disks, so the
+case now cuts at 5 s.
+
+In that run, the new leaders were elected 0.5 s after the cut, but the first tails started after 1.25 s, and those of seven shards
+only after 2.5 s. The voter had just received about 55 MB of missed entries, and its budget was 30 to 35 MB/s, so the flush before the tail is the
+likely cause. An unpaced flush for that purpose was not tried.
