@@ -83,7 +83,7 @@ We switched off each remaining rule, to find one to delete. None could go. One r
 |---|---|---|---|
 | Every request is its own packet | 1,240; 6 s | Not in 15 s | 64,600; not in 15 s |
 | Nagle's algorithm under congestion (chosen) | 2,440; 5 s | Not in 15 s, at 70% | 37,600; not in 15 s, at 50 to 70% |
-| A connection waits for a response (commit "Keep one request packet in flight per connection under congestion") | | 8 s | 35,300; 13 s |
+| A connection waits for a response (`e06b5ec`) | | 8 s | 35,300; 13 s |
 
 The last design delays retries by seconds inside the library, so it defeats the purpose of the policy, and it still missed 5 s. Its first trigger,
 the queueing delay, hardly ever fired.
@@ -91,9 +91,11 @@ the queueing delay, hardly ever fired.
 Two things block a faster recovery. 4,860 connections with one packet in flight each, their acknowledgements and TCP's retransmissions already make a
 queue of seconds. And the *normal* load is nearly self-sustaining at a round trip of 0.5 to 0.75 s: without leases every operation takes two round trips
 and so three attempts of four packets. 980 requests/s, probes and scans included, then need 11,800 of the 12,000 packets/s before any traffic between nodes.
+In a longer run, the queue fell to 4,000 packets in 11 s and stayed there for the remaining 29 s. Three later runs with a queue of 1,000 took 6 s.
 
 ## What remains
 
+- Calls without a token poll for one in no order, so under sustained rejections one can wait for its whole timeout.
 - In the model, 2,000 cold clients on 12,000 packets/s did not start within 14 s.
 - Under overload, the window also rejects a benchmark's probes, so a shard can appear unwritable for as long as the overload lasts.
 

@@ -58,3 +58,25 @@ We had removed all rejection for single nodes, and found the collapse in the las
 
 On nine local nodes with 990 clients at 6,300 operations/s, we lowered one survivor's packet limit to 3,000 per second with `tc` and killed a
 zone. Pauses gave an outage of 10.6 s and 11,008 failed operations, and relays 1.0 s and 178 (one run each).
+
+## A policed node: unsolved
+
+With one of three nodes policed to 1,000 KiB/s, heartbeats pass and some shards stay unwritable for 20 s. Neither attempt helped (two runs each), and neither was kept:
+
+- Counting peer frames that lag 1.5 s behind the heartbeats' log position as loss. The node still kept its leaders.
+- Also relaying after an attempt has timed out on a connection that others have overtaken.
+
+The failed probe that we examined was waiting on a client connection to the policed node. The cause is not established.
+
+## The stalls of 0.1.0
+
+One run each of `resize.toml` and of ten minutes of `peak.toml` had a window p99 of 194 and 309 ms on nine nodes. We repeated them on three nodes, and
+sampled the state of every worker and log thread.
+
+| Workload | Runs | Highest window p99 of writes; lookups |
+|---|--:|---|
+| `peak.toml`, 10 minutes | 1 | 37 ms; 29 ms, with no election or transfer |
+| `resize.toml` | 3 | 40, 34 and 69 ms; at most 13 ms |
+
+Neither stall recurred, so their causes remain unknown. The 69 ms is different, because it spared lookups. While the cluster shrank, four consecutive log
+writes of one node each waited 88 to 113 ms in the kernel, which is the period of the disk's throttle.
