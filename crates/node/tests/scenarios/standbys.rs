@@ -213,6 +213,17 @@ fn rebuild_lost_voter_on_node_of_standby_and_then_lose_another_node() {
 }
 
 #[test]
+fn rebuild_wiped_survivor_that_hears_from_its_leader_late() {
+    let Outage { mut cluster, follower, .. } = start_with_standbys(|_| ());
+    let delay = cluster.network.isolate_replica(SHARD, follower);
+    cluster[follower].wipe_disk();
+    cluster.run_for(3 * SECOND);
+    cluster.network.remove_rule(delay);
+    cluster.wait_until("the wiped node is ready", |cluster| cluster.is_ready(follower));
+    assert_recovery_without_standbys(&mut cluster);
+}
+
+#[test]
 fn replace_lost_standby() {
     let Outage { mut cluster, follower, standbys, .. } = start_with_standbys(|_| ());
     let added = cluster.add_node(follower);

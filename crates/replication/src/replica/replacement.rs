@@ -66,8 +66,13 @@ impl Replica {
         }
         let promotion = self.iter_promotions(context).find(|(learner, voter)| {
             let is_disk_lost = voter.id.get_node_id() == learner.id.get_node_id();
+            // A voter's survey needs both other voters, and a learner's does not.
+            let is_reachable = |other: &Member| {
+                [local_id, voter.id].contains(&other.id) || Self::find_live_member(context, other).is_some()
+            };
+            let may_be_empty = is_disk_lost && membership.iter_voters().all(is_reachable);
             voter.id != local_id
-                && (is_disk_lost || self.is_caught_up(learner.id))
+                && (may_be_empty || self.is_caught_up(learner.id))
                 && !self.must_standbys_leave_first(context, learner)
         });
         match promotion {
