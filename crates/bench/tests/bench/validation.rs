@@ -24,8 +24,11 @@ fn accept_every_included_workload() {
     paths.retain(|path| path.extension().is_some_and(|extension| extension == "toml"));
     assert!(paths.len() >= 5);
     for path in paths {
-        for node_count in [3, 9, 252] {
-            Workload::read_file(&path).unwrap().validate(node_count).unwrap();
+        let workload = Workload::read_file(&path).unwrap();
+        let needs_several_nodes_per_zone =
+            workload.faults.iter().flat_map(|fault| fault.nodes.iter().flatten()).any(|&index| index > 0);
+        for node_count in [3, 9, 252].into_iter().skip(needs_several_nodes_per_zone.into()) {
+            workload.validate(node_count).unwrap();
         }
     }
 }
