@@ -27,3 +27,21 @@ in 122 operations per second while it wrote 31 MiB/s. No shard was under-replica
 | Zone down | 26; 19 ms |
 | Repair | 39; 23 ms |
 | From 500 s | 22; 19 ms |
+
+## Repair beside uncached lookups
+
+`large-data-repair.toml` on `f9d7664` had no failed operation and finished every copy, but missed the latency target. The reads are those of
+the busiest survivor in its busiest second, against a cap of 128 MiB/s.
+
+| Period | Worst window's p99 of writes; lookups | Reads | Writes |
+|---|---|---|---|
+| Zone down, before any copy | 38; 33 ms | 87 MiB/s | 17 MiB/s |
+| Extra copies, from 50 to about 150 s | 100; 64 ms, and about 60; 48 in most windows | 107 to 136 MiB/s | 41 to 95 MiB/s |
+| Zone down, with all copies complete | 31; 30 ms | 89 MiB/s | 19 MiB/s |
+| The return | 54; 57 ms | 141 MiB/s | 136 MiB/s |
+
+Lookups take two thirds of the read bandwidth, and copies and merges probed for the rest. The scheduler assumed that a node which receives
+repair leads nothing, so it grew both budgets by 2 to 20% per interval and let merges use all of one. That is false for an extra copy.
+Since `fe9c52c` a receiver with leaders grows them like any other backlog.
+
+An earlier run, on `b942f67`, broke during its preparation, and its error was not kept. Two later preloads of the same size succeeded.

@@ -42,6 +42,28 @@ table, so the next commit removed it. The gain should grow with the ratio of dat
 Context switches and wakeups were 19 to 26% of both profiles. The next step would be to submit the reads from the worker's own
 event loop, which removes the pool's.
 
+## Second attempt
+
+At 9M records and with a zone down, the page cache took a third of a survivor's samples: 15% to start reads, 10% to wait and copy, and 5% to
+probe. Within those, reclaiming pages took 6%. Commit `ca4fe01` restored the direct reads with two differences:
+
+- Only lookups use them. The first attempt also kept the blocks of scans out of the page cache, although popular directories are listed repeatedly.
+- A busy worker submits its misses at most every 2.75 ms, because the cost is mostly per batch. This was not measured separately.
+
+Two clusters of `f9d7664` ran side by side on an idle machine, once: `large-data.toml` at 14,000 operations/s per node with 12M records, cut
+to 180 s with the outage from 20 to 140 s. A low `RLIMIT_NOFILE` disabled the direct reads of one.
+
+| | Highest device reads/s while the zone is down | Write p99 of windows from 22 to 130 s | Failed operations | CPU per operation |
+|---|---|---|---|---|
+| Page cache | 13,000, rising to the cap of 16,000 | 36 ms, rising to failures | 15,585 | 49.2 µs |
+| **Direct lookups** | 12,000 to 13,000 | 29 to 38 ms | 3,612, with failures in the windows of the repair | 48.3 µs |
+
+**Wrong guess.** We built it to save CPU time, which adaptive batching hides. The gain that matters is a fifth fewer reads: lookups no longer
+evict pages that will be used again.
+
+Not built: blocks aligned to pages. They would halve the bytes of a miss, which now limit [repair](sustained-load.md#repair-beside-uncached-lookups),
+for 5 bytes per record. Copies append blocks at any offset, so they would have to be padded again.
+
 ## The engine with cached data
 
 `measure_engine mix 2000000` took 3.7 µs per operation, at a write amplification of 1.63, in one run. Flushes and merges were 23%
