@@ -120,3 +120,24 @@ The stalls at 40 and 45 s are gone. What remains:
   is the log's uncounted second write of new segments. It alone fails seeds 9101 and 9102. We did not delay the schedule to avoid it.
 - **Four cores.** An operation costs 38% more CPU than on one core, and the target is missed while the node uses 3.2 cores.
   Requests cross threads twice, and are freed by another thread than their allocator. The parts were not measured separately.
+
+## Third round
+
+With [flushes paced by the log's rate](io-scheduler.md#pacing-by-demand), on idle machines of family 25 with touched memory. These are all the
+runs of the whole `zone-loss.toml` there. None had a violation.
+
+| Commit | Rate per node | Zone | Target | Writable | Write p99 before the loss | Window: write; lookup |
+|---|---|---|---|---|---|---|
+| `7145b28` | 40,000 | 1 | Met | 0.74 s | 19 | 28; 19 |
+| | 46,000 | 2 | Met | 0.70 s | 37 | 37; 18 |
+| `b942f67` | 54,000 | 0 | Missed | 0.62 s | 50 | 227; 78 |
+| `f9d7664` | 50,000 | 2 | Missed | 0.65 s | 31 | 52; 23. The machine waited 27 s for its host |
+| `a138385` | 45,000 | 0 | Met | 0.66 s | 33 | 33; 20 |
+| | | 1 | Met | 0.65 s | 28 | 43; 23 |
+| | | 2 | Met | 0.62 s | 31 | 41; 22 |
+
+- In the last three runs 11,020, 3,811 and 1,292 operations failed, nearly all in the 2 s after the loss. The lowest success of an operation type in any
+  other window was 99.97%, before the loss.
+- After the loss, `7145b28` had 28 ms at 46,000, and `a138385` up to 43 ms at 45,000. The machines differed, so a regression between them is not ruled out.
+- `peak.toml` rests near the load at which batching starts. A delay of 2 to 4 ms batched no request, and gave lookups a p99 of 4.0 and 5.6 ms. With the level
+  squared they had 3.5 and 4.1 ms on `b942f67`, and 5.05, 4.35 and 3.4 ms on `a138385`, in the order of falling CPU time per operation.

@@ -42,6 +42,11 @@ the busiest survivor in its busiest second, against a cap of 128 MiB/s.
 
 Lookups take two thirds of the read bandwidth, and copies and merges probed for the rest. The scheduler assumed that a node which receives
 repair leads nothing, so it grew both budgets by 2 to 20% per interval and let merges use all of one. That is false for an extra copy.
-Since `fe9c52c` a receiver with leaders grows them like any other backlog.
+Since `fe9c52c` a receiver with leaders grows them like any other backlog. In one run of `a138385`, which has other changes too, the
+copies' worst window fell from 100 to 59 ms, and they took about 20 s longer.
+
+The read cap is not the only cause. Three nodes at 14,000 operations/s, with twice the bandwidth and 24,000 IOPS, stayed far below both and still
+went from 39 to 95 ms during repair. The likely remainder is the survivor's one core, which is about 88% busy before it exports anything.
+A busy processor lowers the export only to 12 MiB/s. A lower floor was not tried, and we have no profile of those seconds.
 
 An earlier run, on `b942f67`, broke during its preparation, and its error was not kept. Two later preloads of the same size succeeded.
