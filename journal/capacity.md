@@ -136,8 +136,8 @@ runs of the whole `zone-loss.toml` there. None had a violation.
 | | | 1 | Met | 0.65 s | 28 | 43; 23 |
 | | | 2 | Met | 0.62 s | 31 | 41; 22 |
 
-- In the last three runs 11,020, 3,811 and 1,292 operations failed, nearly all in the 2 s after the loss. The lowest success of an operation type in any
-  other window was 99.97%, before the loss.
+- In the last three runs 11,020, 3,811 and 1,292 operations failed, those of the failover included. The lowest success of an operation type in any
+  window that the target covers was 99.97%, before the loss.
 - After the loss, `7145b28` had 28 ms at 46,000, and `a138385` up to 43 ms at 45,000. The machines differed, so a regression between them is not ruled out.
 - `peak.toml` rests near the load at which batching starts. A delay of 2 to 4 ms batched no request, and gave lookups a p99 of 4.0 and 5.6 ms. With the level
   squared they had 3.5 and 4.1 ms on `b942f67`, and 5.05, 4.35 and 3.4 ms on `a138385`, in the order of falling CPU time per operation.
