@@ -318,3 +318,51 @@ A run of `9b02f6e` was stopped before its history was checked, because the code 
 | `slow_networks.rs` | 750 ms instead of 610 for a round trip of 600 | It still excludes a second round trip and the sync of 500 ms |
 | Other scenarios that waive nodes | | Needed: all 13 waiving tests that were tried fail without it |
 | The simulator's damage rules, final reads, garbage comparison and orphan check; the engine's corruption tests; `large_cluster.rs` | | Stricter, only added to, or changed for a stated reason |
+
+## The fifth check
+
+The author of this check wrote no product code.
+
+| Added promise | How it is checked |
+|---|---|
+| One more node may fail from 30 s into a zone's outage, and another after each repair | Probes with no exemption after a kill, a wipe, a partition and a restart. On separate machines, the checker derives the tolerated failures from the faults' times and from `get_status` |
+| A zone may return with old or empty disks after that | The read-back, and `admin verify` |
+| A node that is cut off, loses packets or falls far behind loses its leaders, and still answers its clients | `nft` rules on its native traffic, and probes through the other zones |
+| A nearly full disk refuses puts and serves reads, and a full one loses nothing | A tmpfs that the tool fills. `insufficient_storage` is a violation at any other time |
+| Every promise holds through a proxy | A quarter of the calls, in the same history |
+
+Not checked: gRPC, `stripe_depth`, upgrades, memory limits, slow disks, changed addresses, a proxy's own failure, and the limit on what standbys retain.
+
+All local nodes share one address, so a port identifies only the accepting side of a connection. Each node therefore runs under a group ID of its
+own, and a connection mark covers both directions. The first filters saw loopback packets of 64 KiB, which a byte limit starves while it passes
+heartbeats. That seemed to explain the first finding below, but it recurred with packets of 1,500 bytes.
+
+### Findings of the fifth check
+
+No run had a wrong answer or a lost write.
+
+| Finding | Resolution |
+|---|---|
+| A survivor that was wiped during a zone's outage was not rebuilt in 120 s. Its empty replicas became voters, awaited the lost zone's answer to their survey, and dropped the snapshot offers. Two such offers held both permits of each leader's worker | Fixed in `df07d11`. The first guess, that copies to the lost zone held the permits, was wrong. An unanswered offer to a live node still has no timeout |
+| A node whose excess bytes are dropped keeps its leaders, and some of its shards are unwritable for 14 to over 20 s | **Open**, and documented. It exceeded 10 s in four of six executions, at either rate |
+| After two nodes were replaced, one `admin verify` did not succeed and recovery took 66 s | Within the limit, and not investigated |
+
+| Commit | Scenarios | Nodes | Violations |
+|---|---|---|---|
+| `a138385`, `3c9c2f8` | Stopped for a later fix | 3, 9 | 2 `recovery` each: the first finding. `3c9c2f8` also had the second |
+| `df07d11` | All, in 3,456,052 calls | 3, 9 | 1 `availability`: the second |
+
+A rehearsal on saturated cores also had 13 `explicit_answer` reports, for requests that the tool itself had sent 3 to 7 s late.
+The [runs on separate machines](soak.md#second-failures-on-separate-machines) met only the first finding.
+
+### Review of tests changed from `a2183f7` to `a138385`
+
+| Test | Change | Assessment |
+|---|---|---|
+| The simulator's invariants | All were skipped while any shard was between two workers, also behind a paused worker | Weaker; corrected |
+| The simulator's listed waits | A restarted replica's earlier membership counted as a reconfiguration, which excuses a wait | Weaker; corrected. Otherwise stricter than the exemption that it replaced |
+| `rarely_probe_a_known_limit_while_the_engine_is_not_behind` | A disk of 22 MiB/s instead of 32 | Weaker; it now has both |
+| `pause_a_congested_node_without_affecting_other_shards` | Removed with its mechanism | Nothing then asserted that a slow node affects no other shard; corrected |
+| The simulator's reconstruction check | Only under a shard's latest voters | Needed. It now also covers stopped nodes, and that every commit spans two zones |
+| The simulator's expected I/O errors; the manifest, relay and inbox tests; `recovery.toml` | | Changed for a stated reason |
+| `crates/checker`, the seeds, and the timeouts of the scenario tests | None | |

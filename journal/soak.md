@@ -10,10 +10,47 @@
 | `cdc649e` | Nine machines, TLS | 113 | 8.8 million | No violation; 584,625 keys read back; replicas equal |
 | `303a66d` | One machine, disks in memory | 185 | 15.1 million | No violation; 1,152,754 keys read back; replicas equal |
 | `2db94b6` | Nine machines, TLS | 115, and clock steps | 7.0 million | No violation; 597,366 keys read back; replicas equal. The promise check beside it found **slow rebuilds** |
+| `3d5957b` | One machine, 5 reserved cores | 188 | 14.7 million | No violation; 1,152,732 keys read back; replicas equal |
+| `a138385` | Nine machines, TLS | 106 | 6.9 million | No violation; 597,006 keys read back; replicas equal. The promise check beside it met a [**stuck rebuild**](#second-failures-on-separate-machines) |
 
 The broken run ended with "shard 0 has no leader after 120s", which looked like a failed recovery. Eight nodes had never been started after a power loss in all zones: their logs had no start line. The restart script ran 0.4 s after the kill ended, and skipped a node whose process name it still found, probably as a zombie. Once started by hand, they led all 144 shards within 6 s. The script now ignores zombies and checks twice, and the run was repeated in full.
 
 The run of `303a66d` was the first with the new engine. No node logged a warning or an error. The longest outage of a shard, 22.6 s, began with a power loss of two zones that lasted 19.2 s. The run shared its 11 cores with builds and tests, and says nothing about latency: from 920 to 1,340 s the generator was up to 41 s behind its schedule, and operations failed in seconds without a fault. No generator thread used more than 22% of a core, so the likely cause is contention for the cores; that was not confirmed.
+
+## Second failures on separate machines
+
+The run of `a138385` had nine virtual machines of 4 cores, about 53% busy at the median. One more machine ran the
+[promise check](promise-check.md#the-fifth-check) and its proxy, and another `zonemeta-bench load workloads/soak.toml --seed 52
+--bucket-prefix bench- --ops-per-node 300 --duration-s 1840 --probe-interval-ms 500`. Without the prefix, both use a bucket `contended-1`.
+
+| Count | Faults, in random order and 3 to 11 s apart |
+|--:|---|
+| 28 | Power losses of a node, a zone or all nodes |
+| 23 | Full, partial and one-way partitions |
+| 24 | Pauses, five of them to copy disks, and two restarts |
+| 7 | Four wiped and three restored disks |
+| 4 | Disks filled to 100 MiB, or completely |
+| 5 | Packet loss: 10 or 20% in a zone, or 2% everywhere with duplication and reordering |
+| 5 | Caps of 2 or 5 Mbit/s on a zone's nodes, or between two zones |
+| 6 | Steps of one zone's clocks, from −3 to +26 hours |
+| 4 | Zone outages of 80 to 132 s with a scripted sequence: two of the above hit survivors, from 32 s on. The zone returned twice with old disks and once with empty ones |
+
+A wipe or a restore was skipped unless the running nodes of the other zones were ready. That happened once, to the fourth zone's return. A power loss
+undid the unsynced deletion of one filler file, so that disk was full for 47 s instead of 10.
+
+| Check | Result |
+|---|---|
+| 3,355,586 calls of the promise check, and 132 TLS and role assertions | No wrong answer, lost write or unanswered call |
+| 277 probe keys, for 346 shards at the end | 35 went 10 to 16.9 s without a write in one outage. Otherwise at most 8.3 s, under 2 Mbit/s between two zones |
+| Exempt time | 101 s: full disks, and power losses of all nodes |
+| Readiness after a fault | 64 s for the stuck rebuild, and otherwise at most 16 s, with up to 1.1 GB per node |
+| The benchmark's operations | 0.4% timed out |
+
+In that outage, zone b was down and node 9 was wiped. Its [rebuild was stuck](promise-check.md#findings-of-the-fifth-check) when node 2 lost power 28 s later, for 13 s.
+The checker allowed no wait, because node 9 had been listed as a voter of no shard. That is stricter than the promise, which requires a finished repair, and was left so.
+
+On `df07d11`, the same sequence on a new cluster, followed by the zone's return with empty disks, had no violation in 171,022 calls. The wiped node was ready after 2.3 s, no
+probe key waited over 2.8 s, and none of the benchmark's 229,399 operations failed.
 
 ## Slow rebuilds on separate machines
 
