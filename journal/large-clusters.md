@@ -297,9 +297,26 @@ A rehearsal of 30 one-worker nodes with 1,200 direct clients at 25,000 operation
 At this load a new leader has committed within about 1 s of the cut. The rest of an outage is `retry_later`: the survivors take several seconds to clear the requests that
 waited for the failover, and a probe has no priority among them.
 
+### A run whose reports were lost
+
+`df07d11` ran the whole peak on 60 of 63 machines for 174 s, and each zone was cut off in turn. The load machines were released before anyone noticed
+that their reports had not been copied. The run therefore has **no success ratio, no outage and no result of the history check**. The nodes' logs show no
+warning, and their counters give these means from 5 to 50 s after each cut.
+
+| Commit; zone | Admitted requests/s, with scans and probes | Rejections/s for overload, with retries | Of those, for write pressure | Last first commit |
+|---|---|---|---|---|
+| `689015e`; a, the run with 97.3% | 5.77M | 587,000 | 325,000 | 0.97 s |
+| `df07d11`; a | 5.79M | 299,000 | 72,000 | 1.18 s |
+| b | 5.74M | 533,000 | 33,000 | Not separated |
+| c | 5.79M | 403,000 | 69,000 | 1.26 s |
+
+Some peers fell silent about 2 s before the planned cut of zone b, so its interval starts that much earlier. The machines differed from those of the first row.
+
 ## Open problems
 
-- The whole peak has not run on 60 nodes since merges got their share of the cores.
+- The whole peak still causes rejections on 240 cores, and how many operations fail is unknown.
+- On 600 nodes, direct clients have had one cut since the third round. The other two zones, 120 clients at 1M operations/s and twice the passing rate
+  were not run: the machines for that series could not be started.
 - The allocator returns memory that these hosts then map again. Keeping it would save about 4% of the cores.
 - The benchmark's preparation pings every node, and its comparison of replicas waits for every node, so one broken link delays a run by minutes.
 - A second run on one cluster cannot probe the shards inside the first run's buckets: about 80 of 9,900.
