@@ -79,7 +79,7 @@ We then compared settings on three nodes with 999 clients at 21,000, for 24 s. E
 | That, a cycle of 7 ms, and 16 ms for a mutation's request | 54, 52, 46 |
 
 The rule for reads was no better than a longer `max_delay`, so it was dropped. The curves of both intervals now continue above 92% load,
-to 8 ms and 26 ms at 98%. They are unchanged below it, so lighter loads keep their latency.
+to 8 ms and 26 ms at 98%. They are unchanged below it, so lighter loads keep their latency. That combination has had no full run.
 
 A survivor's profile then had sends at 21%, receives 8%, TLS 5%, page faults 5% and Raft 8%. Acknowledgements that a receive sends at
 once are 3 of those 8 points. Peeking would avoid them at the cost of a second system call, and was not built.
