@@ -44,7 +44,7 @@ pub struct ModeArguments {
 /// Registers before it writes files, and skips what exists, so an interrupted command can be repeated.
 pub async fn add_nodes(session: &Session, arguments: &AddArguments) -> Result<()> {
     let status = session.client.get_placement(None).await?;
-    let generator = NodeGenerator::open(&arguments.output_dir, session.has_tls)?;
+    let generator = NodeGenerator::open(&arguments.output_dir, session.tls.is_some())?;
     let added = assign_node_ids(&status, &arguments.hosts)?;
     let mut nodes: Vec<_> = status.nodes.iter().map(NodePlacement::to_info).collect();
     nodes.retain(|node| !added.contains(node));

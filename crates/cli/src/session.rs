@@ -35,7 +35,7 @@ pub struct ClientArguments {
 pub struct Session {
     pub client: Client,
     pub is_json: bool,
-    pub has_tls: bool,
+    pub tls: Option<ClientTls>,
     /// The value of `--timeout`, if given.
     pub timeout: Option<Duration>,
 }
@@ -58,9 +58,9 @@ impl Session {
         let config = arguments.build_config()?;
         probe_endpoints(&config.core.endpoints, config.options.timeout).await?;
         Ok(Session {
+            tls: config.tls.clone(),
             client: Client::new(config)?,
             is_json: arguments.json,
-            has_tls: arguments.credentials.is_some(),
             timeout: arguments.timeout,
         })
     }

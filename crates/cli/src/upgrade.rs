@@ -1,10 +1,14 @@
 //! `zonemeta admin upgrade`.
 
 use anyhow::Result;
-use zonemeta_protocol::ClusterChange;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use zonemeta_protocol::{ClusterChange, Error, Hello, NodePlacement};
+use zonemeta_transport::{DialOptions, dial};
 
 use crate::output::{print_json, print_line};
 use crate::session::Session;
+
+const MAX_CONCURRENT_DIALS: usize = 32;
 
 #[derive(clap::Args)]
 pub struct UpgradeArguments {
@@ -18,6 +22,11 @@ pub async fn upgrade_cluster(session: &Session, arguments: &UpgradeArguments) ->
     let status = session.client.get_placement(None).await?;
     let previous_version = status.cluster_version;
     let version = status.nodes.iter().filter_map(|node| node.max_version).fold(previous_version, u32::max);
+    if version != previous_version {
+        let options = DialOptions { tls: session.tls.clone(), ..DialOptions::default() };
+        let check_node = |node| check_running_build(node, version, &options);
+        stream::iter(&status.nodes).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_DIALS, check_node).await?;
+    }
     let change = ClusterChange::SetVersion(version);
     match arguments.dry_run {
         true => session.client.get_placement(Some(change)).await?,
@@ -30,5 +39,47 @@ pub async fn upgrade_cluster(session: &Session, arguments: &UpgradeArguments) ->
     } else {
         let verb = if arguments.dry_run { "can be" } else { "has been" };
         print_line(format_args!("The cluster version {verb} raised from {previous_version} to {version}."))
+    }
+}
+
+/// Asks the running process, because the controller's last report of `node` can be from an earlier one.
+async fn check_running_build(node: &NodePlacement, version: u32, options: &DialOptions) -> Result<(), Error> {
+    let NodePlacement { id, address, .. } = node;
+    let connection = dial(address, &Hello::new(None, None), options).await;
+    let problem = match connection.map(|connection| connection.remote_hello) {
+        Ok(hello) if hello.node_id != Some(*id) => format!("does not run at {address:?}"),
+        Ok(hello) if hello.wire_version < version => format!("supports only version {}", hello.wire_version),
+        Ok(_) => return Ok(()),
+        Err(error) => format!("is down, or unreachable at {address:?} ({error})"),
+    };
+    Err(Error::invalid_argument(format!(
+        "node {id} {problem}; expected every node to run with version {version}"
+    )))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+    use zonemeta_protocol::{MIN_WIRE_VERSION, NodeId, WIRE_VERSION};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn refuse_node_that_was_rolled_back_or_stopped_after_its_last_report() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (id, address) = (NodeId(2), listener.local_addr().unwrap().to_string());
+        let node = NodePlacement { id, address, max_version: Some(WIRE_VERSION), ..NodePlacement::default() };
+        tokio::spawn(async move {
+            for wire_version in [WIRE_VERSION, MIN_WIRE_VERSION] {
+                let hello = Hello { wire_version, ..Hello::new(None, Some(id)) };
+                zonemeta_transport::accept(listener.accept().await.unwrap().0, &hello, None).await.unwrap();
+            }
+        });
+        let options = DialOptions::default();
+        check_running_build(&node, WIRE_VERSION, &options).await.unwrap();
+        for expected in ["node 2 supports only version 5", "node 2 is down"] {
+            let error = check_running_build(&node, WIRE_VERSION, &options).await.unwrap_err();
+            assert!(error.message.starts_with(expected), "{error}");
+        }
     }
 }

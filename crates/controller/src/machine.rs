@@ -11,8 +11,8 @@ use zonemeta_protocol::limits::{
 };
 use zonemeta_protocol::{
     BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, Error,
-    MIN_WIRE_VERSION, MonotonicTime, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange,
-    Rejection, Reply, ShardId, ShardRequest, SigningKey, codec,
+    MonotonicTime, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange, Rejection, Reply,
+    ShardId, ShardRequest, SigningKey, codec,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, ReplyId, StateMachine};
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
@@ -67,10 +67,12 @@ pub struct ControlMachine {
 }
 
 impl ControlMachine {
-    /// `bootstrap_map` and `signing_key` must be the same on every node.
+    /// `bootstrap_map` and `signing_key` must be the same on every node. `cluster_version` is the node's. It exceeds the
+    /// stored one in a new cluster, and after a recovery that has lost an upgrade.
     pub fn new(
         bootstrap_map: Arc<ClusterMap>,
         signing_key: SigningKey,
+        cluster_version: u32,
         machine_state: &[u8],
     ) -> StorageResult<ControlMachine> {
         let mut catalog = Catalog::default();
@@ -87,7 +89,7 @@ impl ControlMachine {
             signing_key,
             topology: Topology::new(bootstrap_map),
             settings: ClusterSettings::default(),
-            cluster_version: MIN_WIRE_VERSION,
+            cluster_version,
             measurements: Measurements::default(),
             planning: Planning::default(),
             resumptions: ResumptionSchedule::default(),
@@ -270,7 +272,7 @@ impl ControlMachine {
 
     fn finish_loading(&mut self, context: &mut MachineContext<'_>, stored: StoredState) {
         self.settings = stored.settings;
-        self.cluster_version = stored.cluster_version.unwrap_or(MIN_WIRE_VERSION);
+        self.cluster_version = self.cluster_version.max(stored.cluster_version.unwrap_or_default());
         self.pending_fences.extend(stored.pending_fences);
         self.topology.insert_changes(stored.map_changes);
         for entry in stored.entries {

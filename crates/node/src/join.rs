@@ -13,7 +13,9 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{ClusterId, ClusterMap, DiskId, NodeId, NodeInfo, ShardDescriptor};
+use zonemeta_protocol::{
+    ClusterId, ClusterMap, DiskId, MIN_WIRE_VERSION, NodeId, NodeInfo, ShardDescriptor, VERSION_6,
+};
 use zonemeta_storage::StorageResult;
 
 use crate::disk::{Disk, InitialCluster};
@@ -35,20 +37,38 @@ pub(crate) enum JoinMessage {
         disk_id: DiskId,
         consent: Option<u64>,
     },
-    /// From a member of the cluster. `nonce` is the request's.
-    Response {
-        nonce: u64,
-        initial_cluster: Arc<InitialCluster>,
-        /// The member's registry and controller, with which the node can fetch the rest of the map.
-        nodes: Vec<NodeInfo>,
-        controller: Box<ShardDescriptor>,
+    Response(JoinResponse),
+    /// Replaces `Response` from version 6 on.
+    VersionedResponse {
+        cluster_version: u32,
+        response: JoinResponse,
     },
 }
 
+/// From a member of the cluster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct JoinResponse {
+    /// The request's.
+    nonce: u64,
+    initial_cluster: Arc<InitialCluster>,
+    /// The member's registry and controller, with which the node can fetch the rest of the map.
+    nodes: Vec<NodeInfo>,
+    controller: Box<ShardDescriptor>,
+}
+
 impl JoinMessage {
-    pub fn build_response(nonce: u64, initial_cluster: Arc<InitialCluster>, map: &ClusterMap) -> JoinMessage {
+    pub fn build_response(
+        nonce: u64,
+        initial_cluster: Arc<InitialCluster>,
+        map: &ClusterMap,
+        cluster_version: u32,
+    ) -> JoinMessage {
         let (nodes, controller) = (map.nodes.clone(), Box::new(map.controller.clone()));
-        JoinMessage::Response { nonce, initial_cluster, nodes, controller }
+        let response = JoinResponse { nonce, initial_cluster, nodes, controller };
+        match cluster_version >= VERSION_6 {
+            true => JoinMessage::VersionedResponse { cluster_version, response },
+            false => JoinMessage::Response(response),
+        }
     }
 
     pub fn into_frame(self) -> PeerFrame {
@@ -143,13 +163,22 @@ impl Joiner {
                     self.bootstrap_cluster()?;
                 }
             }
-            JoinMessage::Response { nonce, initial_cluster, nodes, controller } if nonce == self.nonce => {
-                let map = ClusterMap { nodes, controller: *controller, ..initial_cluster.map.clone() };
-                self.join_cluster(initial_cluster, &map)?;
+            JoinMessage::Response(response) => self.handle_response(response, MIN_WIRE_VERSION)?,
+            JoinMessage::VersionedResponse { cluster_version, response } => {
+                self.handle_response(response, cluster_version)?
             }
             _ => {}
         }
         Ok(Vec::new())
+    }
+
+    fn handle_response(&mut self, response: JoinResponse, cluster_version: u32) -> StorageResult<()> {
+        let JoinResponse { nonce, initial_cluster, nodes, controller } = response;
+        if nonce != self.nonce {
+            return Ok(());
+        }
+        let map = ClusterMap { nodes, controller: *controller, ..initial_cluster.map.clone() };
+        self.join_cluster(initial_cluster, &map, cluster_version)
     }
 
     fn bootstrap_cluster(&mut self) -> StorageResult<()> {
@@ -163,10 +192,16 @@ impl Joiner {
         self.join_cluster(
             Arc::new(InitialCluster { map: map.clone(), disk_ids: self.consents.clone() }),
             &map,
+            self.settings.initial_cluster_version,
         )
     }
 
-    fn join_cluster(&mut self, initial_cluster: Arc<InitialCluster>, map: &ClusterMap) -> StorageResult<()> {
+    fn join_cluster(
+        &mut self,
+        initial_cluster: Arc<InitialCluster>,
+        map: &ClusterMap,
+        cluster_version: u32,
+    ) -> StorageResult<()> {
         let node_id = self.settings.node_id;
         if map.find_node(node_id).is_none() {
             let message =
@@ -174,6 +209,9 @@ impl Joiner {
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message).into());
         }
         tracing::info!(cluster_id = initial_cluster.map.cluster_id.0, "joined the cluster");
+        if cluster_version > self.disk.load_cluster_version()? {
+            self.disk.write_cluster_version(cluster_version)?;
+        }
         if *map != initial_cluster.map {
             self.disk.write_map(map)?;
         }

@@ -99,8 +99,11 @@ fn recover_node(
         _ => {}
     }
 
-    let map = Arc::new(SharedMap::new(disk.read_map(&initial_cluster)?, settings.initial_nodes.clone()));
-    map.raise_cluster_version(disk.load_cluster_version()?);
+    let map = Arc::new(SharedMap::new(
+        disk.read_map(&initial_cluster)?,
+        disk.load_cluster_version()?,
+        settings.initial_nodes.clone(),
+    ));
     let create_context = |view, seed| {
         let settings = settings.replication.clone();
         ReplicaContext::new(node_id, disk_id, settings, engine.clone(), view, map.get_map(), seed)

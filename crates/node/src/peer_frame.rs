@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use zonemeta_liveness::{ArbitrationMessage, Incarnation, Witness};
+use zonemeta_protocol::{MIN_WIRE_VERSION, VERSION_6};
 use zonemeta_replication::ShardMessage;
 
 use crate::WorkerAssignment;
@@ -29,13 +30,32 @@ pub(crate) enum FrameBody {
     Arbitration(ArbitrationMessage),
     Relay(Vec<(RelayId, RelayMessage)>),
     Fence(FenceMessage),
+    /// Replaces `Replication` from version 6 on. A node that lacks `cluster_version` thus never reads `messages`.
+    VersionedReplication {
+        cluster_version: u32,
+        sender: Witness,
+        messages: Vec<ShardMessage>,
+    },
 }
 
 impl PeerFrame {
+    pub(crate) fn build_replication(
+        cluster_version: u32,
+        sender: Witness,
+        messages: Vec<ShardMessage>,
+    ) -> PeerFrame {
+        PeerFrame(match cluster_version >= VERSION_6 {
+            true => FrameBody::VersionedReplication { cluster_version, sender, messages },
+            false => FrameBody::Replication { sender, messages },
+        })
+    }
+
     /// Returns `None` unless this is a frame of replication.
     pub fn get_sender_incarnation(&self) -> Option<Incarnation> {
         match &self.0 {
-            FrameBody::Replication { sender, .. } => Some(sender.incarnation),
+            FrameBody::Replication { sender, .. } | FrameBody::VersionedReplication { sender, .. } => {
+                Some(sender.incarnation)
+            }
             _ => None,
         }
     }
@@ -43,8 +63,15 @@ impl PeerFrame {
     /// Returns each worker's part of the frame, with the worker's index.
     pub fn split_by_worker(self, assignment: &WorkerAssignment) -> Vec<(usize, PeerFrame)> {
         let worker_count = assignment.get_worker_count();
+        let cluster_version = match self.0 {
+            FrameBody::VersionedReplication { cluster_version, .. } => cluster_version,
+            _ => MIN_WIRE_VERSION,
+        };
         match self.0 {
-            FrameBody::Replication { sender, messages } if worker_count > 1 && !messages.is_empty() => {
+            FrameBody::Replication { sender, messages }
+            | FrameBody::VersionedReplication { sender, messages, .. }
+                if worker_count > 1 && !messages.is_empty() =>
+            {
                 let mut parts = vec![Vec::new(); worker_count];
                 for message in messages {
                     let worker_index = match message.to.is_standby() {
@@ -55,7 +82,9 @@ impl PeerFrame {
                 }
                 let parts = parts.into_iter().enumerate().filter(|(_, messages)| !messages.is_empty());
                 parts
-                    .map(|(index, messages)| (index, PeerFrame(FrameBody::Replication { sender, messages })))
+                    .map(|(index, messages)| {
+                        (index, PeerFrame::build_replication(cluster_version, sender, messages))
+                    })
                     .collect()
             }
             FrameBody::Relay(messages) if worker_count > 1 => {

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use zonemeta_protocol::{ClusterMap, NodeId, NodeInfo};
+use zonemeta_protocol::{ClusterMap, NodeId, NodeInfo, WIRE_VERSION};
 use zonemeta_replication::ReplicationSettings;
 use zonemeta_storage::LogOptions;
 
@@ -19,6 +19,8 @@ pub struct NodeSettings {
     pub shards_per_node: usize,
     /// Replaces the map that bootstrap would plan, so that a simulation can start from any placement.
     pub initial_map: Option<Arc<ClusterMap>>,
+    /// Used only at bootstrap. A simulation lowers it to start a cluster that has not been upgraded yet.
+    pub initial_cluster_version: u32,
     pub outcome_retention: Duration,
     pub garbage_grace_period: Duration,
     /// Log bytes between two checkpoints. It bounds the replay at a restart, whatever one shard does.
@@ -54,6 +56,7 @@ impl NodeSettings {
             worker_count: 1,
             shards_per_node: 16,
             initial_map: None,
+            initial_cluster_version: WIRE_VERSION,
             outcome_retention: Duration::from_secs(3600),
             garbage_grace_period: Duration::from_secs(3600),
             checkpoint_bytes: 48 << 20,

@@ -4,19 +4,33 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 
 use zonemeta_protocol::{ClusterMap, NodeInfo};
+use zonemeta_storage::StorageResult;
+
+use crate::Disk;
 
 /// The lock is held only to copy or replace the pointer.
 pub struct SharedMap {
     map: Mutex<Arc<ClusterMap>>,
     cluster_version: AtomicU32,
+    /// Held while the version is written, because each worker can start a job for that.
+    version_write_lock: Mutex<()>,
     /// Their addresses override those of the registry.
     configured_nodes: Vec<NodeInfo>,
 }
 
 impl SharedMap {
-    pub(crate) fn new(mut map: ClusterMap, configured_nodes: Vec<NodeInfo>) -> SharedMap {
+    pub(crate) fn new(
+        mut map: ClusterMap,
+        cluster_version: u32,
+        configured_nodes: Vec<NodeInfo>,
+    ) -> SharedMap {
         override_addresses(&mut map, &configured_nodes);
-        SharedMap { map: Mutex::new(Arc::new(map)), cluster_version: AtomicU32::default(), configured_nodes }
+        SharedMap {
+            map: Mutex::new(Arc::new(map)),
+            cluster_version: cluster_version.into(),
+            version_write_lock: Mutex::default(),
+            configured_nodes,
+        }
     }
 
     /// The node may send and store what this version has added.
@@ -24,9 +38,14 @@ impl SharedMap {
         self.cluster_version.load(Ordering::Relaxed)
     }
 
-    /// `version` must be on the disk, so that no older build opens what the node stores afterwards.
-    pub(crate) fn raise_cluster_version(&self, version: u32) {
-        self.cluster_version.fetch_max(version, Ordering::Relaxed);
+    /// Writes `version` to `disk` first, so that no older build opens what the node stores afterwards.
+    pub(crate) fn raise_cluster_version(&self, disk: &Disk, version: u32) -> StorageResult<()> {
+        let _guard = self.version_write_lock.lock().expect("a panic aborts the process");
+        if version > self.get_cluster_version() {
+            self.cluster_version.store(disk.write_cluster_version(version)?, Ordering::Relaxed);
+            tracing::info!(version, "the cluster version has been raised");
+        }
+        Ok(())
     }
 
     pub fn get_map(&self) -> Arc<ClusterMap> {

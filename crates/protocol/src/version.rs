@@ -10,9 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterId, NodeId};
 
-/// The newest version of client messages, peer messages, heartbeats and log entries that this build understands.
-pub const WIRE_VERSION: u32 = 5;
-/// The oldest version that this build works with, and the version of a new cluster.
+/// The first version that release 0.2.0 cannot read.
+pub const VERSION_6: u32 = 6;
+/// The newest version of client messages, peer messages, heartbeats and log entries that this build understands, and the
+/// version of a new cluster.
+pub const WIRE_VERSION: u32 = VERSION_6;
+/// The oldest version that this build works with.
 pub const MIN_WIRE_VERSION: u32 = 5;
 pub const SUPPORTED_VERSIONS: RangeInclusive<u32> = MIN_WIRE_VERSION..=WIRE_VERSION;
 

@@ -22,7 +22,13 @@ pub fn build_map(node_count: u16) -> Arc<ClusterMap> {
 }
 
 pub fn build_machine(node_count: u16, machine_state: &[u8]) -> ControlMachine {
-    ControlMachine::new(build_map(node_count), SigningKey::default(), machine_state).unwrap()
+    ControlMachine::new(
+        build_map(node_count),
+        SigningKey::default(),
+        zonemeta_protocol::MIN_WIRE_VERSION,
+        machine_state,
+    )
+    .unwrap()
 }
 
 pub fn build_create(name: &str, creation_token: u64) -> ControlRequest {

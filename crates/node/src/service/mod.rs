@@ -69,6 +69,7 @@ impl Service {
             Box::new(ControlMachine::new(
                 Arc::new(node.initial_cluster.map.clone()),
                 node.derive_signing_key(),
+                node.map.get_cluster_version(),
                 state,
             )?)
         } else {

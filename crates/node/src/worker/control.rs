@@ -40,8 +40,6 @@ pub(super) struct ControlLink {
     is_overloaded: bool,
     catalog_request_at: MonotonicTime,
     map_write_at: MonotonicTime,
-    /// The highest that a job has been started to store.
-    cluster_version: u32,
     is_updating_map: Arc<AtomicBool>,
 }
 
@@ -184,20 +182,6 @@ impl Worker {
             self.handle_request(ConnectionId::LOCAL, request, 0, now)?;
         }
         Ok(())
-    }
-
-    fn adopt_cluster_version(&mut self, version: u32) {
-        if self.index != 0 || version <= self.node.map.get_cluster_version().max(self.control.cluster_version)
-        {
-            return;
-        }
-        self.control.cluster_version = version;
-        let node = self.node.clone();
-        self.effect_buffer.effects.push(Effect::Run(Job::new(false, move |_| {
-            node.map.raise_cluster_version(node.disk.write_cluster_version(version)?);
-            tracing::info!(version, "the cluster version has been raised");
-            Ok(JobResult::Done)
-        })));
     }
 
     fn request_catalog_changes(&mut self) {

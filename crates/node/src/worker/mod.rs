@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod children;
+mod cluster_version;
 mod control;
 mod damage;
 mod discovery;
@@ -103,6 +104,7 @@ pub struct Worker {
     /// Used by worker 0.
     catalog: CatalogCache,
     control: ControlLink,
+    version_change: cluster_version::VersionChange,
     discovery: Discovery,
     damage: DamageState,
     suspension_log: SuspensionLog,
@@ -151,6 +153,7 @@ impl Worker {
             frame_sent_at: BTreeMap::new(),
             catalog: CatalogCache::default(),
             control: ControlLink::default(),
+            version_change: Default::default(),
         };
         worker.update_all_shards(|_, _| ());
         worker
@@ -179,6 +182,7 @@ impl Worker {
     /// entries, frames and log writes its requests need.
     pub fn collect_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> StorageResult<()> {
         (self.context.now, self.effect_buffer.now) = (now, now.monotonic);
+        self.release_held_frames()?;
         self.serve_queued_requests()?;
         let is_tick_due = now.monotonic >= self.maintenance.tick_at;
         if self.batching.take_frame_slot(now.monotonic) || is_tick_due {

@@ -14,7 +14,8 @@ use crate::{Effect, PeerFrame};
 const MESSAGE_BYTES_PER_GET: usize = 128;
 
 impl Worker {
-    pub(super) fn handle_frame(&mut self, from: NodeId, mut frame: PeerFrame) -> StorageResult<()> {
+    pub(super) fn handle_frame(&mut self, from: NodeId, frame: PeerFrame) -> StorageResult<()> {
+        let Some(mut frame) = self.admit_frame_version(from, frame) else { return Ok(()) };
         self.forward_messages(from, &mut frame);
         match frame.0 {
             FrameBody::Replication { sender, messages } => {
@@ -34,11 +35,13 @@ impl Worker {
                 if self.context.map.find_node(from).is_some() =>
             {
                 let initial_cluster = self.node.initial_cluster.clone();
-                let frame =
-                    JoinMessage::build_response(nonce, initial_cluster, &self.context.map).into_frame();
+                let version = self.node.map.get_cluster_version();
+                let frame = JoinMessage::build_response(nonce, initial_cluster, &self.context.map, version)
+                    .into_frame();
                 self.effect_buffer.effects.push(Effect::Send { to: from, frame });
             }
             FrameBody::Join(_) => {}
+            FrameBody::VersionedReplication { .. } => unreachable!("admit_frame_version removes the version"),
             FrameBody::Relay(messages) => messages
                 .into_iter()
                 .try_for_each(|(id, message)| self.handle_relay_message(from, id, message))?,
@@ -133,8 +136,7 @@ impl Worker {
     fn send_frame(&mut self, to: NodeId, messages: Vec<ShardMessage>) {
         let sender = Witness { incarnation: self.node.incarnation, log_sequence: self.log.get_sequence() };
         self.frame_sent_at.insert(to, self.context.now.monotonic);
-        self.effect_buffer
-            .effects
-            .push(Effect::Send { to, frame: PeerFrame(FrameBody::Replication { sender, messages }) });
+        let frame = PeerFrame::build_replication(self.node.map.get_cluster_version(), sender, messages);
+        self.effect_buffer.effects.push(Effect::Send { to, frame });
     }
 }

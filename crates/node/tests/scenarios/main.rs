@@ -30,4 +30,5 @@ mod split_races;
 mod splits;
 mod standbys;
 mod tails;
+mod upgrades;
 mod writes;

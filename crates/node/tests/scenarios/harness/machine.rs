@@ -147,6 +147,12 @@ impl Machine {
         &mut member.node.workers
     }
 
+    /// Queues `input` for worker 0.
+    pub fn push_input(&mut self, input: Input) {
+        let Process::Member(member) = &mut self.process else { panic!("the node is not a member") };
+        member.inputs.push((0, input));
+    }
+
     pub fn get_node(&self) -> Option<&Node> {
         if let Process::Member(member) = &self.process { Some(&member.node) } else { None }
     }

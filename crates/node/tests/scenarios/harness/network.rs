@@ -17,6 +17,7 @@ macro_rules! define_kinds {
         /// `text` has a message's name after `prefix`.
         fn parse_kind(text: &str, prefix: &str) -> Option<Kind> {
             let name = text.split_once(prefix)?.1.split(|c: char| !c.is_alphabetic()).next()?;
+            let name = name.trim_start_matches("Versioned");
             [$((stringify!($name), Kind::$name)),*].iter().find(|kind| kind.0 == name).map(|kind| kind.1)
         }
     };
@@ -31,8 +32,8 @@ define_kinds! {
     Response
 }
 
-/// The encoding of a [`PeerFrame`] that carries replication messages.
-type ReplicationFrame = (u8, Witness, Vec<ShardMessage>);
+/// The encoding of a [`PeerFrame`] that carries replication messages, after its variant and version.
+type ReplicationFrame = (Witness, Vec<ShardMessage>);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Header {
@@ -156,7 +157,8 @@ impl Network {
         if let Some(kind) = parse_kind(&text, "PeerFrame(Join(").or_else(|| parse_kind(&text, "PeerFrame(")) {
             return self.send_packet(Header { kind, ..header }, bytes);
         }
-        let (variant, sender, messages): ReplicationFrame = codec::decode(&bytes).unwrap();
+        let (prefix, body) = bytes.split_at(if text.starts_with("PeerFrame(Versioned") { 2 } else { 1 });
+        let (sender, messages): ReplicationFrame = codec::decode(body).unwrap();
         if messages.is_empty() {
             return self.send_packet(header, bytes);
         }
@@ -165,7 +167,7 @@ impl Network {
             let kind = parse_kind(&text, "kind: ").or_else(|| parse_kind(&text, "body: "));
             let kind = kind.unwrap_or_else(|| panic!("Kind has no variant for {text}"));
             let header = Header { kind, shard_id: Some(message.shard_id), ..header };
-            self.send_packet(header, codec::encode(&(variant, sender, vec![message])));
+            self.send_packet(header, [prefix, &codec::encode(&(sender, vec![message]))].concat());
         }
     }
 
