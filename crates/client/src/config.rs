@@ -1,8 +1,9 @@
 //! The configuration of the asynchronous client, and the results that it sends to a channel.
 
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use zonemeta_protocol::{Error, Output};
+use zonemeta_protocol::{ClusterId, Error, Output};
 use zonemeta_transport::TlsContext as ClientTls;
 
 use crate::options::{AttemptCounts, CoreSettings, Options};
@@ -13,6 +14,9 @@ pub struct ClientConfig {
     /// The options of the typed methods.
     pub options: Options,
     pub tls: Option<ClientTls>,
+    /// For the clients of a node or a proxy: the only cluster that they connect to. They open no connection until it
+    /// is set. With `None`, a client keeps to the cluster of the first endpoint that answers.
+    pub cluster_id: Option<Arc<OnceLock<ClusterId>>>,
     /// For benchmarks: the zone of this client.
     pub zone: Option<String>,
     /// For benchmarks: the delay added to requests for nodes outside `zone`.
@@ -26,6 +30,7 @@ impl ClientConfig {
             core: CoreSettings::new(endpoints),
             options: Options::default(),
             tls: None,
+            cluster_id: None,
             zone: None,
             zone_round_trip: Duration::ZERO,
         }

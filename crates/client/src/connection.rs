@@ -2,12 +2,13 @@
 
 use std::collections::VecDeque;
 use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use tokio::task::JoinHandle;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
-use zonemeta_protocol::{Error, ErrorCode, Hello, MonotonicTime, Request, Response};
+use zonemeta_protocol::{ClusterId, Error, ErrorCode, Hello, MonotonicTime, Request, Response};
 use zonemeta_transport::{
     DialOptions, FrameSocket, SocketBuffers, TlsContext, TransportError, dial_frame_socket, encode_frame,
 };
@@ -24,7 +25,10 @@ const RETAINED_BUFFER_BYTES: usize = 64 << 10;
 
 pub(crate) struct ConnectionSettings {
     pub address: String,
-    pub hello: Hello,
+    /// Shared by all connections of the client.
+    pub cluster_id: Arc<OnceLock<ClusterId>>,
+    /// Whether the handshake may set `cluster_id`.
+    pub may_adopt_cluster: bool,
     pub tls: Option<TlsContext>,
     /// Added to every request.
     pub delay: Duration,
@@ -164,13 +168,25 @@ impl Connection {
 }
 
 async fn dial_node(settings: ConnectionSettings) -> Result<FrameSocket, Disconnect> {
+    let hello = Hello::new(settings.cluster_id.get().copied(), None);
+    if hello.cluster_id.is_none() && !settings.may_adopt_cluster {
+        return Err(Disconnect::NeverConnected("this process does not know its cluster_id yet".into()));
+    }
     let options = DialOptions {
         tls: settings.tls,
         connect_timeout: DIAL_TIMEOUT,
         handshake_timeout: DIAL_TIMEOUT,
         ..DialOptions::default()
     };
-    let result = dial_frame_socket(&settings.address, &settings.hello, &options).await;
+    let result = dial_frame_socket(&settings.address, &hello, &options).await.and_then(|socket| {
+        // A joining node has no cluster, and rejects every request on this connection.
+        let Some(remote) = socket.remote_hello.cluster_id else { return Ok(socket) };
+        // A concurrent handshake may have set the ID since `hello` was built.
+        match *settings.cluster_id.get_or_init(|| remote) {
+            local if local == remote => Ok(socket),
+            local => Err(TransportError::ForeignCluster { local, remote }),
+        }
+    });
     result.map_err(|error| classify_dial_error(&settings.address, &error))
 }
 

@@ -3,12 +3,12 @@
 //! It reads and writes every socket itself. A lone request then costs one write, one read and two wakeups, and an
 //! idle connection has no task and no timer.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
 
 use slotmap::{Key, KeyData};
 use tokio::sync::{mpsc, oneshot};
-use zonemeta_protocol::{Error, Hello, MonotonicTime, NodeInfo, Now, Operation, Output, Response};
+use zonemeta_protocol::{ClusterId, Error, MonotonicTime, NodeInfo, Now, Operation, Output, Response};
 
 use crate::client_core::ClientCore;
 use crate::clock::read_clocks;
@@ -64,6 +64,7 @@ pub(crate) struct Submission {
 
 pub(crate) struct Driver {
     config: ClientConfig,
+    cluster_id: Arc<OnceLock<ClusterId>>,
     core: ClientCore,
     pub connections: Connections,
     submissions: mpsc::UnboundedReceiver<Submission>,
@@ -88,6 +89,7 @@ impl Driver {
         traffic: Arc<TrafficCounter>,
     ) -> std::io::Result<Driver> {
         Ok(Driver {
+            cluster_id: config.cluster_id.clone().unwrap_or_default(),
             core: ClientCore::new(config.core.clone(), rand::random()),
             connections: Connections::default(),
             submissions,
@@ -245,10 +247,10 @@ impl Driver {
 
     fn open_connection(&mut self, connection: ConnectionId, address: String, node: Option<NodeInfo>) {
         let is_remote = node.zip(self.config.zone.as_ref()).is_some_and(|(node, zone)| node.zone != *zone);
-        let cluster_id = self.core.get_map().map(|map| map.cluster_id);
         let settings = ConnectionSettings {
             address,
-            hello: Hello::new(cluster_id, None),
+            cluster_id: self.cluster_id.clone(),
+            may_adopt_cluster: self.config.cluster_id.is_none(),
             tls: self.config.tls.clone(),
             delay: if is_remote { self.config.zone_round_trip } else { Default::default() },
             queue_capacity_bytes: self.config.core.max_outstanding_bytes,

@@ -25,6 +25,8 @@ pub(crate) struct ProcessState {
     pub is_draining: AtomicBool,
     /// Set once the node is a member.
     pub map: OnceLock<Arc<SharedMap>>,
+    /// Likewise. The node's own clients share it.
+    pub cluster_id: Arc<OnceLock<ClusterId>>,
 }
 
 impl ProcessState {

@@ -8,6 +8,7 @@ mod compatibility;
 mod dev;
 mod disks;
 mod faults;
+mod foreign_clusters;
 mod grpc;
 mod http;
 mod http_backlog;

@@ -13,16 +13,16 @@ use crate::http::{HttpClient, get_string};
 use crate::process::*;
 use crate::tls::{CURL_CREDENTIALS, generate_cluster};
 
-struct Proxy {
-    process: ChildGuard,
-    address: String,
-    http_address: String,
+pub struct Proxy {
+    pub process: ChildGuard,
+    pub address: String,
+    pub http_address: String,
     _ports: PortRange,
 }
 
 impl Proxy {
     /// `command` names the endpoints.
-    fn spawn_process(mut command: Command) -> Proxy {
+    pub fn spawn_process(mut command: Command) -> Proxy {
         let ports = PortRange::reserve();
         let [address, http_address] = [0, 1].map(|offset| format!("127.0.0.1:{}", ports.base_port + offset));
         command.args([
@@ -37,13 +37,13 @@ impl Proxy {
         Proxy { process: ChildGuard(command.spawn().unwrap()), address, http_address, _ports: ports }
     }
 
-    fn start(cluster: &DevCluster) -> Proxy {
+    pub fn start(cluster: &DevCluster) -> Proxy {
         let proxy = Proxy::spawn_process(cluster.build_client_command(PROGRAM));
         proxy.wait_for_health(200);
         proxy
     }
 
-    fn wait_for_health(&self, expected_status: u16) {
+    pub fn wait_for_health(&self, expected_status: u16) {
         wait_until(|| {
             let status = HttpClient::new(&self.http_address).send_request("GET", "/health", &[], b"")?.status;
             if status == expected_status { Ok(()) } else { Err(format!("/health has status {status}")) }

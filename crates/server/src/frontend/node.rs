@@ -36,7 +36,11 @@ fn build_client_config(process: &ProcessState) -> ClientConfig {
     let own_index = nodes.iter().position(|node| node.id == process.config.id);
     nodes.rotate_left(own_index.unwrap_or(0));
     let endpoints = nodes.into_iter().map(|node| node.address).collect();
-    let mut config = ClientConfig { tls: process.tls.clone(), ..ClientConfig::new(endpoints) };
+    let mut config = ClientConfig {
+        tls: process.tls.clone(),
+        cluster_id: Some(process.cluster_id.clone()),
+        ..ClientConfig::new(endpoints)
+    };
     let node_count = process.config.nodes.len() as u32;
     config.core.reconnect_after = config.core.reconnect_after.max(RECONNECT_DELAY_PER_NODE * node_count);
     config

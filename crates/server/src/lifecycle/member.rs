@@ -46,7 +46,8 @@ pub(crate) fn run_member(
 ) -> anyhow::Result<()> {
     let Node { map, liveness, workers, assignment, log, engine, disk } = node;
     let worker_count = workers.len();
-    let cluster_id = process.map.get_or_init(|| map).get_map().cluster_id;
+    let map = process.map.get_or_init(|| map);
+    let cluster_id = *process.cluster_id.get_or_init(|| map.get_map().cluster_id);
     tracing::info!(%cluster_id, worker_count, "serving as a member of the cluster");
     let host = Arc::new(Host::new(process.clone(), Some(cluster_id), assignment)?);
     let terminator = Arc::new(Terminator::new(disk));

@@ -57,6 +57,7 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
         log_limiter: LogLimiter::default(),
         is_draining: false.into(),
         map: Default::default(),
+        cluster_id: Default::default(),
     });
     install_handlers(drain_node(process.clone()))?;
     let client = start_node_frontend(process.clone(), http_listener)?;

@@ -1,9 +1,10 @@
 //! A stateless process that routes, batches and fails over on behalf of native, HTTP and gRPC callers.
 
+mod identification;
 mod native;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -11,11 +12,12 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use zonemeta_client::{Client, ClientConfig, Options};
-use zonemeta_protocol::Operation;
+use zonemeta_protocol::{ClusterId, Operation};
 use zonemeta_transport::Identity;
 
 use crate::frontend::{Frontend, FrontendSettings, Monitored, load};
 use crate::lifecycle::process::{build_runtime, install_handlers};
+use crate::monitoring::log_limiter::LogLimiter;
 use crate::monitoring::metrics::encode_registry;
 use crate::network::listener::{bind_listener, resolve_listen_address};
 use crate::system::resources::raise_descriptor_limit;
@@ -36,6 +38,9 @@ pub struct ProxyConfig {
 
 struct Proxy {
     frontend: Arc<Frontend>,
+    /// Shared with every client of the process.
+    cluster_id: Arc<OnceLock<ClusterId>>,
+    log_limiter: LogLimiter,
     is_cluster_reachable: AtomicBool,
     is_draining: AtomicBool,
     native_requests: Counter,
@@ -45,7 +50,7 @@ struct Proxy {
 
 /// Runs a proxy in this process, and returns only if `config` is unusable. Call it outside any tokio runtime.
 pub fn run_proxy(config: ProxyConfig) -> anyhow::Result<()> {
-    let ProxyConfig { client, listen_address, http_address, thread_count } = config;
+    let ProxyConfig { mut client, listen_address, http_address, thread_count } = config;
     if let Some(identity) = client.tls.as_ref().map(|tls| tls.get_identity()) {
         ensure!(
             matches!(identity, Identity::Proxy(_)),
@@ -65,7 +70,8 @@ pub fn run_proxy(config: ProxyConfig) -> anyhow::Result<()> {
     let http_listener = bind_address("--http-address", &http_address)?;
     tracing::info!(listen_address, http_address, thread_count, has_tls, "starting a proxy");
 
-    let proxy = Arc::new(Proxy::start_threads(client.clone(), thread_count)?);
+    let cluster_id = client.cluster_id.get_or_insert_default().clone();
+    let proxy = Arc::new(Proxy::start_threads(client.clone(), cluster_id, thread_count)?);
     let draining_proxy = proxy.clone();
     install_handlers(async move {
         draining_proxy.is_draining.store(true, Ordering::Relaxed);
@@ -73,8 +79,8 @@ pub fn run_proxy(config: ProxyConfig) -> anyhow::Result<()> {
     })?;
     // The pings have their own thread and client, so that overload does not look like a lost cluster.
     let runtime = build_runtime()?;
-    let ping_client = runtime.block_on(async { Client::new(client) })?;
-    runtime.block_on(proxy.ping_cluster(&ping_client));
+    let ping_client = runtime.block_on(async { Client::new(client.clone()) })?;
+    runtime.block_on(proxy.check_cluster(&client, &ping_client))?;
     proxy.frontend.serve_http(http_listener, proxy.clone())?;
     let native_proxy = proxy.clone();
     proxy.frontend.serve_listener(listener, move |socket, client| {
@@ -82,12 +88,16 @@ pub fn run_proxy(config: ProxyConfig) -> anyhow::Result<()> {
     });
     loop {
         runtime.block_on(async { tokio::time::sleep(PING_INTERVAL).await });
-        runtime.block_on(proxy.ping_cluster(&ping_client));
+        runtime.block_on(proxy.check_cluster(&client, &ping_client))?;
     }
 }
 
 impl Proxy {
-    fn start_threads(client: ClientConfig, thread_count: usize) -> anyhow::Result<Proxy> {
+    fn start_threads(
+        client: ClientConfig,
+        cluster_id: Arc<OnceLock<ClusterId>>,
+        thread_count: usize,
+    ) -> anyhow::Result<Proxy> {
         let [native_requests, http_requests, failed_handshakes]: [Counter; 3] = Default::default();
         let frontend = Frontend::start_threads(FrontendSettings {
             client,
@@ -99,12 +109,25 @@ impl Proxy {
         let (is_cluster_reachable, is_draining) = (true.into(), false.into());
         Ok(Proxy {
             frontend,
+            cluster_id,
+            log_limiter: LogLimiter::default(),
             is_cluster_reachable,
             is_draining,
             native_requests,
             http_requests,
             failed_handshakes,
         })
+    }
+
+    async fn check_cluster(&self, config: &ClientConfig, ping_client: &Client) -> anyhow::Result<()> {
+        if self.cluster_id.get().is_none()
+            && let Some(cluster_id) = identification::identify_cluster(config, &self.log_limiter).await?
+        {
+            tracing::info!(%cluster_id, "serving the cluster of the endpoints");
+            self.cluster_id.get_or_init(|| cluster_id);
+        }
+        self.ping_cluster(ping_client).await;
+        Ok(())
     }
 
     async fn ping_cluster(&self, client: &Client) {

@@ -36,7 +36,9 @@ struct ResponseQueue(FrameSender);
 impl Proxy {
     pub(super) async fn serve_connection(self: Arc<Self>, socket: AcceptedSocket, client: Client) {
         let (frontend, remote_address) = (self.frontend.clone(), socket.remote_address);
-        let hello = Hello::new(None, None);
+        // The caller must be able to verify the cluster of everything that this connection will carry.
+        let Some(&cluster_id) = self.cluster_id.get() else { return };
+        let hello = Hello::new(Some(cluster_id), None);
         let admission =
             frontend.admit_connection(socket, |socket| accept(socket, &hello, frontend.get_tls()));
         let Some((stream, _permit)) = admission.await else { return };

@@ -1,0 +1,89 @@
+//! Configurations that name the address of another cluster's node.
+
+use std::fs;
+
+use serde_json::json;
+use zonemeta_client::{Client, ClientConfig};
+use zonemeta_protocol::{NodeId, NodeInfo};
+use zonemeta_server::NodeConfig;
+
+use crate::cluster::{DevCluster, get_shared_cluster};
+use crate::faults::BucketModel;
+use crate::http::HttpClient;
+use crate::process::*;
+use crate::proxy::Proxy;
+
+/// Returns the HTTP status of one `get_bucket`, without retrying `retry_later`.
+fn get_bucket_status(http_address: &str, bucket: &str) -> u16 {
+    let body = json!({ "bucket": bucket, "timeout_ms": 3000 }).to_string();
+    wait_until(|| std::net::TcpStream::connect(http_address).map_err(|error| error.to_string()));
+    HttpClient::new(http_address).post_bytes("get_bucket", body.as_bytes()).status
+}
+
+#[test]
+fn serve_only_own_cluster_after_request_to_joining_node() {
+    let (mut cluster, foreign) = (DevCluster::start(3), get_shared_cluster());
+    let mut model = BucketModel::create(&cluster.connect_http(0));
+    let foreign_bucket = foreign.connect_http(0).create_bucket();
+    (0..3).for_each(|index| cluster.kill_node(index));
+    let path = cluster.get_directory().join("node-3/node.toml");
+    let mut config = NodeConfig::load(&path).unwrap();
+    config.nodes.push(NodeInfo {
+        id: NodeId(9),
+        zone: "a".into(),
+        address: foreign.nodes[0].address.clone(),
+    });
+    fs::write(&path, config.to_toml().unwrap()).unwrap();
+    fs::remove_dir_all(&config.data_directory).unwrap();
+    cluster.restart_node(2);
+    assert_eq!(get_bucket_status(&cluster.nodes[2].http_address, &foreign_bucket), 503);
+
+    (0..2).for_each(|index| cluster.restart_node(index));
+    cluster.wait_until_replicated();
+    model.overwrite_keys(&cluster.connect_http(2));
+    model.check_keys(&cluster.connect_http(0));
+}
+
+#[test]
+fn keep_unused_threads_of_proxy_from_cluster_that_takes_over_its_endpoints() {
+    let mut cluster = DevCluster::start(3);
+    let proxy = Proxy::start(&cluster);
+    for index in 0..3 {
+        cluster.kill_node(index);
+        fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
+    }
+    (0..3).for_each(|index| cluster.restart_node(index));
+    cluster.wait_until_replicated();
+    let foreign_bucket = cluster.connect_http(0).create_bucket();
+    assert_ne!(get_bucket_status(&proxy.http_address, &foreign_bucket), 200);
+    proxy.wait_for_health(503);
+}
+
+#[test]
+fn refuse_to_run_proxy_with_endpoints_of_two_clusters() {
+    let (cluster, foreign) = (DevCluster::start(3), get_shared_cluster());
+    let mut command = build_command(PROGRAM);
+    command.args(["--endpoint", &format!("{},{}", foreign.nodes[0].address, cluster.nodes[0].address)]);
+    let mut proxy = Proxy::spawn_process(command);
+    let exit_status = wait_until(|| {
+        let response = HttpClient::new(&proxy.http_address).send_request("GET", "/health", &[], b"");
+        assert!(!response.is_ok_and(|response| response.status == 200), "the proxy is ready");
+        proxy.process.0.try_wait().unwrap().ok_or("the proxy is running".to_owned())
+    });
+    assert_eq!(exit_status.code(), Some(1));
+}
+
+#[tokio::test]
+async fn refuse_failover_to_proxy_of_other_cluster() {
+    let (cluster, foreign) = (DevCluster::start(3), get_shared_cluster());
+    let (proxy, foreign_proxy) = (Proxy::start(&cluster), Proxy::start(&foreign));
+    let config = ClientConfig::new(vec![proxy.address.clone(), foreign_proxy.address.clone()]);
+    let client = Client::new(config).unwrap();
+    let foreign_pid = foreign_proxy.process.0.id();
+    send_signal(foreign_pid, rustix::process::Signal::STOP);
+    client.with_timeout(TIMEOUT).list_buckets().await.unwrap();
+    send_signal(foreign_pid, rustix::process::Signal::CONT);
+    foreign_proxy.wait_for_health(200);
+    drop(proxy);
+    client.list_buckets().await.unwrap_err();
+}
