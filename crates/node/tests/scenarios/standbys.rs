@@ -9,22 +9,22 @@ use crate::drain::is_drained;
 use crate::harness::*;
 use crate::moves::{start_move, wait_for_move};
 
-struct Outage {
-    cluster: Cluster,
-    leader: NodeId,
-    follower: NodeId,
-    absent: NodeId,
+pub struct Outage {
+    pub cluster: Cluster,
+    pub leader: NodeId,
+    pub follower: NodeId,
+    pub absent: NodeId,
     /// In the zones of the leader and of the follower.
-    standbys: [NodeId; 2],
+    pub standbys: [NodeId; 2],
 }
 
-fn list_standbys(cluster: &Cluster) -> Vec<NodeId> {
+pub fn list_standbys(cluster: &Cluster) -> Vec<NodeId> {
     let leader = cluster.find_leader(SHARD).and_then(|node_id| cluster.find_replica(node_id, SHARD));
     leader.map_or(Vec::new(), |leader| leader.standbys)
 }
 
 #[track_caller]
-fn wait_for_standbys(cluster: &mut Cluster, mut expected: Vec<NodeId>) {
+pub fn wait_for_standbys(cluster: &mut Cluster, mut expected: Vec<NodeId>) {
     expected.sort();
     cluster.wait_until("the shard has the expected standbys", |cluster| {
         let mut standbys = list_standbys(cluster);
@@ -35,7 +35,7 @@ fn wait_for_standbys(cluster: &mut Cluster, mut expected: Vec<NodeId>) {
 }
 
 /// Returns directly after the third voter has lost power.
-fn start_outage(configure: impl Fn(&mut NodeSettings)) -> Outage {
+pub fn start_outage(configure: impl Fn(&mut NodeSettings)) -> Outage {
     let (mut cluster, [leader, follower, absent]) = Cluster::start_with(0, |settings| {
         (settings.worker_count, settings.replication.standby_delay) = (2, 3 * SECOND);
         configure(settings);
@@ -46,14 +46,14 @@ fn start_outage(configure: impl Fn(&mut NodeSettings)) -> Outage {
     Outage { cluster, leader, follower, absent, standbys }
 }
 
-fn start_with_standbys(configure: impl Fn(&mut NodeSettings)) -> Outage {
+pub fn start_with_standbys(configure: impl Fn(&mut NodeSettings)) -> Outage {
     let mut outage = start_outage(configure);
     wait_for_standbys(&mut outage.cluster, outage.standbys.into());
     outage
 }
 
 #[track_caller]
-fn assert_writable_within(cluster: &mut Cluster, timeout: Duration, value: u64) {
+pub fn assert_writable_within(cluster: &mut Cluster, timeout: Duration, value: u64) {
     let start = cluster.time;
     cluster.put_value(SHARD, "standby", value);
     assert!(cluster.time - start < timeout, "writable after {:?}", cluster.time - start);
@@ -61,7 +61,7 @@ fn assert_writable_within(cluster: &mut Cluster, timeout: Duration, value: u64) 
 }
 
 #[track_caller]
-fn assert_recovery_without_standbys(cluster: &mut Cluster) {
+pub fn assert_recovery_without_standbys(cluster: &mut Cluster) {
     for node_id in cluster.list_node_ids() {
         if cluster[node_id].is_stopped() {
             cluster[node_id].power_on();

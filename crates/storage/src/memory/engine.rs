@@ -11,8 +11,8 @@ use rand::{RngExt, SeedableRng};
 
 use super::row_transfer::TransferState;
 use crate::{
-    CachedRead, Engine, RowChange, RowReader, RowVisitor, ScanEnd, ScanStep, StorageError, StorageResult,
-    WriteBatch,
+    CachedRead, Engine, KeySpan, RowChange, RowReader, RowVisitor, ScanEnd, ScanStep, StorageError,
+    StorageResult, WriteBatch, subtract_spans,
 };
 
 pub(super) type Rows = BTreeMap<Bytes, Bytes>;
@@ -54,6 +54,7 @@ pub(super) struct State {
     flushed_rows: Arc<Rows>,
     /// One element per atomic write.
     unflushed_writes: Vec<Vec<WriteBatch>>,
+    pub damaged_spans: Vec<KeySpan>,
     faults: EngineFaults,
     random: SmallRng,
 }
@@ -76,6 +77,7 @@ impl MemoryEngine {
             flushed_rows: rows.clone(),
             rows,
             unflushed_writes: Vec::new(),
+            damaged_spans: Vec::new(),
             faults,
             random,
         };
@@ -92,6 +94,11 @@ impl MemoryEngine {
 
     pub fn set_faults(&self, faults: EngineFaults) {
         self.lock_state().faults = faults;
+    }
+
+    /// Makes the rows of `span` unreadable until their range is deleted. Call in key order.
+    pub fn damage_span(&self, span: KeySpan) {
+        self.lock_state().damaged_spans.push(span);
     }
 
     /// Keeps the flushed writes and a random prefix, often empty, of the others.
@@ -111,6 +118,13 @@ impl MemoryEngine {
         let image = MemoryEngine::from_rows(state.flushed_rows.clone(), state.faults, state.random.random());
         image.lock_state().transfer = state.transfer.clone();
         image
+    }
+}
+
+pub(super) fn check_damage(damaged_spans: &[KeySpan], key: &[u8]) -> StorageResult<()> {
+    match damaged_spans.iter().find(|span| (&span.0[..]..&span.1[..]).contains(&key)) {
+        Some(span) => Err(StorageError::DamagedRows(format!("{span:?}"))),
+        None => Ok(()),
     }
 }
 
@@ -149,13 +163,19 @@ impl RowReader for MemoryEngine {
     fn get(&self, key: &[u8]) -> StorageResult<Option<Bytes>> {
         let state = self.lock_state();
         state.faults.check_failure()?;
+        check_damage(&state.damaged_spans, key)?;
         Ok(state.rows.get(key).cloned())
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visitor: &mut RowVisitor<'_>) -> StorageResult<ScanEnd> {
-        let (rows, faults, mut random) = {
+        let (rows, damaged_spans, faults, mut random) = {
             let mut state = self.lock_state();
-            (state.rows.clone(), state.faults, SmallRng::from_rng(&mut state.random))
+            (
+                state.rows.clone(),
+                state.damaged_spans.clone(),
+                state.faults,
+                SmallRng::from_rng(&mut state.random),
+            )
         };
         faults.check_failure()?;
         let mut range = iter_range(&rows, start, end);
@@ -163,6 +183,7 @@ impl RowReader for MemoryEngine {
             if &key[..] > start && random.random_bool(faults.incomplete_probability) {
                 return Ok(ScanEnd::Incomplete(key.to_vec()));
             }
+            check_damage(&damaged_spans, key)?;
             match visitor(key, value) {
                 ScanStep::Continue => {}
                 ScanStep::Seek(target) => {
@@ -183,13 +204,21 @@ impl Engine for MemoryEngine {
         let (changes, sequence) = (Arc::make_mut(&mut state.transfer.changes), state.transfer.sequence);
         apply_batches(Arc::make_mut(&mut state.rows), batches, |key| _ = changes.insert(key, sequence));
         state.transfer.sequence += 1;
+        for change in batches.iter().flat_map(WriteBatch::iter_changes) {
+            if let Ok(RowChange::DeleteRange { start, end }) = change
+                && start < end
+            {
+                let damaged_spans = std::mem::take(&mut state.damaged_spans);
+                state.damaged_spans = subtract_spans(damaged_spans, vec![(start.to_vec(), end.to_vec())]);
+            }
+        }
         state.unflushed_writes.push(batches.to_vec());
         Ok(())
     }
 
     fn get_cached(&self, key: &[u8]) -> StorageResult<CachedRead> {
         let state = &mut *self.lock_state();
-        if state.random.random_bool(state.faults.would_block_probability) {
+        if state.random.random_bool(state.faults.would_block_probability) || !state.damaged_spans.is_empty() {
             return Ok(CachedRead::WouldBlock);
         }
         Ok(CachedRead::Ready(state.rows.get(key).cloned()))
@@ -207,12 +236,18 @@ impl Engine for MemoryEngine {
 
     fn create_snapshot(self: Arc<Self>) -> Arc<dyn RowReader> {
         let mut state = self.lock_state();
-        Arc::new(MemoryEngine::from_rows(state.rows.clone(), state.faults, state.random.random()))
+        let snapshot = MemoryEngine::from_rows(state.rows.clone(), state.faults, state.random.random());
+        snapshot.lock_state().damaged_spans = state.damaged_spans.clone();
+        Arc::new(snapshot)
     }
 
     fn estimate_size_bytes(&self, start: &[u8], end: &[u8]) -> u64 {
         let state = self.lock_state();
         iter_range(&state.rows, start, end).map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+
+    fn list_damaged_spans(&self) -> Vec<KeySpan> {
+        self.lock_state().damaged_spans.clone()
     }
 
     fn flush(&self) -> StorageResult<()> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::MemoryEngine;
-use super::engine::{Rows, iter_range};
+use super::engine::{Rows, check_damage, iter_range};
 use crate::{
     Engine, ExportSpan, KeySpan, RowExport, RowStaging, RowTransfer, StorageResult, TableChunk, WriteBatch,
     WriteBatchBuilder,
@@ -42,7 +42,13 @@ impl RowTransfer for MemoryEngine {
     fn create_export(&self) -> Box<dyn RowExport> {
         let state = self.lock_state();
         let (rows, changes) = (state.rows.clone(), state.transfer.changes.clone());
-        Box::new(MemoryExport { rows, changes, horizon: state.transfer.horizon, spans: VecDeque::new() })
+        Box::new(MemoryExport {
+            rows,
+            changes,
+            damaged_spans: state.damaged_spans.clone(),
+            horizon: state.transfer.horizon,
+            spans: VecDeque::new(),
+        })
     }
 
     fn estimate_export_bytes(&self, span: &ExportSpan) -> u64 {
@@ -70,6 +76,7 @@ impl RowTransfer for MemoryEngine {
 struct MemoryExport {
     rows: Arc<Rows>,
     changes: Arc<BTreeMap<Bytes, u64>>,
+    damaged_spans: Vec<KeySpan>,
     horizon: u64,
     spans: VecDeque<ExportSpan>,
 }
@@ -92,6 +99,7 @@ impl RowExport for MemoryExport {
                     self.spans.push_front(ExportSpan { start: end.clone(), ..span.clone() });
                     break;
                 }
+                check_damage(&self.damaged_spans, key)?;
                 match self.rows.get(key) {
                     Some(value) => builder.put_row(key, value),
                     None if span.first_sequence.is_some() => builder.delete_row(key),

@@ -1,0 +1,55 @@
+//! Repair while the leader has the only current copy of the rows.
+
+use zonemeta_protocol::NodeId;
+use zonemeta_replication::row_keys;
+
+use crate::harness::*;
+use crate::standbys::*;
+
+/// Damages the rows from `key-1` up to `key-2`.
+fn damage_rows(cluster: &Cluster, node_id: NodeId) {
+    let [start, end] = ["key-1", "key-2"].map(|key| cluster.locate_key(SHARD, key));
+    for engine in cluster[node_id].disk.engines.borrow().values() {
+        let range = zonemeta_protocol::PositionRange { start: start.clone(), end: end.clone() };
+        row_keys::iter_position_spans(&range).for_each(|span| engine.damage_span(span));
+    }
+}
+
+fn is_repaired(cluster: &Cluster, node_id: NodeId) -> bool {
+    cluster[node_id].get_node().is_some_and(|node| node.engine.list_damaged_spans().is_empty())
+}
+
+#[test]
+#[should_panic(expected = "timed out until the rows are repaired")]
+fn known_issue_repair_only_current_copy_from_returned_voter_and_standbys() {
+    for (does_absent_voter_return, do_survivors_restart) in [(true, false), (false, false), (true, true)] {
+        let Outage { mut cluster, leader, follower, absent, standbys } = start_with_standbys(force_snapshots);
+        cluster.put_values(SHARD, 30, 2);
+        cluster[follower].power_off();
+        cluster.put_values(SHARD, 15, 3);
+        cluster.run_for(SECOND);
+        damage_rows(&cluster, leader);
+        cluster[follower].power_on();
+        if does_absent_voter_return {
+            cluster[absent].power_on();
+        }
+        if do_survivors_restart {
+            [leader, standbys[0], standbys[1]].into_iter().for_each(|node_id| cluster[node_id].cycle_power());
+        }
+        cluster.wait_until("the rows are repaired", |cluster| is_repaired(cluster, leader));
+        cluster.assert_acknowledged_values();
+        assert_recovery_without_standbys(&mut cluster);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the writes timed out")]
+fn known_issue_repair_only_current_copy_under_steady_writes() {
+    let Outage { mut cluster, leader, follower, .. } = start_with_standbys(force_snapshots);
+    cluster[follower].power_off();
+    cluster.put_values(SHARD, 30, 2);
+    damage_rows(&cluster, leader);
+    cluster[follower].power_on();
+    cluster.write_until(20 * MILLISECOND, |cluster| is_repaired(cluster, leader));
+    assert_recovery_without_standbys(&mut cluster);
+}

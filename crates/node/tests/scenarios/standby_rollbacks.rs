@@ -1,0 +1,126 @@
+//! Rollbacks in quorums of more than two members, where one can answer a survey before it acknowledges or votes.
+
+use std::time::Duration;
+
+use zonemeta_protocol::NodeId;
+
+use crate::harness::*;
+use crate::moves::start_move;
+use crate::standbys::*;
+
+fn inspect_replica(cluster: &Cluster, node_id: NodeId) -> Option<zonemeta_protocol::ReplicaInspection> {
+    let mut replicas =
+        cluster[node_id].get_node()?.workers.iter().flat_map(|worker| worker.inspect_replicas());
+    replicas.find(|replica| replica.descriptor.id == SHARD)
+}
+
+/// Returns the term and the index of the last committed entry, if the node has won its term's election.
+fn find_leader_commit(cluster: &Cluster, node_id: NodeId) -> Option<(u64, u64)> {
+    let mut commits =
+        cluster[node_id].get_node()?.workers.iter().flat_map(|worker| worker.iter_committed_entries());
+    commits.find_map(|(shard_id, entry)| (shard_id == SHARD).then_some(entry))
+}
+
+#[test]
+fn keep_every_committed_entry_in_the_log_of_a_leader_that_loses_power() {
+    let Outage { mut cluster, leader, follower, .. } = start_with_standbys(|_| ());
+    // The follower and the standbys then all receive entries, and are a quorum without the leader.
+    cluster[follower].start_drain();
+    cluster.run_for(SECOND);
+    cluster[leader].conditions.sync_latency = Duration::MAX;
+    let start = cluster.time;
+    cluster.submit_put(leader, SHARD, "key", 2);
+    cluster.run_for(50 * MILLISECOND);
+    let is_response = |header: &Header| [Kind::AppendResponse, Kind::StandbyResponse].contains(&header.kind);
+    assert!(cluster.list_packets(start, is_response).len() >= 3);
+    let committed_entry = find_leader_commit(&cluster, leader).unwrap();
+    cluster[leader].cycle_power();
+    cluster[leader].conditions.sync_latency = STEP;
+    cluster.run_step();
+    let last_entry = inspect_replica(&cluster, leader).unwrap().last_entry;
+    assert!(
+        last_entry >= committed_entry,
+        "a survey gets {last_entry:?}, but {committed_entry:?} is committed"
+    );
+    cluster[follower].cycle_power();
+    assert_recovery_without_standbys(&mut cluster);
+}
+
+#[test]
+fn elect_no_incoming_voter_by_a_vote_that_a_standby_has_forgotten() {
+    let Outage { mut cluster, leader, follower, absent, standbys: [first, second] } =
+        start_with_standbys(|settings| settings.replication.standby_delay = 24 * SECOND);
+    let incoming = cluster.add_node(follower);
+    cluster.put_values(SHARD, 30, 2);
+    // The absent voter votes, but never catches up, so the standbys stay.
+    cluster.network.hold_packets(move |header| {
+        header.to == absent && [Kind::Append, Kind::SnapshotOffer, Kind::Tail].contains(&header.kind)
+    });
+    cluster[absent].power_on();
+    cluster.run_for(3 * SECOND);
+
+    // Only the incoming voter learns that the joint configuration is committed. The leader forgets it.
+    start_move(&mut cluster, SHARD, follower, incoming);
+    cluster.wait_until("the target has the rows", |cluster| cluster.get_applied_index(incoming) > 0);
+    let joint_index = cluster.get_applied_index(incoming) + 1;
+    cluster.wait_until("the follower has the entry", |cluster| {
+        inspect_replica(cluster, follower).unwrap().last_entry.1 == joint_index
+    });
+    cluster.run_step();
+    cluster[leader].conditions.sync_latency = Duration::MAX;
+    let commit_loss =
+        cluster.network.hold_packets(move |header| header.from == leader && header.to != incoming);
+    let count_joint_replicas = |cluster: &Cluster| {
+        let replicas = [leader, follower, incoming].map(|node_id| inspect_replica(cluster, node_id).unwrap());
+        replicas.iter().filter(|replica| replica.voter_halves[0] != replica.voter_halves[1]).count()
+    };
+    cluster.wait_until("two replicas are in the joint configuration", |cluster| {
+        count_joint_replicas(cluster) == 2
+    });
+    let campaign_delay = cluster.network.hold_messages(SHARD, Kind::PreVote);
+    cluster[leader].cycle_power();
+    cluster[leader].conditions.sync_latency = STEP;
+    cluster.network.remove_rule(commit_loss);
+    cluster.network.cut_link(leader, incoming);
+    cluster
+        .network
+        .hold_packets(move |header| (header.from, header.to, header.kind) == (incoming, second, Kind::Vote));
+    cluster.run_for(3 * SECOND);
+    assert_eq!(count_joint_replicas(&cluster), 1);
+
+    // The incoming voter campaigns. Its request to the follower is delayed, and a standby is rolled back meanwhile.
+    let leader_delay =
+        cluster.network.hold_packets(move |header| header.from == leader && header.kind == Kind::PreVote);
+    cluster.network.hold_packets(move |header| {
+        let is_request = [Kind::PreVote, Kind::Vote, Kind::Append, Kind::Heartbeat].contains(&header.kind);
+        is_request
+            && (header.from == follower || header.from == leader && ![first, second].contains(&header.to))
+    });
+    let vote_delay = cluster.network.hold_packets(move |header| {
+        header.from == incoming && header.to == follower && header.kind == Kind::Vote
+    });
+    cluster.network.remove_rule(campaign_delay);
+    cluster.wait_for_message(SHARD, Kind::Vote);
+    let old_disk = cluster[first].disk.copy_image();
+    let silence = cluster.network.hold_packets(move |header| header.from == first && header.to != incoming);
+    cluster.run_for(10 * MILLISECOND);
+    cluster[incoming].conditions.is_paused = true;
+    cluster.network.cut_link(first, incoming);
+    cluster[first].replace_disk(old_disk);
+    cluster.network.remove_rule(silence);
+    cluster.network.remove_rule(leader_delay);
+    cluster.wait_until("the standbys elect the former leader", |cluster| {
+        find_leader_commit(cluster, leader).is_some()
+    });
+    let term = cluster.get_term(leader);
+    assert_eq!(cluster.get_term(incoming), term);
+    cluster.network.release_packets(vote_delay);
+    cluster.run_for(10 * MILLISECOND);
+    cluster[incoming].conditions.is_paused = false;
+    cluster.assert_throughout(SECOND, "the term has one leader", |cluster| {
+        find_leader_commit(cluster, incoming).is_none() || cluster.get_term(incoming) > term
+    });
+    cluster.network.remove_all_rules();
+    crate::moves::wait_for_move(&mut cluster, SHARD, follower, incoming);
+    cluster.assert_shard_recovery(SHARD);
+}
