@@ -55,7 +55,7 @@ pub(crate) struct Shard {
     /// No service starts below this applied index.
     service_start_index: u64,
     held: VecDeque<AdmittedRequest>,
-    /// Requests that arrived without a lease, and are evaluated once their round is confirmed.
+    /// Requests other than writes, which are evaluated once their round is confirmed.
     unconfirmed: VecDeque<(ConfirmationRound, AdmittedRequest)>,
     /// Whether [`Shard::advance`] is due.
     pub is_dirty: bool,
@@ -117,8 +117,7 @@ impl Shard {
         effect_buffer: &mut EffectBuffer,
         admitted: AdmittedRequest,
     ) -> StorageResult<()> {
-        let is_confirmed = self.replica.has_lease(context);
-        self.route_request(context, effect_buffer, admitted, is_confirmed)
+        self.route_request(context, effect_buffer, admitted, false)
     }
 
     /// `is_confirmed` says that this replica was the latest leader at an instant after the request arrived.
@@ -144,22 +143,22 @@ impl Shard {
         if let Some(service) = &mut self.service
             && !service.is_blocked_by_split(&admitted.request)
             && !(admitted.caller.is_mutation && self.replica.is_transferring())
+            && (is_confirmed || self.replica.is_quorum_responsive(context))
         {
-            let round = if is_confirmed { None } else { self.replica.request_confirmation(context) };
-            if is_confirmed || (round.is_some() && matches!(admitted.request, ShardRequest::Write(_))) {
+            if is_confirmed || matches!(admitted.request, ShardRequest::Write(_)) {
                 let AdmittedRequest { caller, request, .. } = admitted;
+                let replica = &mut self.replica;
                 return service.handle_request(
                     context,
-                    &mut self.replica,
+                    replica,
                     effect_buffer,
                     caller,
                     request,
-                    round,
+                    is_confirmed,
                 );
-            } else if let Some(round) = round {
-                self.unconfirmed.push_back((round, admitted));
-                return Ok(());
             }
+            self.unconfirmed.push_back((self.replica.request_round(), admitted));
+            return Ok(());
         }
         let leader = match self.replica.get_leader_hint(context) {
             LeaderHint::Known(node_id) => Some(node_id),
@@ -249,7 +248,6 @@ impl Shard {
     ) -> StorageResult<()> {
         self.is_dirty = false;
         self.apply_entries(node, context, effect_buffer)?;
-        self.serve_confirmed_requests(context, effect_buffer)?;
         // Each tick moves the expired requests to the front, so the first that is held again ends this.
         while let Some(admitted) = self.held.pop_front() {
             let held_count = self.held.len();
@@ -259,14 +257,16 @@ impl Shard {
                 break;
             }
         }
-        let Some(service) = &mut self.service else { return Ok(()) };
-        self.replica.start_requested_round(context);
-        service.release_confirmed_writes(context, &mut self.replica, effect_buffer);
-        service.propose_entries(context, &mut self.replica, effect_buffer);
-        if self.replica.is_transferring() && !service.has_mutation_callers() {
-            self.replica.order_transfer(context);
+        if let Some(service) = &mut self.service {
+            service.propose_entries(context, &mut self.replica, effect_buffer);
+            if self.replica.is_transferring() && !service.has_mutation_callers() {
+                self.replica.order_transfer(context);
+            }
+            self.apply_entries(node, context, effect_buffer)?;
         }
-        self.apply_entries(node, context, effect_buffer)
+        self.service.iter_mut().for_each(|service| service.request_confirmation(&mut self.replica));
+        self.replica.start_requested_round(context);
+        Ok(())
     }
 
     fn serve_confirmed_requests(
@@ -274,6 +274,9 @@ impl Shard {
         context: &ReplicaContext,
         effect_buffer: &mut EffectBuffer,
     ) -> StorageResult<()> {
+        if let Some(service) = &mut self.service {
+            service.release_confirmed_answers(context, &self.replica, effect_buffer);
+        }
         while let Some(&(round, _)) = self.unconfirmed.front() {
             let status = self.replica.get_round_status(context, round);
             if status == RoundStatus::Pending {
@@ -286,7 +289,7 @@ impl Shard {
         Ok(())
     }
 
-    /// Logs, sends and applies what the replica has ready, without proposing.
+    /// Logs, sends and applies what the replica has ready, and serves what is confirmed, without proposing.
     pub fn apply_entries(
         &mut self,
         node: &NodeContext,
@@ -316,7 +319,7 @@ impl Shard {
         {
             self.service = Some(Service::new(node, context.now.monotonic, &self.replica, term)?);
         }
-        Ok(())
+        self.serve_confirmed_requests(context, effect_buffer)
     }
 
     /// Answers every request before the replica is replaced.

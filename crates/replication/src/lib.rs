@@ -4,8 +4,8 @@
 //! its worker's [`ReplicaContext`]. Deviations from the Raft paper and from the usual way to host raft-rs:
 //!
 //! - Raft never ticks. Node-level support from `zonemeta-liveness` replaces heartbeats and election timeouts.
-//! - Reads use a lease built from that support. ReadIndex and the lease of raft-rs are unused, because the
-//!   first can return a stale index and the second checks no clock.
+//! - Reads wait for a [`ConfirmationRound`]. ReadIndex and the lease of raft-rs are unused, because the first can
+//!   return a stale index and the second is unsafe after a pause.
 //! - Quorums are computed outside raft-rs, because [standbys](Standbys) share one vote.
 //! - Snapshots are streamed outside raft-rs, which only learns that one has ended.
 //! - Messages and entries have their own encoding, so protobuf never parses network input.

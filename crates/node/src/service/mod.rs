@@ -14,13 +14,12 @@ use zonemeta_protocol::{
     ShardRequest,
 };
 use zonemeta_replication::{
-    ConfirmationRound, MachineContext, MachineEffects, MedianClock, ReadOutput, Replica, ReplicaContext,
-    ReplyId, StateMachine,
+    MachineContext, MachineEffects, MedianClock, ReadOutput, Replica, ReplicaContext, ReplyId, StateMachine,
 };
 use zonemeta_storage::StorageResult;
 
 use self::split::{ProposedSplit, SplitRequest};
-use self::unconfirmed::{UnconfirmedWrite, UnconfirmedWrites};
+use self::unconfirmed::{PendingRequest, UnconfirmedAnswer};
 use crate::admission::{Caller, EffectBuffer, Sample};
 use crate::effect::{JobResult, catch_damage};
 use crate::load::LoadMeter;
@@ -41,8 +40,9 @@ pub(crate) struct Service {
     pub load: LoadMeter,
     machine: Box<dyn StateMachine>,
     machine_effects: MachineEffects,
-    callers: FxHashMap<ReplyId, Caller>,
-    unconfirmed_writes: UnconfirmedWrites,
+    callers: FxHashMap<ReplyId, PendingRequest>,
+    /// In the order of their rounds.
+    unconfirmed_answers: VecDeque<UnconfirmedAnswer>,
     next_reply_id: u64,
     /// One for each proposal that is not applied yet, in order.
     pub proposal_samples: VecDeque<Sample>,
@@ -88,7 +88,7 @@ impl Service {
             machine,
             machine_effects: MachineEffects::default(),
             callers: FxHashMap::default(),
-            unconfirmed_writes: UnconfirmedWrites::new(),
+            unconfirmed_answers: VecDeque::new(),
             next_reply_id: 0,
             proposal_samples: VecDeque::new(),
             current_flow: None,
@@ -104,10 +104,11 @@ impl Service {
     }
 
     pub fn has_mutation_callers(&self) -> bool {
-        self.callers.values().any(|caller| caller.is_mutation)
+        self.callers.values().any(|pending| pending.caller.is_mutation)
     }
 
-    /// Leadership must have been confirmed since the request arrived, or the answer must wait for `pending_round`.
+    /// `is_confirmed` says that a round has confirmed leadership since the request arrived. Otherwise the answer waits
+    /// for a commit or a round.
     pub fn handle_request(
         &mut self,
         context: &ReplicaContext,
@@ -115,15 +116,14 @@ impl Service {
         effect_buffer: &mut EffectBuffer,
         caller: Caller,
         request: ShardRequest,
-        pending_round: Option<ConfirmationRound>,
+        is_confirmed: bool,
     ) -> StorageResult<()> {
         let reply_id = ReplyId(self.next_reply_id);
         self.next_reply_id += 1;
         let flow = caller.charge.flow;
-        self.callers.insert(reply_id, caller);
-        if let Some(round) = pending_round {
-            self.unconfirmed_writes.insert(reply_id, UnconfirmedWrite { round, response: None });
-        }
+        let (_, last_index) = replica.get_last_entry();
+        let confirming_index = if is_confirmed { 0 } else { last_index + 1 };
+        self.callers.insert(reply_id, PendingRequest { caller, confirming_index });
         let (log_index, build_reply): (_, BuildReply) = match request {
             ShardRequest::StartVerification => (Ok(replica.propose_verification()), |replica, log_index| {
                 Reply::VerificationStarted { log_index, nodes: replica.get_descriptor().nodes.clone() }
@@ -229,7 +229,7 @@ impl Service {
             responses.push((reply_id, Ok(build_reply(replica, log_index))));
         }
         for (reply_id, response) in responses.drain(..) {
-            self.answer_request(effect_buffer, reply_id, response);
+            self.answer_request(replica, effect_buffer, reply_id, response);
         }
         self.machine_effects.responses = responses;
         let MachineEffects { reads, operations, .. } = &mut self.machine_effects;
@@ -248,8 +248,8 @@ impl Service {
 
     /// Rejects every unanswered request. A mutation may have been proposed, so its outcome is unknown.
     pub fn reject_callers(&mut self, effect_buffer: &mut EffectBuffer) {
-        self.unconfirmed_writes.clear();
-        for (_, caller) in self.callers.drain() {
+        self.unconfirmed_answers.clear();
+        for (_, PendingRequest { caller, .. }) in self.callers.drain() {
             let rejection = if caller.is_mutation {
                 Rejection::Indeterminate
             } else {

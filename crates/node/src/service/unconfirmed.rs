@@ -1,51 +1,73 @@
-//! Writes that were evaluated without a lease.
+//! Confirms leadership for the answers to writes.
 //!
-//! Such a write is proposed at once, beside its confirmation round, so it takes one round trip as usual. Its answer
-//! waits for the round, because not every answer needs a commit: a repeated request ID is answered from stored state.
-
-use std::collections::BTreeMap;
+//! A write is evaluated at once, and its commit confirms the leader, so it takes one round trip. Not every answer
+//! follows a commit: a repeated request ID is answered from stored state. Such an answer waits for a round.
 
 use zonemeta_protocol::{Rejection, Reply};
 use zonemeta_replication::{ConfirmationRound, Replica, ReplicaContext, ReplyId, RoundStatus};
 
 use super::Service;
-use crate::admission::EffectBuffer;
+use crate::admission::{Caller, EffectBuffer};
 
-pub(super) struct UnconfirmedWrite {
-    pub round: ConfirmationRound,
-    pub response: Option<Result<Reply, Rejection>>,
+pub(super) struct PendingRequest {
+    pub caller: Caller,
+    /// Once this index is applied, a quorum was in the leader's term after the request arrived. Zero if a round has
+    /// shown that.
+    pub confirming_index: u64,
 }
 
-/// Reply IDs and rounds have the same order.
-pub(super) type UnconfirmedWrites = BTreeMap<ReplyId, UnconfirmedWrite>;
+pub(super) struct UnconfirmedAnswer {
+    /// `None` until it is requested.
+    round: Option<ConfirmationRound>,
+    reply_id: ReplyId,
+    response: Result<Reply, Rejection>,
+}
 
 impl Service {
     pub(super) fn answer_request(
         &mut self,
+        replica: &Replica,
         effect_buffer: &mut EffectBuffer,
         reply_id: ReplyId,
         response: Result<Reply, Rejection>,
     ) {
-        if let Some(write) = self.unconfirmed_writes.get_mut(&reply_id) {
-            write.response = Some(response);
-        } else if let Some(caller) = self.callers.remove(&reply_id) {
-            // The caller is gone if it was rejected while no quorum answered.
-            effect_buffer.answer_caller(caller, response);
+        // The caller is gone if it was rejected while no quorum answered.
+        let Some(pending) = self.callers.remove(&reply_id) else { return };
+        // `Overloaded` says nothing about the shard's state.
+        if pending.confirming_index <= replica.get_applied_index()
+            || matches!(response, Err(Rejection::Overloaded { .. }))
+        {
+            effect_buffer.answer_caller(pending.caller, response);
+        } else {
+            self.callers.insert(reply_id, pending);
+            self.unconfirmed_answers.push_back(UnconfirmedAnswer { round: None, reply_id, response });
         }
     }
 
-    pub fn release_confirmed_writes(
+    /// Requests a round for the answers that have none.
+    pub fn request_confirmation(&mut self, replica: &mut Replica) {
+        for answer in self.unconfirmed_answers.iter_mut().rev().take_while(|answer| answer.round.is_none()) {
+            answer.round = Some(replica.request_round());
+        }
+    }
+
+    pub fn release_confirmed_answers(
         &mut self,
         context: &ReplicaContext,
-        replica: &mut Replica,
+        replica: &Replica,
         effect_buffer: &mut EffectBuffer,
     ) {
-        while let Some(entry) = self.unconfirmed_writes.first_entry()
-            && replica.get_round_status(context, entry.get().round) == RoundStatus::Confirmed
+        while let Some(round) = self.unconfirmed_answers.front().and_then(|answer| answer.round)
+            && let status = replica.get_round_status(context, round)
+            && let Some(answer) = self.unconfirmed_answers.pop_front_if(|_| status != RoundStatus::Pending)
         {
-            if let (reply_id, UnconfirmedWrite { response: Some(response), .. }) = entry.remove_entry() {
-                self.answer_request(effect_buffer, reply_id, response);
-            }
+            let response = if status == RoundStatus::Confirmed {
+                answer.response
+            } else {
+                Err(Rejection::Indeterminate)
+            };
+            let pending = self.callers.remove(&answer.reply_id).expect("an unconfirmed answer has a caller");
+            effect_buffer.answer_caller(pending.caller, response);
         }
     }
 }

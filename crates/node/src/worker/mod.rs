@@ -159,7 +159,7 @@ impl Worker {
         worker
     }
 
-    /// `now` must be read after `input` arrived, because the lease is checked at `now`. After an error the
+    /// `now` must be read after `input` arrived. After an error the
     /// node stops; after [`zonemeta_storage::StorageError::Corruption`] it also abandons its disk.
     pub fn handle_input(&mut self, now: Now, input: Input) -> StorageResult<()> {
         (self.context.now, self.effect_buffer.now) = (now, now.monotonic);

@@ -1,6 +1,9 @@
 //! A former leader never answers a read.
 
-use zonemeta_protocol::Rejection;
+use zonemeta_protocol::{
+    Condition, ControlRequest, KeyQuery, NodeId, PositionRange, Rejection, ScanKind, ScanRequest, ShardId,
+    ShardRequest,
+};
 
 use crate::harness::*;
 
@@ -126,4 +129,100 @@ fn ignore_wall_clock_jumps_in_leases() {
     cluster.network.isolate_node(leader);
     assert!(cluster.wait_for_failover(SHARD, leader) < SECOND);
     cluster.assert_read_is_refused(leader, SHARD, "key");
+}
+
+/// Pauses the leader of `shard_id` with its clocks, loses its packets, and waits for its successor.
+fn replace_leader_with_stopped_clocks(cluster: &mut Cluster, shard_id: ShardId) -> NodeId {
+    let leader = cluster.wait_for_leader(shard_id);
+    cluster.network.isolate_node(leader);
+    cluster[leader].conditions.pause_stops_clocks = true;
+    cluster[leader].conditions.is_paused = true;
+    cluster.wait_for_failover(shard_id, leader);
+    leader
+}
+
+#[track_caller]
+fn assert_refusals_after_resumption(
+    cluster: &mut Cluster,
+    leader: NodeId,
+    shard_id: ShardId,
+    requests: &[ShardRequest],
+) {
+    cluster[leader].conditions.is_paused = false;
+    assert!(cluster.find_replica(leader, shard_id).unwrap().has_lease);
+    let request_ids: Vec<_> =
+        requests.iter().map(|request| cluster.submit_request(leader, shard_id, request.clone())).collect();
+    for (request, request_id) in requests.iter().zip(request_ids) {
+        let result = cluster.wait_for_response(request_id);
+        assert!(
+            matches!(result, Err(Rejection::NotLeader { .. } | Rejection::Indeterminate)),
+            "{request:?} got {result:?}"
+        );
+    }
+    cluster.assert_recovery();
+}
+
+#[test]
+fn refuse_every_object_request_after_pause_with_stopped_clocks() {
+    let (mut cluster, _) = Cluster::start();
+    let repeated_write = ShardRequest::Write(cluster.build_put(SHARD, "other", 1));
+    cluster.call_leader(SHARD, repeated_write.clone()).unwrap();
+    let leader = replace_leader_with_stopped_clocks(&mut cluster, SHARD);
+    let write = cluster.build_put(SHARD, "key", 1);
+    let (position, uuid) = (write.position.clone(), write.uuid);
+    cluster.call_leader(SHARD, ShardRequest::Write(write)).unwrap();
+    let mut conditional_write = cluster.build_put(SHARD, "other", 2);
+    conditional_write.condition = Condition::IfAbsent;
+    let range = PositionRange { start: position.clone(), end: cluster.locate_key(SHARD, "z") };
+    let build_scan = |kind| {
+        let (range, delimiter) = (range.clone(), String::new());
+        ShardRequest::Scan(ScanRequest {
+            range,
+            prefix_length: 0,
+            delimiter,
+            max_entries: 10,
+            max_content_bytes: 1 << 16,
+            kind,
+        })
+    };
+    let requests = [
+        ShardRequest::Get { position: position.clone() },
+        ShardRequest::Query { position: position.clone(), query: KeyQuery::Version(1) },
+        ShardRequest::GetOutcome { position: position.clone(), uuid },
+        ShardRequest::AcknowledgeGarbage { position, uuid },
+        build_scan(ScanKind::Objects),
+        build_scan(ScanKind::Garbage { min_age_ms: Some(0) }),
+        ShardRequest::Write(conditional_write),
+        repeated_write,
+    ];
+    assert_refusals_after_resumption(&mut cluster, leader, SHARD, &requests);
+}
+
+#[test]
+fn refuse_catalog_read_after_pause_with_stopped_clocks() {
+    let (mut cluster, _) = Cluster::start();
+    let leader = replace_leader_with_stopped_clocks(&mut cluster, ShardId::CONTROLLER);
+    cluster.create_bucket("photos");
+    let request = ShardRequest::Control(ControlRequest::GetBucket { name: "photos".into() });
+    assert_refusals_after_resumption(&mut cluster, leader, ShardId::CONTROLLER, &[request]);
+}
+
+#[test]
+fn confirm_write_by_its_commit_without_round() {
+    let (mut cluster, _) = Cluster::start();
+    let start = cluster.time;
+    cluster.put_value(SHARD, "key", 1);
+    let rounds = cluster.list_packets(start, |header| header.is_message(SHARD, Kind::ConfirmLeader));
+    assert!(rounds.is_empty(), "{rounds:?}");
+}
+
+#[test]
+fn reject_repeated_write_whose_round_fails_during_lease() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    let write = ShardRequest::Write(cluster.build_put(SHARD, "key", 1));
+    cluster.call_node(leader, SHARD, write.clone()).unwrap();
+    cluster.network.hold_messages(SHARD, Kind::ConfirmLeader);
+    assert_eq!(cluster.call_node(leader, SHARD, write), Err(Rejection::Indeterminate));
+    assert!(cluster.find_replica(leader, SHARD).unwrap().has_lease);
+    cluster.assert_recovery();
 }

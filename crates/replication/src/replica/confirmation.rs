@@ -1,8 +1,9 @@
-//! Confirms leadership without a lease.
+//! Confirms leadership for an answer that follows no commit.
 //!
 //! A quorum that is still in the leader's term after a request has arrived shows that no later leader had committed
-//! anything by then. The leader's applied state is then as good an answer as under a lease. All requests since the
-//! previous frame share one round, rounds overlap, and no clock is involved.
+//! anything by then. The leader's applied state is then a linearizable answer. All requests since the previous frame
+//! share one round, and rounds overlap. A clock can only fail a round: it may have stopped during a pause, so a lease
+//! confirms nothing.
 //!
 //! This replaces the ReadIndex of raft-rs, whose responses wait for the follower's log sync.
 
@@ -54,20 +55,18 @@ impl Rounds {
 }
 
 impl Replica {
-    /// Returns `None` if this replica does not lead, or reaches no quorum.
-    pub fn request_confirmation(&mut self, context: &ReplicaContext) -> Option<ConfirmationRound> {
-        let term = self.get_serving_term().filter(|_| self.is_quorum_responsive(context))?;
-        let rounds = &mut self.leadership.as_mut()?.rounds;
+    /// Returns the next round. Requires a serving term.
+    pub fn request_round(&mut self) -> ConfirmationRound {
+        let rounds = &mut self.leadership.as_mut().expect("only a leader requests a round").rounds;
         rounds.is_requested = true;
-        Some(ConfirmationRound { term, number: rounds.get_started_number() + 1 })
+        ConfirmationRound { term: self.raft.get_term(), number: rounds.get_started_number() + 1 }
     }
 
-    /// A lease confirms every round of its term, because it is valid at a later instant than their requests.
-    pub fn get_round_status(&mut self, context: &ReplicaContext, round: ConfirmationRound) -> RoundStatus {
+    pub fn get_round_status(&self, context: &ReplicaContext, round: ConfirmationRound) -> RoundStatus {
         let confirmed_number = self.leadership.as_ref().map(|leadership| leadership.rounds.confirmed_number);
         if self.get_serving_term() != Some(round.term) {
             RoundStatus::Failed
-        } else if confirmed_number >= Some(round.number) || self.has_lease(context) {
+        } else if confirmed_number >= Some(round.number) {
             RoundStatus::Confirmed
         } else if self.is_quorum_responsive(context) {
             RoundStatus::Pending
@@ -84,12 +83,13 @@ impl Replica {
         self.is_quorum_responsive(context)
     }
 
-    fn is_quorum_responsive(&self, context: &ReplicaContext) -> bool {
+    /// Whether a new round or proposal is likely to succeed.
+    pub fn is_quorum_responsive(&self, context: &ReplicaContext) -> bool {
         let started_at =
             self.leadership.as_ref().and_then(|leadership| leadership.rounds.start_times.front());
-        let timeout = DATA_TIMEOUT + self.estimate_round_trip(context);
+        let age = started_at.map(|&started_at| context.now.monotonic - started_at).unwrap_or_default();
         self.has_live_quorum(context)
-            && started_at.is_none_or(|&started_at| context.now.monotonic - started_at < timeout)
+            && age.checked_sub(DATA_TIMEOUT).is_none_or(|excess| excess < self.estimate_round_trip(context))
     }
 
     /// Starts the round that has been requested, if any. Call once per frame.

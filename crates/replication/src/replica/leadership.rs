@@ -1,4 +1,4 @@
-//! The leader's state, its read lease, and retransmission to its followers.
+//! The leader's state, its lease, and retransmission to its followers.
 
 use std::time::Duration;
 
@@ -57,8 +57,6 @@ pub(super) struct Leadership {
     pub standbys: Vec<StandbyProgress>,
     pub elected_at: MonotonicTime,
     pub standby_timers: StandbyTimers,
-    /// A cached lower bound. Promises only get longer, so only a membership change resets it.
-    lease_expires_at: MonotonicTime,
     pub rounds: Rounds,
     pub transfer: TransferPhase,
 }
@@ -94,16 +92,11 @@ impl Replica {
         (is_leading && self.applied.entry.term == term).then_some(term)
     }
 
-    /// Whether no other replica can have been elected by `context.now`.
-    pub fn has_lease(&mut self, context: &ReplicaContext) -> bool {
-        let now = context.now.monotonic;
-        if self.leadership.as_ref().is_some_and(|leadership| leadership.lease_expires_at <= now) {
-            let expires_at = self.compute_lease_expiry(context);
-            self.leadership.iter_mut().for_each(|leadership| leadership.lease_expires_at = expires_at);
-        }
-        self.leadership
-            .as_ref()
-            .is_some_and(|leadership| !leadership.transfer.is_ordered() && now < leadership.lease_expires_at)
+    /// Whether a quorum has promised to elect no other replica, by the local clock. That clock may have stopped, so
+    /// no answer depends on this.
+    pub fn has_lease(&self, context: &ReplicaContext) -> bool {
+        self.leadership.as_ref().is_some_and(|leadership| !leadership.transfer.is_ordered())
+            && context.now.monotonic < self.compute_lease_expiry(context)
     }
 
     pub(super) fn compute_lease_expiry(&self, context: &ReplicaContext) -> MonotonicTime {
@@ -150,7 +143,6 @@ impl Replica {
     pub(super) fn update_followers(&mut self, context: &mut ReplicaContext) {
         let Some(leadership) = &mut self.leadership else { return };
         let membership = &self.header.membership;
-        leadership.lease_expires_at = MonotonicTime::default();
         if leadership.standbys.len() != membership.standbys.len() {
             leadership.standbys = membership.standbys.iter().copied().map(StandbyProgress::new).collect();
         }

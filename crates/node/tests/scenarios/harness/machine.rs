@@ -19,6 +19,8 @@ pub const START_WALL_MS: u64 = 1_800_000_000_000;
 /// A change also affects the operations in progress. `Duration::MAX` hangs them.
 pub struct Conditions {
     pub is_paused: bool,
+    /// Whether both clocks stop while `is_paused`, as under a hypervisor.
+    pub pause_stops_clocks: bool,
     pub are_workers_paused: bool,
     /// Delays a migrating shard, and with it every later input of its target.
     pub are_migrations_delayed: bool,
@@ -71,6 +73,8 @@ pub struct Machine {
     pub operations: Vec<zonemeta_protocol::Operation>,
     /// The worker index of every release of the log.
     pub log_releases: Vec<usize>,
+    /// The total time for which the clocks were stopped.
+    pub(super) stopped_time: Duration,
     pub(super) signing_key: Option<SigningKey>,
     pub(super) inbox: Vec<Packet>,
     pub(super) responses: Vec<Response>,
@@ -82,6 +86,7 @@ impl Machine {
     pub(super) fn new(settings: NodeSettings, seed: u64) -> Machine {
         let conditions = Conditions {
             is_paused: false,
+            pause_stops_clocks: false,
             are_workers_paused: false,
             are_migrations_delayed: false,
             worker_loads: Vec::new(),
@@ -99,6 +104,7 @@ impl Machine {
             log_records: Vec::new(),
             operations: Vec::new(),
             log_releases: Vec::new(),
+            stopped_time: Duration::ZERO,
             signing_key: None,
             inbox: Vec::new(),
             responses: Vec::new(),
@@ -164,6 +170,7 @@ impl Machine {
 
     /// Monotonic clocks have unrelated origins.
     pub(super) fn read_clocks(&self, time: Duration) -> Now {
+        let time = time - self.stopped_time;
         let uptime = Duration::from_secs(1000 * u64::from(self.settings.node_id.0)) + time;
         let wall_ms = START_WALL_MS + time.as_millis() as u64;
         Now {
@@ -180,6 +187,7 @@ impl Machine {
 
     pub(super) fn run_step(&mut self, time: Duration, network: &mut Network) {
         if self.conditions.is_paused {
+            self.stopped_time += STEP * self.conditions.pause_stops_clocks.into();
             return;
         }
         let packets = take(&mut self.inbox);

@@ -1,7 +1,7 @@
 //! Three production nodes, one per zone, on a virtual clock, network and disk.
 //!
-//! After each step the cluster asserts that no replica holds a lease on a shard that has been served in a
-//! later term, that no term has two leaders, and that no request is answered twice.
+//! After each step the cluster asserts that no replica whose clock never stopped holds a lease on a shard that has
+//! been served in a later term, that no term has two leaders, and that no request is answered twice.
 
 mod disk;
 mod machine;
@@ -153,9 +153,10 @@ impl Cluster {
             let replicas = self.list_replicas(node_id);
             replicas.iter().for_each(|replica| self.publish_split(&replica.descriptor));
             let replicas = replicas.into_iter().filter(|replica| replica.is_serving);
-            leaders.extend(
-                replicas.map(|replica| (replica.shard_id, (replica.term, node_id), replica.has_lease)),
-            );
+            let is_clock_true = self[node_id].stopped_time.is_zero();
+            leaders.extend(replicas.map(|replica| {
+                (replica.shard_id, (replica.term, node_id), replica.has_lease && is_clock_true)
+            }));
         }
         for &(shard_id, lease, _) in &leaders {
             self.served_terms

@@ -5,7 +5,7 @@ use zonemeta_protocol::{
     NodeId, Reconfiguration, ShardChange, ShardDescriptor, ShardId, ShardRequest, SplitPoint,
 };
 
-use super::{Cluster, SHARD};
+use super::{Cluster, SHARD, STEP};
 
 /// With two workers, each is on another worker than its parent on at least one node.
 pub const CHILD: ShardId = ShardId(100);
@@ -24,10 +24,12 @@ impl Cluster {
         self.reconfigure_shard(SHARD, self.build_split())
     }
 
-    /// Returns the request's ID.
+    /// Returns the request's ID after the round trip that confirms the leader, which proposes in the next step.
     pub fn submit_split(&mut self, node_id: NodeId) -> u64 {
         let reconfiguration = Reconfiguration { generation: 1, change: self.build_split() };
-        self.submit_request(node_id, SHARD, ShardRequest::Reconfigure(reconfiguration))
+        let request_id = self.submit_request(node_id, SHARD, ShardRequest::Reconfigure(reconfiguration));
+        self.run_for(2 * STEP);
+        request_id
     }
 
     /// Call before the split.
