@@ -10,8 +10,11 @@ use zonemeta_provisioning::{HostSpec, NodeGenerator};
 
 use crate::init::parse_host;
 use crate::output::{format_table_with_header, print_json, print_line, print_notice};
-use crate::placement::{format_blocker, format_mib, print_placement, wait_for_placement};
+use crate::placement::{Progress, format_blocker, format_mib, print_placement, wait_for_placement};
 use crate::session::Session;
+
+/// The controller uses a report for 4 s, so only the last of this many statuses shows a failure that preceded the first.
+const DRAINED_STATUS_COUNT: usize = 6;
 
 #[derive(clap::Args)]
 pub struct AddArguments {
@@ -97,7 +100,10 @@ pub async fn set_node_mode(session: &Session, arguments: &ModeArguments, mode: N
     }
     let mut status = session.client.change_cluster(change).await?;
     if mode != NodeMode::Active && !arguments.no_wait {
-        status = wait_for_placement(session, |status| describe_progress(status, &node_ids, mode)).await?;
+        let required_count = if mode == NodeMode::Drained { DRAINED_STATUS_COUNT } else { 1 };
+        status =
+            wait_for_placement(session, required_count, |status| describe_progress(status, &node_ids, mode))
+                .await?;
         print_notice("Done. The nodes can be stopped.");
     }
     print_placement(session, &status)
@@ -115,12 +121,8 @@ fn select_nodes(status: &PlacementStatus, arguments: &ModeArguments) -> Result<V
     Ok(node_ids)
 }
 
-/// Returns `None` once the nodes are drained or removed. Fails if only the operator can unblock them.
-fn describe_progress(
-    status: &PlacementStatus,
-    node_ids: &[NodeId],
-    mode: NodeMode,
-) -> Result<Option<String>> {
+/// Complete once the nodes are removed, or are drained and no quorum needs them. Fails if only the operator can unblock them.
+fn describe_progress(status: &PlacementStatus, node_ids: &[NodeId], mode: NodeMode) -> Result<Progress> {
     let nodes: Vec<_> = status.nodes.iter().filter(|node| node_ids.contains(&node.id)).collect();
     if let Some(node) = nodes.iter().find(|node| node.mode != mode) {
         bail!("another command has changed the mode of node {}", node.id);
@@ -130,12 +132,14 @@ fn describe_progress(
     if let Some(blocker) = blockers.iter().find(|blocker| blocker.cause == BlockerCause::LastNodeOfZone) {
         bail!("{}\nAdd a node to the zone, or cancel with `zonemeta admin resume`", format_blocker(blocker));
     }
-    let leader_count: usize = nodes.iter().map(|node| node.leader_count).sum();
+    // A shard without a report may still be led by one of the nodes.
+    let leader_count = nodes.iter().map(|node| node.leader_count).sum::<usize>() + status.unreported_count;
+    let is_complete = match mode {
+        NodeMode::Drained => leader_count == 0 && blockers.is_empty() && !status.is_awaiting_reports,
+        _ => nodes.is_empty(),
+    };
     let progress = match mode {
-        // A shard without a report may still be led by one of the nodes.
-        NodeMode::Drained if leader_count + status.unreported_count == 0 => return Ok(None),
-        NodeMode::Drained => format!("{} leaders remain", leader_count + status.unreported_count),
-        _ if nodes.is_empty() => return Ok(None),
+        NodeMode::Drained => format!("{leader_count} leaders remain"),
         _ if status.unreported_count > 0 && nodes.iter().all(|node| node.replica_count == 0) => {
             format!("waiting for the leaders of {} shards to report", status.unreported_count)
         }
@@ -145,5 +149,7 @@ fn describe_progress(
             format!("{replica_count} replicas ({size} MiB) remain, {} moving", status.move_count)
         }
     };
-    Ok(Some(blockers.into_iter().map(format_blocker).fold(progress, |text, line| text + "\n" + &line)))
+    let description =
+        blockers.into_iter().map(format_blocker).fold(progress, |text, line| text + "\n" + &line);
+    Ok(Progress { is_complete, description })
 }

@@ -37,28 +37,37 @@ pub async fn split_shard(session: &Session, name: ObjectName) -> Result<()> {
 }
 
 async fn wait_until_idle(session: &Session) -> Result<PlacementStatus> {
-    let mut idle_count = 0;
-    wait_for_placement(session, |status| {
-        let is_idle =
+    wait_for_placement(session, IDLE_STATUS_COUNT, |status| {
+        let is_complete =
             !status.is_awaiting_reports && status.move_count == 0 && status.planned_changes.is_empty();
-        idle_count = if is_idle { idle_count + 1 } else { 0 };
-        Ok((idle_count < IDLE_STATUS_COUNT).then(|| format_summary(status)))
+        Ok(Progress { is_complete, description: format_summary(status) })
     })
     .await
 }
 
-/// Polls until `describe_progress` returns `None`, and prints each new description to standard error.
+pub struct Progress {
+    pub is_complete: bool,
+    pub description: String,
+}
+
+/// Polls until `required_count` consecutive statuses are complete, and prints each new description to standard error.
 pub async fn wait_for_placement(
     session: &Session,
-    mut describe_progress: impl FnMut(&PlacementStatus) -> Result<Option<String>>,
+    required_count: usize,
+    describe_progress: impl Fn(&PlacementStatus) -> Result<Progress>,
 ) -> Result<PlacementStatus> {
-    let mut printed = String::new();
+    let (mut printed, mut complete_count) = (String::new(), 0);
     loop {
+        let previous_count = std::mem::take(&mut complete_count);
         let progress = match session.client.get_placement(None).await {
-            Ok(status) => match describe_progress(&status)? {
-                Some(progress) => progress,
-                None => return Ok(status),
-            },
+            Ok(status) => {
+                let Progress { is_complete, description } = describe_progress(&status)?;
+                complete_count = if is_complete { previous_count + 1 } else { 0 };
+                if complete_count == required_count {
+                    return Ok(status);
+                }
+                description
+            }
             Err(error) if error.code == ErrorCode::RetryLater => "waiting for the controller".to_owned(),
             Err(error) => return Err(error.into()),
         };

@@ -74,7 +74,9 @@ impl std::fmt::Display for BlockerCause {
         formatter.write_str(match self {
             Self::NoQuorum => "the shard has no live majority of voters",
             Self::NoOtherLeader => "no other voter is live and active",
-            Self::NeededForQuorum => "another voter is down or drained, so stopping both loses the quorum",
+            Self::NeededForQuorum => {
+                "a voter is down, drained or behind, so stopping the node can lose the quorum"
+            }
             Self::LastNodeOfZone => "the zone has no other active node",
             Self::NoLiveTarget => "every other active node of the zone is down",
             Self::NoDiskSpace => "no other node of the zone has enough disk space",

@@ -134,6 +134,26 @@ fn drain_and_resume_a_zone() {
 }
 
 #[test]
+fn finish_drain_only_once_no_quorum_needs_the_node() {
+    let mut cluster = DevCluster::start(3);
+    cluster.run_admin("drain 2").expect_success();
+    // The node has no leader left, and the controller has not noticed this failure when the command starts.
+    cluster.kill_node(2);
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let mut command = cluster.build_client_command(PROGRAM);
+    command.args(["--timeout", "100s", "admin", "drain", "2"]).stderr(log.reopen().unwrap());
+    let mut drain = ChildGuard(command.spawn().unwrap());
+    cluster.wait_for_plan(|plan| list_counts(plan, "down_for_s")[2] >= 8);
+    wait_until(|| {
+        let text = std::fs::read_to_string(&log).unwrap();
+        assert_eq!(drain.0.try_wait().unwrap(), None, "{text}");
+        if text.contains("lose the quorum") { Ok(()) } else { Err(text) }
+    });
+    cluster.restart_node(2);
+    assert!(wait_until(|| drain.0.try_wait().unwrap().ok_or("the drain is waiting".to_owned())).success());
+}
+
+#[test]
 fn restore_three_copies_after_a_zone_loss_and_a_node_loss() {
     let mut cluster = DevCluster::start(6);
     cluster.put_keys();

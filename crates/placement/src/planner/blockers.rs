@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use zonemeta_protocol::{Blocker, BlockerCause, NodeId, NodeMode};
 
-use super::cluster::{Cluster, Shard};
+use super::cluster::{Cluster, Node, Shard};
 use super::repair::iter_zone_targets;
 use super::replicas::Replicas;
 use crate::PlannerInput;
@@ -20,6 +20,10 @@ pub fn find_blockers(input: &PlannerInput, node_ids: &[NodeId]) -> Vec<Blocker> 
         .filter_map(|&node_id| cluster.find_node(node_id))
         .for_each(|node| is_selected[node] = true);
     let mut blockers = BTreeMap::new();
+    let mut add_blocker = |node_id, cause, shard_id| {
+        let first = Blocker { node_id, cause, shard_count: 0, shard_id };
+        blockers.entry((node_id, cause)).or_insert(first).shard_count += 1;
+    };
     for shard in &cluster.shards {
         for node in
             shard.voters.into_iter().chain(cluster.iter_standbys(shard)).filter(|&node| is_selected[node])
@@ -30,19 +34,34 @@ pub fn find_blockers(input: &PlannerInput, node_ids: &[NodeId]) -> Vec<Blocker> 
                     Some(BlockerCause::HoldsStandby)
                 }
                 NodeMode::Drained if !shard.voters.contains(&node) => {
-                    (cluster.count_live_voters(shard) < 2).then_some(BlockerCause::NeededForQuorum)
+                    let remaining_count =
+                        shard.voters.iter().filter(|&&voter| is_remaining(&cluster.nodes[voter])).count();
+                    (remaining_count < 2 || shard.load.is_some_and(|load| load.single_voter_time_s > 0))
+                        .then_some(BlockerCause::NeededForQuorum)
                 }
                 NodeMode::Drained => find_drain_blocker(&cluster, shard, node),
                 NodeMode::Decommissioning => find_move_blocker(&cluster, &mut replicas, shard, node),
             };
             if let Some(cause) = cause {
-                let (node_id, shard_id) = (cluster.nodes[node].id, shard.descriptor.id);
-                let first = Blocker { node_id, cause, shard_count: 0, shard_id };
-                blockers.entry((node_id, cause)).or_insert(first).shard_count += 1;
+                add_blocker(cluster.nodes[node].id, cause, shard.descriptor.id);
+            }
+        }
+    }
+    // `cluster.shards` omits these. A recovery of the controller has lost the registration, so the voter may be down.
+    for shard in
+        input.map.iter_groups().filter(|shard| shard.nodes.iter().any(|&id| cluster.find_node(id).is_none()))
+    {
+        for node in shard.nodes.iter().filter_map(|&node_id| cluster.find_node(node_id)) {
+            if is_selected[node] && cluster.nodes[node].is_drained() {
+                add_blocker(cluster.nodes[node].id, BlockerCause::NeededForQuorum, shard.id);
             }
         }
     }
     blockers.into_values().collect()
+}
+
+fn is_remaining(node: &Node) -> bool {
+    node.is_live() && !node.is_drained()
 }
 
 /// A drained node is about to stop, so the other voters must form a quorum without it.
@@ -51,14 +70,17 @@ fn find_drain_blocker(cluster: &Cluster, shard: &Shard, node: usize) -> Option<B
         shard.voters.into_iter().filter(|&voter| voter != node).map(|voter| &cluster.nodes[voter]);
     if !shard.has_quorum() {
         Some(BlockerCause::NoQuorum)
-    } else if others.clone().all(|other| other.is_drained() || !other.is_live()) {
+    } else if !others.clone().any(is_remaining) {
         Some(BlockerCause::NoOtherLeader)
     } else if cluster.iter_standbys(shard).filter(|&standby| cluster.nodes[standby].is_available()).count()
         == 2
     {
         None
     } else {
-        others.any(|other| other.is_drained() || !other.is_live()).then_some(BlockerCause::NeededForQuorum)
+        // The leader does not report which voter is behind. If `node` is down, stopping it changes nothing.
+        let may_be_behind =
+            cluster.nodes[node].is_live() && shard.load.is_none_or(|load| !load.are_voters_caught_up);
+        (may_be_behind || !others.all(is_remaining)).then_some(BlockerCause::NeededForQuorum)
     }
 }
 

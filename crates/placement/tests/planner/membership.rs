@@ -124,3 +124,22 @@ fn name_what_blocks_a_node() {
     check_blocker(Drained, |model| model.stop_nodes(&[NodeId(3)]), Some(NeededForQuorum));
     check_blocker(Drained, |model| model.set_modes(&[NodeId(3), NodeId(4)], Drained), Some(NoOtherLeader));
 }
+
+#[test]
+fn block_drain_while_live_voter_is_behind_unmeasured_or_unregistered() {
+    let updates: [fn(&mut Model); 3] = [
+        |model| model.input.loads.values_mut().for_each(|load| load.are_voters_caught_up = false),
+        |model| model.input.loads.clear(),
+        |model| std::sync::Arc::make_mut(&mut model.input.map).nodes.retain(|node| node.id != NodeId(1)),
+    ];
+    for update_model in updates {
+        let mut model = Model::new([2, 1, 1], 4, 4);
+        model.set_modes(&[NodeId(3)], NodeMode::Drained);
+        model.measure_loads();
+        assert_eq!(find_blockers(&model.input, &[NodeId(3)]), []);
+        update_model(&mut model);
+        let causes =
+            Vec::from_iter(find_blockers(&model.input, &[NodeId(3)]).iter().map(|blocker| blocker.cause));
+        assert_eq!(causes, [BlockerCause::NeededForQuorum]);
+    }
+}
