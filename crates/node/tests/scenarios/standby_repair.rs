@@ -20,8 +20,7 @@ fn is_repaired(cluster: &Cluster, node_id: NodeId) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "timed out until the rows are repaired")]
-fn known_issue_repair_only_current_copy_from_returned_voter_and_standbys() {
+fn repair_only_current_copy_from_returned_voter_and_standbys() {
     for (does_absent_voter_return, do_survivors_restart) in [(true, false), (false, false), (true, true)] {
         let Outage { mut cluster, leader, follower, absent, standbys } = start_with_standbys(force_snapshots);
         cluster.put_values(SHARD, 30, 2);
@@ -43,8 +42,7 @@ fn known_issue_repair_only_current_copy_from_returned_voter_and_standbys() {
 }
 
 #[test]
-#[should_panic(expected = "the writes timed out")]
-fn known_issue_repair_only_current_copy_under_steady_writes() {
+fn repair_only_current_copy_under_steady_writes() {
     let Outage { mut cluster, leader, follower, .. } = start_with_standbys(force_snapshots);
     cluster[follower].power_off();
     cluster.put_values(SHARD, 30, 2);

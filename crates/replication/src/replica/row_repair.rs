@@ -4,6 +4,8 @@
 //! applying and leading. It asks any other member for the span as of an entry at or after its own applied one, and
 //! retains its log from there. Once it has applied that entry, the peer's rows and the changes of the later entries
 //! are exactly its own rows.
+//!
+//! A leader may have the only current copy. The other members then [reconstruct](super::tail_handoff) one.
 
 use std::time::Duration;
 
@@ -15,7 +17,7 @@ use zonemeta_storage::{
     subtract_spans,
 };
 
-use super::{JobOutput, JobResult, Replica, TailMessage};
+use super::{JobOutput, JobResult, Replica};
 use crate::command::Command;
 use crate::log_record::EntryId;
 use crate::message::Body;
@@ -183,6 +185,7 @@ impl Replica {
         let deadline = now + MIN_FETCH_TIMEOUT * (1 << repair.timeout_count.min(MAX_BACKOFF_EXPONENT));
         repair.fetch = Some(Fetch { request: request.clone(), deadline, response: None });
         self.send_body(context, peer.id, Body::RowRequest(request));
+        self.request_tail_sharing(context);
     }
 
     pub(super) fn handle_row_request(&mut self, from: ReplicaId, request: RowRequest) {
@@ -267,14 +270,6 @@ impl Replica {
     /// Call when a job has read a damaged block. Snapshots keep reading the blocks that a repair replaces, so they
     /// start again.
     pub fn abort_snapshots(&mut self, context: &mut ReplicaContext) {
-        let followers = self.leadership.iter().flat_map(|leadership| &leadership.followers);
-        for follower in followers.filter(|follower| follower.catch_up.find_sender().is_some()) {
-            self.send_tail_message(
-                context,
-                follower.member.id,
-                TailMessage::Share { committed: self.applied.entry },
-            );
-        }
         for follower in self.leadership.iter_mut().flat_map(|leadership| &mut leadership.followers) {
             if follower.catch_up.abort_snapshot().is_some() {
                 follower.catch_up.delay_next_offer(context.now.monotonic + MIN_FETCH_TIMEOUT);

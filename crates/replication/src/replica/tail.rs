@@ -40,7 +40,7 @@ pub(crate) enum TailMessage {
         term: u64,
         index: u64,
     },
-    /// From a leader that cannot send snapshots: pass the tail to the other voters.
+    /// From a leader with damaged rows, to a follower or a standby: pass the retained entries to the other members.
     Share {
         committed: EntryId,
     },

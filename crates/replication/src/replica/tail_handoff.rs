@@ -3,12 +3,13 @@
 //! The voter with the tail cannot lead, and votes for no shorter log. The complete voter therefore copies its log, as
 //! if a delayed append of that log's last leader had arrived. It acknowledges nothing, so nothing commits by it.
 //!
-//! A leader with a damaged block can send neither of them a snapshot, and needs one of them complete for its repair.
-//! It has the tail's committed entries passed on in the same way.
+//! A leader with a damaged block can send no snapshot, and needs another replica at its applied entry for the repair.
+//! It has the committed entries of tails and standbys passed on in the same way.
 
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
+use super::flow_control::MAX_FOLLOWER_WRITE_PRESSURE;
 use super::tail::{RETRANSMISSION_INTERVAL, TailMessage};
 use crate::log_record::{EntryId, StoredEntry, VoteState};
 use crate::log_store::LogStore;
@@ -87,6 +88,20 @@ impl Replica {
         self.has_live_quorum(context)
     }
 
+    /// Has the followers and the standbys bring a complete replica to this leader's applied entry, without its rows.
+    pub(super) fn request_tail_sharing(&self, context: &mut ReplicaContext) {
+        let membership = &self.header.membership;
+        for member in membership.members.iter().chain(&membership.standbys) {
+            if self.leadership.is_some() && Self::find_live_member(context, member).is_some() {
+                self.send_tail_message(
+                    context,
+                    member.id,
+                    TailMessage::Share { committed: self.applied.entry },
+                );
+            }
+        }
+    }
+
     /// Includes learners, because the tail may hold their promotion.
     pub(super) fn share_tail(&self, context: &mut ReplicaContext) {
         for member in
@@ -156,14 +171,18 @@ impl Replica {
 
     /// What is known as committed in the current term is in its leader's log.
     fn copy_committed_entries(&mut self, context: &mut ReplicaContext, from: ReplicaId, tail: TailEntries) {
-        if tail.term != self.raft.get_term() {
+        if tail.term != self.raft.get_term() || context.write_pressure >= MAX_FOLLOWER_WRITE_PRESSURE {
             return;
         }
         let committed_count = tail.commit_index.saturating_sub(tail.previous.index) as usize;
         let entries = &tail.entries[..committed_count.min(tail.entries.len())];
-        let is_appended = self.raft.copy_entries(tail.previous, entries, tail.commit_index);
+        let previous_commit_index = self.raft.get_commit_index();
+        self.raft.copy_entries(tail.previous, entries, tail.commit_index);
         let commit_index = self.raft.get_commit_index();
-        if commit_index < tail.commit_index && (is_appended || tail.entries.is_empty()) {
+        // Each announcement starts a sequence of requests. All but one end at their first duplicate answer.
+        if commit_index < tail.commit_index
+            && (commit_index > previous_commit_index || tail.entries.is_empty())
+        {
             self.request_tail(context, from, commit_index);
         }
     }

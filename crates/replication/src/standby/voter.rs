@@ -116,12 +116,19 @@ impl Standby {
             Body::Release { term } => {
                 _ = self.binding.take_if(|binding| (binding.leader, binding.term) == (from, term))
             }
-            Body::Tail(message) => {
-                if let TailMessage::Request { last_entry, matched_index } = *message {
+            Body::Tail(message) => match *message {
+                TailMessage::Request { last_entry, matched_index } => {
                     let entries = self.get_tail_source().answer_request(last_entry, matched_index)?;
                     self.send_body(context, from, entries);
                 }
-            }
+                TailMessage::Share { committed } if self.has_entries() => {
+                    if self.log.contains_entry(committed) {
+                        self.vote_state.commit_index = self.vote_state.commit_index.max(committed.index);
+                    }
+                    self.announce_entries(context);
+                }
+                _ => {}
+            },
             Body::StandbyAppend(append) => {
                 let bound = self.adopt_bound(context, from)?;
                 return Some(Body::StandbyResponse(self.handle_append(context, bound, from, *append)));
@@ -272,15 +279,19 @@ impl Standby {
         let now = context.now.monotonic;
         if self.has_entries() && self.find_binding(context).is_none() && now >= self.announce_at {
             self.announce_at = now + TAIL_RETRANSMISSION_INTERVAL;
-            for member in &self.header.configuration.membership.members {
-                self.send_body(context, member.id, self.get_tail_source().build_announcement());
-            }
+            self.announce_entries(context);
         }
         if now >= self.check_membership_at {
             self.check_membership_at = now + MEMBERSHIP_CHECK_INTERVAL;
             for node_id in self.list_peer_nodes(context) {
                 self.send_body(context, ReplicaId::address_any(node_id), Body::CheckMembership);
             }
+        }
+    }
+
+    fn announce_entries(&self, context: &mut ReplicaContext) {
+        for member in &self.header.configuration.membership.members {
+            self.send_body(context, member.id, self.get_tail_source().build_announcement());
         }
     }
 
