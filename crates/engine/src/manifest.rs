@@ -1,13 +1,15 @@
 //! The manifest: the one file that says which tables make up the engine. It is replaced atomically.
 //!
 //! It holds two equal copies, which share no sector, so that either survives damage to the other. A copy is a magic
-//! number, the format version (`u32`), the encoded [`Manifest`], [`TransferState`] and [`LocalRows`], padding, a CRC-32
-//! of all that, and four spare bytes. The second copy's are a CRC-32 of the file, as in every format version.
+//! number, the format version (`u32`), the encoded [`Manifest`], [`TransferState`], [`LocalRows`] and [`KeyBounds`],
+//! padding, a CRC-32 of all that, and four spare bytes.
+//! The second copy's are a CRC-32 of the file, as in every format version.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{codec, declare_stored_types};
 use zonemeta_storage::{BLOCK_BYTES, FileSystem, StorageError, StorageResult};
@@ -25,7 +27,7 @@ const FORMAT_VERSION: u32 = 4;
 /// Has one copy, no [`TransferState`] or [`LocalRows`], and no block with sequences.
 const PREVIOUS_FORMAT_VERSION: u32 = 3;
 
-declare_stored_types!("manifest", [LocalRows, Manifest, TransferState]);
+declare_stored_types!("manifest", [KeyBounds, LocalRows, Manifest, TransferState]);
 
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
@@ -36,10 +38,16 @@ pub struct Manifest {
     transfer: TransferState,
     #[serde(skip)]
     local_rows: Option<Arc<LocalRows>>,
+    #[serde(skip)]
+    key_bounds: KeyBounds,
     /// Whether the file that it was read from has only one intact copy.
     #[serde(skip)]
     pub is_damaged: bool,
 }
+
+/// By table ID, [`Table::compute_key_bound`]. Release 0.2.0 takes it for padding, and its padding decodes as no entry.
+#[derive(Default, Serialize, Deserialize)]
+struct KeyBounds(BTreeMap<u64, Vec<u8>>);
 
 #[derive(Default, Serialize, Deserialize)]
 struct TransferState {
@@ -83,6 +91,11 @@ fn verify_contents(contents: &[u8]) -> Option<(u32, &[u8])> {
         .then_some((u32::from_le_bytes(*version), body))
 }
 
+/// Decodes a part that an earlier build did not write.
+fn decode_appendix<T: DeserializeOwned + Default>(bytes: &[u8]) -> StorageResult<(T, &[u8])> {
+    Ok(if bytes.is_empty() { (T::default(), bytes) } else { codec::decode_prefix(bytes)? })
+}
+
 impl Manifest {
     pub fn new(hash_seed: u64, layout: &Layout) -> Manifest {
         let describe_partition = |partition: &Partition| PartitionDescriptor {
@@ -90,9 +103,13 @@ impl Manifest {
             table_ids: partition.runs.iter().map(|run| run.table.get_id()).collect(),
             garbage_bytes: partition.garbage_bytes,
         };
+        let tables = layout.list_stored_tables();
         Manifest {
             hash_seed,
-            tables: layout.list_stored_tables().values().map(|table| table.descriptor).collect(),
+            tables: tables.values().map(|table| table.descriptor).collect(),
+            key_bounds: KeyBounds(
+                tables.iter().map(|(&id, table)| (id, table.compute_key_bound())).collect(),
+            ),
             transfer: TransferState::new(layout),
             local_rows: layout.local_rows.clone(),
             is_damaged: false,
@@ -103,6 +120,7 @@ impl Manifest {
     pub fn save(&self, fs: &dyn FileSystem, directory: &Path) -> StorageResult<()> {
         let mut contents = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat();
         codec::encode_stored_into(&(self, &self.transfer, self.local_rows.as_deref()), &mut contents);
+        codec::encode_stored_into(&self.key_bounds, &mut contents);
         let copy_bytes = (contents.len() + 2 * CHECKSUM_BYTES).next_multiple_of(BLOCK_BYTES);
         contents.reserve_exact(2 * copy_bytes - contents.len());
         contents.resize(copy_bytes - 2 * CHECKSUM_BYTES, 0);
@@ -131,8 +149,8 @@ impl Manifest {
         match version {
             FORMAT_VERSION => {
                 let ((manifest, transfer), remainder) = codec::decode_prefix(body)?;
-                let local_rows = if remainder.is_empty() { None } else { codec::decode_prefix(remainder)?.0 };
-                Ok(Manifest { transfer, local_rows, ..manifest })
+                let (local_rows, remainder) = decode_appendix(remainder)?;
+                Ok(Manifest { transfer, local_rows, key_bounds: decode_appendix(remainder)?.0, ..manifest })
             }
             PREVIOUS_FORMAT_VERSION => Ok(codec::decode(body)?),
             version => Err(StorageError::UnsupportedFormat(format!(
@@ -158,7 +176,11 @@ impl Manifest {
         let mut tables = BTreeMap::new();
         for mut descriptor in self.tables.iter().copied() {
             descriptor.max_sequence = self.transfer.max_sequences.get(&descriptor.id).copied();
-            tables.insert(descriptor.id, Arc::new(Table::open(fs, directory, descriptor, self.hash_seed)?));
+            let key_bound = self.key_bounds.0.get(&descriptor.id).map(Vec::as_slice);
+            tables.insert(
+                descriptor.id,
+                Arc::new(Table::open(fs, directory, descriptor, key_bound, self.hash_seed)?),
+            );
         }
         let mut partitions = Vec::new();
         for (index, PartitionDescriptor { start, table_ids, garbage_bytes }) in

@@ -4,6 +4,8 @@
 //! encoding (one byte) and a CRC-32 that also covers its location.
 
 use std::cell::RefCell;
+use std::collections::HashMap;
+use std::ops::Range;
 
 use super::MAX_RETAINED_BUFFER_BYTES;
 use super::entries::{Entry, MalformedError, encode_entry};
@@ -54,6 +56,31 @@ pub fn find_block_end(table_id: u64, offset: u64, bytes: &[u8]) -> Option<usize>
         hasher.clone().finalize().to_le_bytes() == trailer[1..]
     })?;
     Some(position + TRAILER_BYTES)
+}
+
+/// Returns the ranges of `bytes`, which start at `offset`, that pass as a block's checksum. Some do so by chance.
+///
+/// A CRC is linear. The difference between a block's CRC and that of all of `bytes` thus follows from its value at the
+/// block's start, and each start and end can be compared by what that difference becomes at the end of `bytes`.
+pub fn list_possible_blocks(table_id: u64, offset: u64, bytes: &[u8]) -> Vec<Range<usize>> {
+    let (mut hasher, mut starts, mut extents) = (crc32fast::Hasher::new(), HashMap::new(), Vec::new());
+    let advance_difference = |hasher: &crc32fast::Hasher, checksum: u32, position: usize| {
+        let mut difference = crc32fast::Hasher::new_with_initial(hasher.clone().finalize() ^ checksum);
+        difference.combine(&crc32fast::Hasher::new_with_initial_len(0, (bytes.len() - position) as u64));
+        difference.finalize()
+    };
+    for (position, &[encoding, ref checksum @ ..]) in bytes.array_windows::<TRAILER_BYTES>().enumerate() {
+        let initial = compute_checksum(table_id, offset + position as u64, &[]);
+        starts.insert(advance_difference(&hasher, initial, position), position);
+        hasher.update(&[encoding]);
+        if encoding & !SEQUENCES_FLAG <= PACKED_ENCODING
+            && let Some(&start) =
+                starts.get(&advance_difference(&hasher, u32::from_le_bytes(*checksum), position + 1))
+        {
+            extents.push(start..position + TRAILER_BYTES);
+        }
+    }
+    extents
 }
 
 #[derive(Default)]

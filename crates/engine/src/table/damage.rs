@@ -4,17 +4,12 @@ use std::io;
 use std::ops::Range;
 use std::path::Path;
 
-use sbbf_rs_safe::Filter;
 use zonemeta_storage::{FileReader, FileSystem, StorageError, StorageResult};
 
 use super::block::{compute_checksum, verify_checksum};
-use super::index::{BlockIndex, IndexBuilder};
-use super::{FILTER_BUCKET_BYTES, Table, TableDescriptor, get_table_path};
+use super::{Table, TableDescriptor, get_table_path};
 use crate::keys::{Bounds, KeyRange};
 use crate::{CHUNK_BYTES, Pace};
-
-/// Above every row key.
-const HIGHEST_KEY: [u8; 256] = [u8::MAX; 256];
 
 /// Whether `error` says that stored bytes are lost, and not that the device or the process has failed.
 pub fn is_damage(error: &io::Error) -> bool {
@@ -59,17 +54,6 @@ pub fn read_extent(reader: &dyn FileReader, extent: Range<usize>) -> io::Result<
 }
 
 impl Table {
-    /// Returns a table of one damaged block that may hold any key, for a file whose index is lost.
-    pub(super) fn create_unreadable(descriptor: TableDescriptor) -> Table {
-        let mut index = IndexBuilder::default();
-        index.add_block(&[], descriptor.data_bytes.clamp(1, u32::MAX.into()) as usize);
-        let index = BlockIndex::parse(&index.list).expect("the index has a block");
-        let filter = Filter::from_bytes(&[u8::MAX; FILTER_BUCKET_BYTES]).expect("the filter has a bucket");
-        let table = Table::new(descriptor, index, filter, &HIGHEST_KEY, std::sync::Arc::new(MissingFile));
-        table.record_damage(0);
-        table
-    }
-
     /// Returns the error for the read that found the damage.
     pub(super) fn record_damage(&self, block_index: usize) -> StorageError {
         self.damaged_blocks.get_or_init(Default::default).lock().insert(block_index);

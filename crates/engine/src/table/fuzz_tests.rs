@@ -83,7 +83,8 @@ fn survive_mutated_tables_with_valid_checksums() {
         let (fs, mut descriptor) = (fs.copy_image(), table.descriptor);
         let mutate = |contents: &mut Vec<u8>| descriptor = mutate_file(&table, contents, random);
         fs.damage_file(&get_table_path(directory, table.get_id()), mutate).unwrap();
-        let result = Table::open(&fs, directory, descriptor, 0).and_then(|table| read_table(&table, random));
+        let result =
+            Table::open(&fs, directory, descriptor, None, 0).and_then(|table| read_table(&table, random));
         assert!(matches!(result, Ok(()) | Err(StorageError::DamagedRows(_))), "{result:?}");
         error_count += usize::from(result.is_err());
     }

@@ -13,7 +13,7 @@ const VALIDATED: &str = "the index was validated when it was loaded";
 pub struct IndexBuilder {
     pub list: Vec<u8>,
     previous_fence: Vec<u8>,
-    block_count: usize,
+    pub block_count: usize,
 }
 
 impl IndexBuilder {

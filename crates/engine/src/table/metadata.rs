@@ -1,13 +1,10 @@
 //! Builds a table's index, filter and last key from its rows: while it is written, or when the stored ones are damaged.
 
 use sbbf_rs_safe::Filter;
-use zonemeta_storage::{FileReader, StorageResult};
 
-use super::block::{compute_checksum, find_block_end, read_block};
-use super::entries::{MalformedError, visit_entries};
-use super::index::IndexBuilder;
-use super::{TableDescriptor, is_damage};
-use crate::CHUNK_BYTES;
+use super::TableDescriptor;
+use super::block::compute_checksum;
+use super::index::{BlockIndex, IndexBuilder};
 use crate::keys::{count_common_bytes, find_directory};
 use crate::store::hash_key;
 
@@ -16,8 +13,6 @@ const SMALL_FILTER_BITS_PER_KEY: usize = 16;
 /// About 0.54%. A lookup meets few large tables, and they hold nearly all keys.
 const LARGE_FILTER_BITS_PER_KEY: usize = 12;
 const MIN_LARGE_TABLE_ROW_COUNT: usize = 300_000;
-/// Bounds the search for the end of a block. It exceeds the largest row.
-const MAX_BLOCK_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 pub struct MetadataBuilder {
@@ -60,6 +55,18 @@ impl MetadataBuilder {
         self.is_block_open = false;
     }
 
+    /// Adds a block that may hold any key above the last one, and returns its index.
+    pub fn add_damaged_block(&mut self, stored_bytes: usize) -> usize {
+        self.fence = if self.row_count == 0 { Vec::new() } else { [&self.last_key[..], &[0]].concat() };
+        self.finish_block(stored_bytes);
+        self.index.block_count - 1
+    }
+
+    /// Starts a block with its whole first key as the fence, because a shorter one could precede a damaged block's keys.
+    pub fn open_block(&mut self, first_key: &[u8]) {
+        (self.fence, self.is_block_open) = (first_key.into(), true);
+    }
+
     /// Returns the descriptor of table `id`, and its encoded metadata.
     pub fn encode_metadata(&self, id: u64) -> (TableDescriptor, Vec<u8>) {
         let is_large = self.row_count >= MIN_LARGE_TABLE_ROW_COUNT;
@@ -79,43 +86,8 @@ impl MetadataBuilder {
         (descriptor, metadata)
     }
 
-    fn add_listed_keys(&mut self, list: &[u8]) -> Result<(), MalformedError> {
-        visit_entries(list, |key, _| {
-            self.add_key(key, hash_key(self.hash_seed, key));
-            Ok(())
-        })
+    /// Requires a block.
+    pub fn build_index(&self) -> BlockIndex {
+        BlockIndex::parse(&self.index.list).expect("the index has a block")
     }
-}
-
-/// Recomputes the encoded metadata from the blocks, which their checksums delimit. Returns `None` if one is damaged.
-/// The caller compares the result with the descriptor's checksum.
-pub fn rebuild_metadata(
-    reader: &dyn FileReader,
-    descriptor: &TableDescriptor,
-    hash_seed: u64,
-) -> StorageResult<Option<Vec<u8>>> {
-    let (mut builder, mut buffer, mut position) = (MetadataBuilder::new(hash_seed), Vec::new(), 0);
-    while builder.data_bytes < descriptor.data_bytes {
-        let (offset, remainder) = (builder.data_bytes, &buffer[position..]);
-        if let Some(length) = find_block_end(descriptor.id, offset, remainder) {
-            let add_keys = |list: &[u8], _: &[u8]| builder.add_listed_keys(list);
-            let Ok(()) = read_block(descriptor.id, offset, &remainder[..length], add_keys) else {
-                return Ok(None);
-            };
-            builder.finish_block(length);
-            position += length;
-            continue;
-        }
-        let length = (2 * remainder.len()).clamp(CHUNK_BYTES, MAX_BLOCK_BYTES);
-        let length = length.min((descriptor.data_bytes - offset) as usize);
-        if length <= remainder.len() {
-            return Ok(None);
-        }
-        (buffer, position) = (vec![0; length], 0);
-        match reader.read_at(offset, &mut buffer) {
-            Err(error) if is_damage(&error) => return Ok(None),
-            result => result?,
-        }
-    }
-    Ok((builder.row_count > 0).then(|| builder.encode_metadata(descriptor.id).1))
 }

@@ -12,6 +12,7 @@ mod fuzz_tests;
 mod index;
 mod metadata;
 mod packing;
+mod salvage;
 mod sequences;
 mod writer;
 
@@ -34,13 +35,13 @@ use self::damage::is_damage;
 pub use self::damage::{read_extent, tolerate_missing_file};
 use self::entries::{MalformedError, search_entries};
 use self::index::BlockIndex;
-use self::metadata::rebuild_metadata;
 pub use self::writer::TableWriter;
 use crate::cache::Caches;
 use crate::keys::Bounds;
 
 const FILE_SUFFIX: &str = ".table";
 const FILTER_BUCKET_BYTES: usize = 32;
+const KEY_BOUND_BYTES: usize = 24;
 /// A thread keeps its read buffer up to this size.
 const MAX_RETAINED_BUFFER_BYTES: usize = 64 << 10;
 
@@ -84,11 +85,12 @@ pub enum TableRead {
 }
 
 impl Table {
-    /// Damaged metadata is recomputed from the blocks. If that fails too, the whole table counts as damaged.
+    /// Damaged metadata is recomputed from the blocks.
     pub fn open(
         fs: &dyn FileSystem,
         directory: &Path,
         descriptor: TableDescriptor,
+        key_bound: Option<&[u8]>,
         hash_seed: u64,
     ) -> StorageResult<Table> {
         let reader: Arc<dyn FileReader> =
@@ -98,8 +100,7 @@ impl Table {
         if let Some(table) = read_extent(&*reader, extent)?.and_then(parse) {
             return Ok(table);
         }
-        let table = rebuild_metadata(&*reader, &descriptor, hash_seed)?.and_then(parse);
-        Ok(table.unwrap_or_else(|| Table::create_unreadable(descriptor)))
+        Table::salvage_blocks(descriptor, reader, key_bound, hash_seed)
     }
 
     fn new(
@@ -132,6 +133,14 @@ impl Table {
         let index =
             BlockIndex::parse(index).ok().filter(|index| index.get_data_bytes() as u64 == data_bytes)?;
         Some(Table::new(descriptor, index, Filter::from_bytes(filter)?, last_key, reader))
+    }
+
+    /// Returns a short key that no row exceeds. It limits the damage if the last block and the metadata are both lost.
+    pub fn compute_key_bound(&self) -> Vec<u8> {
+        match (KEY_BOUND_BYTES..self.last_key.len()).find(|&index| self.last_key[index] < u8::MAX) {
+            Some(index) => [&self.last_key[..index], &[self.last_key[index] + 1]].concat(),
+            None => self.last_key.to_vec(),
+        }
     }
 
     pub fn get_id(&self) -> u64 {

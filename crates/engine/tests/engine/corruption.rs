@@ -1,5 +1,6 @@
 //! Damaged files never give wrong rows, and a damaged table affects only the keys that it may hold.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use rand::RngExt;
@@ -96,6 +97,41 @@ fn lose_at_most_one_block_to_any_flipped_bit_of_a_table() {
     }
 }
 
+/// Returns the number of rows in the blocks that overlap `extent`.
+fn count_stored_rows(engine: &TieredEngine, extent: Range<usize>) -> usize {
+    let blocks = engine.list_blocks().into_iter();
+    let overlapping =
+        blocks.filter(|block| block.extent.start < extent.end && extent.start < block.extent.end);
+    let spans: Vec<_> = overlapping.map(|block| block.span).collect();
+    (1..=ROW_COUNT).filter(|&key| contains_key(&spans, &[key])).count()
+}
+
+#[test]
+fn lose_only_the_damaged_blocks_of_a_table_without_an_index() {
+    // The older table shows a read that wrongly passes over a damaged block.
+    let (fs, _) = create_disk(2);
+    let source = open_engine(&fs).unwrap();
+    flush_rows(&source, 1).unwrap();
+    let (path, single_table) = (&fs.list_files()[1], open_engine(&create_disk(1).0).unwrap());
+    let file_bytes = fs.read_file(path).unwrap().len();
+    for (start, length) in (0..file_bytes - 1).flat_map(|start| [(start, 1), (start, 200)]) {
+        let (fs, extent) = (fs.copy_image(), start..(file_bytes - 1).min(start + length));
+        let offsets = extent.clone().chain([file_bytes - 1]);
+        fs.damage_file(path, |contents| offsets.clone().for_each(|offset| contents[offset] ^= 1)).unwrap();
+        let engine = open_engine(&fs).unwrap();
+        assert_eq!(
+            count_damaged_rows(&engine),
+            count_stored_rows(&single_table, extent.clone()),
+            "{extent:?}"
+        );
+        assert!(list_range(&engine, &[ROW_COUNT + 1], &[u8::MAX]).unwrap().is_empty());
+        finish_scrub(&engine);
+        repair_spans(&engine, &source);
+        engine.flush().and_then(|()| finish_background_work(&engine)).unwrap();
+        assert_eq!(count_damaged_rows(&open_engine(&fs).unwrap()), 0);
+    }
+}
+
 #[test]
 fn repair_any_flipped_bit_or_lost_sector_of_the_manifest_at_a_start() {
     let (fs, [_, path]) = create_disk(1);
@@ -171,7 +207,6 @@ fn rewrite_damaged_metadata_and_manifest_from_memory() {
 fn repair_a_truncated_or_missing_table() {
     let (fs, [path, _]) = create_disk(1);
     let source = open_engine(&fs).unwrap();
-    let data_bytes = source.collect_statistics().data_bytes as usize;
     for length in (0..fs.read_file(&path).unwrap().len()).map(Some).chain([None]) {
         let fs = fs.copy_image();
         match length {
@@ -179,10 +214,7 @@ fn repair_a_truncated_or_missing_table() {
             None => fs.remove_file(&path).unwrap(),
         }
         let engine = open_engine(&fs).unwrap();
-        assert_eq!(
-            count_damaged_rows(&engine),
-            if length >= Some(data_bytes) { 0 } else { ROW_COUNT.into() }
-        );
+        assert_eq!(count_damaged_rows(&engine), count_stored_rows(&source, length.unwrap_or(0)..usize::MAX));
         finish_scrub(&engine);
         repair_spans(&engine, &source);
         let mut export = engine.create_export();
