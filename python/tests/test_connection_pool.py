@@ -22,7 +22,7 @@ def test_reuse_only_an_open_connection_without_a_pending_response():
             connection.settimeout(TIMEOUT_S)
             assert connection.recv(1000).startswith(b"POST / ")
             connection.sendall(RESPONSE)
-            assert result.result() == b"{}"
+            assert result.result().body == b"{}"
             return connection
 
         exchange_messages(exchange_messages()).close()

@@ -1,6 +1,8 @@
 """Retries against a mock node with scripted responses."""
 
+import contextlib
 import json
+import random
 import socket
 import threading
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -9,7 +11,7 @@ import pytest
 
 import zonemeta
 
-WRITTEN = {"version": 1, "request_id": "id"}
+WRITTEN = {"version": 1}
 LOST = None
 
 
@@ -17,23 +19,40 @@ def build_error(code):
     return {"error": {"code": code, "message": "scripted"}}
 
 
+def fill_request_ids(request, body):
+    if isinstance(body, dict) and body.get("results"):
+        return {"results": [*map(fill_request_ids, request["requests"], body["results"])]}
+    return {**body, "request_id": request["request_id"]} if body is WRITTEN else body
+
+
 class Handler(BaseHTTPRequestHandler):
     def do_POST(self):
         self.server.bodies.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
         if (response := self.server.responses.pop(0)) is not LOST:
-            self.send_response(200)
+            status, headers, body = response if isinstance(response, tuple) else (200, {}, response)
+            self.send_response(status)
+            for name, value in headers.items():
+                self.send_header(name, value)
             self.end_headers()
-            self.wfile.write(json.dumps(response).encode())
+            self.wfile.write(json.dumps(fill_request_ids(self.server.bodies[-1], body)).encode())
 
 
-@pytest.fixture
-def node():
+@contextlib.contextmanager
+def run_node():
     with HTTPServer(("127.0.0.1", 0), Handler) as server:
         server.bodies = []
         server.client = zonemeta.Client([f"127.0.0.1:{server.server_port}"], timeout_s=100, attempt_timeout_s=50)
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            yield server
+        finally:
+            server.shutdown()
+
+
+@pytest.fixture
+def node():
+    with run_node() as server:
         yield server
-        server.shutdown()
 
 
 def test_repeat_a_write_with_the_same_request_id(node):
@@ -79,3 +98,62 @@ def test_report_a_refused_connection_as_not_executed():
         client = zonemeta.Client([f"127.0.0.1:{closed.getsockname()[1]}"], timeout_s=0.2)
         with pytest.raises(zonemeta.RetryLater, match="cannot connect"):
             client.delete_object("photos", "key")
+
+
+@pytest.mark.parametrize(
+    "response",
+    [
+        (504, {}, {"message": "Endpoint request timed out"}),
+        (504, {}, build_error("GatewayTimeout")),
+        (504, {}, build_error(504)),
+        (502, {}, {"error": "upstream closed"}),
+        (502, {}, ["upstream closed"]),
+        (404, {"Zonemeta-Call-Id": "other"}, build_error("no_such_bucket")),
+    ],
+)
+def test_take_a_foreign_response_for_a_lost_one(node, response):
+    node.responses = [response]
+    with pytest.raises(zonemeta.OutcomeUnknown):
+        node.client.delete_bucket("photos")
+
+
+def test_repeat_a_request_that_gets_the_result_of_another(node):
+    node.responses = [{"version": 7, "request_id": "other"}, WRITTEN]
+    assert node.client.delete_object("photos", "key").version == 1
+    node.responses = [{"key": "other"}, build_error("no_such_key")]
+    with pytest.raises(zonemeta.NoSuchKey):
+        node.client.get_object("photos", "key")
+    node.responses = [{"results": []}, {"results": [WRITTEN]}]
+    assert node.client.batch_delete_objects([zonemeta.Delete("photos", "key")])[0].version == 1
+
+
+def test_report_an_unanswered_acknowledgement_as_unknown(node):
+    node.responses = [LOST, build_error("permission_denied")]
+    with pytest.raises(zonemeta.OutcomeUnknown):
+        node.client.acknowledge_garbage("photos", [])
+    assert len(node.bodies) == 2
+
+
+def test_move_a_batch_to_the_next_endpoint(node, monkeypatch):
+    monkeypatch.setattr(random, "shuffle", lambda endpoints: None)
+    with run_node() as next_node:
+        node.responses = [{"results": [build_error(code)]} for code in ["retry_later", "permission_denied"]]
+        next_node.responses = [{"results": [WRITTEN]}]
+        endpoints = [f"127.0.0.1:{server.server_port}" for server in [node, next_node]]
+        client = zonemeta.Client(endpoints, timeout_s=100, attempt_timeout_s=50)
+        assert isinstance(client.batch_delete_objects([zonemeta.Delete("photos", "key")])[0], zonemeta.Written)
+
+
+def test_limit_the_connection_attempt_of_a_bucket_change(node, monkeypatch):
+    timeouts_s, create_connection = [], socket.create_connection
+
+    def time_out_once(address, timeout_s):
+        timeouts_s.append(timeout_s)
+        if len(timeouts_s) == 1:
+            raise TimeoutError
+        return create_connection(address, timeout_s)
+
+    monkeypatch.setattr(socket, "create_connection", time_out_once)
+    node.responses = [{}]
+    node.client.create_bucket("photos")
+    assert timeouts_s[0] == 50

@@ -19,7 +19,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use axum::extract::Request;
-use axum::http::{Method, StatusCode};
+use axum::http::{HeaderValue, Method, StatusCode};
 use axum::response::Response;
 use axum::routing::any;
 use axum::{Router, middleware};
@@ -37,6 +37,7 @@ pub use crate::request::{DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS, parse_request};
 pub use crate::response::{BatchResult, ErrorBody, ErrorDetail, RecordBody, SuccessBody, VersionBody};
 
 const PATH_PREFIX: &str = "/v1/";
+const MAX_CALL_ID_BYTES: usize = 64;
 
 static BUDGETS: LazyLock<Budgets> = LazyLock::new(Budgets::default);
 
@@ -59,8 +60,22 @@ pub fn build_router(
         .merge(dashboard::build_router())
         .merge(grpc::build_router(is_ready))
         .fallback(reject_unknown_path)
-        .layer(middleware::from_fn_with_state(is_loopback, reject_foreign_origin));
+        .layer(middleware::from_fn_with_state(is_loopback, reject_foreign_origin))
+        .layer(middleware::from_fn(repeat_call_id));
     (router, MetadataService { is_loopback })
+}
+
+/// Lets a client verify that a response belongs to its request.
+async fn repeat_call_id(request: Request, next: middleware::Next) -> Response {
+    const NAME: &str = "zonemeta-call-id";
+    let call_id = request.headers().get(NAME).filter(|call_id| call_id.len() <= MAX_CALL_ID_BYTES);
+    // A clone would keep the buffer of all headers.
+    let call_id = call_id.and_then(|call_id| HeaderValue::from_bytes(call_id.as_bytes()).ok());
+    let mut response = next.run(request).await;
+    if let Some(call_id) = call_id {
+        response.headers_mut().insert(NAME, call_id);
+    }
+    response
 }
 
 async fn handle_operation(request: Request) -> Result<Response, Failure> {

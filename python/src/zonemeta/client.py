@@ -11,7 +11,7 @@ import msgspec
 from zonemeta import types
 from zonemeta.errors import Error
 from zonemeta.retry import Request, repeat_requests
-from zonemeta.transport import Transport, convert_error
+from zonemeta.transport import Transport
 from zonemeta.types import Location
 
 T = TypeVar("T")
@@ -41,8 +41,9 @@ def _build_write(body: dict[str, Any]) -> Request:
 
 
 class Client:
-    """Thread-safe. `endpoints` are the HTTP addresses of any nodes, and `pool_size` is the connections kept to each.
+    """Safe across threads and forks.
 
+    `endpoints` are the HTTP addresses of any nodes, and `pool_size` is the connections kept to each.
     `credentials` is a directory with `ca.pem`, `certificate.pem` and `key.pem`. `timeout_s` limits each call, retries
     included, and each page of a listing.
     """
@@ -215,8 +216,8 @@ class Client:
         return self._paginate_listing("list_garbage", types.GarbagePage, bucket=bucket, min_age_ms=min_age_ms)
 
     def acknowledge_garbage(self, bucket: str, garbage_ids: Iterable[str]) -> None:
-        # It is idempotent, so it is repeated like a read.
-        self._execute_read("acknowledge_garbage", dict, bucket=bucket, garbage_ids=list(garbage_ids))
+        request = Request({"bucket": bucket, "garbage_ids": list(garbage_ids)}, is_write=True, is_idempotent=True)
+        self._execute_request("acknowledge_garbage", request, dict)
 
     def get_status(self) -> types.ClusterStatus:
         return self._execute_read("get_status", types.ClusterStatus)
@@ -236,11 +237,11 @@ class Client:
 
     def _execute_request(self, operation: str, request: Request, result_type: type[T]) -> T:
         # A write that cannot be repeated gets the whole timeout.
-        is_repeatable = not request.is_write or "request_id" in request.body
-        max_attempt_s = self._attempt_timeout_s if is_repeatable else self._timeout_s
+        max_attempt_s = self._attempt_timeout_s if request.is_repeatable() else self._timeout_s
 
         def send_attempt(_: Sequence[Request], remaining_s: float) -> list[Any]:
-            return [self._transport.send_request(operation, request.body, min(remaining_s, max_attempt_s))]
+            timeout_s = min(remaining_s, max_attempt_s)
+            return [self._transport.send_request(operation, request.body, timeout_s, self._attempt_timeout_s)]
 
         repeat_requests([request], send_attempt, self._timeout_s)
         if isinstance(request.result, Error):
@@ -250,8 +251,9 @@ class Client:
     def _execute_batch(self, operation: str, requests: list[Request], result_type: type[T]) -> list[T | Error]:
         def send_attempt(unfinished: Sequence[Request], remaining_s: float) -> list[Any]:
             body = {"requests": [request.body for request in unfinished]}
-            result = self._transport.send_request(operation, body, min(remaining_s, self._attempt_timeout_s))
-            return [result] * len(unfinished) if isinstance(result, Error) else [*map(convert_error, result["results"])]
+            timeout_s = min(remaining_s, self._attempt_timeout_s)
+            result = self._transport.send_request(operation, body, timeout_s, timeout_s)
+            return [result] * len(unfinished) if isinstance(result, Error) else list(result)
 
         repeat_requests(requests, send_attempt, self._timeout_s)
         results = (request.result for request in requests)

@@ -3,10 +3,12 @@
 urllib3 took five times the processor time of the rest of a call, and libcurl repeats a request whose connection breaks.
 """
 
+import contextlib
+import math
+import os
 import selectors
 import socket
 import ssl
-import threading
 import time
 from urllib.parse import urlsplit
 
@@ -14,6 +16,7 @@ import httptools
 
 RECEIVE_BYTES = 64 << 10
 MAX_RESPONSE_BYTES = 256 << 20
+CALL_ID_HEADER = "zonemeta-call-id"
 # Windows lacks `poll`, and `select` fails for high descriptors elsewhere.
 Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
@@ -27,7 +30,13 @@ class Response:
 
     def __init__(self) -> None:
         self.body = bytearray()
+        self.status = 0
+        self.call_id: bytes | None = None
         self.is_complete = False
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if name.lower() == CALL_ID_HEADER.encode():
+            self.call_id = value
 
     def on_body(self, chunk: bytes) -> None:
         self.body += chunk
@@ -37,7 +46,7 @@ class Response:
 
 
 class ConnectionPool:
-    """Thread-safe."""
+    """Safe across threads and forks. It has no lock, because a child would inherit it in any state."""
 
     def __init__(self, endpoint: str, context: ssl.SSLContext | None, max_idle_count: int) -> None:
         url = urlsplit(f"//{endpoint}")
@@ -47,45 +56,48 @@ class ConnectionPool:
         self._address = (url.hostname, url.port or (443 if context else 80))
         self._context = context
         self._max_idle_count = max_idle_count
-        self._idle_connections: list[socket.socket] = []
+        # Each with the PID that opened it. `append` and `pop` are atomic.
+        self._idle_connections: list[tuple[int, socket.socket]] = []
         self._is_closed = False
-        self._lock = threading.Lock()
 
     def close(self) -> None:
-        with self._lock:
-            self._is_closed = True
-            while self._idle_connections:
-                self._idle_connections.pop().close()
+        self._is_closed = True
+        while connection := self._take_idle_connection():
+            connection.close()
 
-    def post_request(self, path: str, body: bytes, timeout_s: float) -> bytearray:
-        """Returns the response's body, whatever its status. It is truncated if the node closed the connection."""
-        deadline = time.monotonic() + timeout_s
-        connection = self._take_idle_connection() or self._open_connection(timeout_s)
-        header = f"POST {path} HTTP/1.1\r\nHost: {self.endpoint}\r\nContent-Length: {len(body)}\r\n\r\n"
+    def post_request(self, path: str, body: bytes, timeout_s: float, connect_timeout_s: float = math.inf) -> Response:
+        """The response's body is truncated if the node closed the connection."""
+        if self._is_closed:
+            raise ValueError("the client is closed")
+        deadline, pid, call_id = time.monotonic() + timeout_s, os.getpid(), os.urandom(8).hex()
+        connection = self._take_idle_connection() or self._open_connection(min(timeout_s, connect_timeout_s))
+        header = f"POST {path} HTTP/1.1\r\nHost: {self.endpoint}\r\n{CALL_ID_HEADER}: {call_id}\r\n"
         is_reusable = False
         try:
             set_deadline(connection, deadline)
-            connection.sendall(header.encode() + body)
+            connection.sendall(f"{header}Content-Length: {len(body)}\r\n\r\n".encode() + body)
             response = read_response(connection, deadline)
+            # Release 0.2.0 does not repeat the header.
+            if response.call_id not in (None, call_id.encode()):
+                raise OSError(f"{CALL_ID_HEADER} is {response.call_id!r}; expected {call_id!r}")
             is_reusable = response.is_complete
-            return response.body
+            return response
         finally:
-            with self._lock:
-                if is_reusable and not self._is_closed and len(self._idle_connections) < self._max_idle_count:
-                    self._idle_connections.append(connection)
-                else:
-                    connection.close()
+            if is_reusable and len(self._idle_connections) < self._max_idle_count:
+                self._idle_connections.append((pid, connection))
+            else:
+                connection.close()
+            if self._is_closed:
+                self.close()
 
     def _take_idle_connection(self) -> socket.socket | None:
-        with self._lock:
-            if self._is_closed:
-                raise ValueError("the client is closed")
-            while self._idle_connections:
-                connection, selector = self._idle_connections.pop(), Selector()
-                selector.register(connection, selectors.EVENT_READ)
+        with contextlib.suppress(IndexError):
+            while True:
+                pid, connection = self._idle_connections.pop()
                 # An idle connection is readable only after the node has closed it.
-                if not selector.select(0):
+                if pid == os.getpid() and not is_readable(connection):
                     return connection
+                # This sends nothing, so an inherited connection stays open in the parent.
                 connection.close()
         return None
 
@@ -98,6 +110,12 @@ class ConnectionPool:
             return self._context.wrap_socket(connection, server_hostname=self._address[0])
         except OSError as error:
             raise ConnectError(str(error)) from error
+
+
+def is_readable(connection: socket.socket) -> bool:
+    selector = Selector()
+    selector.register(connection, selectors.EVENT_READ)
+    return bool(selector.select(0))
 
 
 def set_deadline(connection: socket.socket, deadline: float) -> None:
@@ -119,4 +137,5 @@ def read_response(connection: socket.socket, deadline: float) -> Response:
             parser.feed_data(chunk)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
             raise OSError(f"the response is not HTTP: {error}") from error
+    response.status = parser.get_status_code()
     return response

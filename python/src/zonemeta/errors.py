@@ -2,7 +2,10 @@
 
 
 class Error(Exception):
-    """An operation failed. Unless it is an `OutcomeUnknown`, a write has had no effect and will have none."""
+    """An operation failed. Unless it is an `OutcomeUnknown`, this call has had no effect and will have none.
+
+    An earlier call with the same request ID may still have committed.
+    """
 
     def __init__(self, code: str, message: str, request_id: str | None = None, retry_after_ms: int = 0) -> None:
         super().__init__(code, message, request_id, retry_after_ms)

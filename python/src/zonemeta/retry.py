@@ -18,9 +18,13 @@ RECORDED_CODES = ("precondition_failed", "request_aborted", "no_such_upload", "i
 class Request:
     body: dict[str, Any]
     is_write: bool
+    is_idempotent: bool = False
     result: Any = None
     # Whether an attempt may have been executed without its response arriving.
     is_ambiguous: bool = False
+
+    def is_repeatable(self) -> bool:
+        return not self.is_write or self.is_idempotent or "request_id" in self.body
 
     def record_result(self, result: Any) -> bool:
         """Returns whether the request should be repeated."""
@@ -34,7 +38,7 @@ class Request:
             self.result = build_error("retry_later", result.message)
         elif self.is_write and self.is_ambiguous and result.code not in RECORDED_CODES:
             self.result = build_error("outcome_unknown", result.message if is_unknown else str(result), request_id)
-        return isinstance(result, RetryLater) or (is_unknown and (not self.is_write or request_id is not None))
+        return isinstance(result, RetryLater) or (is_unknown and self.is_repeatable())
 
 
 def repeat_requests(

@@ -10,7 +10,8 @@ from typing import Any
 import msgspec
 
 from zonemeta.connection_pool import ConnectError, ConnectionPool
-from zonemeta.errors import Error, build_error
+from zonemeta.errors import OutcomeUnknown, RetryLater, build_error
+from zonemeta.responses import decode_response
 
 # The node answers at `timeout_ms`, so only a silent node takes this much longer.
 RESPONSE_MARGIN_S = 0.25
@@ -35,24 +36,21 @@ class Transport:
         for pool in self._pools:
             pool.close()
 
-    def send_request(self, operation: str, body: Mapping[str, object], timeout_s: float) -> Any:
-        """Returns the decoded response, or its `Error`. A lost response is `outcome_unknown`."""
+    def send_request(
+        self, operation: str, body: Mapping[str, object], timeout_s: float, connect_timeout_s: float
+    ) -> Any:
+        """Returns the result of `decode_response`. A lost or invalid response is `outcome_unknown`."""
         index = self._index
         pool = self._pools[index]
         data = msgspec.json.encode({**body, "timeout_ms": max(round(timeout_s * 1000), 1)})
         try:
-            response = pool.post_request(f"/v1/{operation}", data, timeout_s + RESPONSE_MARGIN_S)
-            result = convert_error(msgspec.json.decode(response))
+            response = pool.post_request(f"/v1/{operation}", data, timeout_s + RESPONSE_MARGIN_S, connect_timeout_s)
+            result = decode_response(body, response.status, response.body)
         except ConnectError as error:
             result = build_error("retry_later", f"cannot connect to {pool.endpoint}: {error}")
-        except (OSError, msgspec.DecodeError) as error:
+        except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
             result = build_error("outcome_unknown", f"no valid response from {pool.endpoint}: {error}")
-        if isinstance(result, Error) and result.code in ("retry_later", "outcome_unknown"):
+        results = result if isinstance(result, list) else [result]
+        if any(isinstance(result, RetryLater | OutcomeUnknown) for result in results):
             self._index = (index + 1) % len(self._pools)
         return result
-
-
-def convert_error(body: dict[str, Any]) -> dict[str, Any] | Error:
-    if (error := body.get("error")) is None:
-        return body
-    return build_error(error["code"], error["message"], error.get("request_id"), error.get("retry_after_ms", 0))
