@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `volume-id` | The random `volume_id` of every location in this directory |
 //! | `blobs/<blob_id>` | The bytes of one object or part |
+//! | `released/<blob_id>/<start>-<end>` | Empty. Names a collected range of a blob whose other bytes may be in use |
 //! | `buckets/<name>` | Empty. Names a bucket for the collector, because `list_buckets` omits deleted ones |
 
 use std::io::{self, ErrorKind, SeekFrom};
@@ -25,6 +26,7 @@ pub struct BlobStore {
     volume_id: u64,
     blob_directory: PathBuf,
     bucket_directory: PathBuf,
+    released_directory: PathBuf,
 }
 
 /// A blob that no record references. Dropping it deletes the file, unless `is_retained` is set.
@@ -61,13 +63,14 @@ impl BlobWriter {
 impl BlobStore {
     pub async fn open(directory: &Path) -> io::Result<BlobStore> {
         let (blob_directory, bucket_directory) = (directory.join("blobs"), directory.join("buckets"));
-        for path in [&blob_directory, &bucket_directory] {
+        let released_directory = directory.join("released");
+        for path in [&blob_directory, &bucket_directory, &released_directory] {
             fs::DirBuilder::new().recursive(true).mode(0o700).create(path).await?;
         }
         let volume_id = load_volume_id(directory).await?;
         sync_path(directory).await?;
         sync_path(&directory.join("..")).await?;
-        Ok(BlobStore { volume_id, blob_directory, bucket_directory })
+        Ok(BlobStore { volume_id, blob_directory, bucket_directory, released_directory })
     }
 
     pub fn has_location(&self, location: &Location) -> bool {
@@ -82,8 +85,12 @@ impl BlobStore {
         let blob_id = Uuid::new_v4().as_bytes()[..].into();
         let location = Location { volume_id: self.volume_id, blob_id, offset: None, length: None };
         let path = self.build_path(&location);
-        let file = File::create_new(&path).await?;
-        Ok(BlobWriter { blob: PendingBlob { location, is_retained: false, path }, file, size_bytes: 0 })
+        // The task outlives a request that is dropped, so it also creates the `PendingBlob` that deletes the file.
+        let create_file = move || {
+            let file = std::fs::File::create_new(&path)?.into();
+            Ok(BlobWriter { blob: PendingBlob { location, is_retained: false, path }, file, size_bytes: 0 })
+        };
+        tokio::task::spawn_blocking(create_file).await?
     }
 
     /// Makes the bytes and the directory entry durable, so that a record may reference the blob.
@@ -127,15 +134,34 @@ impl BlobStore {
         Ok(chunks.inspect_err(|error| tracing::error!(%error, "cannot read a blob")))
     }
 
-    /// Deletes blobs durably. An absent blob is no error, because garbage can be listed more than once.
-    pub async fn delete_blobs(&self, locations: &[Location]) -> io::Result<()> {
+    /// Durably deletes each blob of which all bytes have now been released.
+    pub async fn release_locations(&self, locations: &[Location]) -> io::Result<()> {
         for location in locations {
-            match fs::remove_file(self.build_path(location)).await {
+            match self.release_location(location).await {
+                // An absent blob is no error, because garbage can be listed more than once.
                 Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
                 _ => {}
             }
         }
         sync_path(&self.blob_directory).await
+    }
+
+    async fn release_location(&self, location: &Location) -> io::Result<()> {
+        // Another application can commit any ID, and only the gateway's are valid file names.
+        if Uuid::from_slice(&location.blob_id.0).is_err() {
+            return Ok(());
+        }
+        let (path, start) = (self.build_path(location), location.offset.unwrap_or(0));
+        let size_bytes = fs::metadata(&path).await?.len();
+        let end = location.length.map_or(size_bytes, |length| start.saturating_add(length));
+        let directory = self.released_directory.join(hex::encode(&location.blob_id.0));
+        if (start == 0 && end >= size_bytes)
+            || record_released_range(&directory, start..end).await? >= size_bytes.max(1)
+        {
+            fs::remove_file(path).await?;
+            fs::remove_dir_all(directory).await?;
+        }
+        Ok(())
     }
 
     /// Makes the collector visit `bucket` from now on.
@@ -147,13 +173,35 @@ impl BlobStore {
     }
 
     pub async fn list_registered_buckets(&self) -> io::Result<Vec<String>> {
-        let mut entries = fs::read_dir(&self.bucket_directory).await?;
-        let mut buckets = Vec::new();
-        while let Some(entry) = entries.next_entry().await? {
-            buckets.push(entry.file_name().to_string_lossy().into_owned());
-        }
-        Ok(buckets)
+        list_file_names(&self.bucket_directory).await
     }
+}
+
+/// Adds `range` to those in `directory`, and returns the first offset that none of them contains.
+async fn record_released_range(directory: &Path, range: Range<u64>) -> io::Result<u64> {
+    fs::create_dir_all(directory).await?;
+    File::create(directory.join(format!("{}-{}", range.start, range.end))).await?;
+    sync_path(directory).await?;
+    sync_path(&directory.join("..")).await?;
+    let parse_range = |name: &String| {
+        let (start, end) = name.split_once('-')?;
+        start.parse().ok().zip(end.parse().ok())
+    };
+    let mut ranges: Vec<(u64, u64)> =
+        list_file_names(directory).await?.iter().filter_map(parse_range).collect();
+    ranges.sort_unstable();
+    Ok(ranges
+        .into_iter()
+        .fold(0, |offset, (start, end)| if start <= offset { offset.max(end) } else { offset }))
+}
+
+async fn list_file_names(directory: &Path) -> io::Result<Vec<String>> {
+    let mut entries = fs::read_dir(directory).await?;
+    let mut names = Vec::new();
+    while let Some(entry) = entries.next_entry().await? {
+        names.push(entry.file_name().to_string_lossy().into_owned());
+    }
+    Ok(names)
 }
 
 async fn sync_path(path: &Path) -> io::Result<()> {
@@ -187,4 +235,25 @@ async fn open_segment(path: PathBuf, range: Range<u64>) -> io::Result<impl Strea
     }
     file.seek(SeekFrom::Start(range.start)).await?;
     Ok(ReaderStream::with_capacity(file.take(range.end - range.start), READ_BUFFER_BYTES))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn leave_no_file_of_a_creation_that_was_dropped() {
+        let directory = tempfile::tempdir().unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
+        runtime.block_on(async {
+            let store = BlobStore::open(directory.path()).await.unwrap();
+            let (sender, receiver) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || receiver.recv());
+            assert!(store.create_blob().now_or_never().is_none());
+            drop(sender);
+            assert_eq!(list_file_names(&store.blob_directory).await.unwrap(), [""; 0]);
+        });
+    }
 }

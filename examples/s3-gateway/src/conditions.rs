@@ -1,6 +1,6 @@
 //! Evaluates `If-Match`, `If-None-Match` and the conditions on the modification time.
 
-use http::{HeaderMap, HeaderName, header};
+use http::{HeaderMap, HeaderName, HeaderValue, header};
 use s3s::dto::{self, ETagCondition};
 use s3s::{S3Result, s3_error};
 use zonemeta_protocol::{Condition, Record, Timestamp, WriteTarget};
@@ -8,8 +8,12 @@ use zonemeta_protocol::{Condition, Record, Timestamp, WriteTarget};
 use crate::conversion::{convert_error, convert_time, format_etag};
 use crate::gateway::Gateway;
 
+/// s3s parses a list of ETags as one, whose value contains the inner quotes.
 fn matches_etag(condition: &ETagCondition, record: &Record) -> bool {
-    condition.as_etag().is_none_or(|etag| etag.weak_cmp(&format_etag(&record.content.checksum)))
+    let current = format_etag(&record.content.checksum);
+    condition
+        .as_etag()
+        .is_none_or(|list| list.value().split('"').step_by(2).any(|etag| etag == current.value()))
 }
 
 /// The conditions of a get, a head or a copy source.
@@ -40,6 +44,13 @@ impl ReadConditions {
         }
         Ok(())
     }
+}
+
+/// Evaluates `If-Range`. A date never matches, because two versions can share a second.
+pub fn is_range_current(if_range: Option<&HeaderValue>, record: &Record) -> bool {
+    if_range.is_none_or(|expected| {
+        format_etag(&record.content.checksum).to_http_header().is_ok_and(|etag| etag == expected)
+    })
 }
 
 pub enum WriteCondition {

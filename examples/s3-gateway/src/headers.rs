@@ -1,4 +1,4 @@
-//! The HTTP headers that a record stores as its metadata, and those that the gateway rejects.
+//! The HTTP headers that a record stores as its metadata.
 
 use std::collections::BTreeMap;
 
@@ -13,33 +13,6 @@ const STORED_HEADERS: [HeaderName; 6] = [
     header::CONTENT_TYPE,
     header::EXPIRES,
 ];
-
-/// Ignoring one of these would break a guarantee that the client asked for.
-const UNSUPPORTED_PREFIXES: [&str; 8] = [
-    "x-amz-bucket-object-lock-",
-    "x-amz-copy-source-server-side-encryption",
-    "x-amz-grant-",
-    "x-amz-if-match-",
-    "x-amz-object-lock-",
-    "x-amz-server-side-encryption",
-    "x-amz-tagging",
-    "x-amz-write-offset-bytes",
-];
-
-pub fn reject_unsupported_headers(headers: &HeaderMap) -> S3Result<()> {
-    for (name, value) in headers {
-        let is_unsupported = match name.as_str() {
-            "x-amz-acl" => value != "private" && value != "bucket-owner-full-control",
-            "x-amz-bucket-object-lock-enabled" => !value.as_bytes().eq_ignore_ascii_case(b"false"),
-            "x-amz-tagging-directive" => false,
-            name => UNSUPPORTED_PREFIXES.iter().any(|prefix| name.starts_with(prefix)),
-        };
-        if is_unsupported {
-            return Err(s3_error!(NotImplemented, "the header {name} requests an unsupported feature"));
-        }
-    }
-    Ok(())
-}
 
 fn is_stored(name: &HeaderName) -> bool {
     STORED_HEADERS.contains(name) || name.as_str().starts_with("x-amz-meta-")

@@ -13,9 +13,11 @@ mod gateway;
 mod headers;
 mod listing;
 mod objects;
+mod request_filter;
 mod server;
 mod service;
 mod uploads;
+mod xml;
 
 use std::io::IsTerminal;
 use std::net::SocketAddr;

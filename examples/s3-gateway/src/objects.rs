@@ -3,14 +3,14 @@
 use std::ops::Range as ByteRange;
 
 use futures_util::{StreamExt, stream};
-use http::header;
+use http::{HeaderMap, header};
 use s3s::dto::{self, *};
 use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use zonemeta_protocol::limits::{MAX_BATCH_ITEMS, validate_range};
 use zonemeta_protocol::{ErrorCode, Mutation, Record};
 
 use crate::body::{ExpectedChecksums, store_body};
-use crate::conditions::{ReadConditions, WriteCondition};
+use crate::conditions::{ReadConditions, WriteCondition, is_range_current};
 use crate::conversion::{
     convert_error, convert_io_error, convert_time, format_etag, format_version_id, parse_version_id,
 };
@@ -82,17 +82,20 @@ impl Gateway {
             .map_err(convert_io_error)
     }
 
-    pub async fn handle_get_object(&self, input: GetObjectInput) -> S3Result<S3Response<GetObjectOutput>> {
-        if input.part_number.is_some() {
-            return Err(s3_error!(NotImplemented, "partNumber is not supported; use Range"));
-        }
+    pub async fn handle_get_object(
+        &self,
+        input: GetObjectInput,
+        headers: &HeaderMap,
+    ) -> S3Result<S3Response<GetObjectOutput>> {
         let GetObjectInput { if_match, if_none_match, if_modified_since, if_unmodified_since, .. } = input;
         let conditions = ReadConditions { if_match, if_none_match, if_modified_since, if_unmodified_since };
         let (record, version_id) =
             self.fetch_record(&input.bucket, &input.key, input.version_id.as_deref(), conditions).await?;
         let size = record.content.size;
-        let range = input.range.map_or(Ok(0..size), |range| range.check(size))?;
-        let is_partial = input.range.is_some() && !range.is_empty();
+        let requested_range =
+            input.range.filter(|_| is_range_current(headers.get(header::IF_RANGE), &record));
+        let range = requested_range.map_or(Ok(0..size), |range| range.check(size))?;
+        let is_partial = requested_range.is_some() && !range.is_empty();
         let output = GetObjectOutput {
             accept_ranges: Some("bytes".to_owned()),
             content_length: Some((range.end - range.start) as i64),
@@ -121,20 +124,23 @@ impl Gateway {
     }
 
     /// Drops the body of a get, which opens no file until it is read.
-    pub async fn handle_head_object(&self, input: HeadObjectInput) -> S3Result<S3Response<HeadObjectOutput>> {
+    pub async fn handle_head_object(
+        &self,
+        input: HeadObjectInput,
+        headers: &HeaderMap,
+    ) -> S3Result<S3Response<HeadObjectOutput>> {
         let get = GetObjectInput {
             bucket: input.bucket,
             key: input.key,
             version_id: input.version_id,
             range: input.range,
-            part_number: input.part_number,
             if_match: input.if_match,
             if_none_match: input.if_none_match,
             if_modified_since: input.if_modified_since,
             if_unmodified_since: input.if_unmodified_since,
             ..Default::default()
         };
-        Ok(self.handle_get_object(get).await?.map_output(|output| HeadObjectOutput {
+        Ok(self.handle_get_object(get, headers).await?.map_output(|output| HeadObjectOutput {
             accept_ranges: output.accept_ranges,
             content_length: output.content_length,
             content_range: output.content_range,

@@ -1,41 +1,25 @@
-//! Accepts HTTP connections, and rejects requests that are unsigned or ask for an unsupported feature.
+//! Accepts HTTP connections.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::SimpleAuth;
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{S3Result, s3_error};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use crate::gateway::Gateway;
-use crate::headers::reject_unsupported_headers;
+use crate::request_filter::RequestFilter;
+use crate::xml::{MAX_XML_BODY_BYTES, call_service};
 
 /// A connection has up to three open files, which keeps the process under the common limit of 1,024.
 const MAX_CONNECTION_COUNT: usize = 256;
-/// Holds a completion of 10,000 parts, or a deletion of 1,000 keys.
-const MAX_XML_BODY_BYTES: usize = 8 << 20;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-struct RequestFilter;
-
-#[async_trait::async_trait]
-impl S3Access for RequestFilter {
-    async fn check(&self, context: &mut S3AccessContext<'_>) -> S3Result<()> {
-        if context.credentials().is_none() {
-            return Err(s3_error!(AccessDenied, "the request has no signature"));
-        }
-        if context.s3_op().name() == "PostObject" {
-            return Err(s3_error!(NotImplemented, "form uploads are not supported; use PutObject"));
-        }
-        reject_unsupported_headers(context.headers())
-    }
-}
 
 fn build_service(gateway: Gateway, authentication: SimpleAuth) -> S3Service {
     let mut config = S3Config::default();
@@ -66,10 +50,13 @@ pub async fn serve_connections(listener: TcpListener, gateway: Gateway, authenti
         };
         // Without it, a body that follows its headers waits for a delayed ACK. A failure only costs time.
         let _ = stream.set_nodelay(true);
+        let service = service.clone();
+        let serve_request =
+            move |request: http::Request<Incoming>| call_service(service.clone(), request.map(Into::into));
         // The timer enables hyper's timeout of 30 s for idle connections.
         let connection = http1::Builder::new()
             .timer(TokioTimer::new())
-            .serve_connection(TokioIo::new(stream), service.clone());
+            .serve_connection(TokioIo::new(stream), service_fn(serve_request));
         tokio::spawn(async move {
             if let Err(error) = connection.await {
                 tracing::debug!(%error, "a connection failed");

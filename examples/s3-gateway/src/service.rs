@@ -47,11 +47,11 @@ impl S3 for Gateway {
     }
 
     async fn get_object(&self, request: S3Request<GetObjectInput>) -> Reply<GetObjectOutput> {
-        self.handle_get_object(request.input).await
+        self.handle_get_object(request.input, &request.headers).await
     }
 
     async fn head_object(&self, request: S3Request<HeadObjectInput>) -> Reply<HeadObjectOutput> {
-        self.handle_head_object(request.input).await
+        self.handle_head_object(request.input, &request.headers).await
     }
 
     async fn put_object(&self, request: S3Request<PutObjectInput>) -> Reply<PutObjectOutput> {

@@ -5,7 +5,9 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from s3_fixtures import IMMEDIATE_COLLECTION, expect_error, run_gateway, wait_until
+from s3_fixtures import IMMEDIATE_COLLECTION, TIMEOUT_S, expect_error, run_gateway, wait_until
+
+import zonemeta
 
 pytest_plugins = ["s3_fixtures"]
 
@@ -100,3 +102,19 @@ def test_unknown_outcome_is_resolved(private_cluster, tmp_path):
         assert [entry["Key"] for entry in gateway.s3.list_objects(Bucket=bucket).get("Contents", [])] == expected_keys
         assert read_blobs(gateway) == [key.encode() for key in expected_keys]
         print(f"{len(expected_keys)} of {index + 1} puts committed")
+
+
+def test_collector_deletes_blob_only_after_its_last_range(cluster, tmp_path):
+    client = zonemeta.Client(cluster.http_addresses, timeout_s=TIMEOUT_S)
+    with run_gateway(cluster, tmp_path, *IMMEDIATE_COLLECTION) as gateway:
+        bucket = gateway.create_bucket()
+        gateway.s3.put_object(Bucket=bucket, Key="key", Body=b"kept,released")
+        gateway.s3.put_object(Bucket=bucket, Key="empty", Body=b"")
+        [location] = client.get_object(bucket, "key").locations
+        kept_range = zonemeta.Location(location.volume_id, location.blob_id, length=4)
+        client.put_object(bucket, "key", size=4, checksum="00", locations=[kept_range])
+        wait_until(lambda: not any(page.entries for page in client.paginate_garbage(bucket, min_age_ms=0)))
+        assert read_blobs(gateway) == [b"", b"kept,released"]
+        for key in ["key", "empty"]:
+            gateway.s3.delete_object(Bucket=bucket, Key=key)
+        wait_until(lambda: not gateway.list_blobs())

@@ -1,0 +1,63 @@
+//! Keeps s3s's handling of XML from changing a key.
+
+use bytes::Bytes;
+use http::{HeaderMap, Method, header};
+use s3s::service::S3Service;
+use s3s::{HttpError, HttpRequest, HttpResponse, S3Result, s3_error};
+
+use crate::body::{CHUNK_TIMEOUT, ExpectedChecksums};
+
+/// Holds a completion of 10,000 parts, or a deletion of 1,000 keys.
+pub const MAX_XML_BODY_BYTES: usize = 8 << 20;
+
+/// The extension of a request whose body is not an object's content.
+#[derive(Clone)]
+pub struct XmlBody(Bytes);
+
+impl XmlBody {
+    pub fn check_content(&self, headers: &HeaderMap) -> S3Result<()> {
+        // s3s skips such a section like a comment, so a deletion would name another key.
+        if String::from_utf8_lossy(&self.0).contains("<![CDATA[") {
+            return Err(s3_error!(
+                NotImplemented,
+                "CDATA sections are not supported; use character references"
+            ));
+        }
+        ExpectedChecksums::verify_bytes(headers, &self.0)
+    }
+}
+
+pub async fn call_service(service: S3Service, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    if let Err(error) = attach_xml_body(&mut request).await {
+        return error.to_http_response().map_err(|error| HttpError::new(error.into()));
+    }
+    service.call(request).await.map(escape_carriage_returns)
+}
+
+async fn attach_xml_body(request: &mut HttpRequest) -> S3Result<()> {
+    let path = urlencoding::decode_binary(request.uri().path().as_bytes());
+    let has_key = path.splitn(3, |&byte| byte == b'/').nth(2).is_some_and(|key| !key.is_empty());
+    if request.method() == Method::POST || (request.method() == Method::PUT && !has_key) {
+        let bytes =
+            tokio::time::timeout(CHUNK_TIMEOUT, request.body_mut().store_all_limited(MAX_XML_BODY_BYTES))
+                .await
+                .map_err(|_| s3_error!(RequestTimeout, "the body took over {CHUNK_TIMEOUT:?}"))?
+                .map_err(|error| {
+                    s3_error!(
+                        InvalidRequest,
+                        "cannot read a body of up to {MAX_XML_BODY_BYTES} bytes: {error}"
+                    )
+                })?;
+        request.extensions_mut().insert(XmlBody(bytes));
+    }
+    Ok(())
+}
+
+/// An XML parser turns a literal carriage return into a line feed. An object's content is a stream, so it has no `bytes`.
+fn escape_carriage_returns(mut response: HttpResponse) -> HttpResponse {
+    if let Some(xml) = response.body().bytes().filter(|xml| xml.contains(&b'\r')) {
+        *response.body_mut() = String::from_utf8_lossy(&xml).replace('\r', "&#13;").into();
+        response.headers_mut().remove(header::CONTENT_LENGTH);
+    }
+    response
+}

@@ -1,0 +1,111 @@
+"""Requests that boto3 does not build, or that the gateway must not misread."""
+
+import base64
+import io
+import urllib.request
+import zlib
+from http.client import HTTPConnection
+from xml.etree import ElementTree
+
+import pytest
+from botocore.auth import SigV4Auth
+from botocore.awsrequest import AWSRequest
+from botocore.credentials import Credentials
+from s3_fixtures import ACCESS_KEY_ID, SECRET_ACCESS_KEY, TIMEOUT_S
+
+pytest_plugins = ["s3_fixtures"]
+
+CONTENT = b"content"
+CHUNKED = {
+    "content-encoding": "aws-chunked",
+    "x-amz-content-sha256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER",
+    "x-amz-decoded-content-length": "5",
+    "x-amz-trailer": "x-amz-checksum-crc32",
+}
+CHUNK = b"5\r\nhello\r\n"
+TRAILER = b"0\r\nx-amz-checksum-crc32:" + base64.b64encode(zlib.crc32(b"hello").to_bytes(4)) + b"\r\n\r\n"
+
+
+def send_request(gateway, method, path, headers=None, body=b""):
+    request = AWSRequest(method, gateway.url + path, {"x-amz-content-sha256": "UNSIGNED-PAYLOAD", **(headers or {})})
+    SigV4Auth(Credentials(ACCESS_KEY_ID, SECRET_ACCESS_KEY), "s3", "us-east-1").add_auth(request)
+    connection = HTTPConnection(gateway.url.removeprefix("http://"), timeout=TIMEOUT_S)
+    connection.request(method, path, body, dict(request.headers))
+    response = connection.getresponse()
+    return response.status, response.read()
+
+
+def build_deletion(key):
+    return f"<Delete><Object><Key>{key}</Key></Object></Delete>".encode()
+
+
+@pytest.fixture(scope="module")
+def bucket(gateway):
+    return gateway.create_bucket()
+
+
+@pytest.mark.parametrize(
+    ("method", "path", "headers", "body", "expected_status"),
+    [
+        ("PUT", "/key?encryption", {}, b"<xml/>", 501),
+        ("PUT", "/key?uploadId=1", {}, b"part", 501),
+        ("PUT", "/key?partNumber=1", {}, b"part", 501),
+        ("PUT", "/key?x-amz-copy-source=source", {}, b"", 501),
+        ("PUT", "/key?x-amz-meta-owner=name", {}, b"new", 501),
+        ("PUT", "/key", {"x-amz-rename-source": "other"}, b"", 501),
+        ("PUT", "/key", {"x-amz-checksum-sha512": "AA=="}, b"new", 501),
+        ("PUT", "/key", {"content-range": "bytes 0-2/7"}, b"new", 501),
+        ("PUT", "/key", {"if-unmodified-since": "Mon, 01 Jan 2001 00:00:00 GMT"}, b"new", 501),
+        ("DELETE", "/key?annotation", {}, b"", 501),
+        ("DELETE", "/key?versionid=1", {}, b"", 501),
+        ("DELETE", "/key", {"if-none-match": "*"}, b"", 501),
+        ("DELETE", "/key", {"if-match": ""}, b"", 501),
+        ("DELETE", "?metadataConfiguration", {}, b"", 501),
+        ("POST", "?delete", {}, build_deletion("k<![CDATA[&]]>ey"), 501),
+        ("POST", "?delete", {"x-amz-checksum-crc32": "AAAAAA=="}, build_deletion("key"), 400),
+        ("PUT", "/key", CHUNKED | {"x-amz-decoded-content-length": "10"}, CHUNK + TRAILER, 400),
+        ("PUT", "/key", CHUNKED, CHUNK + b"0\r\n\r\n", 400),
+        ("PUT", "/key", CHUNKED | {"x-amz-trailer": "X-Amz-Checksum-Crc32"}, CHUNK.upper() + TRAILER, 400),
+    ],
+)
+def test_request_that_is_not_understood_changes_nothing(gateway, bucket, method, path, headers, body, expected_status):
+    gateway.s3.put_object(Bucket=bucket, Key="key", Body=CONTENT)
+    assert send_request(gateway, method, f"/{bucket}{path}", headers, body)[0] == expected_status
+    assert gateway.read_object(bucket, "key") == CONTENT
+
+
+def test_chunked_and_managed_uploads_work(gateway, bucket):
+    assert send_request(gateway, "PUT", f"/{bucket}/chunked?x-id=PutObject", CHUNKED, CHUNK + TRAILER)[0] == 200
+    assert gateway.read_object(bucket, "chunked") == b"hello"
+    content = b"\r<![CDATA[" * 1_000_000
+    gateway.s3.upload_fileobj(io.BytesIO(content), bucket, "managed")
+    gateway.s3.copy({"Bucket": bucket, "Key": "managed"}, bucket, "copy")
+    gateway.s3.download_fileobj(bucket, "copy", download := io.BytesIO())
+    assert download.getvalue() == content
+
+
+@pytest.mark.parametrize("signature_version", [None, "s3v4"])
+def test_presigned_url_works(gateway, bucket, signature_version):
+    s3, target = gateway.create_client(signature_version=signature_version), {"Bucket": bucket, "Key": "presigned"}
+    url = s3.generate_presigned_url("put_object", {**target, "ContentType": "a/b", "Metadata": {"name": "value"}})
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    headers = {"content-type": "a/b", "x-amz-meta-name": "value"}
+    opener.open(urllib.request.Request(url, CONTENT, headers, method="PUT"))
+    response = opener.open(s3.generate_presigned_url("get_object", target))
+    assert (response.read(), response.headers["x-amz-meta-name"]) == (CONTENT, "value")
+
+
+def test_range_and_etag_list_follow_the_current_etag(gateway, bucket):
+    etag, path = gateway.s3.put_object(Bucket=bucket, Key="key", Body=CONTENT)["ETag"], f"/{bucket}/key"
+    assert send_request(gateway, "GET", path, {"range": "bytes=3-", "if-range": etag}) == (206, CONTENT[3:])
+    assert send_request(gateway, "GET", path, {"range": "bytes=3-", "if-range": '"00"'}) == (200, CONTENT)
+    assert send_request(gateway, "GET", path, {"if-match": f'"00", {etag}'}) == (200, CONTENT)
+
+
+def test_carriage_return_of_a_key_survives_xml(gateway, bucket):
+    gateway.s3.put_object(Bucket=bucket, Key="Icon\r", Body=b"\r")
+    listing = ElementTree.fromstring(send_request(gateway, "GET", f"/{bucket}?prefix=Icon")[1])
+    assert [key.text for key in listing.iterfind("{*}Contents/{*}Key")] == ["Icon\r"]
+    assert gateway.read_object(bucket, "Icon\r") == b"\r"
+    objects = [{"Key": "Icon\r"}]
+    assert gateway.s3.delete_objects(Bucket=bucket, Delete={"Objects": objects})["Deleted"] == objects
