@@ -22,6 +22,8 @@ mod object_model;
 mod options;
 mod prefetch;
 mod ready_queue;
+#[doc(hidden)]
+pub mod recovery;
 mod request_pacing;
 mod routing;
 mod socket;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{NodeId, ShardDescriptor, ShardId};
 
 /// One replica's view of its shard.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub shard_id: ShardId,
     pub descriptor: ShardDescriptor,

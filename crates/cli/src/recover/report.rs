@@ -2,7 +2,8 @@
 
 use anyhow::Result;
 use serde::Serialize;
-use zonemeta_protocol::{NodeId, RecoveryOrder, ShardId};
+use zonemeta_client::recovery::RecoveryPlan;
+use zonemeta_protocol::{NodeId, Position, ShardId};
 
 use crate::output::{escape_message, print_json, print_line};
 use crate::session::Session;
@@ -11,13 +12,15 @@ use crate::status::{format_node_ids, format_shard_id};
 const SHARD_LOSS: &str = "\
 May be lost: every write after the stated log index, also if it was acknowledged. Such objects return to an
 earlier version, reappear or disappear, and their request IDs have no outcome. No version is used again.
-The lost nodes must be stopped, not merely cut off. If one returns, it erases its replicas of these shards.";
+The lost nodes must be stopped, not paused or cut off. If one returns, it erases its replicas of these shards.";
 const CONTROLLER_LOSS: &str = "\
 May be lost in the controller: bucket creations and deletions, node registrations and operator settings after
 the stated log index. Repeat them. The objects of a lost bucket become unreachable.";
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 pub struct Plan {
+    #[serde(skip)]
+    pub start: Position,
     survivor: NodeId,
     last_log_index: u64,
     voters: Vec<NodeId>,
@@ -37,6 +40,8 @@ pub enum Outcome {
     Planned(Plan),
     /// Recovered, but no second zone has the snapshot yet.
     Copying(Plan),
+    /// Recovered and copied, but the shards and the catalog do not agree yet.
+    Reconciling(Plan),
     Recovered(Plan),
     Failed {
         error: String,
@@ -45,16 +50,17 @@ pub enum Outcome {
 
 #[derive(Serialize)]
 pub struct ShardReport {
-    shard_id: ShardId,
+    pub shard_id: ShardId,
     #[serde(flatten)]
     pub outcome: Outcome,
 }
 
 impl Plan {
-    pub fn new(survivor: NodeId, order: &RecoveryOrder) -> Plan {
+    pub fn new(&RecoveryPlan { survivor, ref start, ref order, .. }: &RecoveryPlan) -> Plan {
         let children = order.missed_splits.iter().filter(|split| split.is_recovered);
         Plan {
             survivor,
+            start: start.clone(),
             last_log_index: order.last_entry.1,
             voters: [survivor].into_iter().chain(order.other_voters.iter().map(|&(id, _)| id)).collect(),
             children: children.map(|split| split.child_id).collect(),
@@ -78,7 +84,10 @@ impl ShardReport {
 
     fn find_plan(&self) -> Option<&Plan> {
         match &self.outcome {
-            Outcome::Planned(plan) | Outcome::Copying(plan) | Outcome::Recovered(plan) => Some(plan),
+            Outcome::Planned(plan)
+            | Outcome::Copying(plan)
+            | Outcome::Reconciling(plan)
+            | Outcome::Recovered(plan) => Some(plan),
             _ => None,
         }
     }
@@ -93,6 +102,14 @@ impl ShardReport {
             Outcome::Planned(plan) => format!("would be recovered {}", plan.format_source()),
             Outcome::Copying(plan) => {
                 format!("recovered {}; it serves once a second zone has its snapshot", plan.format_source())
+            }
+            Outcome::Reconciling(plan) if self.shard_id == ShardId::CONTROLLER => format!(
+                "recovered {}; it creates and deletes no bucket until every shard has had a leader, and has stopped \
+                 taking writes to lost buckets",
+                plan.format_source()
+            ),
+            Outcome::Reconciling(plan) => {
+                format!("recovered {}; it serves once the controller has recorded that", plan.format_source())
             }
             Outcome::Recovered(plan) => format!("recovered {}", plan.format_source()),
             Outcome::Failed { error } => format!("failed: {}", escape_message(error)),

@@ -2,31 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result, ensure};
 use zonemeta_protocol::{
     ClusterMap, DiskId, NodeId, NodeInspection, ReplicaInspection, ShardDescriptor, ShardId, VoterIdentity,
 };
-
-use crate::status::format_node_ids;
 
 /// The answers of the nodes that are reachable, for one shard.
 #[derive(Default)]
 pub struct Survey(pub BTreeMap<NodeId, NodeInspection>);
 
 impl Survey {
-    /// A running node without an answer may hold a voter, or the most advanced log.
-    pub fn require_answers(&self, live_ids: impl Iterator<Item = NodeId>) -> Result<()> {
-        let missing_ids: Vec<NodeId> = live_ids.filter(|id| !self.0.contains_key(id)).collect();
-        ensure!(
-            missing_ids.is_empty(),
-            "nodes {} are running, but did not answer this command; repeat it from a host that reaches them, or with \
-             a longer --timeout",
-            format_node_ids(&missing_ids)
-        );
-        Ok(())
-    }
-
-    pub fn iter_complete_replicas(&self) -> impl Iterator<Item = (NodeId, &ReplicaInspection)> {
+    fn iter_complete_replicas(&self) -> impl Iterator<Item = (NodeId, &ReplicaInspection)> {
         let replicas = self.0.iter().filter_map(|(&node_id, node)| Some((node_id, node.replica.as_ref()?)));
         replicas.filter(|(_, replica)| replica.is_complete)
     }
@@ -84,13 +69,12 @@ impl Survey {
         map: &ClusterMap,
         survivor: NodeId,
         descriptor: &ShardDescriptor,
-    ) -> Result<Vec<(NodeId, Option<DiskId>)>> {
+    ) -> Result<Vec<(NodeId, Option<DiskId>)>, String> {
         let mut candidates: Vec<_> = map.nodes.iter().collect();
         // The rotation spreads the shards of a lost node over its zone.
         candidates.rotate_left((descriptor.id.0 % map.nodes.len().max(1) as u64) as usize);
         candidates.sort_by_key(|node| (!self.0.contains_key(&node.id), !descriptor.nodes.contains(&node.id)));
-        let survivor =
-            map.find_node(survivor).with_context(|| format!("node {survivor} is not registered"))?;
+        let survivor = map.find_node(survivor).ok_or_else(|| format!("node {survivor} is not registered"))?;
         let mut zones = vec![&survivor.zone];
         let mut voters = Vec::new();
         for node in candidates {
@@ -99,12 +83,13 @@ impl Survey {
                 voters.push((node.id, self.0.get(&node.id).map(|inspection| inspection.disk_id)));
             }
         }
-        ensure!(
-            voters.iter().any(|(_, disk_id)| disk_id.is_some()),
-            "only zone {:?} has a reachable node, and every write needs two zones; start a node of another zone, \
-             with an empty disk if necessary",
-            survivor.zone
-        );
+        if voters.iter().all(|(_, disk_id)| disk_id.is_none()) {
+            return Err(format!(
+                "only zone {:?} has a reachable node, and every write needs two zones; start a node of another zone, \
+                 with an empty disk if necessary",
+                survivor.zone
+            ));
+        }
         Ok(voters)
     }
 }
@@ -183,14 +168,6 @@ mod tests {
             }
             assert_eq!(survey.has_quorum(), has_quorum);
         }
-    }
-
-    #[test]
-    fn refuse_survey_that_lacks_live_node() {
-        let survey = build_survey(&[(1, Some(5)), (4, None)]);
-        assert!(survey.require_answers([1, 4].map(NodeId).into_iter()).is_ok());
-        let error = survey.require_answers([1, 2, 3].map(NodeId).into_iter()).unwrap_err();
-        assert!(error.to_string().starts_with("nodes 2,3 are running"), "{error}");
     }
 
     #[test]

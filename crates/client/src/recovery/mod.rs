@@ -1,0 +1,325 @@
+//! Plans the recovery of shards from a lost quorum, for `zonemeta admin recover` and for the simulator.
+
+mod survey;
+
+use std::collections::BTreeSet;
+
+use futures_util::{StreamExt, future, stream};
+use zonemeta_protocol::{
+    BucketId, BucketLayout, BucketState, ClusterMap, ControlRequest, Error, ErrorCode, MissedSplit, NodeId,
+    Operation, Position, RecoveryOrder, ReplicaStatus, Reply, RequestBody, ShardId, ShardRequest,
+};
+
+use self::survey::{Survey, list_missed_children};
+
+/// Each answer is a whole map.
+const MAX_CONCURRENT_NODE_COUNT: usize = 16;
+
+pub enum RecoveryDecision {
+    HasQuorum,
+    NoSurvivor,
+    Recover(RecoveryPlan),
+}
+
+pub struct RecoveryPlan {
+    pub survivor: NodeId,
+    pub start: Position,
+    pub order: RecoveryOrder,
+    lost_ids: Vec<NodeId>,
+}
+
+impl RecoveryPlan {
+    /// Returns the requests that execute the plan, each with its node, in the order in which they must be sent.
+    ///
+    /// A link between two of the new voters may be suspended, with lost nodes as its arbiters. It would never resume, so
+    /// the voters first stop waiting for those nodes.
+    pub fn list_requests(&self) -> Vec<(NodeId, RequestBody)> {
+        let reachable = self.order.other_voters.iter().filter(|(_, disk_id)| disk_id.is_some());
+        let mut requests = Vec::new();
+        for voter_id in reachable.map(|&(id, _)| id).chain([self.survivor]) {
+            requests
+                .extend(self.lost_ids.iter().map(|&node_id| (voter_id, RequestBody::WaiveNode { node_id })));
+        }
+        requests.push((self.survivor, RequestBody::RecoverReplica(Box::new(self.order.clone()))));
+        requests
+    }
+}
+
+/// Plan all shards before executing any plan, because a replica does not answer inspections during its recovery.
+pub struct RecoveryPlanner<C> {
+    call_node: C,
+    /// The nodes that answer.
+    node_ids: Vec<NodeId>,
+    /// The merge of their maps and of their replicas' descriptors. A recovered shard supersedes every child that its
+    /// order omits, and any one map may lack a split, whatever its version.
+    map: ClusterMap,
+    /// Each with its era.
+    served_shards: BTreeSet<(ShardId, u64)>,
+}
+
+/// What one node knows.
+struct NodeState {
+    map: ClusterMap,
+    replicas: Vec<ReplicaStatus>,
+    live_peer_ids: BTreeSet<NodeId>,
+}
+
+fn describe_failure(node_id: NodeId, result: Result<Reply, Error>) -> String {
+    match result {
+        Ok(_) => format!("node {node_id} sent a malformed reply"),
+        Err(error) => format!("node {node_id} failed: {error}"),
+    }
+}
+
+async fn fetch_node_state(
+    call_node: &impl AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>,
+    node_id: NodeId,
+) -> Result<NodeState, String> {
+    let fetch_page = async |start| match call_node(
+        node_id,
+        RequestBody::GetMap { start, max_shard_count: u32::MAX },
+    )
+    .await
+    {
+        Ok(Reply::Map(page)) if !page.shards.is_empty() => Ok(ClusterMap::clone(&page)),
+        result => Err(describe_failure(node_id, result)),
+    };
+    let mut map = fetch_page(Position::default()).await?;
+    while let Some(last) = map.shards.last().filter(|last| last.next_id.is_some()) {
+        let page = fetch_page(last.range.end.clone()).await?;
+        map.shards.extend(page.shards);
+    }
+    let mut state = NodeState { map, replicas: Vec::new(), live_peer_ids: BTreeSet::new() };
+    for worker_index in 0.. {
+        match call_node(node_id, RequestBody::GetReplicas { worker_index }).await {
+            Ok(Reply::Replicas { worker_count, replicas, peers }) => {
+                state.replicas.extend(replicas);
+                state
+                    .live_peer_ids
+                    .extend(peers.liveness.iter().filter(|(_, is_live)| *is_live).map(|(id, _)| id));
+                if worker_index + 1 >= worker_count {
+                    break;
+                }
+            }
+            result => return Err(describe_failure(node_id, result)),
+        }
+    }
+    Ok(state)
+}
+
+impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C> {
+    /// Finds those of `node_ids` that answer. The timeout of `call_node` decides when a node counts as lost.
+    pub async fn connect_nodes(call_node: C, node_ids: Vec<NodeId>) -> Result<RecoveryPlanner<C>, Error> {
+        let mut planner = RecoveryPlanner {
+            call_node,
+            node_ids,
+            map: ClusterMap::default(),
+            served_shards: BTreeSet::new(),
+        };
+        planner.node_ids = planner.inspect_nodes(ShardId::CONTROLLER).await?.0.into_keys().collect();
+        Ok(planner)
+    }
+
+    /// Call before planning. Fails unless every node that has not answered is down for its peers too.
+    pub async fn merge_maps(&mut self) -> Result<(), String> {
+        let states = stream::iter(&self.node_ids).map(|&node_id| fetch_node_state(&self.call_node, node_id));
+        let (mut states, mut live_ids) = (states.buffered(MAX_CONCURRENT_NODE_COUNT), BTreeSet::new());
+        while let Some(NodeState { map, replicas, live_peer_ids }) = states.next().await.transpose()? {
+            if self.map.shards.is_empty() {
+                self.map = map.clone();
+            } else if map.version > self.map.version {
+                (self.map.version, self.map.nodes) = (map.version, map.nodes);
+            }
+            self.map.merge_descriptor(map.controller);
+            self.map.merge_descriptors(map.shards);
+            for ReplicaStatus { descriptor, is_serving, .. } in replicas {
+                self.served_shards.extend(is_serving.then_some((descriptor.id, descriptor.get_era())));
+                self.map.merge_descriptor(descriptor);
+            }
+            live_ids.extend(live_peer_ids);
+        }
+        if self.node_ids.is_empty() {
+            return Err("no node answers".into());
+        }
+        require_answers(live_ids, |id| self.node_ids.contains(id))
+    }
+
+    pub fn list_leaderless_shards(&self) -> Vec<ShardId> {
+        let shards = self.map.iter_groups().map(|shard| (shard.id, shard.get_era()));
+        shards.filter(|shard| !self.served_shards.contains(shard)).map(|(id, _)| id).collect()
+    }
+
+    pub async fn plan_shard(&self, shard_id: ShardId) -> Result<RecoveryDecision, String> {
+        let survey = self.survey_shard(shard_id).await?;
+        if survey.has_quorum() {
+            return Ok(RecoveryDecision::HasQuorum);
+        }
+        let Some((survivor, replica)) = survey.find_survivor() else {
+            return Ok(RecoveryDecision::NoSurvivor);
+        };
+        let start = replica.descriptor.range.start.clone();
+        let mapped = self.map.get_group_at(shard_id, &start);
+        if mapped.id != shard_id || mapped.generation < replica.descriptor.generation {
+            return Err(format!(
+                "shard {shard_id} has just changed, or another shard's recovery has superseded it"
+            ));
+        }
+        let mut order = RecoveryOrder {
+            shard_id,
+            replica_id: replica.replica_id,
+            last_entry: replica.last_entry,
+            inspected_nodes: self.node_ids.clone(),
+            other_voters: survey.choose_other_voters(&self.map, survivor, mapped)?,
+            generation: mapped.generation,
+            missed_splits: Vec::new(),
+        };
+        // Up to here, the survivor of a child has newer rows, also for the splits that it has missed itself.
+        let mut covered_end = start.clone();
+        for child in list_missed_children(&self.map, &replica.descriptor) {
+            if let Some((_, replica)) = self.survey_shard(child.id).await?.find_survivor() {
+                covered_end = covered_end.max(replica.descriptor.range.end.clone());
+            }
+            let start = child.range.start.clone();
+            order.missed_splits.push(MissedSplit {
+                child_id: child.id,
+                is_recovered: start >= covered_end,
+                start,
+            });
+            order.generation = order.generation.max(child.generation);
+        }
+        let lost_ids =
+            self.map.nodes.iter().map(|node| node.id).filter(|id| !survey.0.contains_key(id)).collect();
+        Ok(RecoveryDecision::Recover(RecoveryPlan { survivor, start, order, lost_ids }))
+    }
+
+    /// Every node is asked, because the map may not know where the shard's replicas are.
+    async fn survey_shard(&self, shard_id: ShardId) -> Result<Survey, String> {
+        let survey = self.inspect_nodes(shard_id).await.map_err(|error| error.to_string())?;
+        require_answers(self.node_ids.iter().copied(), |id| survey.0.contains_key(id))?;
+        Ok(survey)
+    }
+
+    /// Omits the nodes that do not answer.
+    async fn inspect_nodes(&self, shard_id: ShardId) -> Result<Survey, Error> {
+        let inspect_node = async |&node_id| match (self.call_node)(
+            node_id,
+            RequestBody::InspectReplica { shard_id },
+        )
+        .await
+        {
+            Ok(Reply::Inspection(inspection)) => Ok(Some((node_id, *inspection))),
+            Ok(_) => Err(crate::errors::build_protocol_error("Inspection")),
+            Err(error) if matches!(error.code, ErrorCode::RetryLater | ErrorCode::OutcomeUnknown) => Ok(None),
+            Err(error) => Err(error),
+        };
+        let answers = future::try_join_all(self.node_ids.iter().map(inspect_node)).await?;
+        Ok(Survey(answers.into_iter().flatten().collect()))
+    }
+}
+
+/// A running node without an answer may hold a voter, or the most advanced log.
+fn require_answers(
+    live_ids: impl IntoIterator<Item = NodeId>,
+    has_answered: impl Fn(&NodeId) -> bool,
+) -> Result<(), String> {
+    let missing_ids =
+        Vec::from_iter(live_ids.into_iter().filter(|id| !has_answered(id)).map(|id| id.to_string()));
+    if missing_ids.is_empty() {
+        return Ok(());
+    }
+    Err(format!(
+        "nodes {} are running, but did not answer this command; repeat it from a host that reaches them, with a \
+         longer --timeout, or after `admin add-node` if the controller has lost their registration",
+        missing_ids.join(",")
+    ))
+}
+
+/// Returns an operation without effect, which succeeds only once the shard's reconciliation has ended. For the
+/// controller, that includes every other shard.
+pub fn build_reconciliation_probe(shard_id: ShardId, start: Position) -> Operation {
+    let bucket_id = BucketId(0);
+    if shard_id == ShardId::CONTROLLER {
+        return ControlRequest::BeginDeletion { name: "probe".into(), bucket_id, last_attempt: 0 }.into();
+    }
+    let layout = BucketLayout::new(bucket_id, 1);
+    let request =
+        ShardRequest::SetBucketState { position: start, layout, attempt: 0, state: BucketState::Open };
+    Operation::CallShard { shard_id, request: Box::new(request) }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use zonemeta_protocol::{
+        NodeInfo, NodeInspection, PositionRange, ReplicaInspection, SLOT_COUNT, ShardDescriptor,
+    };
+
+    use super::*;
+
+    /// Shard N starts at slot N - 1.
+    fn build_descriptor(id: u64, generation: u64, next_id: Option<u64>) -> ShardDescriptor {
+        let [start, end] =
+            [id as u32 - 1, next_id.map_or(SLOT_COUNT, |id| id as u32 - 1)].map(Position::from_slot);
+        ShardDescriptor {
+            id: ShardId(id),
+            generation,
+            range: PositionRange { start, end },
+            next_id: next_id.map(ShardId),
+            nodes: [1, 2, 3].map(NodeId).into(),
+            ..ShardDescriptor::default()
+        }
+    }
+
+    /// Node N has `replicas[N - 1]`, and every map has only shard 1. Returns each child with its `is_recovered`.
+    fn plan_missed_splits(replicas: &[ShardDescriptor; 3], shard_id: u64) -> Vec<(u64, bool)> {
+        let nodes =
+            [1, 2, 3].map(|id| NodeInfo { id: NodeId(id), zone: id.to_string(), address: String::new() });
+        let map = ClusterMap {
+            nodes: nodes.into(),
+            shards: vec![build_descriptor(1, 1, None)],
+            ..Default::default()
+        };
+        let call_node = async |node_id: NodeId, body| {
+            let descriptor = replicas[usize::from(node_id.0) - 1].clone();
+            Ok(match body {
+                RequestBody::GetMap { .. } => Reply::Map(map.clone().into()),
+                RequestBody::InspectReplica { shard_id } => {
+                    let replica = ReplicaInspection { descriptor, is_complete: true, ..Default::default() };
+                    let replica = Some(replica).filter(|replica| replica.descriptor.id == shard_id);
+                    Reply::Inspection(NodeInspection { replica, ..Default::default() }.into())
+                }
+                _ => {
+                    let replicas = vec![ReplicaStatus { descriptor, ..Default::default() }];
+                    Reply::Replicas { worker_count: 1, replicas, peers: Box::default() }
+                }
+            })
+        };
+        let plan_shard = async {
+            let mut planner =
+                RecoveryPlanner::connect_nodes(call_node, [1, 2, 3].map(NodeId).into()).await.unwrap();
+            planner.merge_maps().await.unwrap();
+            planner.plan_shard(ShardId(shard_id)).await.unwrap()
+        };
+        let Some(RecoveryDecision::Recover(plan)) = plan_shard.now_or_never() else {
+            panic!("expected a plan")
+        };
+        plan.order.missed_splits.iter().map(|split| (split.child_id.0, split.is_recovered)).collect()
+    }
+
+    #[test]
+    fn recover_each_range_from_its_newest_replica_although_no_map_has_the_splits() {
+        let replicas =
+            [build_descriptor(1, 1, None), build_descriptor(2, 2, Some(5)), build_descriptor(3, 4, Some(4))];
+        assert_eq!(plan_missed_splits(&replicas, 1), [(2, false), (3, false), (4, false), (5, true)]);
+        assert_eq!(plan_missed_splits(&replicas, 2), [(3, false), (4, true)]);
+        assert_eq!(plan_missed_splits(&replicas, 3), []);
+    }
+
+    #[test]
+    fn refuse_survey_that_lacks_live_node() {
+        let has_answered = |id: &NodeId| [1, 4].contains(&id.0);
+        assert!(require_answers([1, 4].map(NodeId), has_answered).is_ok());
+        let error = require_answers([1, 2, 3].map(NodeId), has_answered).unwrap_err();
+        assert!(error.starts_with("nodes 2,3 are running"), "{error}");
+    }
+}
