@@ -15,6 +15,8 @@ const INITIAL_ENTRY: Entry = (1, 1);
 
 #[derive(Default)]
 pub struct Durability {
+    /// Set from the loss of a quorum until its shard has three current voters again.
+    pub is_suspended: bool,
     /// Per node: what its latest process held when it stopped.
     stopped_logs: BTreeMap<usize, (Vec<ReplicaInspection>, Vec<StandbyInspection>)>,
     checked_commits: BTreeMap<ShardId, Entry>,
@@ -125,6 +127,9 @@ impl World {
     /// Covers the shards whose three voters agree on the membership, unless a disk is damaged. `replicas` are those of
     /// the running nodes.
     pub fn check_durability(&mut self, replicas: &[ReplicaInspection]) -> CheckResult {
+        if self.durability.is_suspended {
+            return Ok(());
+        }
         if self.durability.failure.is_some() || !self.damage.is_repaired() {
             return self.durability.failure.clone().map_or(Ok(()), Err);
         }

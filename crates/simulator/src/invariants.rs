@@ -139,11 +139,14 @@ impl World {
         tracing::info!("applied {descriptor:?}");
         self.invariants.descriptors.insert(key, descriptor.clone());
         let map = self.invariants.map.as_mut().expect("a node with a replica has a map");
+        if map.get_group_at(descriptor.id, &descriptor.range.start).get_era() > descriptor.get_era() {
+            return Ok(());
+        }
         let shard_count = map.shards.len();
         let previous = map.find_current_descriptor(descriptor).cloned();
         map.merge_descriptor(descriptor.clone());
         check_bounds(map, descriptor)?;
-        self.activity.add_count("splits", (map.shards.len() - shard_count) as u64);
+        self.activity.add_count("splits", map.shards.len().saturating_sub(shard_count) as u64);
         if let Some(previous) =
             previous.filter(|previous| (1..descriptor.generation).contains(&previous.generation))
         {

@@ -22,6 +22,7 @@ mod outage;
 mod partitions;
 mod phases;
 mod process;
+mod quorum_loss;
 mod random;
 mod ranges;
 mod reconfiguration;

@@ -36,7 +36,7 @@ impl World {
         if self.workload.outstanding_count == 0 {
             self.check_history()?;
         }
-        result.and_then(|()| self.run_full_disk_phase())
+        result.and_then(|()| self.run_full_disk_phase()).and_then(|()| self.run_quorum_loss_phase())
     }
 
     fn schedule_first_events(&mut self) {
@@ -64,7 +64,7 @@ impl World {
         Err(format!("no recovery after the faults, with {count} unfinished operations: {state}"))
     }
 
-    fn run_final_operations(&mut self) -> CheckResult {
+    pub fn run_final_operations(&mut self) -> CheckResult {
         let creations = [STABLE_BUCKET, TRANSIENT_BUCKET].map(|bucket| self.generate_bucket_creation(bucket));
         self.run_operations(creations.into(), MAX_RETRY_COUNT)?;
         let mut keys: Vec<_> =
@@ -130,7 +130,7 @@ impl World {
         self.run_operations(repeated_operations, retry_count - 1)
     }
 
-    fn check_history(&mut self) -> CheckResult {
+    pub fn check_history(&mut self) -> CheckResult {
         let options = CheckOptions {
             max_violation_count: 1,
             min_expiry_age: self.scenario.outcome_retention - Duration::from_millis(2 * MAX_CLOCK_ERROR_MS),

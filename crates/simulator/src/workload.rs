@@ -236,6 +236,12 @@ impl World {
 }
 
 impl Workload {
+    /// Continues from `history`, and never refers to an earlier request or page.
+    pub fn restart_history(&mut self, history: Vec<HistoryEvent>) {
+        self.history = history;
+        (self.unresolved_ids, self.writes, self.next_pages) = Default::default();
+    }
+
     fn learn_from_result(&mut self, operation: &Operation, result: &Result<Output, Error>) {
         match (operation, result) {
             (Operation::CreateBucket { bucket, .. }, _) if bucket == STABLE_BUCKET => {
