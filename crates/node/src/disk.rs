@@ -24,6 +24,7 @@ const MIN_FORMAT_VERSION: u32 = 4;
 const IDENTITY_FILE_NAME: &str = "identity";
 const MAP_FILE_NAME: &str = "map";
 const VERSION_FILE_NAME: &str = "cluster-version";
+const REBUILD_MARKER_NAME: &str = "rebuilding";
 const DISK_DIRECTORY_PREFIX: &str = "disk-";
 
 declare_stored_types!("identity", [Identity]);
@@ -189,6 +190,20 @@ impl Disk {
     /// Returns the directory of the log and the engine.
     pub fn get_disk_directory(&self) -> PathBuf {
         self.directory.join(format_directory_name(self.identity.disk_id))
+    }
+
+    pub(crate) fn has_rebuild_marker(&self) -> StorageResult<bool> {
+        Ok(self.fs.list_directory(&self.directory)?.iter().any(|name| name == REBUILD_MARKER_NAME))
+    }
+
+    pub(crate) fn store_rebuild_marker(&self, is_rebuilding: bool) -> StorageResult<()> {
+        let path = self.directory.join(REBUILD_MARKER_NAME);
+        match (self.has_rebuild_marker()?, is_rebuilding) {
+            (false, true) => self.fs.replace_file(&path, &[])?,
+            (true, false) => self.fs.remove_file(&path)?,
+            _ => {}
+        }
+        Ok(self.fs.sync_directory(&self.directory)?)
     }
 
     pub(crate) fn list_abandoned_directories(&self) -> StorageResult<Vec<PathBuf>> {

@@ -3,7 +3,6 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -15,7 +14,7 @@ use zonemeta_replication::{
 use zonemeta_storage::{Engine, FileSystem, SharedLog, StorageError, StorageResult};
 
 use crate::disk::InitialCluster;
-use crate::worker::NodeContext;
+use crate::worker::{NodeContext, Rebuild};
 use crate::{Disk, Joiner, LogWriter, NodeSettings, SharedMap, Worker, WorkerAssignment};
 
 /// Opens the engine in a directory, and creates it if the directory is empty.
@@ -145,7 +144,7 @@ fn recover_node(
         suspensions: suspensions.into(),
         checkpoints: Arc::default(),
         retained_sequences: (0..worker_count).map(|_| 0.into()).collect(),
-        incomplete_worker_count: AtomicUsize::new(worker_count),
+        rebuild: Rebuild::load_state(&disk, !claims.list_starts().is_empty(), worker_count)?,
         request_memory: Default::default(),
     });
     let create_worker = |(index, (replicas, standbys))| {

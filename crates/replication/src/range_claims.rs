@@ -43,6 +43,10 @@ impl RangeClaims {
         self.lock_ranges().contains_key(&shard_id)
     }
 
+    pub fn is_claimed(&self, position: &Position) -> bool {
+        self.lock_ranges().values().any(|range| range.contains(position))
+    }
+
     /// Call after the engine write that erases the shard's rows and its header.
     pub(crate) fn release_range(&self, shard_id: ShardId) {
         self.lock_ranges().remove(&shard_id);

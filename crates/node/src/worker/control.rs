@@ -6,9 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use zonemeta_protocol::{
-    ClusterMap, ControlRequest, ControlResponse, Directives, Error, LoadReport, MonotonicTime, NodeReport,
-    Output, PlacementRequest, PlacementResponse, Reply, Request, RequestBody, ShardRequest, Traffic,
-    WIRE_VERSION,
+    ClusterMap, ControlRequest, ControlResponse, Directives, Error, LoadReport, MonotonicTime, NodeId,
+    NodeReport, Output, PlacementRequest, PlacementResponse, Reply, Request, RequestBody, ShardRequest,
+    Traffic, WIRE_VERSION,
 };
 use zonemeta_storage::StorageResult;
 
@@ -47,6 +47,13 @@ pub(super) struct ControlLink {
 fn is_recovery_unmapped(shard: &Shard, map: &ClusterMap) -> bool {
     let local = shard.replica.get_descriptor();
     local.get_era() > 0 && local.get_era() > map.get_group_at(local.id, &local.range.start).get_era()
+}
+
+/// A restarted node must reach its peers and the controller, and notice which of its voters are missing.
+fn is_restart_affected(previous: &ClusterMap, map: &ClusterMap, node_id: NodeId) -> bool {
+    let [previous_ids, shard_ids] = [previous, map]
+        .map(|map| map.iter_groups().filter(|group| group.nodes.contains(&node_id)).map(|group| group.id));
+    map.nodes != previous.nodes || map.controller != previous.controller || shard_ids.ne(previous_ids)
 }
 
 impl Worker {
@@ -154,6 +161,7 @@ impl Worker {
     fn handle_directives(&mut self, directives: Directives) -> StorageResult<()> {
         let now = self.context.now.monotonic;
         self.control.is_awaiting_directives = false;
+        self.record_controller_map(directives.map_version);
         let report_delay = Duration::from_millis(directives.report_delay_ms.into());
         self.control.report_delay = report_delay;
         self.discovery.controller_silent_since = now + report_delay;
@@ -204,8 +212,7 @@ impl Worker {
         let job = Job::new(false, move |_| {
             let previous = node.map.get_map();
             let map = node.map.update_map(update);
-            // A restarted node needs these two to reach its peers and the controller.
-            if is_write_due || map.nodes != previous.nodes || map.controller != previous.controller {
+            if is_write_due || is_restart_affected(&previous, &map, node.settings.node_id) {
                 node.disk.write_map(&map)?;
             }
             is_updating.store(false, Ordering::Release);

@@ -19,7 +19,6 @@ pub(super) struct Maintenance {
     pub tick_at: MonotonicTime,
     slow_tick_at: MonotonicTime,
     witnesses_written_at: MonotonicTime,
-    pub has_all_voters: bool,
     /// From the I/O scheduler.
     pub flush_pressure: f64,
 }

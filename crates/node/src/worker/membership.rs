@@ -1,19 +1,16 @@
-//! What follows from the set of a worker's replicas: its peers, its readiness and the removal of replicas.
+//! What follows from the set of a worker's replicas: its peers and the removal of replicas.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
 
 use zonemeta_protocol::{NodeId, ReplicaInspection, ShardId, StandbyInspection};
 use zonemeta_replication::Replica;
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
-use crate::effect::JobResult;
 use crate::shard::Shard;
-use crate::{Effect, Job};
 
 impl Worker {
-    fn iter_replicas(&self) -> impl Iterator<Item = &Replica> {
+    pub(super) fn iter_replicas(&self) -> impl Iterator<Item = &Replica> {
         self.shards.values().map(|shard| &shard.replica)
     }
 
@@ -65,48 +62,9 @@ impl Worker {
 
     pub(super) fn remove_shard(&mut self, shard_id: ShardId) -> StorageResult<()> {
         let Some(shard) = self.take_shard(shard_id) else { return Ok(()) };
+        self.start_rebuild_unless_moved(shard.replica.get_descriptor());
         shard.replica.erase_rows(&mut self.context)?;
         shard.close(&mut self.effect_buffer);
         Ok(())
-    }
-
-    /// The last worker to hold all of its voters removes the data of abandoned disks.
-    pub(super) fn check_voters(&mut self) {
-        if self.maintenance.has_all_voters || !self.is_accepted() || self.is_voter_missing() {
-            return;
-        }
-        self.maintenance.has_all_voters = true;
-        if self.node.incomplete_worker_count.fetch_sub(1, Ordering::AcqRel) == 1 {
-            let node = self.node.clone();
-            let job =
-                Job::new(false, move |_| node.disk.remove_abandoned_directories().map(|()| JobResult::Done));
-            self.effect_buffer.effects.push(Effect::Run(job));
-        }
-    }
-
-    /// Replicas of a rolled-back disk look complete until a peer objects. A node that was added to the cluster
-    /// joins with the initial shards, which say nothing about its replicas.
-    fn is_accepted(&self) -> bool {
-        let (view, initial_cluster) = (&self.context.view, &self.node.initial_cluster);
-        let is_map_usable = initial_cluster.disk_ids.contains_key(&self.context.node_id)
-            || self.context.map.version > initial_cluster.map.version;
-        let is_supported = view.peers.iter().any(|peer| peer.received_support.is_some());
-        view.is_started && is_map_usable && (is_supported || self.shards.is_empty())
-    }
-
-    /// A replica's own descriptor decides whether it should vote, because the map may be older.
-    fn is_voter_missing(&self) -> bool {
-        let node_id = self.context.node_id;
-        let is_incomplete = |replica: &Replica| {
-            replica.get_descriptor().nodes.contains(&node_id)
-                && !(replica.is_voter() && replica.is_current(&self.context))
-        };
-        self.iter_replicas().any(is_incomplete)
-            || self.context.map.iter_groups().any(|group| {
-                group.nodes.contains(&node_id)
-                    && self.node.assignment.find_shard_worker(group.id) == self.index
-                    && !self.shards.contains_key(&group.id)
-                    && self.context.tombstones.find_removed_id(group.id).is_none()
-            })
     }
 }

@@ -10,7 +10,6 @@
 //! A node runs one migration at a time.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use zonemeta_liveness::LivenessView;
@@ -111,7 +110,8 @@ impl Worker {
     fn can_migrate(&self, shard_id: ShardId) -> bool {
         // Worker 0 serves the catalog beside the controller. Readiness and draining are judged per worker.
         shard_id != ShardId::CONTROLLER
-            && self.node.incomplete_worker_count.load(Ordering::Acquire) == 0
+            && self.readiness.has_all_voters
+            && !self.node.rebuild.is_running()
             && !self.context.view.is_draining
             && (self.shards.get(&shard_id))
                 .is_some_and(|shard| shard.replica.is_voter() && shard.replica.is_current(&self.context))

@@ -13,6 +13,8 @@ mod migration;
 mod pacing;
 mod peers;
 mod quorum_recovery;
+mod readiness;
+mod rebuild;
 mod recovery_fence;
 mod relay;
 mod repair;
@@ -24,7 +26,7 @@ mod statistics;
 mod view_changes;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 
 use rustc_hash::FxHashMap;
@@ -41,6 +43,8 @@ use self::maintenance::Maintenance;
 pub(crate) use self::migration::MigratingShard;
 use self::migration::Migrations;
 use self::pacing::Pacing;
+use self::readiness::Readiness;
+pub(crate) use self::rebuild::Rebuild;
 pub(crate) use self::recovery_fence::{FenceMessage, RecoveryFence};
 use self::relay::Relay;
 pub(crate) use self::relay::{RelayId, RelayMessage};
@@ -66,8 +70,7 @@ pub(crate) struct NodeContext {
     pub disk: Disk,
     pub incarnation: Incarnation,
     pub suspensions: Mutex<Suspensions>,
-    /// The workers that do not hold all of their voters yet.
-    pub incomplete_worker_count: AtomicUsize,
+    pub rebuild: Rebuild,
     pub request_memory: zonemeta_objects::RequestMemory,
     pub checkpoints: Arc<CheckpointCounters>,
     /// By worker, the first change sequence that its replicas may have to export.
@@ -110,6 +113,7 @@ pub struct Worker {
     suspension_log: SuspensionLog,
     maintenance: Maintenance,
     migrations: Migrations,
+    readiness: Readiness,
 }
 
 impl Worker {
@@ -138,6 +142,7 @@ impl Worker {
             suspension_log: SuspensionLog::default(),
             maintenance: Maintenance::default(),
             migrations: Migrations::default(),
+            readiness: Readiness::default(),
             requests: RequestQueue::new(node.settings.round_cost),
             node,
             context,

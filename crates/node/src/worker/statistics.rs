@@ -10,7 +10,8 @@ use crate::shard::Shard;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WorkerStatistics {
-    /// Whether the node has passed its startup checks, is registered and hears a peer, and the worker holds all of its voters.
+    /// Whether the node has passed its startup checks, is registered, hears a peer and is not being rebuilt, and the
+    /// worker holds all of its voters, without damaged rows.
     pub is_ready: bool,
     /// Whether the node is draining, and the worker leads no shard that another node could take.
     pub is_drained: bool,
@@ -49,7 +50,9 @@ impl Worker {
                 && !self.context.view.is_isolated()
                 && !self.context.view.is_draining
                 && self.context.map.find_node(self.context.node_id).is_some()
-                && self.maintenance.has_all_voters,
+                && self.readiness.has_all_voters
+                && self.damage.span_count == 0
+                && !self.node.rebuild.is_running(),
             is_drained: self.is_drained(),
             election_count: self.context.election_count,
             tail_count: self.context.tail_count,

@@ -18,6 +18,7 @@ mod migrations;
 mod moves;
 mod preference;
 mod quorum_recovery;
+mod readiness;
 mod relay;
 mod removal;
 mod replacement;

@@ -41,6 +41,8 @@ pub struct Cluster {
     /// Whether an operator waives every wait for a node that is down. It lets two replicas form a quorum where
     /// neither could rule out a rollback.
     pub is_waiving_nodes: bool,
+    /// Whether nothing confirms to a rebuilding node that its map is current.
+    pub is_controller_silent: bool,
     machines: Vec<Machine>,
     map: Option<Arc<ClusterMap>>,
     /// Every change to the initial map.
@@ -89,6 +91,7 @@ impl Cluster {
             time: Duration::ZERO,
             network: Network::default(),
             is_waiving_nodes: false,
+            is_controller_silent: false,
             machines: machines.into(),
             map: None,
             map_delta: MapDelta::default(),
@@ -132,7 +135,7 @@ impl Cluster {
         }
         for machine in &mut self.machines {
             machine.run_step(self.time, &mut self.network);
-            topology::update_map(machine, &self.map_delta);
+            topology::update_map(machine, &self.map_delta, self.is_controller_silent);
             for response in machine.responses.drain(..) {
                 let previous = self.responses.insert(response.id, response.result);
                 assert_eq!(previous, None, "request {} is answered twice", response.id);

@@ -1,7 +1,10 @@
 //! Changes to the nodes' maps. These machines have no client, so the scenario stands in for the controller.
 
 use zonemeta_node::{ConnectionId, Input, NodeSettings};
-use zonemeta_protocol::{MapDelta, NodeId, NodeInfo, Request, RequestBody, ShardDescriptor, ShardId};
+use zonemeta_protocol::{
+    ControlResponse, Directives, MapDelta, NodeId, NodeInfo, Output, PlacementResponse, Reply, Request,
+    RequestBody, ShardDescriptor, ShardId,
+};
 
 use super::machine::Machine;
 use super::{Cluster, NODE_IDS};
@@ -21,6 +24,13 @@ impl Cluster {
                 machine.send_input(0, Input::Request { connection, request, size_bytes: 16, received_at });
             }
         }
+    }
+
+    /// Answers a report of the node's first worker.
+    pub fn send_directives(&mut self, node_id: NodeId, directives: Directives) {
+        let response = ControlResponse::Placement(PlacementResponse::Directives(directives));
+        let output = Output::Reply(Box::new(Reply::Control(Box::new(response))));
+        self[node_id].send_input(0, Input::OperationResult(Ok(output)));
     }
 
     /// Registers and starts an empty node in the zone of `zone_member`, and waits until it is ready.
@@ -57,8 +67,12 @@ impl Cluster {
     }
 }
 
-pub(super) fn update_map(machine: &Machine, delta: &MapDelta) {
-    if let Some(node) = machine.get_node().filter(|node| node.map.get_map().version < delta.version) {
+pub(super) fn update_map(machine: &Machine, delta: &MapDelta, is_controller_silent: bool) {
+    let Some(node) = machine.get_node() else { return };
+    if node.map.get_map().version < delta.version {
         node.map.update_map(|map| map.apply_delta(delta.clone()));
+    }
+    if !is_controller_silent {
+        node.workers[0].confirm_map_version(delta.version);
     }
 }

@@ -1,0 +1,86 @@
+//! Decides whether a worker holds all of its voters.
+//!
+//! A node takes part in each split and move that gives it a voter, so its own disk normally shows which it has, and
+//! the map only reveals gaps. That fails once it has lost replicas: see [`super::rebuild`].
+
+use std::sync::{Arc, Weak};
+
+use rustc_hash::FxHashMap;
+use zonemeta_protocol::{ClusterMap, MonotonicTime, ShardDescriptor, ShardId};
+use zonemeta_replication::{Replica, ReplicaId};
+
+use super::Worker;
+
+#[derive(Default)]
+pub(super) struct Readiness {
+    pub has_all_voters: bool,
+    pub controller_available_since: MonotonicTime,
+    /// The replicas that have been current voters in this process. A snapshot or a move does not undo that.
+    established_voters: FxHashMap<ShardId, ReplicaId>,
+    /// The groups of `scanned_map` that have a replica on this node.
+    mapped_groups: Vec<ShardDescriptor>,
+    scanned_map: Weak<ClusterMap>,
+}
+
+impl Worker {
+    /// Call at every tick.
+    pub(super) fn check_voters(&mut self) {
+        self.update_mapped_groups();
+        for (&shard_id, shard) in &self.shards {
+            if shard.replica.is_voter() && shard.replica.is_current(&self.context) {
+                self.readiness.established_voters.insert(shard_id, shard.replica.get_replica_id());
+            }
+        }
+        self.readiness.established_voters.retain(|shard_id, _| self.shards.contains_key(shard_id));
+        self.readiness.has_all_voters =
+            (self.readiness.has_all_voters || self.is_accepted()) && !self.is_voter_missing();
+        self.advance_rebuild();
+    }
+
+    fn update_mapped_groups(&mut self) {
+        let (map, readiness) = (&self.context.map, &mut self.readiness);
+        if readiness.scanned_map.as_ptr() != Arc::as_ptr(map) {
+            let groups = map.iter_groups().filter(|group| group.has_replica_on(self.context.node_id));
+            (readiness.mapped_groups, readiness.scanned_map) =
+                (groups.cloned().collect(), Arc::downgrade(map));
+        }
+    }
+
+    /// Iterates over the groups of which the map gives this worker a voter or a learner.
+    pub(super) fn iter_mapped_groups(&self) -> impl Iterator<Item = &ShardDescriptor> {
+        let groups = self.readiness.mapped_groups.iter();
+        groups.filter(|group| self.node.assignment.find_shard_worker(group.id) == self.index)
+    }
+
+    /// Replicas of a rolled-back disk look complete until a peer objects.
+    fn is_accepted(&self) -> bool {
+        let view = &self.context.view;
+        let is_supported = view.peers.iter().any(|peer| peer.received_support.is_some());
+        view.is_started && (is_supported || self.shards.is_empty())
+    }
+
+    /// A replica's own descriptor decides whether it should vote, because the map may be older.
+    fn is_voter_missing(&self) -> bool {
+        let node_id = self.context.node_id;
+        let is_incomplete = |replica: &Replica| {
+            let descriptor = replica.get_descriptor();
+            descriptor.nodes.contains(&node_id)
+                && self.readiness.established_voters.get(&descriptor.id) != Some(&replica.get_replica_id())
+        };
+        self.iter_replicas().any(is_incomplete)
+            || self.iter_mapped_groups().any(|group| {
+                group.nodes.contains(&node_id)
+                    && !self.shards.contains_key(&group.id)
+                    // The replica has moved away. Any other removal has started a rebuild.
+                    && self.context.tombstones.find_removed_id(group.id).is_none()
+                    && !(self.readiness.has_all_voters && self.is_absence_expected(group))
+            })
+    }
+
+    /// Whether the map has only assumed the nodes of `group`, or the node has its rows: in a parent that has not applied
+    /// the split yet, or in a replica that is on its way to this worker.
+    fn is_absence_expected(&self, group: &ShardDescriptor) -> bool {
+        group.generation == 0
+            || group.id != ShardId::CONTROLLER && self.context.claims.is_claimed(&group.range.start)
+    }
+}

@@ -1,0 +1,139 @@
+//! A node is ready exactly while it holds all of its voters.
+
+use zonemeta_node::NodeSettings;
+use zonemeta_protocol::{Directives, NodeId};
+use zonemeta_replication::row_keys;
+use zonemeta_storage::FileSystem;
+
+use crate::harness::*;
+use crate::moves::{move_to_new_node, start_move};
+
+fn count_disk_directories(cluster: &Cluster, node_id: NodeId) -> usize {
+    let names = cluster[node_id].disk.fs.list_directory("/data".as_ref()).unwrap();
+    names.iter().filter(|name| name.starts_with("disk-")).count()
+}
+
+#[track_caller]
+fn assert_unready(cluster: &mut Cluster, node_id: NodeId) {
+    cluster.assert_throughout(3 * SECOND, "the node is not ready", |cluster| !cluster.is_ready(node_id));
+}
+
+#[track_caller]
+fn finish_rebuild(cluster: &mut Cluster, node_id: NodeId) {
+    cluster.network.remove_all_rules();
+    cluster.wait_until("the node is ready", |cluster| cluster.is_ready(node_id));
+    assert!(cluster.find_replica(node_id, SHARD).unwrap().voters.contains(&node_id));
+}
+
+#[test]
+fn keep_abandoned_data_until_replicas_of_confirmed_map_are_rebuilt() {
+    let (mut cluster, [.., third]) = Cluster::start_with(0, |settings| settings.worker_count = 2);
+    // No map has this move.
+    let added = move_to_new_node(&mut cluster, SHARD, third);
+    cluster.is_controller_silent = true;
+    cluster.network.hold_messages(SHARD, Kind::SnapshotOffer);
+    cluster[added].get_node().unwrap().disk.abandon().unwrap();
+    cluster[added].cycle_power();
+    assert_unready(&mut cluster, added);
+    cluster.publish_descriptor(SHARD);
+    cluster.is_controller_silent = false;
+    assert_unready(&mut cluster, added);
+    assert_eq!(count_disk_directories(&cluster, added), 2);
+    finish_rebuild(&mut cluster, added);
+    cluster
+        .wait_until("the abandoned data is removed", |cluster| count_disk_directories(cluster, added) == 1);
+}
+
+#[test]
+fn continue_rebuild_after_restart_with_every_replica_of_stale_map() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    let other_shard = cluster.get_map().shards[1].id;
+    let added = move_to_new_node(&mut cluster, other_shard, third);
+    cluster.publish_descriptor(other_shard);
+    start_move(&mut cluster, SHARD, third, added);
+    cluster.wait_until("the replica has moved", |cluster| cluster.find_replica(third, SHARD).is_none());
+    cluster.is_controller_silent = true;
+    cluster.network.hold_messages(SHARD, Kind::SnapshotOffer);
+    cluster[added].wipe_disk();
+    assert_unready(&mut cluster, added);
+    assert!(cluster.find_replica(added, other_shard).unwrap().voters.contains(&added));
+    cluster[added].cycle_power();
+    assert_unready(&mut cluster, added);
+    cluster.publish_descriptor(SHARD);
+    cluster.is_controller_silent = false;
+    finish_rebuild(&mut cluster, added);
+}
+
+#[test]
+fn accept_map_of_returned_controller_only_after_leaders_could_report() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    cluster.is_controller_silent = true;
+    cluster[third].wipe_disk();
+    assert_unready(&mut cluster, third);
+    let answer_report = |interval| {
+        let directives = Directives { map_version: cluster.get_map().version, ..Directives::default() };
+        cluster.send_directives(third, directives);
+        cluster.run_for(interval * SECOND);
+        cluster.is_ready(third)
+    };
+    assert_eq!([5, 1, 1, 1, 1].map(answer_report), [false, false, false, false, true]);
+}
+
+#[test]
+fn stay_unready_after_erasing_replaced_replica_of_old_disk() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    cluster[third].power_off();
+    let old_disk = cluster[third].disk.copy_image();
+    cluster[third].wipe_disk();
+    cluster.wait_for_health();
+    cluster.network.hold_packets(|header| header.kind == Kind::SnapshotOffer);
+    cluster[third].replace_disk(old_disk);
+    assert_unready(&mut cluster, third);
+    assert_eq!(cluster.list_replicas(third), []);
+    finish_rebuild(&mut cluster, third);
+}
+
+#[test]
+fn stay_ready_through_split_move_and_restart_without_controller() {
+    let configure = |settings: &mut NodeSettings| settings.worker_count = 2;
+    let (mut cluster, [leader, successor, third]) = Cluster::start_with(0, configure);
+    // A node without replicas hears no peer for the first heartbeats of its first move.
+    let other_shard = cluster.get_map().shards[1].id;
+    let added = move_to_new_node(&mut cluster, other_shard, third);
+    cluster.is_controller_silent = true;
+    let assert_ready = |cluster: &mut Cluster, node_ids: &[NodeId]| {
+        cluster.assert_throughout(2 * SECOND, "the nodes are ready", |cluster| {
+            node_ids.iter().all(|&node_id| cluster.is_ready(node_id))
+        })
+    };
+    let node_ids = cluster.list_node_ids();
+    // The node's map has the child before its replica has applied the split.
+    cluster.network.isolate_replica(SHARD, third);
+    cluster.submit_split(leader);
+    assert_ready(&mut cluster, &node_ids);
+    cluster.publish_descriptor(CHILD);
+    assert_ready(&mut cluster, &node_ids);
+    cluster.network.remove_all_rules();
+    assert_ready(&mut cluster, &node_ids);
+    start_move(&mut cluster, CHILD, third, added);
+    assert_ready(&mut cluster, &node_ids);
+    assert_eq!(cluster.find_replica(third, CHILD), None);
+    cluster[third].cycle_power();
+    cluster.wait_until("the node is ready", |cluster| cluster.is_ready(third));
+    cluster[leader].power_off();
+    assert_ready(&mut cluster, &[successor, third, added]);
+}
+
+#[test]
+fn become_unready_until_damaged_rows_are_repaired() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    cluster.put_values(SHARD, 5, 1);
+    cluster.network.isolate_replica(SHARD, third);
+    for engine in cluster[third].disk.engines.borrow().values() {
+        row_keys::iter_position_spans(&cluster.get_map().shards[0].range)
+            .for_each(|span| engine.damage_span(span));
+    }
+    cluster.run_for(SECOND);
+    assert_unready(&mut cluster, third);
+    finish_rebuild(&mut cluster, third);
+}
