@@ -54,6 +54,7 @@ pub static FAULTS: &[Fault] = &[
     define_fault("power_loss", Nodes(|world, node, end| world.kill_process(node, StopKind::PowerLoss, end))),
     define_fault("graceful_stop", Nodes(World::drain_node)),
     define_fault("process_pause", Nodes(|world, node, end| world.get_conditions(node).process_paused_until = end)),
+    define_fault("machine_pause", Nodes(World::pause_machine)),
     define_fault("liveness_pause", Nodes(|world, node, end| world.get_conditions(node).liveness_paused_until = end)),
     define_fault("worker_pause", Nodes(World::pause_worker)),
     define_fault("slow_disk", Nodes(|world, node, end| world.get_conditions(node).disk_slow_until = end)),
@@ -95,6 +96,7 @@ static ADDITIONAL_FAULTS: &[(f64, Fault)] = &[
     (0.03, define_fault("unwitnessed_rollback", Damage(World::prepare_unwitnessed_rollback))),
     (0.02, define_fault("isolation_without_lease", Cluster(World::isolate_node_without_lease))),
     (0.04, define_fault("isolation_with_drift", Cluster(World::isolate_node_with_slow_clock))),
+    (0.04, define_fault("isolation_with_stopped_clock", Cluster(World::isolate_node_with_stopped_clock))),
 ];
 
 #[derive(Debug)]
@@ -240,6 +242,12 @@ impl World {
                 FaultEvent::StopIfDrained { node, process_number },
             );
         }
+    }
+
+    /// Pauses the process and stops its clock, as a hypervisor does.
+    pub fn pause_machine(&mut self, node: usize, end_time: Nanos) {
+        self.get_conditions(node).process_paused_until = end_time;
+        self.machines[node].clock.stop_clock(self.queue.get_time(), end_time);
     }
 
     fn pause_worker(&mut self, node: usize, end_time: Nanos) {

@@ -30,7 +30,10 @@ impl World {
         let mut replicas = Replicas::new();
         for (node, machine) in self.machines.iter().enumerate() {
             let workers = machine.get_member().into_iter().flat_map(|member| &member.workers);
-            for status in workers.flat_map(|thread| thread.worker.list_replicas(self.read_node_time(node))) {
+            for mut status in
+                workers.flat_map(|thread| thread.worker.list_replicas(self.read_node_time(node)))
+            {
+                status.has_lease &= !self.may_have_stale_lease(node);
                 replicas.entry(status.shard_id).or_default().push((get_node_id(node), status));
             }
         }

@@ -2,6 +2,8 @@
 //!
 //! Independent faults rarely coincide within the 20 to 500 ms in which a premature election overlaps a lease.
 
+use zonemeta_liveness::SUPPORT_DURATION;
+
 use crate::faults::MAX_RATE_ERROR;
 use crate::process::StopKind;
 use crate::scenario::get_zone;
@@ -58,6 +60,20 @@ impl World {
         self.isolate_node(node, time, end_time);
         self.machines[node].conditions.liveness_paused_until = end_time;
         true
+    }
+
+    /// The node resumes with leases that are valid by its clock, and serves clients before it hears of its successors.
+    pub fn isolate_node_with_stopped_clock(&mut self) -> bool {
+        let (node, time) = (self.random.draw_index(self.machines.len()), self.get_time());
+        self.pause_machine(node, self.faults_end_time.min(time + 2 * ISOLATION_DURATION));
+        self.isolate_node(node, time, time + 3 * ISOLATION_DURATION);
+        true
+    }
+
+    /// Whether the node may hold a lease from before its clock stopped.
+    pub fn may_have_stale_lease(&self, node: usize) -> bool {
+        let stopped_until = self.machines[node].clock.stopped_until;
+        stopped_until.is_some_and(|time| self.get_time() < time + SUPPORT_DURATION.as_nanos() as Nanos)
     }
 
     /// The isolated node's leases expire as late, and its followers' support as early, as the drift bound allows.

@@ -75,27 +75,36 @@ impl Wakeups {
     }
 }
 
-/// A machine's monotonic clock, which drifts, and its wall clock, which jumps.
+/// A machine's monotonic clock, which drifts and stops, and its wall clock, which jumps.
 #[derive(Clone, Copy)]
 pub struct Clock {
+    /// The monotonic clock is stopped until then.
     base_time: Nanos,
     base_reading: u64,
     /// Monotonic nanoseconds per [`Clock::TRUE_RATE`] true ones.
     rate: u64,
     pub wall_offset_ms: i64,
+    /// The end of the latest stop.
+    pub stopped_until: Option<Nanos>,
 }
 
 impl Clock {
     pub const TRUE_RATE: u64 = 1024;
 
     pub fn new(time: Nanos, reading: u64) -> Clock {
-        Clock { base_time: time, base_reading: reading, rate: Clock::TRUE_RATE, wall_offset_ms: 0 }
+        Clock {
+            base_time: time,
+            base_reading: reading,
+            rate: Clock::TRUE_RATE,
+            wall_offset_ms: 0,
+            stopped_until: None,
+        }
     }
 
     pub fn read_time(&self, time: Nanos) -> Now {
         Now {
             monotonic: MonotonicTime(
-                self.base_reading + (time - self.base_time) * self.rate / Clock::TRUE_RATE,
+                self.base_reading + time.saturating_sub(self.base_time) * self.rate / Clock::TRUE_RATE,
             ),
             wall_ms: (ORIGIN_WALL_MS + time / MILLISECOND).saturating_add_signed(self.wall_offset_ms),
         }
@@ -108,8 +117,14 @@ impl Clock {
     }
 
     pub fn set_rate(&mut self, time: Nanos, rate: u64) {
-        self.set_reading(time, self.read_time(time).monotonic.0);
+        self.set_reading(time.max(self.base_time), self.read_time(time).monotonic.0);
         self.rate = rate;
+    }
+
+    /// Stops the monotonic clock from `time` to `end_time`. A guest agent corrects the wall clock.
+    pub fn stop_clock(&mut self, time: Nanos, end_time: Nanos) {
+        self.set_reading(end_time.max(time).max(self.base_time), self.read_time(time).monotonic.0);
+        self.stopped_until = Some(self.base_time);
     }
 
     pub fn set_reading(&mut self, time: Nanos, reading: u64) {
