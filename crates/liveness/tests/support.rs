@@ -325,3 +325,30 @@ fn limit_peers_that_no_local_replica_needs() {
     assert_eq!(pair.nodes[GRANTOR].liveness.get_view().peers.len(), MAX_PEER_COUNT);
     assert!(pair.find_held_epoch().is_some());
 }
+
+/// Returns the holder's error in the grantor's wall clock, after it reads a heartbeat from before a pause.
+fn measure_wall_error_ms(pause_ms: u64, socket_delay_ms: u64) -> i64 {
+    let mut pair = Pair::start();
+    pair.run_for(100, |heartbeat| (heartbeat.to == get_node_id(GRANTOR)).then_some(1));
+    let mut heartbeat =
+        pair.sent.iter().rfind(|heartbeat| heartbeat.to == get_node_id(HOLDER)).unwrap().clone();
+    heartbeat.socket_delay = Duration::from_millis(socket_delay_ms);
+    pair.time_ms += pause_ms;
+    pair.in_flight.push((pair.time_ms, heartbeat));
+    pair.run_node(HOLDER);
+    assert!(pair.get_peer_view(HOLDER).is_live);
+    pair.get_peer_view(HOLDER).wall_offset_ms
+}
+
+#[test]
+fn measure_no_clock_error_from_heartbeat_that_waited_for_pause() {
+    // The heartbeat waits in the socket, or outside the machine. In the last case, a clock step inflates socket_delay.
+    for (pause_ms, socket_delay_ms) in [(3000, 3000), (7_200_000, 7_200_000), (7_200_000, 0), (0, 7_200_000)]
+    {
+        let error_ms = measure_wall_error_ms(pause_ms, socket_delay_ms);
+        assert!(
+            error_ms.abs() <= 100,
+            "error_ms={error_ms} with pause_ms={pause_ms}, socket_delay_ms={socket_delay_ms}"
+        );
+    }
+}

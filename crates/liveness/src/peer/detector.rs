@@ -12,7 +12,7 @@ use super::delay::decay_duration;
 use crate::{HEARTBEAT_INTERVAL, SUPPORT_DURATION};
 
 /// Leaves time for an election within the 10 s in which every shard must accept writes again.
-const MAX_FAILURE_TIMEOUT: Duration = Duration::from_secs(4);
+pub(super) const MAX_FAILURE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Longer silences lengthen the timeout no further, so that only a long round trip delays a failover beyond 2 s.
 const MAX_PEAK_SILENCE: Duration = Duration::from_millis(600);
 /// The time constant with which a long silence is forgotten.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use zonemeta_protocol::{MonotonicTime, NodeId};
 
 use self::delay::DelayEstimator;
-use self::detector::FailureDetector;
+use self::detector::{FailureDetector, MAX_FAILURE_TIMEOUT};
 use self::duplicate::DuplicateDetector;
 use self::loss::LossWindow;
 use crate::heartbeat::Echo;
@@ -224,7 +224,7 @@ impl Peer {
 
     fn update_view(&mut self, now: MonotonicTime, heartbeat: &Heartbeat, echo: Echo) {
         self.view.witnesses.record_witness(heartbeat.sender);
-        self.view.wall_offset_ms = (heartbeat.wall_ms as i64).saturating_sub((now.0 / 1_000_000) as i64);
+        self.measure_wall_offset(now, heartbeat, echo);
         self.view.disk = heartbeat.disk;
         self.view.processor = heartbeat.processor;
         self.view.is_draining = heartbeat.is_draining;
@@ -234,6 +234,18 @@ impl Peer {
         if let Some((epoch, duration)) = echo.support {
             let expires_at = echo.sent_at + duration.min(SUPPORT_DURATION).mul_f64(1.0 - DRIFT_MARGIN);
             self.view.received_support = Some(Support { epoch, expires_at });
+        }
+    }
+
+    /// The peer read its clock after it had held `echo`, and before `heartbeat` reached the socket. A pause of this node
+    /// can put any time between that and `now`.
+    fn measure_wall_offset(&mut self, now: MonotonicTime, heartbeat: &Heartbeat, echo: Echo) {
+        let max_age = (now - echo.sent_at).saturating_sub(echo.hold_time);
+        // A step of the wall clock inflates `socket_delay`.
+        let min_age = heartbeat.socket_delay.min(max_age);
+        if max_age - min_age <= MAX_FAILURE_TIMEOUT {
+            let sent_at_ms = (now.0 - min_age.as_nanos() as u64) / 1_000_000;
+            self.view.wall_offset_ms = (heartbeat.wall_ms as i64).saturating_sub(sent_at_ms as i64);
         }
     }
 
