@@ -222,6 +222,17 @@ impl Layout {
         }
     }
 
+    /// A running merge of `previous` then changes nothing, as after a range deletion.
+    pub fn replace_table(&mut self, previous: &Arc<Table>, table: &Arc<Table>) {
+        for index in 0..self.partitions.len() {
+            let new_run = Run::new(table, self.get_bounds(index));
+            let runs = &mut self.partitions[index].runs;
+            if let Some(position) = runs.iter().position(|run| Arc::ptr_eq(&run.table, previous)) {
+                runs.splice(position..=position, new_run);
+            }
+        }
+    }
+
     /// Splits the partitions above `max_bytes`, and joins neighbors below half of it where that needs no merge.
     pub fn balance_partitions(&mut self, max_bytes: u64) {
         let mut index = 0;

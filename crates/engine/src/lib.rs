@@ -117,6 +117,11 @@ impl TieredEngine {
         self.store.run_scrub(pace)
     }
 
+    /// Forgets the damage of the blocks that are readable again. A background thread does this every few seconds.
+    pub fn recheck_damage(&self) -> StorageResult<bool> {
+        self.store.recheck_damage()
+    }
+
     /// Reads the newest tables into the page cache.
     pub fn warm_page_cache(&self, pace: &mut Pace<'_>) -> StorageResult<()> {
         self.store.warm_page_cache(pace)

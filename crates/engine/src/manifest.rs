@@ -17,7 +17,7 @@ use zonemeta_storage::{BLOCK_BYTES, FileSystem, StorageError, StorageResult};
 use crate::keys::Bounds;
 use crate::layout::{Layout, Partition, Run, sum_run_bytes};
 use crate::local_rows::LocalRows;
-use crate::table::{Table, TableDescriptor, get_table_path, read_extent};
+use crate::table::{Table, TableDescriptor, get_table_path};
 use crate::transfer::{ChangeHistory, Staging};
 
 pub const MANIFEST_NAME: &str = "manifest";
@@ -134,15 +134,20 @@ impl Manifest {
     pub fn load(fs: &dyn FileSystem, directory: &Path) -> StorageResult<Manifest> {
         let reader = fs.open_direct_reader(&directory.join(MANIFEST_NAME))?;
         let length = reader.get_length()? as usize;
+        let mut error = describe_damage("fails its checksum");
         for extent in [0..length, 0..length / 2, length / 2..length] {
             let is_damaged = extent.len() < length;
-            let mut contents = read_extent(&*reader, extent)?.unwrap_or_default();
+            let mut contents = vec![0; extent.len()];
+            if let Err(read_error) = reader.read_at(extent.start as u64, &mut contents) {
+                error = read_error.into();
+                continue;
+            }
             contents.truncate(contents.len().saturating_sub(usize::from(is_damaged) * CHECKSUM_BYTES));
             if let Some((version, body)) = verify_contents(&contents) {
                 return Ok(Manifest { is_damaged, ..Manifest::decode_body(version, body, directory)? });
             }
         }
-        Err(describe_damage("fails its checksum"))
+        Err(error)
     }
 
     fn decode_body(version: u32, body: &[u8], directory: &Path) -> StorageResult<Manifest> {

@@ -1,12 +1,13 @@
 //! Reads all stored bytes from the device in turn, so that damage is found while peers still have the rows.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use zonemeta_storage::{KeySpan, StorageResult, subtract_spans};
 
-use crate::keys::KeyRange;
+use crate::keys::{Bounds, KeyRange};
 use crate::store::Store;
-use crate::table::{get_table_path, tolerate_missing_file};
+use crate::table::{Table, get_table_path, open_table_file, tolerate_missing_file};
 use crate::{CHUNK_BYTES, Pace};
 
 /// Four reads per second. A pass over 30 GB then takes eight hours.
@@ -49,6 +50,39 @@ impl Store {
             table.scrub_metadata((&*self.fs, &self.directory), &*reader, pace)?;
         }
         Ok(true)
+    }
+
+    /// Reads the damaged blocks again while any range awaits repair. A read error can pass, and may have hit the same
+    /// range on every replica. Returns false if no range is damaged.
+    pub fn recheck_damage(&self) -> StorageResult<bool> {
+        if self.list_damaged_spans().is_empty() {
+            return Ok(false);
+        }
+        for (&id, table) in &self.get_layout().list_stored_tables() {
+            if table.is_salvaged {
+                self.reopen_table(table)?;
+            } else if table.has_damage(Bounds { start: &[], end: None }) {
+                let path = get_table_path(&self.directory, id);
+                table.recheck_blocks(&*tolerate_missing_file(self.fs.open_direct_reader(&path))?)?;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Replaces `salvaged` if its stored metadata is readable again.
+    fn reopen_table(&self, salvaged: &Arc<Table>) -> StorageResult<()> {
+        if salvaged.reopened_table.get().is_none() {
+            let reader = open_table_file(&*self.fs, &self.directory, salvaged.get_id())?;
+            if let Some(table) = Table::read_metadata(salvaged.descriptor, reader)? {
+                salvaged.reopened_table.get_or_init(|| table.into());
+            }
+        }
+        if let Some(table) = salvaged.reopened_table.get() {
+            let is_salvaged = |other: &&mut Arc<Table>| Arc::ptr_eq(other, salvaged);
+            self.tables.lock().iter_mut().filter(is_salvaged).for_each(|other| *other = table.clone());
+            self.edit_layout(None, false, |layout| layout.replace_table(salvaged, table));
+        }
+        Ok(())
     }
 
     /// Returns the time between two calls of [`Store::run_scrub`] within a pass.

@@ -40,7 +40,7 @@ pub struct Store {
     /// Shared by the writes to the first buffer, and held exclusively to replace `version`.
     write_lock: CachePadded<RwLock<()>>,
     /// Held to compute a layout from the current one. Guards every table that has a file.
-    tables: Mutex<Vec<Arc<Table>>>,
+    pub tables: Mutex<Vec<Arc<Table>>>,
     /// The layout of the durable manifest, then those of failed saves, which may have taken effect. They keep
     /// their tables from being removed.
     saved_layouts: Mutex<Vec<Arc<Layout>>>,

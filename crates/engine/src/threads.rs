@@ -24,6 +24,9 @@ const TOMBSTONE_FLUSH_INTERVAL: Duration = Duration::from_secs(2);
 /// From the start of the process to that of the first scrub pass, and the least time between the starts of two.
 const FIRST_SCRUB_DELAY: Duration = Duration::from_secs(10);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
+const RECHECK_INTERVAL: Duration = Duration::from_secs(3);
+/// Rechecks take at most this fraction of the time, because a device may take seconds for each bad sector.
+const RECHECK_TIME_DIVISOR: u32 = 10;
 
 /// Dropping it abandons the work in progress, as a crash does.
 pub struct BackgroundThreads {
@@ -45,6 +48,7 @@ impl BackgroundThreads {
         };
         start_thread("flush".into(), WriteClass::Flush, BackgroundThread::run_until_failure)?;
         start_thread("scrub".into(), WriteClass::Scrub, BackgroundThread::scrub_until_failure)?;
+        start_thread("recheck".into(), WriteClass::Scrub, BackgroundThread::recheck_until_failure)?;
         store.coordinator.is_warming_cache.store(store.get_layout().get_size_bytes() > 0, Ordering::Relaxed);
         start_thread("warm-cache".into(), WriteClass::Scrub, BackgroundThread::warm_page_cache)?;
         for index in 0..merge_thread_count.max(1) {
@@ -90,7 +94,9 @@ impl BackgroundThread {
             let has_worked = match self.class {
                 WriteClass::Flush => {
                     if worked_at.elapsed() > TOMBSTONE_FLUSH_INTERVAL {
-                        self.store.request_early_flush()?;
+                        self.store
+                            .request_early_flush()
+                            .inspect_err(|error| self.store.coordinator.record_failure(error))?;
                     }
                     self.store.coordinator.check_failure()?;
                     self.store.is_flush_due() && {
@@ -119,6 +125,14 @@ impl BackgroundThread {
             while store.coordinator.run_unless_failed(scrub_chunk)? {
                 self.sleep_until(Instant::now() + store.compute_scrub_delay())?;
             }
+        }
+    }
+
+    fn recheck_until_failure(&self) -> StorageResult<()> {
+        loop {
+            let started_at = Instant::now();
+            self.store.coordinator.run_unless_failed(|| self.store.recheck_damage())?;
+            self.sleep_until(started_at + RECHECK_INTERVAL + started_at.elapsed() * RECHECK_TIME_DIVISOR)?;
         }
     }
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use serde::de::DeserializeOwned;
@@ -139,6 +139,7 @@ impl Disk {
             Ok(map) if map.cluster_id == initial_cluster.map.cluster_id => return Ok(map),
             Ok(_) => {}
             Err(StorageError::Corruption(reason)) => tracing::error!(reason, "ignoring the stored map"),
+            Err(error) if error.is_unreadable() => tracing::error!(%error, "ignoring the stored map"),
             Err(StorageError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => return Err(error),
         }
@@ -177,6 +178,24 @@ impl Disk {
             ..self.identity.clone()
         };
         Disk { identity, ..self.clone() }.write_identity()
+    }
+
+    /// Gives up what [`crate::open_node`] cannot read: the version file if that is unreadable, and otherwise the disk.
+    /// Requires [`crate::can_rebuild_node`].
+    pub fn abandon_unreadable(
+        fs: Arc<dyn FileSystem>,
+        directory: &Path,
+        node_id: NodeId,
+        random_ids: [u64; 2],
+    ) -> StorageResult<()> {
+        for path in [VERSION_FILE_NAME, IDENTITY_FILE_NAME].map(|name| directory.join(name)) {
+            if fs.read_file(&path).is_err_and(|error| StorageError::from(error).is_unreadable()) {
+                tracing::error!(?path, "replacing an unreadable file");
+                return Ok(fs.remove_file(&path)?);
+            }
+        }
+        tracing::error!("the disk stays unreadable; rebuilding its replicas from their peers");
+        Disk::open(fs, directory.into(), node_id, random_ids)?.abandon()
     }
 
     pub fn get_disk_id(&self) -> DiskId {
@@ -231,6 +250,19 @@ mod tests {
     use zonemeta_storage::memory::MemoryFileSystem;
 
     use super::*;
+
+    #[test]
+    fn give_up_only_what_an_unreadable_file_requires() {
+        for (name, expected_id) in [(VERSION_FILE_NAME, 1), (IDENTITY_FILE_NAME, 3)] {
+            let (fs, directory) = (Arc::new(MemoryFileSystem::new(0)), Path::new("/data"));
+            let open_disk = |id| Disk::open(fs.clone(), directory.into(), NodeId(1), [id; 2]);
+            open_disk(1).unwrap().load_cluster_version().unwrap();
+            fs.set_unreadable_file(Some(&directory.join(name)));
+            assert!(open_disk(2).is_err_and(|error| error.is_unreadable()));
+            Disk::abandon_unreadable(fs.clone(), directory, NodeId(1), [2; 2]).unwrap();
+            assert_eq!(open_disk(3).unwrap().get_disk_id(), DiskId(expected_id));
+        }
+    }
 
     #[test]
     fn refuse_directory_after_cluster_version_exceeds_wire_version() {

@@ -20,6 +20,11 @@ pub enum StorageError {
 }
 
 impl StorageError {
+    /// Whether the device has failed a read. Unlike [`StorageError::Corruption`], that may pass.
+    pub fn is_unreadable(&self) -> bool {
+        matches!(self, StorageError::Io(error) if error.kind() == std::io::ErrorKind::InvalidData)
+    }
+
     pub fn is_out_of_space(&self) -> bool {
         use std::io::ErrorKind::{QuotaExceeded, StorageFull};
         matches!(self, StorageError::Io(error) if matches!(error.kind(), StorageFull | QuotaExceeded))

@@ -29,6 +29,17 @@ fn add_path<T>(result: io::Result<T>, action: &str, path: &Path) -> io::Result<T
     result.map_err(|error| io::Error::new(error.kind(), format!("cannot {action} {path:?}: {error}")))
 }
 
+/// Linux reports a bad sector, or a failed checksum of the device or the file system, by these numbers.
+fn classify_read_error<T>(result: io::Result<T>, action: &str, path: &Path) -> io::Result<T> {
+    let result = result.map_err(|error| match Errno::from_io_error(&error) {
+        Some(Errno::IO | Errno::NODATA | Errno::ILSEQ | Errno::BADMSG | Errno::UCLEAN) => {
+            io::Error::new(io::ErrorKind::InvalidData, error)
+        }
+        _ => error,
+    });
+    add_path(result, action, path)
+}
+
 fn get_parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
@@ -61,7 +72,7 @@ impl FileSystem for OsFileSystem {
             _ = rustix::fs::fadvise(&file, 0, None, Advice::DontNeed);
             file.read_to_end(&mut contents)
         });
-        add_path(result, "read", path).map(|_| contents)
+        classify_read_error(result, "read", path).map(|_| contents)
     }
 
     fn open_reader(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
@@ -222,7 +233,7 @@ impl FileReader for OsReader {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.classify_read_error(self.file.read_exact_at(buffer, offset))
+        classify_read_error(self.file.read_exact_at(buffer, offset), "read", &self.path)
     }
 
     /// An error, like a file system without `RWF_NOWAIT`, is left to the blocking read that follows.
@@ -281,7 +292,7 @@ impl FileReader for DirectReader {
                 )?;
                 return reader.read_at(offset, buffer);
             }
-            result => reader.classify_read_error(result)?,
+            result => classify_read_error(result, "read", &reader.path)?,
         };
         let bytes = blocks[..length].get(skipped_bytes..skipped_bytes + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
@@ -296,7 +307,7 @@ impl FileReader for DirectReader {
 impl OsReader {
     fn open(path: &Path) -> io::Result<OsReader> {
         // Access times would cost journal writes. `O_NOATIME` is refused for a file of another user.
-        let file = add_path(fs::File::open(path), "open", path)?;
+        let file = classify_read_error(fs::File::open(path), "open", path)?;
         _ = rustix::fs::fcntl_setfl(&file, OFlags::NOATIME);
         _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
         Ok(OsReader { direct_file: OnceLock::new(), file, path: path.into() })
@@ -305,17 +316,6 @@ impl OsReader {
     fn try_enable_direct(&self) -> bool {
         let flags = rustix::fs::fcntl_getfl(&self.file);
         flags.and_then(|flags| rustix::fs::fcntl_setfl(&self.file, flags | OFlags::DIRECT)).is_ok()
-    }
-
-    /// Linux reports a bad sector, or a failed checksum of the device or the file system, by these numbers.
-    fn classify_read_error<T>(&self, result: io::Result<T>) -> io::Result<T> {
-        let result = result.map_err(|error| match Errno::from_io_error(&error) {
-            Some(Errno::IO | Errno::NODATA | Errno::ILSEQ | Errno::BADMSG | Errno::UCLEAN) => {
-                io::Error::new(io::ErrorKind::InvalidData, error)
-            }
-            _ => error,
-        });
-        add_path(result, "read", &self.path)
     }
 
     /// Also true if the kernel lacks or refuses `cachestat`.

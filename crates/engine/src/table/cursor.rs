@@ -78,7 +78,11 @@ impl<'a> TableCursor<'a> {
         self.block_index = block_index;
         (self.entry, self.row_count) = (Entry::default(), 0);
         let caches = match self.access {
-            Access::Scan { caches, .. } if self.sequential_count < MAX_CACHED_BLOCK_COUNT => Some(caches),
+            Access::Scan { caches, .. }
+                if self.sequential_count < MAX_CACHED_BLOCK_COUNT && !table.is_salvaged =>
+            {
+                Some(caches)
+            }
             _ => None,
         };
         self.block = caches.and_then(|caches| caches.get_block(table.get_id(), block_index));

@@ -6,7 +6,8 @@ use std::path::Path;
 
 use zonemeta_storage::{FileReader, FileSystem, StorageError, StorageResult};
 
-use super::block::{compute_checksum, verify_checksum};
+use super::block::{compute_checksum, read_block, slice_value, verify_checksum};
+use super::entries::visit_entries;
 use super::{Table, TableDescriptor, get_table_path};
 use crate::keys::{Bounds, KeyRange};
 use crate::{CHUNK_BYTES, Pace};
@@ -135,6 +136,27 @@ impl Table {
         Ok(first_index + extents.len())
     }
 
+    /// Reads the damaged blocks again, and forgets the damage of those that are intact both through `direct_reader` and
+    /// through the page cache.
+    pub fn recheck_blocks(&self, direct_reader: &dyn FileReader) -> StorageResult<()> {
+        let Some(damaged) = self.damaged_blocks.get() else { return Ok(()) };
+        let indexes = damaged.lock().clone();
+        for (index, extent) in indexes.into_iter().map(|index| (index, self.get_extent(index))) {
+            let is_intact = |reader| -> io::Result<bool> {
+                let verify = |stored: Vec<u8>| {
+                    read_block(self.get_id(), extent.start as u64, &stored, |list, values| {
+                        visit_entries(list, |_, entry| slice_value(values, entry).map(drop))
+                    })
+                };
+                Ok(read_extent(reader, extent.clone())?.is_some_and(|stored| verify(stored).is_ok()))
+            };
+            if is_intact(direct_reader)? && is_intact(&*self.reader)? {
+                damaged.lock().remove(&index);
+            }
+        }
+        Ok(())
+    }
+
     /// Rewrites the stored metadata from memory if it is damaged.
     pub fn scrub_metadata(
         &self,
@@ -149,9 +171,14 @@ impl Table {
         for (offset, expected) in chunks.filter(|_| !is_unreadable) {
             pace(expected.len())?;
             if read_extent(reader, offset..offset + expected.len())?.as_deref() != Some(expected) {
-                let mut file = fs.open_file(&get_table_path(directory, id))?;
-                file.write_through_cache(offset as u64, expected)?;
-                file.sync()?;
+                let result = fs.open_file(&get_table_path(directory, id)).and_then(|mut file| {
+                    file.write_through_cache(offset as u64, expected)?;
+                    file.sync()
+                });
+                // A write of part of a page fails if that page is unreadable. No row depends on this write.
+                if let Err(error) = result {
+                    tracing::warn!(%error, "cannot rewrite a table's index; each start recomputes it from the blocks");
+                }
             }
         }
         Ok(())

@@ -49,6 +49,10 @@ pub fn get_table_path(directory: &Path, id: u64) -> PathBuf {
     directory.join(format!("{id:010}{FILE_SUFFIX}"))
 }
 
+pub fn open_table_file(fs: &dyn FileSystem, directory: &Path, id: u64) -> StorageResult<Arc<dyn FileReader>> {
+    Ok(tolerate_missing_file(fs.open_reader(&get_table_path(directory, id)))?.into())
+}
+
 pub fn parse_table_name(name: &str) -> Option<u64> {
     name.strip_suffix(FILE_SUFFIX)?.parse().ok()
 }
@@ -74,6 +78,10 @@ pub struct Table {
     reader: Arc<dyn FileReader>,
     /// Their indexes. Unset until the first, so that reads of an intact table take no lock.
     damaged_blocks: OnceLock<Mutex<BTreeSet<usize>>>,
+    /// Whether the index is not the stored one. Its block numbers then differ, so the table uses no block cache.
+    pub is_salvaged: bool,
+    /// The table that has replaced this salvaged one. The reference keeps their file.
+    pub reopened_table: OnceLock<Arc<Table>>,
 }
 
 /// The outcome of a lookup in one table.
@@ -93,14 +101,20 @@ impl Table {
         key_bound: Option<&[u8]>,
         hash_seed: u64,
     ) -> StorageResult<Table> {
-        let reader: Arc<dyn FileReader> =
-            tolerate_missing_file(fs.open_reader(&get_table_path(directory, descriptor.id)))?.into();
-        let parse = |metadata: Vec<u8>| Table::parse_metadata(descriptor, &metadata, reader.clone());
-        let extent = descriptor.data_bytes as usize..reader.get_length()? as usize;
-        if let Some(table) = read_extent(&*reader, extent)?.and_then(parse) {
-            return Ok(table);
+        let reader = open_table_file(fs, directory, descriptor.id)?;
+        match Table::read_metadata(descriptor, reader.clone())? {
+            Some(table) => Ok(table),
+            None => Table::salvage_blocks(descriptor, reader, key_bound, hash_seed),
         }
-        Table::salvage_blocks(descriptor, reader, key_bound, hash_seed)
+    }
+
+    /// Returns `None` if the stored metadata is damaged.
+    pub fn read_metadata(
+        descriptor: TableDescriptor,
+        reader: Arc<dyn FileReader>,
+    ) -> StorageResult<Option<Table>> {
+        let metadata = read_extent(&*reader, descriptor.data_bytes as usize..reader.get_length()? as usize)?;
+        Ok(metadata.and_then(|metadata| Table::parse_metadata(descriptor, &metadata, reader)))
     }
 
     fn new(
@@ -117,6 +131,8 @@ impl Table {
             last_key: last_key.into(),
             reader,
             damaged_blocks: OnceLock::new(),
+            is_salvaged: false,
+            reopened_table: OnceLock::new(),
         }
     }
 

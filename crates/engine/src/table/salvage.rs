@@ -159,6 +159,6 @@ impl Table {
         let filter = Filter::from_bytes(&[u8::MAX; FILTER_BUCKET_BYTES]).expect("the filter has a bucket");
         let table = Table::new(descriptor, builder.build_index(), filter, &builder.last_key, reader);
         damaged_indexes.into_iter().for_each(|index| _ = table.record_damage(index));
-        Ok(table)
+        Ok(Table { is_salvaged: true, ..table })
     }
 }

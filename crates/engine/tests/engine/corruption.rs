@@ -204,6 +204,49 @@ fn rewrite_damaged_metadata_and_manifest_from_memory() {
 }
 
 #[test]
+fn read_every_row_again_after_read_errors_have_passed() {
+    let (fs, [path, _]) = create_disk(1);
+    fs.flip_bit(&path, 0).unwrap();
+    let engine = open_engine(&fs).unwrap();
+    fs.set_unreadable_file(Some(&path));
+    assert_eq!(count_damaged_rows(&engine), ROW_COUNT as usize);
+    fs.set_unreadable_file(None);
+    engine.recheck_damage().unwrap();
+    assert_eq!(engine.list_damaged_spans(), [engine.list_blocks()[0].span.clone()]);
+    assert_eq!(count_damaged_rows(&engine), count_stored_rows(&engine, 0..1));
+}
+
+#[test]
+fn finish_scrub_that_cannot_rewrite_unreadable_metadata() {
+    let (fs, [path, _]) = create_disk(1);
+    let engine = open_engine(&fs).unwrap();
+    fs.set_unreadable_file(Some(&path));
+    finish_scrub(&engine);
+    assert_eq!(engine.list_damaged_spans().len(), 1);
+}
+
+#[test]
+fn report_unreadable_manifest_as_read_error_and_not_as_corruption() {
+    let (fs, [_, path]) = create_disk(1);
+    fs.set_unreadable_file(Some(&path));
+    assert!(open_engine(&fs).is_err_and(|error| error.is_unreadable()));
+    fs.set_unreadable_file(None);
+    assert_eq!(count_damaged_rows(&open_engine(&fs).unwrap()), 0);
+}
+
+#[test]
+fn read_rows_of_table_that_was_unreadable_at_the_start() {
+    let (fs, [path, _]) = create_disk(1);
+    fs.set_unreadable_file(Some(&path));
+    let engine = open_engine(&fs).unwrap();
+    fs.set_unreadable_file(None);
+    engine.recheck_damage().unwrap();
+    assert_eq!(count_damaged_rows(&engine), 0);
+    finish_background_work(&engine).unwrap();
+    assert_eq!(count_damaged_rows(&open_engine(&fs).unwrap()), 0);
+}
+
+#[test]
 fn repair_a_truncated_or_missing_table() {
     let (fs, [path, _]) = create_disk(1);
     let source = open_engine(&fs).unwrap();

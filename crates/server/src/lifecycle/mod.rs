@@ -3,5 +3,6 @@
 pub(crate) mod join;
 pub(crate) mod member;
 pub(crate) mod process;
+mod read_errors;
 pub(crate) mod startup;
 pub(crate) mod termination;

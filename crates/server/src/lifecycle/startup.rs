@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use zonemeta_client::Client;
 use zonemeta_engine::TieredEngine;
-use zonemeta_node::{Opened, open_node};
+use zonemeta_node::{Disk, Opened, open_node};
 use zonemeta_storage::{Engine, FileSystem, OsFileSystem};
 use zonemeta_transport::{Identity, TlsContext};
 
@@ -16,6 +16,7 @@ use crate::host::ProcessState;
 use crate::lifecycle::join::join_cluster;
 use crate::lifecycle::member::{NodeSockets, run_member};
 use crate::lifecycle::process::{drain_node, exit_with_error, install_handlers};
+use crate::lifecycle::read_errors::retry_read_errors;
 use crate::liveness::heartbeat_codec::HeartbeatCodec;
 use crate::liveness::heartbeat_socket::bind_heartbeat_socket;
 use crate::monitoring::log_limiter::LogLimiter;
@@ -90,12 +91,15 @@ fn open_and_serve(process: Arc<ProcessState>, sockets: NodeSockets, client: Clie
         Ok(Arc::new(engine.start_threads(&process.scheduler, merge_thread_count)?) as Arc<dyn Engine>)
     };
     loop {
-        let seed = rand::random();
-        let opened = open_node(&settings, Arc::new(OsFileSystem), &open_engine, seed)
+        let open = || open_node(&settings, Arc::new(OsFileSystem), &open_engine, rand::random());
+        let opened = retry_read_errors(&process, open)
             .with_context(|| format!("cannot open data_directory {:?}", settings.data_directory))?;
         match opened {
-            Opened::Joining(joiner) => join_cluster(joiner, &process, &sockets.listener)?,
-            Opened::Member(node) => {
+            None => {
+                Disk::abandon_unreadable(Arc::new(OsFileSystem), directory, settings.node_id, rand::random())?
+            }
+            Some(Opened::Joining(joiner)) => join_cluster(joiner, &process, &sockets.listener)?,
+            Some(Opened::Member(node)) => {
                 create_reserve_file(directory)
                     .with_context(|| format!("cannot reserve space in {directory:?}"))?;
                 return run_member(*node, process, sockets, client);

@@ -29,6 +29,7 @@ struct State {
     /// The total length of the files in `names`.
     used_bytes: usize,
     remaining_operation_count: Option<u64>,
+    unreadable_inode: Option<InodeId>,
     random: SmallRng,
 }
 
@@ -49,6 +50,10 @@ fn get_parent(path: &Path) -> &Path {
 }
 
 impl State {
+    fn check_readable(&self, inode_id: InodeId) -> io::Result<()> {
+        if self.unreadable_inode == Some(inode_id) { Err(ErrorKind::InvalidData.into()) } else { Ok(()) }
+    }
+
     fn count_operation(&mut self) -> io::Result<()> {
         match &mut self.remaining_operation_count {
             Some(0) => return Err(io::Error::other("injected into file system")),
@@ -132,6 +137,7 @@ impl MemoryFileSystem {
             capacity_bytes: MemoryFileSystem::DEFAULT_CAPACITY_BYTES,
             used_bytes: 0,
             remaining_operation_count: None,
+            unreadable_inode: None,
             random: SmallRng::seed_from_u64(seed),
         })))
     }
@@ -144,6 +150,12 @@ impl MemoryFileSystem {
         let mut state = self.lock_state();
         state.count_operation()?;
         Ok(state)
+    }
+
+    /// Fails the reads of one file, and its writes, which would have to read a page first. `None` ends the failure.
+    pub fn set_unreadable_file(&self, path: Option<&Path>) {
+        let mut state = self.lock_state();
+        state.unreadable_inode = path.map(|path| state.find_inode_id(path).expect("the file exists"));
     }
 
     /// Lets `operation_count` more operations succeed and fails all later ones without effect, which is also
@@ -216,7 +228,8 @@ impl FileSystem for MemoryFileSystem {
 
     fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
         let state = self.begin_operation()?;
-        Ok(state.inodes[&state.find_inode_id(path)?].read_contents())
+        let inode_id = state.find_inode_id(path)?;
+        state.check_readable(inode_id).map(|()| state.inodes[&inode_id].read_contents())
     }
 
     fn open_reader(&self, path: &Path) -> io::Result<Box<dyn FileReader>> {
@@ -286,6 +299,7 @@ struct MemoryFile {
 impl MemoryFile {
     fn change_contents(&self, change: FileChange) -> io::Result<()> {
         let mut state = self.fs.begin_operation()?;
+        state.check_readable(self.inode_id)?;
         let length = state.get_inode(self.inode_id)?.get_length();
         let growth_bytes = change.get_resulting_length(length).saturating_sub(length) as u64;
         if growth_bytes > 0 && growth_bytes > state.get_available_bytes() {
@@ -316,7 +330,9 @@ impl FileReader for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.fs.begin_operation()?.get_inode(self.inode_id)?.read_at(offset as usize, buffer)
+        let mut state = self.fs.begin_operation()?;
+        state.check_readable(self.inode_id)?;
+        state.get_inode(self.inode_id)?.read_at(offset as usize, buffer)
     }
 
     /// Half of the reads miss the page cache.
