@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use tokio::sync::mpsc;
 use zonemeta_client::Client;
-use zonemeta_protocol::{ErrorCode, ListObjects, ListVersions, ObjectVersion, Timestamp};
+use zonemeta_protocol::{
+    BucketSummary, Error, ErrorCode, ListObjects, ListVersions, ObjectVersion, Timestamp, VersionPage,
+};
 
 use super::format::{Bucket, FORMAT_VERSION, Header, Line, LineReader, Object};
 use super::progress::Progress;
@@ -38,8 +40,10 @@ pub struct ExportArguments {
 /// What a file holds already.
 #[derive(Default)]
 struct ResumePoint {
+    size_bytes: u64,
     object_count: u64,
     bucket: String,
+    has_bucket_line: bool,
     /// The last key and version of `bucket`.
     last_object: Option<(String, u64)>,
 }
@@ -50,10 +54,11 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
     for bucket in &arguments.buckets {
         client.get_bucket(bucket).await?;
     }
+    let buckets = client.list_buckets().await?;
     let (sender, receiver) = mpsc::channel(QUEUED_PAGE_COUNT);
     let (file, header, start) = if arguments.resume {
-        let (file, header, start) =
-            reopen_file(&arguments.file).with_context(|| format!("cannot resume {:?}", arguments.file))?;
+        let (file, header, start) = reopen_file(&arguments.file, &buckets)
+            .with_context(|| format!("cannot resume {:?}", arguments.file))?;
         (Some(file), header, start)
     } else {
         let started_at = Timestamp(jiff::Timestamp::now().as_millisecond() as u64);
@@ -64,7 +69,7 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
     let writer = tokio::task::spawn_blocking(move || write_lines(file, receiver));
     let progress = Progress::new(start.object_count);
     let result = Exporter { client, timeout, sender, progress, object_count: start.object_count }
-        .export_buckets(&header, start)
+        .export_buckets(buckets, &header, start)
         .await;
     writer.await?.with_context(|| format!("cannot write {:?}", arguments.file))?;
     let object_count =
@@ -80,11 +85,21 @@ fn create_file(path: &Path) -> Result<Option<File>> {
     file.with_context(|| format!("cannot create {path:?}; to continue an export, pass --resume"))
 }
 
-/// Removes a partly written last line.
-fn reopen_file(path: &Path) -> Result<(File, Header, ResumePoint)> {
+fn build_bucket_line(bucket: &BucketSummary) -> Bucket {
+    Bucket {
+        name: bucket.name.clone(),
+        stripe_count: Some(bucket.stripe_count),
+        stripe_depth: Some(bucket.stripe_depth).filter(|&depth| depth > 0),
+        versioning: bucket.versioning,
+        version_floor: bucket.version_floor + MAX_VERSION_COUNTER,
+    }
+}
+
+/// Removes a partly written last line, and all lines of the last bucket if `buckets` has that name with other options.
+fn reopen_file(path: &Path, buckets: &[BucketSummary]) -> Result<(File, Header, ResumePoint)> {
     let mut file = OpenOptions::new().read(true).write(true).open(path)?;
     let mut reader = LineReader::new(BufReader::with_capacity(BUFFER_BYTES, &file));
-    let (mut start, mut size_bytes) = (ResumePoint::default(), 0);
+    let (mut start, mut recreated_bucket_start) = (ResumePoint::default(), None);
     loop {
         let line = reader.read_line();
         if !reader.get_raw_line().ends_with(b"\n") && !reader.has_ended {
@@ -95,15 +110,32 @@ fn reopen_file(path: &Path) -> Result<(File, Header, ResumePoint)> {
         }
         match line? {
             Some(Line::Header(_)) => {}
-            Some(Line::Bucket(bucket)) => (start.bucket, start.last_object) = (bucket.name, None),
+            Some(Line::Bucket(bucket)) => {
+                start = ResumePoint {
+                    bucket: bucket.name.clone(),
+                    has_bucket_line: true,
+                    last_object: None,
+                    ..start
+                };
+                let index = buckets.binary_search_by_key(&&bucket.name, |current| &current.name);
+                recreated_bucket_start = index
+                    .is_ok_and(|index| build_bucket_line(&buckets[index]) != bucket)
+                    .then_some(ResumePoint {
+                        bucket: bucket.name,
+                        has_bucket_line: false,
+                        last_object: None,
+                        ..start
+                    });
+            }
             Some(Line::Object(object)) => start.last_object = Some((object.key, object.version)),
             Some(Line::End { .. }) | None => bail!("the export is complete"),
         }
-        (start.object_count, size_bytes) = (reader.object_count, reader.size_bytes);
+        (start.object_count, start.size_bytes) = (reader.object_count, reader.size_bytes);
     }
-    ensure!(size_bytes > 0, "it has no complete line");
+    let start = recreated_bucket_start.unwrap_or(start);
+    ensure!(start.size_bytes > 0, "it has no complete line");
     let header = reader.header.context("it has no header, so `zonemeta export` did not write it")?;
-    file.set_len(size_bytes)?;
+    file.set_len(start.size_bytes)?;
     file.seek(SeekFrom::End(0))?;
     Ok((file, header, start))
 }
@@ -131,31 +163,46 @@ struct Exporter {
 }
 
 impl Exporter {
-    async fn export_buckets(mut self, header: &Header, mut start: ResumePoint) -> Result<u64> {
-        for bucket in self.client.list_buckets().await? {
+    async fn export_buckets(
+        mut self,
+        buckets: Vec<BucketSummary>,
+        header: &Header,
+        mut start: ResumePoint,
+    ) -> Result<u64> {
+        for bucket in buckets {
             if bucket.name < start.bucket
                 || !(header.buckets.is_empty() || header.buckets.contains(&bucket.name))
             {
                 continue;
             }
             let last_object = start.last_object.take().filter(|_| bucket.name == start.bucket);
-            if bucket.name != start.bucket {
-                let line = Bucket {
-                    name: bucket.name.clone(),
-                    stripe_count: Some(bucket.stripe_count),
-                    stripe_depth: Some(bucket.stripe_depth).filter(|&depth| depth > 0),
-                    versioning: bucket.versioning,
-                    version_floor: bucket.version_floor + MAX_VERSION_COUNTER,
-                };
-                self.sender.send(vec![Line::Bucket(line)]).await?;
+            if bucket.name != start.bucket || !start.has_bucket_line {
+                self.sender.send(vec![Line::Bucket(build_bucket_line(&bucket))]).await?;
             }
-            self.export_versions(bucket.name, last_object).await?;
+            self.export_versions(&bucket, last_object).await?;
         }
         self.sender.send(vec![Line::End { object_count: self.object_count }]).await?;
         Ok(self.object_count)
     }
 
-    async fn export_versions(&mut self, bucket: String, last_object: Option<(String, u64)>) -> Result<()> {
+    /// Returns `None` if the name of `bucket` now belongs to another bucket, whose versions need not fit its line.
+    async fn read_page(
+        &self,
+        bucket: &BucketSummary,
+        request: ListVersions,
+    ) -> Result<Option<VersionPage>, Error> {
+        let page = self.client.list_versions(request).await?;
+        let current = self.client.get_bucket(&bucket.name).await?;
+        Ok(((current.created_at, current.versioning) == (bucket.created_at, bucket.versioning))
+            .then_some(page))
+    }
+
+    async fn export_versions(
+        &mut self,
+        summary: &BucketSummary,
+        last_object: Option<(String, u64)>,
+    ) -> Result<()> {
+        let bucket = &summary.name;
         let (start_after, start_after_version) = last_object.unzip();
         let listing = ListObjects {
             bucket: bucket.clone(),
@@ -165,7 +212,7 @@ impl Exporter {
         let mut request = ListVersions { listing, start_after_version, include_content: true };
         let mut deadline = Instant::now() + self.timeout;
         loop {
-            let page = match self.client.list_versions(request.clone()).await {
+            let page = match self.read_page(summary, request.clone()).await {
                 // Only an empty bucket can be deleted.
                 Err(error) if error.code == ErrorCode::NoSuchBucket => return Ok(()),
                 Err(error) if is_transient(&error) && Instant::now() < deadline => {
@@ -174,6 +221,7 @@ impl Exporter {
                 }
                 result => result?,
             };
+            let Some(page) = page else { return Ok(()) };
             self.object_count += page.versions.len() as u64;
             let build_line = |version: ObjectVersion| Line::Object(Object::new(bucket.clone(), version));
             self.sender.send(page.versions.into_iter().map(build_line).collect()).await?;
