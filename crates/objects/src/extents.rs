@@ -2,17 +2,24 @@
 
 use std::collections::BTreeMap;
 
+use zonemeta_protocol::limits::MAX_INTEGER;
 use zonemeta_protocol::{HexBytes, Location};
 
 /// Up to this many pairs of locations, comparing all is cheaper than building a set.
 const MAX_COMPARED_PAIR_COUNT: usize = 256;
 /// The end of a location without a length, which extends to the end of its blob.
 const BLOB_END: u64 = u64::MAX;
+/// An empty location takes the first unit of a byte. It overlaps its copy and any location with that byte, but its
+/// subtraction leaves the byte.
+const UNITS_PER_BYTE: u64 = 2;
 
-/// Returns the start and the exclusive end. An empty location counts as one byte, so that it overlaps its copy.
+/// Returns the start and the exclusive end, in units. No location can start above [`MAX_INTEGER`], so one that ends
+/// there extends to the end of its blob.
 fn get_bounds(location: &Location) -> (u64, u64) {
-    let start = location.offset.unwrap_or(0);
-    (start, location.length.map_or(BLOB_END, |length| start.saturating_add(length.max(1))))
+    let offset = location.offset.unwrap_or(0).min(MAX_INTEGER);
+    let (start, length) =
+        (offset * UNITS_PER_BYTE, location.length.filter(|&length| length <= MAX_INTEGER - offset));
+    (start, length.map_or(BLOB_END, |length| start + (length * UNITS_PER_BYTE).max(1)))
 }
 
 fn is_same_blob(left: &Location, right: &Location) -> bool {
@@ -64,8 +71,9 @@ impl ExtentSet {
         for (blob, extents) in overlapping.0 {
             for (start, end) in extents.into_iter().flat_map(|extent| list_gaps(&self.0[&blob], extent)) {
                 let (volume_id, blob_id) = blob.clone();
-                let length = (end != BLOB_END).then(|| end - start);
-                locations.push(Location { volume_id, blob_id, offset: Some(start), length });
+                let offset = start / UNITS_PER_BYTE;
+                let length = (end != BLOB_END).then(|| end / UNITS_PER_BYTE - offset);
+                locations.push(Location { volume_id, blob_id, offset: Some(offset), length });
             }
         }
     }
@@ -109,16 +117,33 @@ mod tests {
             volume_id: random.random_range(0..2),
             blob_id: HexBytes::default(),
             offset: random.random_bool(0.9).then(|| random.random_range(0..20)),
-            length: random.random_bool(0.9).then(|| random.random_range(1..10)),
+            length: random.random_bool(0.9).then(|| random.random_range(0..10)),
         };
         (0..random.random_range(0..6)).map(|_| draw_location(random)).collect()
     }
 
     fn list_bytes(locations: &[Location]) -> BTreeSet<(u64, u64)> {
-        let bounds = locations.iter().map(|location| (location.volume_id, get_bounds(location)));
-        bounds
-            .flat_map(|(id, (start, end))| (start..end.min(BLOB_BYTES)).map(move |byte| (id, byte)))
-            .collect()
+        let bytes = locations.iter().flat_map(|&Location { volume_id, offset, length, .. }| {
+            let start = offset.unwrap_or(0);
+            (start..length.map_or(BLOB_BYTES, |length| start + length)).map(move |byte| (volume_id, byte))
+        });
+        bytes.collect()
+    }
+
+    #[test]
+    fn release_no_integer_above_the_limit() {
+        let build_extent =
+            |(offset, length)| Location { offset: Some(offset), length, ..Location::default() };
+        let limit = Some(MAX_INTEGER);
+        for (released, retained, expected) in [
+            (vec![(0, None)], (2, limit), (0, Some(2))),
+            (vec![(0, None)], (0, limit), (MAX_INTEGER, None)),
+            (vec![(0, limit), (2, limit)], (0, Some(3)), (3, None)),
+        ] {
+            let mut garbage = released.into_iter().map(build_extent).collect();
+            exclude_retained(&mut garbage, &[build_extent(retained)]);
+            assert_eq!(garbage, [build_extent(expected)]);
+        }
     }
 
     #[test]
