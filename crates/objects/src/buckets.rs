@@ -9,12 +9,12 @@ use zonemeta_protocol::{BucketId, BucketLayout, BucketState, Position, PositionR
 use zonemeta_replication::{MachineContext, ReplyId};
 use zonemeta_storage::{RowReader, ScanStep, StorageResult};
 
-use crate::collected::CollectedTable;
 use crate::machine::{ObjectMachine, ReadResult, start_read};
 use crate::pipeline::{Sequenced, Waiter};
 use crate::rows::{
     BUCKET_FAMILY, RECORD_FAMILY, UPLOAD_FAMILY, VERSION_FAMILY, encode_position_key, visit_rows,
 };
+use crate::tombstone_retention::RetentionTable;
 
 /// Ordered by precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ impl BucketStatus {
 pub(crate) struct BucketTable {
     /// The latest status, applied or not, of each bucket whose deletion was ever attempted.
     statuses: FxHashMap<BucketId, Sequenced<BucketStatus>>,
-    pub collected: CollectedTable,
+    pub retention: RetentionTable,
 }
 
 impl BucketTable {
@@ -39,8 +39,8 @@ impl BucketTable {
         let [start, end] = [&range.start, &range.end].map(|bound| encode_position_key(BUCKET_FAMILY, bound));
         let mut table = BucketTable::default();
         visit_rows(reader, &start, &end, |key, value| {
-            if CollectedTable::is_own_row(key) {
-                table.collected.load_row(value)?;
+            if RetentionTable::is_own_row(key) {
+                table.retention.load_row(value)?;
             } else {
                 // A row that was added for a split that then failed is never updated.
                 let (bucket_id, status): (BucketId, BucketStatus) = codec::decode(value)?;
@@ -82,6 +82,9 @@ impl ObjectMachine {
                 batch.put_row(&encode_position_key(BUCKET_FAMILY, &part.start), &value);
             }
             self.buckets.statuses.insert(bucket_id, Sequenced { value: status, sequence });
+            if status.state == BucketState::Deleted {
+                self.schedule_tombstone_purge(layout);
+            }
             self.seal_full_proposal();
         }
     }
@@ -96,8 +99,15 @@ impl ObjectMachine {
         }
     }
 
-    fn build_bucket_reply(&self, BucketStatus { attempt, state }: BucketStatus, is_empty: bool) -> Reply {
-        let (version_counter, shard_end) = (self.version_counter, self.range.end.clone());
+    fn build_bucket_reply(
+        &self,
+        layout: BucketLayout,
+        BucketStatus { attempt, state }: BucketStatus,
+        is_empty: bool,
+    ) -> Reply {
+        let version_counter =
+            self.version_counter.max(self.buckets.retention.compute_min_reported_counter(layout));
+        let shard_end = self.range.end.clone();
         Reply::BucketState { attempt, state, is_empty, version_counter, shard_end }
     }
 
@@ -113,7 +123,7 @@ impl ObjectMachine {
         if let Some(waiters) = self.pipeline.find_waiters(sequence) {
             waiters.push(Waiter::BucketReport(reply_id, layout));
         } else if status.state == BucketState::Open {
-            context.effects.responses.push((reply_id, Ok(self.build_bucket_reply(status, false))));
+            context.effects.responses.push((reply_id, Ok(self.build_bucket_reply(layout, status, false))));
         } else {
             let range = self.range.clone();
             start_read(context, move |reader| {
@@ -125,7 +135,7 @@ impl ObjectMachine {
 
     pub(crate) fn handle_emptiness(&mut self, context: &mut MachineContext<'_>, check: EmptinessCheck) {
         if self.buckets.get_status(check.layout.bucket_id).value == check.status {
-            let reply = self.build_bucket_reply(check.status, check.is_empty);
+            let reply = self.build_bucket_reply(check.layout, check.status, check.is_empty);
             context.effects.responses.push((check.reply_id, Ok(reply)));
         } else {
             // The bucket may have accepted writes during the check.

@@ -6,7 +6,7 @@
 
 use zonemeta_protocol::{
     ListEntry, Location, Operation, Position, Reply, ScanRequest, ScanResponse, ShardRequest, Uuid,
-    WriteOutcome, encode_key,
+    encode_key,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
 use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageResult};
@@ -14,7 +14,7 @@ use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageResult};
 use crate::extents::ExtentSet;
 use crate::lookup::{KeyRequest, KeyRows};
 use crate::machine::{ObjectMachine, ReadResult, Reserved, start_snapshot_read};
-use crate::pipeline::{Sequence, Sequenced};
+use crate::pipeline::Sequenced;
 use crate::record_row::RecordRow;
 use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY, PART_FAMILY, RECORD_FAMILY, VERSION_FAMILY};
 use crate::scan::{ContentBudget, scan_family};
@@ -84,22 +84,22 @@ impl ObjectMachine {
         }));
     }
 
-    /// `rows.outcome` is that of the applied garbage row. An unexpired one moves to a row of its own.
-    pub(crate) fn acknowledge_garbage(&mut self, request: &KeyRequest, rows: &KeyRows) -> Sequenced<Reply> {
-        let Some(Sequenced { value: outcome, .. }) = rows.outcome else {
-            return Sequenced { value: Reply::Done, sequence: Sequence::APPLIED };
-        };
-        let KeyRequest { position, uuid, .. } = request;
-        // The version is that of the released record, or of a later write that released it. A part has none.
-        if let WriteOutcome::Committed { version, revision: 1.. } = outcome.outcome {
-            self.record_collection(position, *uuid, version);
-        }
+    /// An unexpired outcome moves from the garbage row to a row of its own.
+    pub(crate) fn acknowledge_garbage(
+        &mut self,
+        context: &MachineContext<'_>,
+        request: &KeyRequest,
+        rows: &KeyRows,
+    ) -> StorageResult<Sequenced<Reply>> {
+        let Some(value) = &rows.garbage else { return Ok(Sequenced::from_applied(Reply::Done)) };
+        let (KeyRequest { position, uuid, .. }, outcome) = (request, rows::decode_outcome(value)?);
+        self.record_collection(context, position, *uuid, &rows::decode_garbage(value)?.locations);
         let (sequence, batch) = self.pipeline.open_proposal();
         batch.delete_row(&rows::encode_outcome_key(GARBAGE_FAMILY, position, *uuid));
         if rows::is_request_uuid(*uuid) && !self.clock.time.is_expired(*uuid) {
             self.write_outcome_row(position, *uuid, outcome, Vec::new());
         }
-        Sequenced { value: Reply::Done, sequence }
+        Ok(Sequenced { value: Reply::Done, sequence })
     }
 
     /// A bucket whose tombstone is applied gets no new outcome or garbage, so an empty range stays empty.

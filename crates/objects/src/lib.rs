@@ -7,9 +7,9 @@
 //! | `lookup` | Reads the rows that a write needs, one request per key at a time |
 //! | `related_rows` | The history, upload and part rows that some writes also need |
 //! | `write` | Deduplication and conditions |
-//! | `records`, `versions`, `uploads` | The row changes of each kind of write |
+//! | `records`, `versions`, `imports`, `uploads` | The row changes of each kind of write |
 //! | `garbage`, `extents` | Listing and acknowledgement of released locations |
-//! | `collected` | Which versions an import may not restore unasked |
+//! | `tombstones`, `tombstone_retention` | What an import may not restore unasked, and for how long that is known |
 //! | `buckets` | Bucket fences, tombstones and the emptiness check |
 //! | `scan`, `version_reads`, `upload_reads` | Bounded scans of a stripe, and reads of versions and parts |
 //! | `pipeline`, `in_flight` | Unapplied proposals, their rows, and the responses that wait for them |
@@ -19,12 +19,12 @@
 //! | `outcome_filter`, `empty_ranges`, `directory_cache` | Avoidable lookups and scans |
 
 mod buckets;
-mod collected;
 mod digest;
 mod directory_cache;
 mod empty_ranges;
 mod extents;
 mod garbage;
+mod imports;
 mod in_flight;
 mod lookup;
 mod machine;
@@ -40,6 +40,8 @@ mod scan;
 mod shard_time;
 mod stored_types;
 mod sweep;
+mod tombstone_retention;
+mod tombstones;
 mod upload_reads;
 mod uploads;
 mod validation;
@@ -51,3 +53,4 @@ pub use machine::{ObjectMachine, ObjectSettings};
 pub use machine_state::skip_lost_values;
 pub use memory::RequestMemory;
 pub use record_row::RecordRow;
+pub use tombstones::is_tombstone_key;

@@ -83,6 +83,8 @@ impl KeyWrite {
 pub(crate) struct KeyRows {
     pub record: Sequenced<Option<Bytes>>,
     pub outcome: Option<Sequenced<StoredOutcome>>,
+    /// The row that an acknowledgement names.
+    pub garbage: Option<Bytes>,
     pub related: Option<Box<RelatedRows>>,
 }
 
@@ -90,11 +92,12 @@ impl KeyRows {
     const EMPTY: KeyRows = KeyRows {
         record: Sequenced { value: None, sequence: Sequence::APPLIED },
         outcome: None,
+        garbage: None,
         related: None,
     };
 
     fn estimate_size_bytes(&self) -> usize {
-        self.record.value.as_ref().map_or(0, Bytes::len)
+        self.record.value.iter().chain(&self.garbage).map(Bytes::len).sum::<usize>()
             + self.related.as_ref().map_or(0, |related| related.estimate_size_bytes())
     }
 }
@@ -130,6 +133,8 @@ impl Lookup {
             let CachedRead::Ready(value) = read_row(&key)? else { return Ok(false) };
             self.rows.outcome =
                 value.as_deref().map(rows::decode_outcome).transpose()?.map(Sequenced::from_applied);
+            self.rows.garbage =
+                value.filter(|_| matches!(self.request.action, KeyAction::AcknowledgeGarbage));
             self.unread_families = other_families;
         }
         Ok(true)
@@ -246,7 +251,7 @@ impl ObjectMachine {
         };
         let is_record_unread = record.is_none();
         let rows =
-            KeyRows { record: record.unwrap_or(Sequenced::from_applied(None)), outcome, related: None };
+            KeyRows { record: record.unwrap_or(Sequenced::from_applied(None)), outcome, ..KeyRows::EMPTY };
         Lookup { request, rows, is_record_unread, unread_families, reservation: Ok(None) }
     }
 }

@@ -170,7 +170,8 @@ impl ObjectMachine {
         });
     }
 
-    fn start_loading(&mut self, context: &mut MachineContext<'_>) {
+    /// Returns whether the bucket table is loaded already.
+    pub(crate) fn start_loading(&mut self, context: &mut MachineContext<'_>) -> bool {
         if matches!(self.load_state, LoadState::NotStarted) {
             self.load_state = LoadState::Loading(Vec::new());
             let range = self.range.clone();
@@ -178,6 +179,7 @@ impl ObjectMachine {
                 BucketTable::load_rows(reader, &range).map(ReadResult::Buckets)
             });
         }
+        matches!(self.load_state, LoadState::Loaded)
     }
 
     fn handle_buckets(
@@ -348,11 +350,10 @@ impl StateMachine for ObjectMachine {
     }
 
     fn prepare_split(&mut self, context: &mut MachineContext<'_>, start: &Position) -> bool {
-        self.start_loading(context);
-        let is_loaded = matches!(self.load_state, LoadState::Loaded);
+        let is_loaded = self.start_loading(context);
         if is_loaded {
             self.copy_bucket_status(start);
-            self.write_collected_bounds(start);
+            self.write_retention_row(context, start);
         }
         is_loaded
     }

@@ -5,8 +5,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
-    Condition, EncodedRecord, ObjectContent, PackedRecord, RecordStamp, Uuid, WriteOutcome, codec,
-    get_uuid_time_ms, pack_record,
+    Condition, EncodedRecord, ImportedVersion, Mutation, ObjectContent, PackedRecord, Record, RecordStamp,
+    Uuid, WriteOutcome, codec, get_uuid_time_ms, pack_record,
 };
 use zonemeta_storage::StorageResult;
 
@@ -14,7 +14,7 @@ use crate::digest::{self, RequestDigest};
 use crate::rows::StoredOutcome;
 
 const UUID_TIME_BYTES: usize = 6;
-const MAX_TRAILER_BYTES: usize = 32;
+const MAX_TRAILER_BYTES: usize = 48;
 /// Most rows need no reallocation.
 const INITIAL_CAPACITY_BYTES: usize = 256;
 
@@ -26,6 +26,16 @@ pub(crate) enum StoredDigest {
     /// The same with [`Condition::IfAbsent`].
     PutIfAbsent,
     Explicit(RequestDigest),
+    /// The request was an import that committed a revision above its version. From cluster version 6 on.
+    Import(RequestDigest, ImportRevisions),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ImportRevisions {
+    /// The revision in the request.
+    pub source: u64,
+    /// The revision of the row before any relocation in this cluster. At least `source`.
+    pub committed: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,9 +78,13 @@ pub(crate) fn slice_record(mut value: Bytes) -> StorageResult<EncodedRecord> {
     Ok(value)
 }
 
-/// Returns the outcome of the write that created a version, which no relocation changes.
+/// Returns the outcome of the write that assigned a version, which no relocation changes.
 pub(crate) fn build_outcome(stamp: &RecordStamp) -> WriteOutcome {
     WriteOutcome::Committed { version: stamp.version, revision: stamp.version }
+}
+
+pub(crate) fn decode_row(value: Option<&Bytes>) -> StorageResult<Option<RecordRow<'_>>> {
+    value.map(|value| RecordRow::decode(value)).transpose()
 }
 
 /// A row, decoded up to its content.
@@ -94,19 +108,50 @@ impl<'a> RecordRow<'a> {
 
     pub fn compute_digest(&self) -> StorageResult<RequestDigest> {
         let condition = match self.digest {
-            StoredDigest::Explicit(digest) => return Ok(digest),
+            StoredDigest::Explicit(digest) | StoredDigest::Import(digest, _) => return Ok(digest),
             StoredDigest::Put => Condition::None,
             StoredDigest::PutIfAbsent => Condition::IfAbsent,
         };
         Ok(digest::hash_put(condition, &self.packed.decode_content()?))
     }
 
-    /// Returns the outcome of the put that wrote the record.
+    /// Returns the outcome of the write that created the row. For an import below cluster version 6, it is the one
+    /// that 0.2.0 derives, so it does not depend on the leader's release.
     pub fn compute_outcome(&self) -> StorageResult<StoredOutcome> {
-        Ok(StoredOutcome { outcome: build_outcome(&self.packed.stamp), digest: Some(self.compute_digest()?) })
+        let outcome = match self.digest {
+            StoredDigest::Import(_, revisions) => {
+                WriteOutcome::Committed { version: self.packed.stamp.version, revision: revisions.committed }
+            }
+            _ => build_outcome(&self.packed.stamp),
+        };
+        Ok(StoredOutcome { outcome, digest: Some(self.compute_digest()?) })
+    }
+
+    /// For a row that no import created, both revisions are its version.
+    pub(crate) fn find_import_revisions(&self) -> StorageResult<ImportRevisions> {
+        let RecordStamp { version, revision, .. } = self.packed.stamp;
+        let revision = match self.digest {
+            StoredDigest::Import(_, revisions) => return Ok(revisions),
+            _ if revision != version && self.is_imported() && self.matches_import_digest()? => revision,
+            _ => version,
+        };
+        Ok(ImportRevisions { source: revision, committed: revision })
+    }
+
+    /// Below cluster version 6, only the digest shows that an imported row has not been relocated.
+    fn matches_import_digest(&self) -> StorageResult<bool> {
+        let RecordStamp { version, revision, modified_at } = self.packed.stamp;
+        let record = Record { version, revision, modified_at, content: self.packed.decode_content()? };
+        let import = ImportedVersion {
+            record,
+            is_delete_marker: self.packed.is_delete_marker(),
+            restore_deleted: false,
+        };
+        Ok(digest::hash_write(Condition::None, &Mutation::Import(Box::new(import)))
+            == self.compute_digest()?)
     }
 
     pub fn is_imported(&self) -> bool {
-        matches!(self.digest, StoredDigest::Explicit(digest) if digest::is_import(digest))
+        matches!(self.digest, StoredDigest::Explicit(digest) | StoredDigest::Import(digest, _) if digest::is_import(digest))
     }
 }

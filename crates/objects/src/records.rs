@@ -1,7 +1,9 @@
 //! The row changes of puts and deletes, which every other write of a record builds on.
 
 use bytes::Bytes;
-use zonemeta_protocol::{Location, ObjectContent, Position, RecordStamp, Uuid, WriteOutcome, codec};
+use zonemeta_protocol::{
+    Location, ObjectContent, Position, RecordStamp, Uuid, WriteOutcome, codec, get_uuid_time_ms,
+};
 use zonemeta_storage::StorageResult;
 
 use crate::extents::exclude_retained;
@@ -12,7 +14,7 @@ use crate::write::Evaluation;
 
 impl Evaluation<'_> {
     /// Returns a row that holds this write's outcome. A delete marker has no `content`.
-    pub fn encode_row(&self, stamp: &RecordStamp, content: Option<&ObjectContent>) -> Bytes {
+    fn encode_row(&self, stamp: &RecordStamp, content: Option<&ObjectContent>) -> Bytes {
         encode_record(self.uuid, self.write.build_stored_digest(), stamp, content)
     }
 }
@@ -50,6 +52,8 @@ impl ObjectMachine {
         if evaluation.write.is_versioned {
             let marker = evaluation.encode_row(&stamp, None);
             self.write_version_row(evaluation.position, stamp.version, &marker);
+        } else {
+            self.record_key_deletion(evaluation.context, evaluation.position, stamp.version);
         }
         Ok(self.record_outcome(evaluation, build_outcome(&stamp), Vec::new()))
     }
@@ -68,7 +72,6 @@ impl ObjectMachine {
         } else {
             released = record.packed.decode_locations()?;
             exclude_retained(&mut released, retained_locations);
-            self.record_release(evaluation.position, record.uuid, record.packed.stamp.modified_at);
         }
         self.move_outcome(evaluation.position, record, released)
     }
@@ -125,7 +128,7 @@ impl ObjectMachine {
         released: Vec<Location>,
     ) {
         let (family, value) = if released.is_empty() {
-            self.sweep.record_row(uuid);
+            self.sweep.record_row(get_uuid_time_ms(uuid));
             (OUTCOME_FAMILY, codec::encode_stored(&outcome))
         } else {
             let garbage = Garbage { superseded_at_ms: self.clock.time.now_ms, locations: released };

@@ -1,18 +1,13 @@
 //! The rows beyond the record and the outcome that a write needs. Puts and deletes need none.
 
-use std::cell::LazyCell;
-
 use bytes::Bytes;
 use zonemeta_protocol::limits::MAX_PART_COUNT;
-use zonemeta_protocol::{
-    ImportedVersion, Location, Mutation, Part, Position, Relocation, WriteOutcome, codec,
-    estimate_location_bytes, get_uuid_time_ms,
-};
+use zonemeta_protocol::{Mutation, Part, Position, Relocation, codec, estimate_location_bytes};
 use zonemeta_storage::{RowReader, StorageResult};
 
-use crate::extents::ExtentSet;
+use crate::imports::Removals;
 use crate::lookup::KeyWrite;
-use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY, UploadRow};
+use crate::rows::{self, UploadRow};
 use crate::upload_reads::read_parts;
 
 #[derive(Default)]
@@ -25,10 +20,8 @@ pub(crate) struct RelatedRows {
     pub upload: Option<UploadRow>,
     /// By part number: the part that the write replaces, or all parts if it ends the upload.
     pub parts: Vec<Part>,
-    /// Whether a recorded outcome shows that a delete of the key is newer than an import.
-    pub has_newer_delete: bool,
-    /// Whether a garbage row of the key holds bytes of an import.
-    pub is_released: bool,
+    /// Only for an import without `restore_deleted`.
+    pub removals: Removals,
 }
 
 impl RelatedRows {
@@ -63,9 +56,6 @@ impl RelatedRows {
                 related.newest_versions =
                     rows::read_newest_versions(reader, position, usize::from(!has_record))?;
             }
-            Mutation::Import(import) if !has_record => {
-                related.has_newer_delete = has_newer_delete(reader, position, import)?;
-            }
             Mutation::PutPart { upload_id, part } => {
                 related.upload = read_upload(reader, position, *upload_id)?;
                 let replaced = reader.get(&rows::encode_part_key(position, *upload_id, part.part_number))?;
@@ -77,8 +67,11 @@ impl RelatedRows {
             Mutation::AbortUpload { upload_id } => related.read_whole_upload(reader, position, *upload_id)?,
             _ => {}
         }
-        if let Mutation::Import(import) = &write.mutation {
-            related.is_released = is_released(reader, position, &import.record.content.locations)?;
+        if let Mutation::Import(import) = &write.mutation
+            && !import.restore_deleted
+        {
+            let is_absent = !has_record && !write.is_versioned;
+            related.removals = Removals::read_rows(reader, position, &import.record, is_absent)?;
         }
         Ok(related)
     }
@@ -103,32 +96,4 @@ fn read_upload(
 ) -> StorageResult<Option<UploadRow>> {
     let value = reader.get(&rows::encode_upload_key(position, upload_id))?;
     Ok(value.as_deref().map(codec::decode).transpose()?)
-}
-
-/// The key is absent, so a delete is the last of the writes that changed its record. An unversioned bucket
-/// keeps no other trace of it.
-fn has_newer_delete(
-    reader: &dyn RowReader,
-    position: &Position,
-    import: &ImportedVersion,
-) -> StorageResult<bool> {
-    let mut is_found = false;
-    rows::visit_key_rows(reader, OUTCOME_FAMILY, position, |key, value| {
-        let time_ms = get_uuid_time_ms(rows::decode_outcome_key_uuid(key)?);
-        is_found = matches!(rows::decode_outcome(value)?.outcome, WriteOutcome::Committed { version, revision: 1.. }
-            if version >= import.record.version || time_ms >= import.record.modified_at.0);
-        Ok(!is_found)
-    })?;
-    Ok(is_found)
-}
-
-/// A collector deletes the bytes of a garbage row before it acknowledges the row.
-fn is_released(reader: &dyn RowReader, position: &Position, locations: &[Location]) -> StorageResult<bool> {
-    let (extents, mut is_found) = (LazyCell::new(|| ExtentSet::from_iter(locations)), false);
-    rows::visit_key_rows(reader, GARBAGE_FAMILY, position, |_, value| {
-        is_found =
-            rows::decode_garbage(value)?.locations.iter().any(|location| extents.overlaps_location(location));
-        Ok(!is_found)
-    })?;
-    Ok(is_found)
 }

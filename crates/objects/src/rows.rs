@@ -4,12 +4,13 @@
 //! |---|---|---|
 //! | [`RECORD_FAMILY`] | position | packed `Record`, request UUID and digest |
 //! | [`OUTCOME_FAMILY`] | position, `0x00`, UUID | [`StoredOutcome`] |
+//! | [`OUTCOME_FAMILY`] | position, `0x00`, `0xFF`, ID | an aborted [`StoredOutcome`], `Tombstone` |
 //! | [`GARBAGE_FAMILY`] | position, `0x00`, UUID | [`StoredOutcome`], [`Garbage`] |
 //! | [`VERSION_FAMILY`] | position, `0x00`, inverted version | as a record; a delete marker has no content |
 //! | [`UPLOAD_FAMILY`] | position, `0x00`, upload ID | `UploadRow` |
 //! | [`PART_FAMILY`] | position, `0x00`, upload ID, part number | `Part` |
 //!
-//! The outcome of an unexpired request ID is in one of the first three. Rows with garbage outlive their outcome, so they have a
+//! The outcome of an unexpired request ID is in one of the first three families. Rows with garbage outlive their outcome, so they have a
 //! family of their own that the sweep never reads.
 
 use std::collections::BTreeMap;
@@ -27,7 +28,7 @@ pub const OUTCOME_FAMILY: u8 = 3;
 pub const GARBAGE_FAMILY: u8 = 4;
 pub const VERSION_FAMILY: u8 = 5;
 pub const UPLOAD_FAMILY: u8 = 6;
-/// The status and the collected versions of a bucket, keyed by the first position of each of its stripes in the shard.
+/// The status and the tombstone retention of a bucket, keyed by the first position of each of its stripes in the shard.
 pub const BUCKET_FAMILY: u8 = 7;
 pub const PART_FAMILY: u8 = 8;
 

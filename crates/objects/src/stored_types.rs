@@ -3,15 +3,27 @@
 use zonemeta_protocol::{BucketState, WriteFailure, WriteOutcome, declare_stored_types};
 
 use crate::buckets::BucketStatus;
-use crate::collected::CollectedBounds;
 use crate::machine_state::MachineState;
 use crate::record_row::{StoredDigest, Trailer};
 use crate::rows::{Garbage, StoredOutcome, UploadRow};
 use crate::shard_time::WallTracking;
+use crate::tombstone_retention::{CollectedBounds, TombstoneUsage};
+use crate::tombstones::Tombstone;
 
 declare_stored_types!(
     "rows",
-    [BucketStatus, CollectedBounds, Garbage, MachineState, StoredOutcome, Trailer, UploadRow, WallTracking],
+    [
+        BucketStatus,
+        CollectedBounds,
+        Garbage,
+        MachineState,
+        StoredOutcome,
+        Tombstone,
+        TombstoneUsage,
+        Trailer,
+        UploadRow,
+        WallTracking
+    ],
     nested_enums = [BucketState, StoredDigest, WriteFailure, WriteOutcome]
 );
 

@@ -1,15 +1,17 @@
-//! Purges the outcome rows of expired request IDs (safety rule 10).
+//! Purges the outcome rows of expired request IDs (safety rule 10), and discarded tombstones.
 //!
 //! Outcome rows are ordered by key, not by time, so a pass reads them all. It is paced by the rate at which
 //! they are written, and does not start while few can have expired.
 
-use zonemeta_protocol::{PositionRange, Uuid, get_uuid_time_ms};
+use zonemeta_protocol::{Position, PositionRange, STRIPE_PREFIX_BYTES, get_uuid_time_ms};
 use zonemeta_replication::MachineContext;
 use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageResult};
 
 use crate::machine::{ObjectMachine, ReadResult, start_read};
 use crate::pipeline::Sequence;
 use crate::rows::{OUTCOME_FAMILY, decode_outcome_key_uuid, encode_position_key};
+use crate::tombstone_retention::Retention;
+use crate::tombstones::is_tombstone_key;
 
 /// The sweep keeps up with the writes once one row in this many has expired.
 const SCANNED_ROWS_PER_WRITTEN_ROW: usize = 4;
@@ -24,7 +26,7 @@ const MAX_ROW_BUDGET: usize = 1 << 18;
 const MAX_PASSES_PER_RETENTION: u64 = 8;
 
 pub(crate) struct Sweep {
-    /// No outcome row has a lower UUID time. `None` if there is no row. Replicated.
+    /// No outcome row has a lower UUID time. `None` if no row awaits a pass. Replicated.
     pub oldest_ms: Option<u64>,
     pass: Option<Pass>,
 }
@@ -44,6 +46,7 @@ struct Pass {
 pub(crate) struct SweepStep {
     horizon_ms: u64,
     expired_keys: Vec<Vec<u8>>,
+    tombstone_keys: Vec<Vec<u8>>,
     oldest_kept_ms: Option<u64>,
     unused_row_count: usize,
     /// `None` at the end of the pass.
@@ -82,11 +85,11 @@ impl Sweep {
         Sweep { oldest_ms, pass: None }
     }
 
-    /// Accounts for a new outcome row.
-    pub fn record_row(&mut self, uuid: Uuid) {
-        lower_bound(&mut self.oldest_ms, get_uuid_time_ms(uuid));
+    /// Accounts for a new row that a pass must visit once `time_ms` has expired.
+    pub fn record_row(&mut self, time_ms: u64) {
+        lower_bound(&mut self.oldest_ms, time_ms);
         if let Some(pass) = &mut self.pass {
-            lower_bound(&mut pass.oldest_ms, get_uuid_time_ms(uuid));
+            lower_bound(&mut pass.oldest_ms, time_ms);
             pass.raise_budget(SCANNED_ROWS_PER_WRITTEN_ROW);
         }
     }
@@ -97,7 +100,8 @@ impl ObjectMachine {
         let horizon_ms = self.clock.time.horizon_ms;
         let delay_ms = self.clock.get_retention_ms() / MAX_PASSES_PER_RETENTION;
         let is_due = self.sweep.oldest_ms.is_some_and(|oldest_ms| oldest_ms + delay_ms < horizon_ms);
-        if is_due && self.sweep.pass.is_none() {
+        // The bucket table decides which tombstones a pass purges.
+        if is_due && self.sweep.pass.is_none() && self.start_loading(context) {
             self.sweep.pass = Some(Pass::new(&self.range, self.pipeline.get_last_sequence()));
         }
         let applied = self.pipeline.get_applied_sequence();
@@ -108,11 +112,19 @@ impl ObjectMachine {
     }
 
     /// The proposal that deletes the rows also carries a horizon above them.
-    pub(crate) fn handle_sweep_step(&mut self, context: &mut MachineContext<'_>, step: SweepStep) {
+    pub(crate) fn handle_sweep_step(&mut self, context: &mut MachineContext<'_>, mut step: SweepStep) {
         if step.horizon_ms > self.clock.time.horizon_ms {
             // The horizon has moved back, so the step may have found new rows.
             self.sweep.pass = None;
             return;
+        }
+        for key in step.tombstone_keys {
+            let stripe_start = Position(key[1..=STRIPE_PREFIX_BYTES].to_vec().into());
+            match self.update_retention(context, &stripe_start, 0) {
+                Retention::Permanent => {}
+                Retention::Temporary => lower_bound(&mut step.oldest_kept_ms, step.horizon_ms),
+                Retention::Discarded => step.expired_keys.push(key),
+            }
         }
         for key in &step.expired_keys {
             self.pipeline.open_proposal().1.delete_row(key);
@@ -154,7 +166,9 @@ fn find_expired_rows(
     let mut step = SweepStep { horizon_ms, cursor, unused_row_count, ..SweepStep::default() };
     for key in keys {
         let time_ms = get_uuid_time_ms(decode_outcome_key_uuid(&key)?);
-        if time_ms < horizon_ms {
+        if is_tombstone_key(&key) {
+            step.tombstone_keys.push(key);
+        } else if time_ms < horizon_ms {
             step.expired_keys.push(key);
         } else {
             lower_bound(&mut step.oldest_kept_ms, time_ms);

@@ -4,9 +4,11 @@ use zonemeta_protocol::limits::{
     MAX_IMPORTED_COUNTER, MAX_KEY_BYTES, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, validate_range,
 };
 use zonemeta_protocol::{
-    BucketId, Error, ImportedVersion, KeyQuery, Mutation, Position, Rejection, ScanKind, ScanRequest,
-    ShardRequest, Uuid, WriteRequest, decode_key,
+    BucketId, Error, KeyQuery, Mutation, Position, Rejection, ScanKind, ScanRequest, ShardRequest, Uuid,
+    decode_key,
 };
+
+use crate::lookup::KeyWrite;
 
 /// A scan bound is a key or prefix, plus a suffix that selects a position among or after its rows.
 const MAX_BOUND_BYTES: usize = MAX_KEY_BYTES + 24;
@@ -37,9 +39,6 @@ fn validate_fields(request: &ShardRequest) -> Result<(), Error> {
         ShardRequest::Write(write) => {
             validate_uuid(write.uuid)?;
             write.mutation.validate()?;
-            if let Mutation::Import(import) = &write.mutation {
-                validate_import(import, write)?;
-            }
             &write.position
         }
         ShardRequest::Scan(scan) => return validate_scan(scan),
@@ -53,7 +52,10 @@ fn validate_fields(request: &ShardRequest) -> Result<(), Error> {
     validate_key_position(position)
 }
 
-fn validate_import(import: &ImportedVersion, write: &WriteRequest) -> Result<(), Error> {
+/// Checks an import against its bucket's options. A deleted bucket must answer first, since the client then continues
+/// with a bucket that may have other options.
+pub(crate) fn validate_import(write: &KeyWrite) -> Result<(), Error> {
+    let Mutation::Import(import) = &write.mutation else { return Ok(()) };
     if import.is_delete_marker && !write.is_versioned {
         return Err(Error::invalid_argument("is_delete_marker is true; expected a bucket with versioning"));
     }

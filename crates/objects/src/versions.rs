@@ -1,22 +1,17 @@
-//! The writes that name a version: its deletion, its relocation and its import.
+//! The writes that name a version: its deletion and its relocation.
 //!
 //! Invariant: the newest version of a key is its current record unless it is a delete marker. All other
 //! versions and all markers are history rows.
 
-use bytes::Bytes;
-use zonemeta_protocol::{ImportedVersion, Record, RecordStamp, Relocation, WriteFailure, WriteOutcome};
+use zonemeta_protocol::{RecordStamp, Relocation, WriteOutcome};
 use zonemeta_storage::StorageResult;
 
 use crate::extents::exclude_retained;
 use crate::machine::ObjectMachine;
-use crate::record_row::{RecordRow, StoredDigest, build_outcome, encode_record};
+use crate::record_row::{RecordRow, StoredDigest, decode_row, encode_record};
 use crate::related_rows::RelatedRows;
 use crate::rows;
 use crate::write::Evaluation;
-
-fn decode_row(value: Option<&Bytes>) -> StorageResult<Option<RecordRow<'_>>> {
-    value.map(|value| RecordRow::decode(value)).transpose()
-}
 
 impl ObjectMachine {
     pub(crate) fn delete_version(
@@ -30,18 +25,20 @@ impl ObjectMachine {
         let mut released = Vec::new();
         if let Some(record) = current {
             released = record.packed.decode_locations()?;
-            self.record_release(position, evaluation.uuid, record.packed.stamp.modified_at);
             self.move_outcome(position, record, Vec::new())?;
             self.write_record_row(position, None);
         } else if let Some(row) = decode_row(related.version.as_ref())? {
             released = row.packed.decode_locations()?;
-            self.record_release(position, evaluation.uuid, row.packed.stamp.modified_at);
             self.pipeline.open_proposal().1.delete_row(&rows::encode_version_key(position, version));
         }
         if current.is_some() || evaluation.record.is_none() {
             self.promote_newest_version(evaluation, related, version)?;
         }
+        self.record_version_deletion(evaluation.context, position, version);
         let version = self.assign_version(evaluation);
+        if current.is_some() && !evaluation.write.is_versioned {
+            self.record_key_deletion(evaluation.context, position, version);
+        }
         Ok(self.record_outcome(evaluation, WriteOutcome::Committed { version, revision: version }, released))
     }
 
@@ -86,10 +83,12 @@ impl ObjectMachine {
         let mut content = row.packed.decode_content()?;
         let mut released = std::mem::replace(&mut content.locations, relocation.locations.clone());
         exclude_retained(&mut released, &content.locations);
-        self.record_release(evaluation.position, evaluation.uuid, row.packed.stamp.modified_at);
         let stamp = RecordStamp { revision: self.assign_version(evaluation), ..row.packed.stamp };
         // The digest covers the original locations.
-        let digest = StoredDigest::Explicit(row.compute_digest()?);
+        let digest = match row.digest {
+            StoredDigest::Put | StoredDigest::PutIfAbsent => StoredDigest::Explicit(row.compute_digest()?),
+            digest => digest,
+        };
         let value = encode_record(row.uuid, digest, &stamp, Some(&content));
         match current {
             Some(_) => self.write_record_row(evaluation.position, Some(value)),
@@ -97,54 +96,5 @@ impl ObjectMachine {
         }
         let outcome = WriteOutcome::Committed { version: stamp.version, revision: stamp.revision };
         Ok(self.record_outcome(evaluation, outcome, released))
-    }
-
-    pub(crate) fn import_version(
-        &mut self,
-        evaluation: &Evaluation<'_>,
-        related: &RelatedRows,
-        import: &ImportedVersion,
-    ) -> StorageResult<WriteOutcome> {
-        let Record { version, revision, modified_at, ref content } = import.record;
-        let newest_history = decode_row(related.newest_versions.first())?;
-        let latest = evaluation.record.as_ref().or(newest_history.as_ref());
-        let is_new_latest = latest.is_none_or(|row| row.packed.stamp.version < version);
-        let is_accepted = match latest {
-            None => !related.has_newer_delete,
-            // Versions from one source order its writes. A write to this cluster has an unrelated version.
-            Some(row) if is_new_latest => row.is_imported() || row.packed.stamp.modified_at < modified_at,
-            Some(row) => {
-                evaluation.write.is_versioned
-                    && row.packed.stamp.version != version
-                    && related.version.is_none()
-            }
-        };
-        if !is_accepted {
-            return Ok(self.record_failure(evaluation, WriteFailure::NotImported));
-        }
-        // Disk format 4 did not record which garbage was acknowledged.
-        let is_legacy_version = evaluation.write.bucket_created_at_ms < self.clock.time.wall.upgraded_at_ms
-            && version <= evaluation.write.version_base + self.legacy_version_counter;
-        let may_be_collected = related.is_released
-            || is_legacy_version
-            || (evaluation.write.is_recreated && version <= evaluation.write.version_base)
-            || self.buckets.collected.may_contain(evaluation.position, &import.record);
-        if may_be_collected && !import.restore_deleted && !content.locations.is_empty() {
-            return Ok(self.record_failure(evaluation, WriteFailure::MayBeCollected));
-        }
-        self.version_counter =
-            self.version_counter.max(revision.saturating_sub(evaluation.write.version_base));
-        let stamp = RecordStamp { version, revision, modified_at };
-        let value = evaluation.encode_row(&stamp, (!import.is_delete_marker).then_some(content));
-        if is_new_latest {
-            self.supersede_record(evaluation, &content.locations)?;
-            if !import.is_delete_marker {
-                self.write_record_row(evaluation.position, Some(value));
-                return Ok(build_outcome(&stamp));
-            }
-            self.write_record_row(evaluation.position, None);
-        }
-        self.write_version_row(evaluation.position, version, &value);
-        Ok(self.record_outcome(evaluation, build_outcome(&stamp), Vec::new()))
     }
 }

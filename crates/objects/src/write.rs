@@ -14,12 +14,13 @@ use crate::machine::ObjectMachine;
 use crate::pipeline::{Sequence, Sequenced};
 use crate::record_row::{RecordRow, StoredDigest, build_outcome};
 use crate::rows::StoredOutcome;
-use crate::validation::get_bucket_id;
+use crate::validation::{get_bucket_id, validate_import};
 
 type Answer = Sequenced<Result<WriteOutcome, Rejection>>;
 
 /// A write that is neither a duplicate nor rejected, so it records an outcome.
 pub(crate) struct Evaluation<'a> {
+    pub context: &'a MachineContext<'a>,
     pub position: &'a Position,
     pub uuid: Uuid,
     pub write: &'a KeyWrite,
@@ -37,7 +38,7 @@ impl ObjectMachine {
     ) -> StorageResult<()> {
         self.clock.advance_time(context.now.monotonic, context.median_clock);
         let answer = if let KeyAction::AcknowledgeGarbage = request.action {
-            self.acknowledge_garbage(request, rows).map(Ok)
+            self.acknowledge_garbage(context, request, rows)?.map(Ok)
         } else {
             self.evaluate_request(context, request, rows)?.map(|answer| answer.map(Reply::Outcome))
         };
@@ -75,7 +76,7 @@ impl ObjectMachine {
             None => self.record_fence(request),
             Some(write) => {
                 let now = context.get_timestamp();
-                self.execute_write(&Evaluation { position, uuid, write, record, now }, rows)?
+                self.execute_write(&Evaluation { context, position, uuid, write, record, now }, rows)?
             }
         };
         Ok(Sequenced { value: Ok(outcome), sequence: self.pipeline.get_last_sequence() })
@@ -144,6 +145,9 @@ impl ObjectMachine {
                     write.version_base,
                     self.version_counter + 1
                 ))
+            }
+            (_, Some(write)) if let Err(error) = validate_import(write) => {
+                Rejection::InvalidArgument(error.message)
             }
             (_, Some(write)) if !context.disk_fullness.has_room_for(&write.mutation, write.is_versioned) => {
                 Rejection::InsufficientStorage

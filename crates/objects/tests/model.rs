@@ -216,7 +216,7 @@ impl Simulation {
             if key[0] == RECORD_FAMILY {
                 let row = RecordRow::decode(value).unwrap();
                 self.apply_write(find_write(row.uuid.as_bytes()), row.packed.stamp.version);
-            } else if key[0] == OUTCOME_FAMILY {
+            } else if key[0] == OUTCOME_FAMILY && !zonemeta_objects::is_tombstone_key(key) {
                 let write_index = find_write(&key[key.len() - 16..]);
                 if let WriteOutcome::Committed { version, .. } =
                     codec::decode::<StoredOutcome>(value).unwrap().outcome

@@ -8,7 +8,6 @@ use common::*;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use zonemeta_client::ListingMerge;
 use zonemeta_objects::rows::{PART_FAMILY, UPLOAD_FAMILY};
 use zonemeta_protocol::limits::{MAX_IMPORTED_COUNTER, MAX_KEY_BYTES, MAX_PART_COUNT};
 use zonemeta_protocol::*;
@@ -19,39 +18,6 @@ const NOT_IMPORTED: WriteOutcome = WriteOutcome::Failed(WriteFailure::NotImporte
 fn execute_mutation(shard: &mut Shard, key: &str, is_versioned: bool, mutation: Mutation) -> Answer {
     let request = build_write(key, shard.generate_uuid(), Condition::None, mutation);
     shard.execute_request(set_bucket_properties(request, 0, is_versioned))
-}
-
-fn list_all_versions(
-    shard: &mut Shard,
-    mut request: ListObjects,
-    start_after_version: Option<u64>,
-) -> VersionPage {
-    let (kind, mut all) = (ScanKind::Versions { include_content: true }, VersionPage::default());
-    loop {
-        let mut merge =
-            ListingMerge::with_kind(LAYOUT, &request, kind, start_after_version.map(KeySuffix::from_version))
-                .unwrap();
-        let page = loop {
-            for (stripe_index, scan) in std::iter::from_fn(|| merge.poll_scan()).collect::<Vec<_>>() {
-                let Ok(Reply::Scan(response)) = shard.execute_request(ShardRequest::Scan(scan)) else {
-                    panic!("the scan failed")
-                };
-                merge.handle_scan(stripe_index, response);
-            }
-            if let Some(Output::Versions(page)) = merge.take_output() {
-                break page;
-            }
-        };
-        assert!(
-            page.versions.len() + page.common_prefixes.len() <= request.max_keys.unwrap_or(1000) as usize
-        );
-        all.versions.extend(page.versions);
-        all.common_prefixes.extend(page.common_prefixes);
-        request.continuation_token = page.next_continuation_token;
-        if request.continuation_token.is_none() {
-            return all;
-        }
-    }
 }
 
 /// Returns whether each version of each key is a delete marker.
@@ -111,7 +77,7 @@ fn list_every_version_once_across_pages_and_incomplete_scans() {
             max_keys: *[None, Some(1), Some(3)].choose(random).unwrap(),
             ..ListObjects::default()
         };
-        let page = list_all_versions(&mut shard, request, start_after_version);
+        let page = list_all_versions(&mut shard, LAYOUT, request, start_after_version);
         let listed = page
             .versions
             .into_iter()
@@ -129,7 +95,7 @@ fn list_every_large_record_in_pages_of_bounded_size() {
     for key in &keys {
         shard.put_object(key, &locations);
     }
-    let page = list_all_versions(&mut shard, ListObjects::default(), None);
+    let page = list_all_versions(&mut shard, LAYOUT, ListObjects::default(), None);
     assert!(page.versions.iter().map(|entry| &entry.key).eq(&keys));
     assert!(page.versions.iter().all(|entry| entry.record.content.locations == locations));
 }
@@ -253,7 +219,8 @@ fn restore_a_version_whose_bytes_may_be_collected_only_on_request() {
         assert_eq!(shard.get_record("key"), None);
 
         assert_eq!(get_version(import_record(&mut shard, &record, true)), record.version);
-        let never_released = Record { version: 2, revision: 2, modified_at: Timestamp(1), ..record };
+        let content = ObjectContent { locations: vec![build_location(2)], ..ObjectContent::default() };
+        let never_released = Record { version: 2, revision: 2, modified_at: Timestamp(1), content };
         assert_eq!(get_version(import_record(&mut shard, &never_released, false)), 2);
     }
 }

@@ -52,6 +52,8 @@ pub struct MachineContext<'a> {
     pub now: Now,
     pub median_clock: MedianClock,
     pub disk_fullness: DiskFullness,
+    /// Rows may have no format that is newer than this.
+    pub cluster_version: u32,
     /// Holds every applied entry. Only [`Engine::get_cached`] and [`Engine::create_snapshot`] may be called.
     pub engine: &'a Arc<dyn Engine>,
     pub effects: &'a mut MachineEffects,
@@ -66,7 +68,7 @@ impl MachineContext<'_> {
 
 /// An error from any method stops the node.
 pub trait StateMachine: Send {
-    /// Called only for a leader. Its answer is sent only if a lease or a quorum has confirmed that since `request`
+    /// Called only for a leader. Its answer is sent only if a commit or a round has confirmed that since `request`
     /// arrived, so any applied state from now on is a linearizable answer.
     /// `request` is untrusted input, but an object shard receives only
     /// positions in its range.

@@ -11,6 +11,7 @@ use super::{BucketContents, RecordedCall};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum WriteResult {
+    /// `revision` is 0 for an import whose outcome was not looked up, since its response has none.
     Committed {
         version: u64,
         revision: u64,
@@ -158,7 +159,7 @@ fn convert_result(call: &RecordedCall) -> Option<WriteResult> {
         (Ok(Output::Relocated(relocated)), _) => (relocated.version, relocated.revision),
         (Ok(Output::UploadWritten(written)), _) => (written.upload_id, 0),
         (Ok(Output::Imported(imported)), Some((_, Mutation::Import(import)))) if imported.is_imported => {
-            (import.record.version, import.record.version)
+            (import.record.version, 0)
         }
         (Ok(Output::Outcome(Outcome::Committed { version, revision })), _) => (*version, *revision),
         (Ok(Output::Imported(_)), _) => return Some(WriteResult::NotImported),
@@ -182,6 +183,17 @@ impl KeyHistory<'_> {
     fn add_request(&mut self, calls: &[&RecordedCall]) -> Result<(), String> {
         let mut results: Vec<_> =
             calls.iter().filter_map(|call| Some((convert_result(call)?, call.completed_at))).collect();
+        let reported_revision = results.iter().find_map(|(result, _)| match *result {
+            WriteResult::Committed { revision: revision @ 1.., .. } => Some(revision),
+            _ => None,
+        });
+        if calls.iter().any(|call| matches!(call.result, Ok(Output::Imported(_)))) {
+            for (result, _) in &mut results {
+                if let WriteResult::Committed { revision: revision @ 0, .. } = result {
+                    *revision = reported_revision.unwrap_or(0);
+                }
+            }
+        }
         results.sort_by_key(|&(result, completed_at)| (result == WriteResult::NotCommitted, completed_at));
         let Some(&(result, completed_at)) = results.first() else {
             self.has_unresolved_write |= calls

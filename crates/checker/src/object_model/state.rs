@@ -22,6 +22,8 @@ struct Version {
     /// `None` for a delete marker.
     content: Option<ObjectContent>,
     imported_time: Option<Timestamp>,
+    /// The revision that an import requested, and the one that it committed.
+    imported_revisions: Option<(u64, u64)>,
     completion: Option<(Condition, UploadCompletion)>,
 }
 
@@ -121,7 +123,7 @@ impl KeyState {
         revision: u64,
     ) -> Option<()> {
         match mutation {
-            Mutation::Import(import) => return self.import_version(import),
+            Mutation::Import(import) => return self.import_version(import, revision),
             Mutation::PutPart { upload_id, .. } | Mutation::AbortUpload { upload_id } => {
                 (version == *upload_id).then_some(())?
             }
@@ -167,31 +169,46 @@ impl KeyState {
         }
     }
 
-    fn import_version(&mut self, import: &ImportedVersion) -> Option<()> {
-        let Record { version, revision, modified_at, content } = import.record.clone();
-        let is_permitted = match self.versions.last_key_value() {
+    fn import_version(&mut self, import: &ImportedVersion, reported_revision: u64) -> Option<()> {
+        let Record { version, revision: source_revision, modified_at, content } = import.record.clone();
+        let latest = self.versions.last_key_value();
+        let is_permitted = match latest {
             None => true,
             Some((&latest, stored)) if latest < version => {
                 stored.imported_time.is_some() || modified_at >= self.start_time
             }
-            Some(_) => self.is_versioned && !self.versions.contains_key(&version),
+            Some(_) => !self.may_skip_import(import),
         };
+        let replaced =
+            self.versions.get_key_value(&version).or(latest.filter(|(latest, _)| **latest < version));
+        let revision = replaced
+            .filter(|&(&version, stored)| {
+                !self.is_versioned
+                    || stored.revision != stored.imported_revisions.map_or(version, |(source, _)| source)
+            })
+            .map_or(source_revision, |(_, stored)| source_revision.max(stored.revision + 1));
         self.max_number = self.max_number.max(revision);
-        let content = (!import.is_delete_marker).then_some(content);
-        is_permitted.then(|| {
-            self.insert_version(
-                version,
-                Version { revision, content, imported_time: Some(modified_at), completion: None },
-            )
-        })
+        let stored = Version {
+            revision,
+            content: (!import.is_delete_marker).then_some(content),
+            imported_time: Some(modified_at),
+            imported_revisions: Some((source_revision, revision)),
+            completion: None,
+        };
+        (is_permitted && [0, revision].contains(&reported_revision))
+            .then(|| self.insert_version(version, stored))
     }
 
-    /// Whether a newer write, or a delete of which only the outcome remains, can explain a skipped import.
-    fn may_skip_import(&self, version: u64) -> bool {
+    /// Whether the same record, a newer write or an earlier delete can explain a skipped import.
+    fn may_skip_import(&self, import: &ImportedVersion) -> bool {
+        let version = import.record.version;
         match self.versions.last_key_value() {
-            None => !self.is_versioned && self.max_number > 0,
+            None => !import.restore_deleted && !self.is_versioned && self.max_number > 0,
             Some((&latest, stored)) if latest < version => stored.imported_time.is_none(),
-            Some(_) => !self.is_versioned || self.versions.contains_key(&version),
+            Some(_) => self
+                .versions
+                .get(&version)
+                .map_or(!self.is_versioned, |stored| !stored.is_relocated_by(import)),
         }
     }
 
@@ -205,9 +222,7 @@ impl KeyState {
                 !self.is_repeated_completion(condition, mutation)
                     && self.find_failure(condition, mutation) == Some(code)
             }
-            (WriteResult::NotImported, Mutation::Import(import)) => {
-                self.may_skip_import(import.record.version)
-            }
+            (WriteResult::NotImported, Mutation::Import(import)) => self.may_skip_import(import),
             (WriteResult::NotImported | WriteResult::NotCommitted, _) => false,
         }
     }
@@ -288,6 +303,16 @@ impl KeyState {
 }
 
 impl Version {
+    fn is_relocated_by(&self, ImportedVersion { record, is_delete_marker, .. }: &ImportedVersion) -> bool {
+        let locations = record.content.locations.clone();
+        let relocated = self.content.clone().map(|content| ObjectContent { locations, ..content });
+        self.imported_revisions
+            .is_some_and(|(source, committed)| source < record.revision && committed == self.revision)
+            && self.imported_time == Some(record.modified_at)
+            && !is_delete_marker
+            && relocated.as_ref() == Some(&record.content)
+    }
+
     fn matches_record(&self, record: &Record, has_content: bool) -> bool {
         let mut content = self.content.clone().unwrap_or_default();
         if !has_content {

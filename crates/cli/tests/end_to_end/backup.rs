@@ -77,6 +77,22 @@ fn restore_every_version_and_keep_versions_increasing() {
 }
 
 #[test]
+fn export_a_bucket_again_that_was_recreated_before_the_resumption() {
+    let cluster = get_shared_cluster();
+    let (bucket, directory) = (cluster.connect_http(0).create_bucket(), tempfile::tempdir().unwrap());
+    let path = directory.path().join("export.jsonl");
+    run_line(&cluster, &format!("put {bucket} a --size 1 --checksum 00")).expect_success();
+    let interrupted = export_file(&cluster, &path, &format!("--bucket {bucket}"));
+    fs::write(&path, &interrupted[..interrupted.find(r#"{"end""#).unwrap()]).unwrap();
+    for line in ["delete NAME a", "bucket delete NAME", "bucket create NAME --versioning", "delete NAME b"] {
+        run_line(&cluster, &line.replace("NAME", &bucket)).expect_success();
+    }
+    let resumed =
+        export_file(&cluster, &path, "--resume").replace(&bucket, &crate::http::generate_bucket_name());
+    assert_eq!(import_text(&cluster, resumed, "").expect_json()["imported_count"], 1);
+}
+
+#[test]
 fn keep_a_newer_write() {
     let cluster = get_shared_cluster();
     let bucket = cluster.connect_http(0).create_bucket();
@@ -147,6 +163,24 @@ fn restore_a_collected_version_only_on_request() {
         client.call_operation("delete_bucket", json!({"bucket": bucket})).expect_success();
     }
     assert_eq!(import_text(&cluster, &text, "--restore-deleted").expect_json()["imported_count"], 1);
+}
+
+#[test]
+fn restore_versions_that_a_deleted_bucket_cannot_have_held() {
+    // Imports of other tests would raise the version counters that the deletion reports.
+    let cluster = DevCluster::start(3);
+    for line in [
+        "bucket create photos",
+        "put photos a --size 0 --checksum 00",
+        "delete photos a",
+        "bucket delete photos",
+    ] {
+        run_line(&cluster, line).expect_success();
+    }
+    let bucket_line = json!({"bucket": {"name": "photos", "version_floor": 1_u64 << 45}});
+    let text = format!("{bucket_line}\n{}", format_object("photos", "a", 5_000_000));
+    assert_eq!(import_text(&cluster, text, "").expect_json()["imported_count"], 1);
+    import_text(&cluster, format_object("photos", "b", 1), "").expect_failure(4, "--restore-deleted");
 }
 
 #[test]

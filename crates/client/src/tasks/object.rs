@@ -150,7 +150,8 @@ impl ObjectTask {
                 version_base: bucket.version_base,
                 is_versioned: bucket.is_versioned,
                 signature: entry.signature,
-                is_recreated: entry.get_max_deleted_version() > 0,
+                is_recreated: matches!(&**mutation, Mutation::Import(import)
+                    if import.record.version <= entry.get_max_deleted_version()),
                 bucket_created_at_s: match **mutation {
                     Mutation::Import(_) => u32::try_from(bucket.created_at.0 / 1000).unwrap_or(u32::MAX),
                     _ => 0,

@@ -62,6 +62,7 @@ impl Controller {
             now: self.now,
             median_clock: MedianClock { earliest_ms: self.now.wall_ms, latest_ms: self.now.wall_ms },
             disk_fullness: Default::default(),
+            cluster_version: zonemeta_protocol::WIRE_VERSION,
             engine: &self.engine,
             effects: &mut self.effects,
         };

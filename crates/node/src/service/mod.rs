@@ -23,6 +23,7 @@ use self::unconfirmed::{PendingRequest, UnconfirmedAnswer};
 use crate::admission::{Caller, EffectBuffer, Sample};
 use crate::effect::{JobResult, catch_damage};
 use crate::load::LoadMeter;
+use crate::shared_map::SharedMap;
 use crate::worker::NodeContext;
 use crate::{Effect, Job};
 
@@ -38,6 +39,7 @@ pub(crate) struct Service {
     /// The applied index at which the service began. No other service of the shard has it.
     pub id: u64,
     pub load: LoadMeter,
+    shared_map: Arc<SharedMap>,
     machine: Box<dyn StateMachine>,
     machine_effects: MachineEffects,
     callers: FxHashMap<ReplyId, PendingRequest>,
@@ -85,6 +87,7 @@ impl Service {
             term,
             id: replica.get_applied_index(),
             load: LoadMeter::new(now),
+            shared_map: Arc::clone(&node.map),
             machine,
             machine_effects: MachineEffects::default(),
             callers: FxHashMap::default(),
@@ -218,6 +221,7 @@ impl Service {
             now,
             median_clock,
             disk_fullness,
+            cluster_version: self.shared_map.get_cluster_version(),
             engine: &context.engine,
             effects: &mut self.machine_effects,
         };

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use zonemeta_objects::rows::{GARBAGE_FAMILY, Garbage, StoredOutcome};
-use zonemeta_objects::{ObjectMachine, ObjectSettings};
+use zonemeta_client::ListingMerge;
+use zonemeta_objects::rows::{GARBAGE_FAMILY, Garbage, OUTCOME_FAMILY, StoredOutcome};
+use zonemeta_objects::{ObjectMachine, ObjectSettings, is_tombstone_key};
 use zonemeta_protocol::*;
 use zonemeta_replication::*;
 use zonemeta_storage::memory::{EngineFaults, MemoryEngine};
@@ -29,6 +30,7 @@ pub struct Shard {
     pub now: Now,
     pub median_clock: MedianClock,
     pub disk_fullness: DiskFullness,
+    pub cluster_version: u32,
     pub read_jobs: Vec<ReadJob>,
     /// The outputs of jobs that have run and whose machine has not received them.
     pub read_outputs: Vec<ReadOutput>,
@@ -67,6 +69,7 @@ impl Shard {
             now: Now { monotonic: MonotonicTime(0), wall_ms: START_MS },
             median_clock: MedianClock { earliest_ms: START_MS, latest_ms: START_MS },
             disk_fullness: DiskFullness::Available,
+            cluster_version: WIRE_VERSION,
             read_jobs: Vec::new(),
             read_outputs: Vec::new(),
             proposals: VecDeque::new(),
@@ -86,6 +89,7 @@ impl Shard {
             now: self.now,
             median_clock: self.median_clock,
             disk_fullness: self.disk_fullness,
+            cluster_version: self.cluster_version,
             engine: &engine,
             effects: &mut effects,
         };
@@ -240,10 +244,19 @@ impl Shard {
         (uuid, get_version(self.execute_request(build_put(key, uuid, locations))))
     }
 
+    /// Omits tombstones.
     pub fn list_rows(&self, family: u8) -> Vec<Vec<u8>> {
+        self.list_selected_rows(family, |key| family != OUTCOME_FAMILY || !is_tombstone_key(key))
+    }
+
+    pub fn count_tombstones(&self) -> usize {
+        self.list_selected_rows(OUTCOME_FAMILY, is_tombstone_key).len()
+    }
+
+    fn list_selected_rows(&self, family: u8, is_selected: impl Fn(&[u8]) -> bool) -> Vec<Vec<u8>> {
         let mut values = Vec::new();
-        let mut collect_value = |_: &[u8], value: &[u8]| {
-            values.push(value.to_vec());
+        let mut collect_value = |key: &[u8], value: &[u8]| {
+            values.extend(is_selected(key).then(|| value.to_vec()));
             ScanStep::Continue
         };
         self.engine.scan_fully(&[family], &[family + 1], &mut collect_value).unwrap();
@@ -258,6 +271,40 @@ impl Shard {
             self.list_rows(GARBAGE_FAMILY).into_iter().flat_map(decode_row).collect();
         locations.sort();
         locations
+    }
+}
+
+pub fn list_all_versions(
+    shard: &mut Shard,
+    layout: BucketLayout,
+    mut request: ListObjects,
+    start_after_version: Option<u64>,
+) -> VersionPage {
+    let (kind, mut all) = (ScanKind::Versions { include_content: true }, VersionPage::default());
+    loop {
+        let mut merge =
+            ListingMerge::with_kind(layout, &request, kind, start_after_version.map(KeySuffix::from_version))
+                .unwrap();
+        let page = loop {
+            for (stripe_index, scan) in std::iter::from_fn(|| merge.poll_scan()).collect::<Vec<_>>() {
+                let Ok(Reply::Scan(response)) = shard.execute_request(ShardRequest::Scan(scan)) else {
+                    panic!("the scan failed")
+                };
+                merge.handle_scan(stripe_index, response);
+            }
+            if let Some(Output::Versions(page)) = merge.take_output() {
+                break page;
+            }
+        };
+        assert!(
+            page.versions.len() + page.common_prefixes.len() <= request.max_keys.unwrap_or(1000) as usize
+        );
+        all.versions.extend(page.versions);
+        all.common_prefixes.extend(page.common_prefixes);
+        request.continuation_token = page.next_continuation_token;
+        if request.continuation_token.is_none() {
+            return all;
+        }
     }
 }
 

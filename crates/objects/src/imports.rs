@@ -1,0 +1,184 @@
+//! The import of a version: whether it is skipped, refused or executed, and its row changes.
+
+use std::cell::LazyCell;
+
+use zonemeta_protocol::{
+    ImportedVersion, Location, ObjectContent, Position, Record, RecordStamp, Timestamp, VERSION_6,
+    WriteFailure, WriteOutcome, get_uuid_time_ms,
+};
+use zonemeta_storage::{RowReader, StorageResult};
+
+use crate::extents::{ExtentSet, exclude_retained};
+use crate::machine::ObjectMachine;
+use crate::record_row::{ImportRevisions, RecordRow, StoredDigest, decode_row, encode_record};
+use crate::related_rows::RelatedRows;
+use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY};
+use crate::tombstones::{Tombstone, compute_fingerprint, visit_tombstones};
+use crate::write::Evaluation;
+
+/// What the rows of a key show of the deletes and releases that an import would undo.
+#[derive(Default)]
+pub(crate) struct Removals {
+    /// The time of a delete that left the key absent, if that is newer than the record by version or by time.
+    newer_delete_at: Option<Timestamp>,
+    /// Whether a delete named the record's version, or one without a tombstone may be newer than the record.
+    is_version_deleted: bool,
+    /// Whether bytes of the record are or were in a garbage row. A collector deletes them before it acknowledges it.
+    is_released: bool,
+}
+
+impl Removals {
+    /// `is_absent` is true for a key without a record in an unversioned bucket.
+    pub fn read_rows(
+        reader: &dyn RowReader,
+        position: &Position,
+        record: &Record,
+        is_absent: bool,
+    ) -> StorageResult<Removals> {
+        let extents = LazyCell::new(|| {
+            ExtentSet::from_iter(&Vec::from_iter(record.content.locations.iter().map(compute_fingerprint)))
+        });
+        let shares_bytes = |fingerprint: &Location| extents.overlaps_location(fingerprint);
+        let is_newer = |version, time| is_absent && (version >= record.version || time >= record.modified_at);
+        let (mut removals, mut has_delete_tombstone) = (Removals::default(), false);
+        visit_tombstones(reader, position, |tombstone| {
+            has_delete_tombstone |= !matches!(tombstone, Tombstone::Garbage { .. });
+            match tombstone {
+                Tombstone::Key { version, deleted_at } => {
+                    removals.newer_delete_at = is_newer(version, deleted_at).then_some(deleted_at)
+                }
+                Tombstone::Version(version) => removals.is_version_deleted |= version == record.version,
+                Tombstone::Garbage { fingerprints: Some(fingerprints) } => {
+                    removals.is_released |= fingerprints.iter().any(shares_bytes)
+                }
+                Tombstone::Garbage { fingerprints: None } => {
+                    removals.is_released |= !record.content.locations.is_empty()
+                }
+            }
+        })?;
+        rows::visit_key_rows(reader, GARBAGE_FAMILY, position, |_, value| {
+            let locations = rows::decode_garbage(value)?.locations;
+            removals.is_released |=
+                locations.iter().any(|location| shares_bytes(&compute_fingerprint(location)));
+            Ok(!removals.is_released)
+        })?;
+        if is_absent && !has_delete_tombstone {
+            // A delete that 0.2.0 executed has left only its outcome, which looks like that of any other write.
+            for family in [OUTCOME_FAMILY, GARBAGE_FAMILY] {
+                rows::visit_key_rows(reader, family, position, |key, value| {
+                    let time = Timestamp(get_uuid_time_ms(rows::decode_outcome_key_uuid(key)?));
+                    removals.is_version_deleted |= matches!(rows::decode_outcome(value)?.outcome,
+                        WriteOutcome::Committed { version, revision: 1.. } if is_newer(version, time));
+                    Ok(!removals.is_version_deleted)
+                })?;
+            }
+        }
+        Ok(removals)
+    }
+}
+
+/// Whether `record` is the version in `row` after a relocation in its source, and this cluster has not relocated it.
+fn is_later_revision(record: &Record, row: &RecordRow<'_>) -> StorageResult<bool> {
+    let (stamp, revisions) = (&row.packed.stamp, row.find_import_revisions()?);
+    if record.revision <= revisions.source
+        || stamp.revision != revisions.committed
+        || row.packed.is_delete_marker()
+    {
+        return Ok(false);
+    }
+    let relocated =
+        ObjectContent { locations: record.content.locations.clone(), ..row.packed.decode_content()? };
+    Ok(stamp.modified_at == record.modified_at && relocated == record.content)
+}
+
+impl ObjectMachine {
+    pub(crate) fn import_version(
+        &mut self,
+        evaluation: &Evaluation<'_>,
+        related: &RelatedRows,
+        import: &ImportedVersion,
+    ) -> StorageResult<WriteOutcome> {
+        let (&Evaluation { context, position, write, .. }, record) = (evaluation, &import.record);
+        self.extend_retention(context, position);
+        let (history, newest_history) =
+            (decode_row(related.version.as_ref())?, decode_row(related.newest_versions.first())?);
+        let latest = evaluation.record.as_ref().or(newest_history.as_ref());
+        let existing = latest.filter(|row| row.packed.stamp.version == record.version).or(history.as_ref());
+        let is_latest = latest.is_none_or(|row| row.packed.stamp.version <= record.version);
+        let is_accepted = match (existing, latest) {
+            (Some(row), _) => !import.is_delete_marker && is_later_revision(record, row)?,
+            // Once the delete's outcome has expired, released bytes are reported, as in a versioned bucket.
+            (None, None) => related.removals.newer_delete_at.is_none_or(|deleted_at| {
+                deleted_at.0 < self.clock.time.horizon_ms && related.removals.is_released
+            }),
+            // Versions from one source order its writes. A write to this cluster has an unrelated version.
+            (None, Some(row)) if is_latest => {
+                row.is_imported() || row.packed.stamp.modified_at < record.modified_at
+            }
+            (None, Some(_)) => write.is_versioned,
+        };
+        if !is_accepted {
+            return Ok(self.record_failure(evaluation, WriteFailure::NotImported));
+        } else if !import.restore_deleted
+            && self.may_be_removed(evaluation, &related.removals, record.version)
+        {
+            return Ok(self.record_failure(evaluation, WriteFailure::MayBeCollected));
+        }
+
+        let mut stamp = RecordStamp {
+            version: record.version,
+            revision: record.revision,
+            modified_at: record.modified_at,
+        };
+        // A stale `if_revision` must not match the new row. In a versioned bucket, the source itself can have
+        // relocated an old version to a higher revision than that of its successor.
+        if let Some(replaced) = existing.or(latest.filter(|_| is_latest))
+            && (!write.is_versioned
+                || replaced.packed.stamp.revision != replaced.find_import_revisions()?.source)
+        {
+            stamp.revision = stamp.revision.max(replaced.packed.stamp.revision + 1);
+        }
+        self.version_counter = self.version_counter.max(stamp.revision.saturating_sub(write.version_base));
+        let digest = if stamp.revision != stamp.version && context.cluster_version >= VERSION_6 {
+            let revisions = ImportRevisions { source: record.revision, committed: stamp.revision };
+            StoredDigest::Import(write.compute_digest(), revisions)
+        } else {
+            write.build_stored_digest()
+        };
+        let content = (!import.is_delete_marker).then_some(&record.content);
+        let value = encode_record(evaluation.uuid, digest, &stamp, content);
+
+        if !record.content.locations.is_empty() {
+            self.record_imported_locations(evaluation);
+        }
+        if let Some(row) = existing {
+            let mut released = row.packed.decode_locations()?;
+            exclude_retained(&mut released, &record.content.locations);
+            self.move_outcome(position, row, released)?;
+        } else if is_latest {
+            self.supersede_record(evaluation, &record.content.locations)?;
+        }
+        let outcome = WriteOutcome::Committed { version: stamp.version, revision: stamp.revision };
+        if is_latest && !import.is_delete_marker {
+            self.write_record_row(position, Some(value));
+            return Ok(outcome);
+        } else if is_latest {
+            self.write_record_row(position, None);
+        }
+        self.write_version_row(position, stamp.version, &value);
+        Ok(self.record_outcome(evaluation, outcome, Vec::new()))
+    }
+
+    /// Whether this cluster may have deleted `version`, or collected bytes of it.
+    fn may_be_removed(&self, evaluation: &Evaluation<'_>, removals: &Removals, version: u64) -> bool {
+        let write = evaluation.write;
+        // Disk format 4 did not record which garbage was acknowledged.
+        let is_legacy_version = write.bucket_created_at_ms < self.clock.time.wall.upgraded_at_ms
+            && version <= write.version_base + self.legacy_version_counter;
+        removals.is_released
+            || removals.is_version_deleted
+            || is_legacy_version
+            || (write.is_recreated && version <= write.version_base)
+            || self.buckets.retention.is_discarded(evaluation.position)
+    }
+}

@@ -1,0 +1,8 @@
+//! Imports into a bucket that takes writes and collects garbage.
+
+mod bucket;
+mod cases;
+#[path = "../common/mod.rs"]
+mod common;
+mod model;
+mod retention;

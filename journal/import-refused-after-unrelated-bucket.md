@@ -1,0 +1,19 @@
+# Any deleted bucket of the name made a restore refuse every object
+
+**Found by** an independent model-run test of the object model. After a smoke test with versions 1 and 2, an export's version 5,000,000 was refused.
+
+**Cause.** The shard compared the version with the new bucket's base, which includes the export's floor of 2^45.
+
+**Fix.** The client sets `is_recreated` only for an import whose version a deleted bucket can have held.
+
+**The opposite error.** The reference model of imports then found collected bytes in a recreated bucket, at seed 457. The deleted bucket had imported
+version 10, and the source's version 20 kept its bytes. A bucket that an import creates is above all of its source's versions, but one that
+exists already is not. A bucket with a base below 2^45 that has imported locations therefore reports a counter of 2^45 at its deletion. That happens once per name.
+
+**Open.** If the source itself has a floor of 2^45 or more, and the target bucket was created by hand with about the same floor, the error remains.
+Adding 2^45 at every such deletion would use up the name after 256 of them. A flag in the catalog entry would fix it, but that type is
+released, on the wire and on disk. `known_issue_import_collected_bytes_of_a_deleted_bucket_with_the_floor_of_its_source` shows it.
+
+**Cost.** After a bucket that imported locations, the name's versions continue above 2^45.
+
+**Tests.** `restore_versions_that_a_deleted_bucket_cannot_have_held`, `refuse_a_later_version_with_bytes_that_a_deleted_bucket_had_imported`.
