@@ -72,7 +72,7 @@ The doubled log would lower the disk's roofline, and on demand adds no time to a
 
 | Found by | Fault | State |
 |---|---|---|
-| A second review by reading | A leader that committed before its own sync could answer a survey without that entry, and standbys then elected a rolled-back voter. An incoming voter could count a vote that its standby had forgotten | Fixed in `3c9c2f8`, without a test of their own |
+| A second review by reading | A leader that committed before its own sync could answer a survey without that entry, and standbys then elected a rolled-back voter. An incoming voter could count a vote that its standby had forgotten | Fixed in `3c9c2f8`, and [tested](untested-standby-rollback-windows.md) later |
 | The promise check | A wiped survivor was promoted while empty, and its survey then waited for the lost zone. Two such offers held each leader's snapshot permits, so nothing was rebuilt. The seeds missed it, because they require service during the outage, and a rebuild only after it | Fixed in `df07d11` |
-| Seeds, about 1 in 10,000 | Two voters are down and the third commits on standbys. One returns and gets a snapshot, and the leader's zone fails before the standbys have left. The returned voter needs both standbys, and the other cannot copy a log that starts after its own. `admin waive` does not help | Open. The shard waits for the zone. A waiver could let the returned voter count its own vote |
+| Seeds, about 1 in 10,000 | Two voters are down and the third commits on standbys. One returns and gets a snapshot, and the leader's zone fails before the standbys have left. The returned voter needs both standbys, and the other cannot copy a log that starts after its own. `admin waive` does not help | [Fixed](returned-voter-cannot-lead.md) |
 | Seeds | The only live voter has a damaged block, and both others need a snapshot. No replica has the rows, so none is sent | [Fixed](damaged-only-current-copy.md) |

@@ -74,6 +74,8 @@ pub struct ReplicaContext {
     pub view: Arc<LivenessView>,
     /// The node's copy. It may be stale, and may lack shards that the node holds.
     pub map: Arc<ClusterMap>,
+    /// No node runs a build from before this version.
+    pub cluster_version: u32,
     /// As from [`Engine::get_write_pressure`], and raised by checkpoints that are overdue.
     pub write_pressure: f64,
     /// Whether the operator has drained the node. The shards' preference orders then name the next leaders.
@@ -132,6 +134,7 @@ impl ReplicaContext {
             now: Now::default(),
             view,
             map,
+            cluster_version: 0,
             write_pressure: 0.0,
             is_drained: false,
             tombstones: Arc::default(),

@@ -134,16 +134,28 @@ impl Membership {
         self.iter_quorum_rules().map(|rule| rule.find_value(&get_value)).min().expect("each half has a rule")
     }
 
-    /// Like [`Membership::find_quorum_value`], for the votes and the acknowledgements that `leader` counts.
+    /// Returns the highest value that, in each half, a voter with a whole vote reaches. The survey of a standby asks
+    /// those voters, so it bounds what the standby did after one of them. Every quorum has one.
+    pub fn find_whole_voter_value<T: Ord + Copy>(&self, get_value: impl Fn(&Member) -> T) -> T {
+        let find_value = |rule: QuorumRule| {
+            self.iter_half(rule.excluded).filter(|voter| !rule.is_absent(voter.id)).map(&get_value).max()
+        };
+        self.iter_quorum_rules()
+            .map(find_value)
+            .min()
+            .flatten()
+            .expect("each half has a voter with a whole vote")
+    }
+
+    /// Like [`Membership::find_quorum_value`]. With `needs_both_standbys`, the absent voter does not count.
     pub fn find_leader_quorum_value<T: Ord + Copy + Default>(
         &self,
-        leader: ReplicaId,
+        needs_both_standbys: bool,
         get_value: impl Fn(&Member) -> T,
     ) -> T {
         if self.standbys.is_empty() {
             return self.find_voter_majority_value(get_value);
         }
-        let needs_both_standbys = self.needs_both_standbys(leader);
         let find_value = |rule: QuorumRule| {
             rule.find_value(|member| {
                 if needs_both_standbys && rule.is_absent(member.id) {
@@ -156,9 +168,9 @@ impl Membership {
         self.iter_quorum_rules().map(find_value).min().expect("each half has a rule")
     }
 
-    /// Whether `leader` counts the shared vote only with both standbys. Its quorums then remain quorums if a standby
-    /// is rolled back. The survey of a standby does not wait for the absent voter, and may not know an incoming one.
-    pub fn needs_both_standbys(&self, leader: ReplicaId) -> bool {
+    /// Whether the survey of a standby can end without `leader`. It does not wait for the absent voter, and may not
+    /// know an incoming one.
+    pub fn is_unknown_to_standbys(&self, leader: ReplicaId) -> bool {
         let is_incoming = self.find_role(Role::Incoming).is_some_and(|voter| voter.id == leader);
         self.are_standbys_voting() && (is_incoming || self.is_absent(leader))
     }
@@ -246,7 +258,7 @@ mod tests {
         });
         membership.apply_change(MembershipChange::SetStandbyPhase(StandbyPhase::Voting));
         let is_counted = |&nodes: &u8| {
-            membership.find_leader_quorum_value(absent, |member| nodes >> member.id.get_node_id().0 & 1 == 1)
+            membership.find_leader_quorum_value(true, |member| nodes >> member.id.get_node_id().0 & 1 == 1)
         };
         let counted: Vec<u8> =
             (0..1 << NODE_COUNT).filter(|nodes| nodes & 0b100 != 0).filter(is_counted).collect();

@@ -54,9 +54,11 @@ impl Worker {
         None
     }
 
+    /// Also passes the stored version to the replicas.
     pub(super) fn release_held_frames(&mut self) -> StorageResult<()> {
+        self.context.cluster_version = self.node.map.get_cluster_version();
         let change = &mut self.version_change;
-        if change.held_frames.is_empty() || change.version > self.node.map.get_cluster_version() {
+        if change.held_frames.is_empty() || change.version > self.context.cluster_version {
             return Ok(());
         }
         change.held_bytes = 0;

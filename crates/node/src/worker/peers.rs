@@ -8,7 +8,7 @@ use zonemeta_storage::StorageResult;
 use super::Worker;
 use crate::join::JoinMessage;
 use crate::peer_frame::{FrameBody, TARGET_PEER_FRAME_BYTES};
-use crate::{Effect, PeerFrame};
+use crate::{Effect, Input, PeerFrame};
 
 /// Logging and applying this many bytes takes about as long as a cached get.
 const MESSAGE_BYTES_PER_GET: usize = 128;
@@ -21,10 +21,11 @@ impl Worker {
             FrameBody::Replication { sender, messages } => {
                 // Any other incarnation is dead, or has not passed the witness check in both directions.
                 let peer = self.context.view.find_peer(from);
-                if peer.and_then(|peer| peer.incarnation) != Some(sender.incarnation) {
+                if peer.and_then(|peer| peer.incarnation) == Some(sender.incarnation) {
+                    self.record_sender(from, sender);
+                } else if (from, sender.incarnation) != (self.context.node_id, self.node.incarnation) {
                     return Ok(());
                 }
-                self.record_sender(from, sender);
                 self.batching.count_messages(messages.len());
                 if self.context.view.is_started && !self.is_fenced() {
                     messages.into_iter().try_for_each(|message| self.handle_message(from, message))?;
@@ -133,8 +134,20 @@ impl Worker {
         }
     }
 
-    fn send_frame(&mut self, to: NodeId, messages: Vec<ShardMessage>) {
+    fn send_frame(&mut self, to: NodeId, mut messages: Vec<ShardMessage>) {
         let sender = Witness { incarnation: self.node.incarnation, log_sequence: self.log.get_sequence() };
+        if to == self.context.node_id {
+            // A rebuild can put a voter on the node of one of its standbys.
+            messages.retain(|message| message.from.is_standby() != message.to.is_standby());
+            if !messages.is_empty() {
+                let frame = PeerFrame(FrameBody::Replication { sender, messages });
+                for (worker_index, frame) in frame.split_by_worker(&self.node.assignment) {
+                    let input = Input::Peer { from: to, frame };
+                    self.effect_buffer.effects.push(Effect::Forward { worker_index, input });
+                }
+            }
+            return;
+        }
         self.frame_sent_at.insert(to, self.context.now.monotonic);
         let frame = PeerFrame::build_replication(self.node.map.get_cluster_version(), sender, messages);
         self.effect_buffer.effects.push(Effect::Send { to, frame });

@@ -5,8 +5,7 @@ use crate::moves::start_move;
 use crate::standbys::*;
 
 #[test]
-#[should_panic(expected = "timed out until the shard has a leader")]
-fn known_issue_elect_returned_voter_that_cannot_pass_its_log_to_the_other_survivor() {
+fn elect_returned_voter_that_cannot_pass_its_log_to_the_other_survivor() {
     let Outage { mut cluster, leader, follower, absent, standbys } = start_with_standbys(force_snapshots);
     cluster.network.isolate_node(follower);
     cluster.put_values(SHARD, 30, 2);
@@ -27,8 +26,7 @@ fn known_issue_elect_returned_voter_that_cannot_pass_its_log_to_the_other_surviv
 }
 
 #[test]
-#[should_panic(expected = "timed out until the shard has a leader")]
-fn known_issue_elect_rebuilt_voter_with_the_standby_on_its_own_node() {
+fn elect_rebuilt_voter_with_the_standby_on_its_own_node() {
     // The move is in its joint configuration, has left it, or is confirmed.
     for entry_count in 1..=3 {
         let Outage { mut cluster, leader, follower, absent, standbys } = start_with_standbys(force_snapshots);

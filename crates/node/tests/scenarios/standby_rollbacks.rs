@@ -124,3 +124,57 @@ fn elect_no_incoming_voter_by_a_vote_that_a_standby_has_forgotten() {
     crate::moves::wait_for_move(&mut cluster, SHARD, follower, incoming);
     cluster.assert_shard_recovery(SHARD);
 }
+
+#[test]
+fn keep_write_of_returned_leader_whose_only_standby_is_rolled_back() {
+    let Outage { mut cluster, leader, follower, absent, standbys: [first, second] } =
+        start_with_standbys(|settings| settings.replication.standby_delay = 24 * SECOND);
+    // The returned voter is elected before the entry that lets the standbys leave is committed.
+    let stall = cluster.network.hold_packets(move |header| {
+        header.from != absent && [Kind::AppendResponse, Kind::StandbyResponse].contains(&header.kind)
+    });
+    cluster[absent].power_on();
+    cluster.run_for(3 * SECOND);
+    let campaign_delay =
+        cluster.network.hold_packets(move |header| header.kind == Kind::PreVote && header.from != absent);
+    cluster.network.hold_packets(move |header| {
+        header.from == absent
+            && [leader, first].contains(&header.to)
+            && header.shard_id.is_some()
+            && header.kind != Kind::Rollback
+    });
+    cluster[leader].cycle_power();
+    cluster.network.remove_rule(stall);
+    let survey_delay = cluster.network.hold_messages(SHARD, Kind::PreVote);
+    cluster.run_for(2 * SECOND);
+    cluster.network.remove_rule(survey_delay);
+    let commit_delay = cluster.network.hold_packets(move |header| {
+        header.from == absent && header.to == follower && header.kind == Kind::Append
+    });
+    cluster.wait_until("the returned voter leads", |cluster| find_leader_commit(cluster, absent).is_some());
+    let old_disk = cluster[second].disk.copy_image();
+    let silence = cluster.network.hold_packets(move |header| header.from == second && header.to != absent);
+    cluster.run_for(20 * MILLISECOND);
+
+    // The standby's survey ends before the follower has the term's first entry.
+    cluster.network.cut_link(absent, second);
+    cluster[second].replace_disk(old_disk);
+    cluster.network.remove_rule(silence);
+    let vote_delay = cluster.network.hold_messages(SHARD, Kind::PreVoteResponse);
+    cluster.network.remove_rule(campaign_delay);
+    cluster.network.hold_packets(move |header| header.from == follower && header.kind == Kind::CheckLeader);
+    cluster.run_for(3 * SECOND);
+    cluster.network.remove_rule(commit_delay);
+    cluster.run_for(SECOND);
+    let committed_entry = find_leader_commit(&cluster, absent).unwrap();
+    let last_entry = inspect_replica(&cluster, leader).unwrap().last_entry;
+    cluster.network.remove_rule(vote_delay);
+    cluster.wait_until("the standbys elect the former leader", |cluster| {
+        find_leader_commit(cluster, leader).is_some()
+    });
+    assert!(
+        last_entry >= committed_entry,
+        "the log that won ends at {last_entry:?}, before {committed_entry:?}"
+    );
+    assert_recovery_without_standbys(&mut cluster);
+}

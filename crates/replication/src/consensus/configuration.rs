@@ -3,8 +3,13 @@
 //!
 //! raft-rs sees two voters: this replica, and [`QUORUM_ID`], which stands for a quorum. Every other replica is a learner
 //! to it, so it replicates to them, but neither wins an election nor commits an entry by itself.
+//!
+//! A standby gets an entry or a vote request only after a [voter with a whole vote](Membership::find_whole_voter_value).
+//! That is usually the sender itself. The survey of a rolled-back standby then finds what it has forgotten, although it
+//! does not ask every replica that can lead.
 
 use raft::prelude::{ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, Message};
+use zonemeta_protocol::VERSION_6;
 
 use super::{OutgoingMessage, RaftNode, RaftRole, conversion};
 use crate::ReplicaId;
@@ -41,6 +46,41 @@ impl RaftNode {
         self.commit_by_quorum();
     }
 
+    /// Whether this replica counts the shared vote only with both standbys, so that its quorums remain quorums if one
+    /// is rolled back. Before version 6, a standby's survey may take a suspended link for a voter's answer.
+    pub fn needs_both_standbys(&self) -> bool {
+        self.cluster_version < VERSION_6 && self.membership.is_unknown_to_standbys(self.get_replica_id())
+    }
+
+    /// Returns the last entry that this leader may send to a standby.
+    pub fn compute_standby_send_limit(&self) -> u64 {
+        self.membership.find_whole_voter_value(|voter| match voter.id == self.get_replica_id() {
+            true => self.get_last_index(),
+            false => self.get_progress(voter.id).matched_index,
+        })
+    }
+
+    fn may_request_standby_votes(&self, term: u64) -> bool {
+        let is_counting = self.get_role() == RaftRole::Candidate && self.get_term() == term;
+        self.membership.find_whole_voter_value(|voter| {
+            voter.id == self.get_replica_id()
+                || is_counting && self.node.raft.prs().votes().get(&voter.id.0) == Some(&true)
+        })
+    }
+
+    /// Call after each response to a vote request.
+    pub(super) fn request_standby_votes(&mut self) {
+        let is_due = self
+            .standby_vote_request
+            .as_ref()
+            .is_some_and(|request| self.may_request_standby_votes(request.term));
+        let Some(request) = self.standby_vote_request.take_if(|_| is_due) else { return };
+        for standby in &self.membership.standbys {
+            let message = conversion::build_message(self.get_replica_id(), standby.id, request.clone());
+            self.node.raft.msgs.push(message);
+        }
+    }
+
     /// The standby has the leader's log up to `index`.
     pub fn record_standby_match(&mut self, id: ReplicaId, index: u64) {
         let (term, matched) = (self.get_term(), self.standby_matches.entry(id).or_default());
@@ -53,9 +93,10 @@ impl RaftNode {
         if self.get_role() != RaftRole::Leader || self.get_commit_index() == self.get_last_index() {
             return;
         }
+        let needs_both_standbys = self.needs_both_standbys();
         let raft = &mut self.node.raft;
         let term = raft.term;
-        let index = self.membership.find_leader_quorum_value(ReplicaId(raft.id), |member| {
+        let index = self.membership.find_leader_quorum_value(needs_both_standbys, |member| {
             match raft.prs().get(member.id.0) {
                 Some(progress) => progress.matched,
                 None => self
@@ -82,7 +123,7 @@ impl RaftNode {
         };
         let votes = self.node.raft.prs().votes();
         let has_quorum = |is_missing_granted| {
-            self.membership.find_leader_quorum_value(self.get_replica_id(), |member| {
+            self.membership.find_leader_quorum_value(self.needs_both_standbys(), |member| {
                 votes.get(&member.id.0).copied().unwrap_or(is_missing_granted)
             })
         };
@@ -107,16 +148,19 @@ impl RaftNode {
     }
 
     /// Sends the vote requests for [`QUORUM_ID`] to the members that it stands for, and drops its other messages.
-    pub(super) fn address_messages(&self, messages: Vec<Message>) -> Vec<OutgoingMessage> {
+    pub(super) fn address_messages(&mut self, messages: Vec<Message>) -> Vec<OutgoingMessage> {
         let mut addressed = Vec::with_capacity(messages.len());
         for message in messages {
             let (to, message) = (message.to, RaftMessage::from(message));
             if to != QUORUM_ID {
                 addressed.push((ReplicaId(to), message));
             } else if matches!(message.kind, Kind::PreVote | Kind::Vote) {
-                let others =
-                    self.membership.iter_quorum_members().filter(|member| member.id != self.get_replica_id());
+                let is_deferred = message.kind == Kind::Vote && !self.may_request_standby_votes(message.term);
+                let others = self.membership.iter_quorum_members().filter(|member| {
+                    member.id != self.get_replica_id() && !(is_deferred && member.id.is_standby())
+                });
                 addressed.extend(others.map(|member| (member.id, message.clone())));
+                self.standby_vote_request = is_deferred.then_some(message);
             }
         }
         addressed

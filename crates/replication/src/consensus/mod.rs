@@ -43,6 +43,9 @@ pub(crate) struct RaftNode {
     membership: Membership,
     /// The term and the index of each standby's latest acknowledgement.
     standby_matches: BTreeMap<ReplicaId, (u64, u64)>,
+    /// The latest vote request, until the standbys may have it.
+    standby_vote_request: Option<RaftMessage>,
+    pub cluster_version: u32,
 }
 
 impl RaftNode {
@@ -74,6 +77,8 @@ impl RaftNode {
             node: node.expect("the Raft configuration is valid"),
             membership: membership.clone(),
             standby_matches: BTreeMap::new(),
+            standby_vote_request: None,
+            cluster_version: 0,
         }
     }
 
@@ -108,7 +113,11 @@ impl RaftNode {
         self.step_message(from, message);
         match kind {
             Kind::AppendResponse => self.commit_by_quorum(),
-            Kind::PreVoteResponse | Kind::VoteResponse => self.tally_votes(),
+            Kind::PreVoteResponse => self.tally_votes(),
+            Kind::VoteResponse => {
+                self.request_standby_votes();
+                self.tally_votes()
+            }
             _ => {}
         }
     }

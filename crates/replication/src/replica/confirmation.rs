@@ -117,7 +117,7 @@ impl Replica {
         leadership.rounds.sent_at = context.now.monotonic;
         let (term, round_number) = (self.raft.get_term(), leadership.rounds.get_started_number());
         for voter in self.header.membership.iter_quorum_members() {
-            if Self::find_live_member(context, voter).is_some() {
+            if Self::is_member_reachable(context, voter) {
                 self.send_body(context, voter.id, Body::ConfirmLeader { term, round_number });
             }
         }

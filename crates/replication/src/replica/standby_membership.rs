@@ -67,10 +67,10 @@ impl Replica {
     /// Whether this replica needs both standbys, and only another voter could commit with the live nodes.
     pub(super) fn must_yield_to_other_voter(&self, context: &ReplicaContext) -> bool {
         let (membership, id) = (&self.header.membership, self.header.replica_id);
-        let is_live = |member: &Member| member.id == id || Self::find_live_member(context, member).is_some();
-        membership.needs_both_standbys(id)
+        let is_live = |member: &Member| member.id == id || Self::is_member_reachable(context, member);
+        self.raft.needs_both_standbys()
             && membership.find_quorum_value(is_live)
-            && !membership.find_leader_quorum_value(id, is_live)
+            && !membership.find_leader_quorum_value(true, is_live)
     }
 
     /// Call at each tick of a leader.
@@ -138,7 +138,7 @@ impl Replica {
         Some((peer.node_id, peer.incarnation?.disk_id))
     }
 
-    /// A voter cannot reach a standby on its own node.
+    /// A standby on a voter's node would fail with it.
     fn is_voter_node(&self, node_id: NodeId) -> bool {
         let descriptor = &self.header.descriptor;
         descriptor.nodes.contains(&node_id)

@@ -32,6 +32,9 @@ impl StandbyProgress {
     }
 
     pub fn find_promise_expiry(&self, context: &ReplicaContext) -> Option<MonotonicTime> {
+        if self.member.id.get_node_id() == context.node_id {
+            return self.response.bound_epoch.map(|_| MonotonicTime(u64::MAX));
+        }
         find_promise_expiry(context, self.member.id, self.response.bound_epoch)
     }
 }
@@ -78,10 +81,12 @@ impl Replica {
         rule.find_value(|voter| self.get_matched_index(voter.id)).min(self.raft.get_commit_index())
     }
 
-    /// Whether two voters are known to have the applied entry. A quorum with both standbys may have only one.
+    /// Whether two voters are known to have the applied entry. A quorum with both standbys may have only one, which
+    /// is not the absent voter.
     pub(super) fn is_applied_entry_on_two_voters(&self) -> bool {
         let base_indexes = self.get_standby_progress().iter().map(|standby| standby.response.base_index);
         !self.header.membership.are_standbys_voting()
+            || self.header.membership.is_absent(self.header.replica_id)
             || base_indexes.fold(self.compute_released_index(), u64::max) >= self.applied.entry.index
     }
 
@@ -106,13 +111,15 @@ impl Replica {
 
     /// Sends the entries that were proposed since the last call, if commits need that.
     pub(super) fn replicate_to_standbys(&mut self, context: &mut ReplicaContext) {
-        if !self.is_using_standbys(context) || self.raft.get_commit_index() == self.raft.get_last_index() {
+        if !self.is_using_standbys(context) {
             return;
         }
+        let (commit_index, last_index) =
+            (self.raft.get_commit_index(), self.raft.compute_standby_send_limit());
         for index in 0..self.get_standby_progress().len() {
-            if Self::find_live_member(context, &self.get_standby_progress()[index].member).is_some() {
-                while self.get_standby_progress()[index].sent_index < self.raft.get_last_index() {
-                    self.send_standby_append(context, index, true);
+            if Self::is_member_reachable(context, &self.get_standby_progress()[index].member) {
+                while self.get_standby_progress()[index].sent_index.max(commit_index) < last_index {
+                    self.send_standby_append(context, index, last_index);
                 }
             }
         }
@@ -123,8 +130,7 @@ impl Replica {
         let mut has_timer = false;
         for index in 0..self.get_standby_progress().len() {
             let standby = &self.get_standby_progress()[index];
-            if Self::find_live_member(context, &standby.member).is_none()
-                || self.is_standby_idle(context, standby)
+            if !Self::is_member_reachable(context, &standby.member) || self.is_standby_idle(context, standby)
             {
                 continue;
             }
@@ -137,7 +143,7 @@ impl Replica {
                 if standby.response.matched_index.is_none() {
                     (standby.sent_index, standby.response.matched_index) = (0, Some(0));
                 }
-                self.send_standby_append(context, index, false);
+                self.send_standby_append(context, index, 0);
             }
         }
         has_timer
@@ -147,14 +153,17 @@ impl Replica {
         &mut self.leadership.as_mut().expect("only a leader has the progress of a standby").standbys[index]
     }
 
-    fn send_standby_append(&mut self, context: &mut ReplicaContext, standby_index: usize, has_entries: bool) {
+    /// Sends no entry after `last_index`.
+    fn send_standby_append(&mut self, context: &mut ReplicaContext, standby_index: usize, last_index: u64) {
         let (standby, commit_index) =
             (&self.get_standby_progress()[standby_index], self.raft.get_commit_index());
         let index = standby.sent_index.max(commit_index);
         let term =
             self.raft.find_entry_term(index).expect("the log retains the committed entry and all after it");
-        let entries = if has_entries {
-            self.raft.list_entries_after(index, Some(MAX_APPEND_BYTES))
+        let entries = if index < last_index {
+            let mut entries = self.raft.list_entries_after(index, Some(MAX_APPEND_BYTES));
+            entries.truncate((last_index - index) as usize);
+            entries
         } else {
             Vec::new()
         };

@@ -41,6 +41,12 @@ impl Replica {
         (peer.incarnation?.disk_id == member.disk_id).then_some(peer)
     }
 
+    /// Like [`Replica::find_live_member`], but includes a standby on this replica's own node.
+    pub(super) fn is_member_reachable(context: &ReplicaContext, member: &Member) -> bool {
+        Self::find_live_member(context, member).is_some()
+            || member.id.is_standby() && member.disk_id == context.disk_id
+    }
+
     /// Returns the disk of the member's node if it is not the member's disk.
     pub(super) fn find_replacement_disk(context: &ReplicaContext, member: &Member) -> Option<DiskId> {
         let peer = context.view.find_peer(member.id.get_node_id())?;
@@ -71,6 +77,7 @@ impl Replica {
         self.header.membership.find_quorum_value(|member| {
             member.id == self.header.replica_id
                 || context.view.find_live_peer(member.id.get_node_id()).is_some()
+                || Self::is_member_reachable(context, member)
         })
     }
 

@@ -69,7 +69,7 @@ impl TailSource<'_> {
 impl Replica {
     /// A voter that needs both standbys may be unable to lead too.
     fn may_be_unelectable(&self) -> bool {
-        self.header.is_installing || self.header.membership.needs_both_standbys(self.header.replica_id)
+        self.header.is_installing || self.raft.needs_both_standbys()
     }
 
     /// Announces the end of an unelectable replica's log while it has no leader. A voter that lacks that entry may not
@@ -92,7 +92,7 @@ impl Replica {
     pub(super) fn request_tail_sharing(&self, context: &mut ReplicaContext) {
         let membership = &self.header.membership;
         for member in membership.members.iter().chain(&membership.standbys) {
-            if self.leadership.is_some() && Self::find_live_member(context, member).is_some() {
+            if self.leadership.is_some() && Self::is_member_reachable(context, member) {
                 self.send_tail_message(
                     context,
                     member.id,

@@ -75,7 +75,8 @@ impl ReplicaContext {
                 {
                     survey.states.insert(from, state);
                     let delegated = delegated_states.into_iter().map(|state| (state.replica_id, state));
-                    survey.delegated_states.extend(delegated);
+                    // The delegating voter may since have followed another leader, whose entries a standby took too.
+                    survey.delegated_states.extend(delegated.filter(|_| !key.1.is_standby()));
                     survey.delegated_states.retain(|id, _| !survey.states.contains_key(id));
                 }
             }

@@ -89,6 +89,9 @@ impl Survey {
     /// Each quorum must contain another member whose state is known. So must every voter be known that can have led
     /// the replica, because it may still count what the replica has forgotten. `is_covered` selects the nodes to which
     /// the replica has sent nothing that its disk lacks.
+    ///
+    /// A standby needs the answers of the voters with a whole vote, which also bound what other leaders have sent it. A
+    /// member on the same node shares the disk and the process, so its state proves nothing, and it counts nothing.
     pub fn list_awaited_voters(
         &self,
         local_id: ReplicaId,
@@ -105,13 +108,13 @@ impl Survey {
                     || !member.has_disk()
                     || self.states.contains_key(&member.id)
                     || suspensions.waived_nodes.contains(&node_id)
-                    || is_local_member && is_covered(node_id)
+                    || is_local_member && !local_id.is_standby() && is_covered(node_id)
             };
             let has_unknown_quorum = rule.find_value(|member| member.id == local_id || !is_known(member));
-            // See `Membership::needs_both_standbys`.
             let may_have_led = |member: &Member| {
                 is_local_member
                     && !member.id.is_standby()
+                    && member.id.get_node_id() != local_id.get_node_id()
                     && !(local_id.is_standby() && rule.is_absent(member.id))
             };
             awaited.extend(

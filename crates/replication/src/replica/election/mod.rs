@@ -25,7 +25,11 @@ const CAMPAIGN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_BACKOFF_EXPONENT: u32 = 3;
 const MAX_JITTER_FACTOR: f64 = 1.5;
 
+/// A node always supports itself, so a standby stays bound to a leader on its own node until that releases it.
 pub(crate) fn find_granted_epoch(context: &ReplicaContext, replica_id: ReplicaId) -> Option<u64> {
+    if replica_id.get_node_id() == context.node_id {
+        return Some(0);
+    }
     context.view.find_peer(replica_id.get_node_id())?.granted_epoch
 }
 
