@@ -25,6 +25,7 @@ seed's map, and that map's cluster ID for later connections.
 | A proxy's threads | Each had its own client, which chose a cluster at its first request, possibly days after the start. Fixed |
 | A client with several proxies | Proxies sent no cluster ID, so a client failed over to another cluster's proxy. They send it now, and accept no native connection before they know it |
 | Seed connections of any client | Those opened before the first map had no ID, and stayed usable. Pages of one map could come from two clusters. Fixed by the check after the handshake |
+| A node with an empty disk | It consented when removed nodes bootstrapped again, even if its own list also named the real members. It now ignores a new cluster that lacks one of its `[[nodes]]` (`join_no_new_cluster_that_lacks_a_configured_node`). If all of its `[[nodes]]` are empty, that is a bootstrap, and nothing on any of them says otherwise |
 
 A proxy that starts while only another cluster's nodes answer at its endpoints serves that cluster. It stores nothing, so this execution
 is identical to one in which the operator meant that cluster. The same holds for the command line.

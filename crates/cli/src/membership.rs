@@ -1,10 +1,14 @@
 //! `zonemeta admin add-node`, `drain`, `resume` and `decommission`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, stream};
+use zonemeta_client::Options;
 use zonemeta_protocol::{
-    BlockerCause, ClusterChange, Error, NodeId, NodeInfo, NodeMode, NodePlacement, PlacementStatus,
+    BlockerCause, ClusterChange, Error, ErrorCode, NodeId, NodeInfo, NodeMode, NodePlacement, Operation,
+    Output, PlacementStatus, Position, Reply, RequestBody,
 };
 use zonemeta_provisioning::{HostSpec, NodeGenerator};
 
@@ -15,6 +19,8 @@ use crate::session::Session;
 
 /// The controller uses a report for 4 s, so only the last of this many statuses shows a failure that preceded the first.
 const DRAINED_STATUS_COUNT: usize = 6;
+
+const CONCURRENT_REQUEST_COUNT: usize = 16;
 
 #[derive(clap::Args)]
 pub struct AddArguments {
@@ -48,7 +54,8 @@ pub struct ModeArguments {
 pub async fn add_nodes(session: &Session, arguments: &AddArguments) -> Result<()> {
     let status = session.client.get_placement(None).await?;
     let generator = NodeGenerator::open(&arguments.output_dir, session.tls.is_some())?;
-    let added = assign_node_ids(&status, &arguments.hosts)?;
+    let known_nodes = list_known_nodes(session, &status, &generator).await?;
+    let added = assign_node_ids(session, &status, &known_nodes, &arguments.hosts).await?;
     let mut nodes: Vec<_> = status.nodes.iter().map(NodePlacement::to_info).collect();
     nodes.retain(|node| !added.contains(node));
     nodes.extend(added.iter().cloned());
@@ -59,7 +66,9 @@ pub async fn add_nodes(session: &Session, arguments: &AddArguments) -> Result<()
         return print_dry_run(session, change).await;
     }
     session.client.change_cluster(change).await?;
-    let paths = configs.iter().map(|config| generator.write_node(config)).collect::<Result<Vec<_>>>()?;
+    let paths = configs.iter().map(|config| generator.write_node(config)).collect::<Result<Vec<_>>>();
+    let paths =
+        paths.context("the nodes are registered, but have no configurations yet; repeat the command")?;
     if session.is_json {
         return print_json(&serde_json::json!({ "nodes": added, "node_configs": paths }));
     }
@@ -74,16 +83,71 @@ pub async fn add_nodes(session: &Session, arguments: &AddArguments) -> Result<()
     ))
 }
 
-/// A registered address keeps its ID.
-fn assign_node_ids(status: &PlacementStatus, hosts: &[HostSpec]) -> Result<Vec<NodeInfo>> {
-    let mut new_ids = (status.last_node_id.0..=u16::MAX).skip(1).map(NodeId);
-    let assign_id = |host: &HostSpec| {
-        let address = host.format_address();
-        let registered = status.nodes.iter().find(|node| node.address == address).map(|node| node.id);
-        let Some(id) = registered.or_else(|| new_ids.next()) else { bail!("node ID {} is used", u16::MAX) };
-        Ok(NodeInfo { id, zone: host.zone.clone(), address })
+/// Returns the nodes of the output directory, and the unregistered ones in the map of any node that answers.
+async fn list_known_nodes(
+    session: &Session,
+    status: &PlacementStatus,
+    generator: &NodeGenerator,
+) -> Result<BTreeMap<NodeId, NodeInfo>> {
+    let fetch_map = |node: &NodePlacement| {
+        let body = Box::new(RequestBody::GetMap { start: Position::default(), max_shard_count: 1 });
+        session.client.execute(Operation::CallNode { node_id: node.id, body }, Options::default())
     };
-    hosts.iter().map(assign_id).collect()
+    let requests = status.nodes.iter().filter(|node| node.down_for_s == 0).map(fetch_map);
+    let mut results = stream::iter(requests).buffer_unordered(CONCURRENT_REQUEST_COUNT);
+    let mut nodes = BTreeMap::new();
+    while let Some(result) = results.next().await {
+        if let Ok(Output::Reply(reply)) = result
+            && let Reply::Map(map) = *reply
+        {
+            nodes.extend(map.nodes.iter().map(|node| (node.id, node.clone())));
+        }
+    }
+    status.nodes.iter().for_each(|registered| _ = nodes.remove(&registered.id));
+    nodes.extend(generator.list_nodes()?.into_iter().map(|node| (node.id, node)));
+    Ok(nodes)
+}
+
+/// A registered address keeps its ID. So does one in `known_nodes`, unless it was decommissioned: a recovery of the
+/// controller can lose the registration of a node that still runs.
+async fn assign_node_ids(
+    session: &Session,
+    status: &PlacementStatus,
+    known_nodes: &BTreeMap<NodeId, NodeInfo>,
+    hosts: &[HostSpec],
+) -> Result<Vec<NodeInfo>> {
+    let last_id = known_nodes.keys().copied().fold(status.last_node_id, NodeId::max);
+    let (mut new_ids, mut nodes) = ((last_id.0..=u16::MAX).skip(1).map(NodeId), Vec::new());
+    for host in hosts {
+        let (zone, address) = (host.zone.clone(), host.format_address());
+        let id = match status.nodes.iter().find(|node| node.address == address) {
+            Some(registered) => registered.id,
+            None => match known_nodes.values().rfind(|node| node.address == address) {
+                Some(known) if can_register_node(session, known).await? => known.id,
+                _ => new_ids.next().with_context(|| format!("node ID {} is used", u16::MAX))?,
+            },
+        };
+        let node = NodeInfo { id, zone, address };
+        if let Some(known) = known_nodes.get(&id) {
+            ensure!(
+                *known == node,
+                "--output-dir or a node's map has node {id} as {}={}; expected {}={}. No node was added",
+                known.zone,
+                known.address,
+                node.zone,
+                node.address
+            );
+        }
+        nodes.push(node);
+    }
+    Ok(nodes)
+}
+
+async fn can_register_node(session: &Session, node: &NodeInfo) -> Result<bool, Error> {
+    match session.client.get_placement(Some(ClusterChange::AddNodes(vec![node.clone()]))).await {
+        Err(error) if error.code == ErrorCode::InvalidArgument => Ok(false),
+        result => result.map(|_| true),
+    }
 }
 
 pub async fn print_dry_run(session: &Session, change: ClusterChange) -> Result<()> {

@@ -125,6 +125,7 @@ impl ControlMachine {
                 None if !zones.contains(zone) => format!("zone is {zone:?}; expected one of {zones:?}"),
                 None => {
                     validate_range("the number of nodes", nodes.len() + 1, 1, MAX_NODE_COUNT)?;
+                    self.validate_voter_zones(&info, &nodes)?;
                     nodes.push(info.clone());
                     changes.push(MapChange::Node { info, mode: NodeMode::Active });
                     continue;
@@ -133,6 +134,23 @@ impl ControlMachine {
             return Err(Error::invalid_argument(problem));
         }
         Ok(changes)
+    }
+
+    /// A node that is not registered has voters if a recovery of the controller has lost its registration.
+    fn validate_voter_zones(&self, added: &NodeInfo, registered_nodes: &[NodeInfo]) -> Result<(), Error> {
+        let NodeInfo { id, zone, .. } = added;
+        for shard in self.topology.get_map().iter_groups().filter(|shard| shard.nodes.contains(id)) {
+            if let Some(other) =
+                registered_nodes.iter().find(|node| node.zone == *zone && shard.nodes.contains(&node.id))
+            {
+                return Err(Error::invalid_argument(format!(
+                    "node {id} votes in shard {} with node {} of zone {zone:?}; expected its earlier zone. \
+                     Repeat the lost additions first, with their output directory",
+                    shard.id, other.id
+                )));
+            }
+        }
+        Ok(())
     }
 
     fn evaluate_modes(&self, node_ids: Vec<NodeId>, mode: NodeMode) -> Result<Vec<MapChange>, Error> {

@@ -139,6 +139,10 @@ impl Measurements {
         Some(node.report.max_version).filter(|&version| version > 0)
     }
 
+    pub fn has_reported(&self, node_id: NodeId) -> bool {
+        self.nodes.contains_key(&node_id)
+    }
+
     pub fn is_warming_up(&self, now: MonotonicTime) -> bool {
         self.first_report_at.is_none_or(|time| now - time < WARM_UP_TIME)
     }

@@ -71,8 +71,15 @@ impl ControlMachine {
             self.planning.active_at = Some(now);
         }
         let report_delay = self.get_idle_delay(now);
-        let mut changes = Vec::from_iter(self.find_address_change(now, &report));
-        if !report.is_unreachable && self.topology.get_map().find_node(report.node_id).is_some() {
+        // A process stops instead of applying a registration in another zone than its own.
+        let has_applied_registration =
+            report.node.map(|node| node.map_version) >= self.topology.find_node_version(report.node_id);
+        let mut changes =
+            Vec::from_iter(self.find_address_change(now, &report).filter(|_| has_applied_registration));
+        if (has_applied_registration || self.measurements.has_reported(report.node_id))
+            && !report.is_unreachable
+            && self.topology.get_map().find_node(report.node_id).is_some()
+        {
             self.measurements.record_report(now, report_delay, &report);
         }
         let mut reconfigurations = Vec::new();

@@ -98,6 +98,11 @@ impl Topology {
         self.changes.get(self.versions.get(&Subject::Node(node_id))?)
     }
 
+    /// Returns the version of the latest change to the node, or `None` if it is as in the bootstrap map.
+    pub fn find_node_version(&self, node_id: NodeId) -> Option<u64> {
+        self.versions.get(&Subject::Node(node_id)).copied()
+    }
+
     pub fn get_mode(&self, node_id: NodeId) -> NodeMode {
         match self.find_node_change(node_id) {
             Some(MapChange::Node { mode, .. }) => *mode,

@@ -76,6 +76,24 @@ impl JoinMessage {
     }
 }
 
+/// Fails if `registered_nodes` has this node in another zone than its configuration. The planner would give it the
+/// votes of that zone, and its real zone would hold two voters of a shard.
+pub(crate) fn verify_zone(settings: &NodeSettings, registered_nodes: &[NodeInfo]) -> StorageResult<()> {
+    let node_id = settings.node_id;
+    let zones = [&settings.initial_nodes[..], registered_nodes]
+        .map(|nodes| nodes.iter().find(|node| node.id == node_id).map(|node| &node.zone));
+    match zones {
+        [Some(configured), Some(registered)] if configured != registered => {
+            let message = format!(
+                "nodes.zone of node {node_id} is {configured:?}; expected its registered zone {registered:?}. \
+                 To change a host's zone, decommission this ID and add the host as a new node"
+            );
+            Err(io::Error::new(io::ErrorKind::InvalidInput, message).into())
+        }
+        _ => Ok(()),
+    }
+}
+
 pub struct Joiner {
     settings: NodeSettings,
     disk: Disk,
@@ -177,6 +195,17 @@ impl Joiner {
         if nonce != self.nonce {
             return Ok(());
         }
+        // Removed nodes that restart with empty disks bootstrap again, and this node may have consented.
+        let is_founder =
+            initial_cluster.disk_ids.get(&self.settings.node_id) == Some(&self.disk.get_disk_id());
+        let mut configured_ids = self.settings.initial_nodes.iter().map(|node| node.id);
+        if is_founder && let Some(id) = configured_ids.find(|id| !initial_cluster.disk_ids.contains_key(id)) {
+            tracing::warn!(
+                "ignoring the new cluster {}, which lacks node {id} of [[nodes]]",
+                initial_cluster.map.cluster_id
+            );
+            return Ok(());
+        }
         let map = ClusterMap { nodes, controller: *controller, ..initial_cluster.map.clone() };
         self.join_cluster(initial_cluster, &map, cluster_version)
     }
@@ -208,6 +237,7 @@ impl Joiner {
                 format!("id is {node_id}, but cluster {} has no such node", initial_cluster.map.cluster_id);
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message).into());
         }
+        verify_zone(&self.settings, &map.nodes)?;
         tracing::info!(cluster_id = initial_cluster.map.cluster_id.0, "joined the cluster");
         if cluster_version > self.disk.load_cluster_version()? {
             self.disk.write_cluster_version(cluster_version)?;

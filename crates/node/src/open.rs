@@ -14,6 +14,7 @@ use zonemeta_replication::{
 use zonemeta_storage::{Engine, FileSystem, SharedLog, StorageError, StorageResult};
 
 use crate::disk::InitialCluster;
+use crate::join::verify_zone;
 use crate::worker::{NodeContext, Rebuild};
 use crate::{Disk, Joiner, LogWriter, NodeSettings, SharedMap, Worker, WorkerAssignment};
 
@@ -103,6 +104,7 @@ fn recover_node(
         disk.load_cluster_version()?,
         settings.initial_nodes.clone(),
     ));
+    verify_zone(settings, &map.get_map().nodes)?;
     let create_context = |view, seed| {
         let settings = settings.replication.clone();
         ReplicaContext::new(node_id, disk_id, settings, engine.clone(), view, map.get_map(), seed)

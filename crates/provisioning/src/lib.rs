@@ -97,6 +97,24 @@ impl NodeGenerator {
         build_config(id, host, nodes, self.authority.is_some())
     }
 
+    /// Returns the nodes that have a directory. Some may have been decommissioned.
+    pub fn list_nodes(&self) -> anyhow::Result<Vec<NodeInfo>> {
+        let mut nodes = Vec::new();
+        if self.output_directory.exists() {
+            for entry in fs::read_dir(&self.output_directory)? {
+                let directory = entry?.path();
+                let identity = directory.file_name().and_then(|name| Identity::from_label(name.to_str()?));
+                if let Some(Identity::Node(_)) = identity
+                    && directory.join(CONFIG_FILE).exists()
+                {
+                    let config = NodeConfig::load(&directory.join(CONFIG_FILE))?;
+                    nodes.extend(config.find_node(config.id).cloned());
+                }
+            }
+        }
+        Ok(nodes)
+    }
+
     /// Returns the path of the configuration. A directory that exists stays as it is, if it is for the same address.
     pub fn write_node(&self, config: &NodeConfig) -> anyhow::Result<PathBuf> {
         let identity = Identity::Node(config.id);

@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use zonemeta_client::{Client, ClientConfig, Options};
+use zonemeta_protocol::{ClusterMap, NodeId, NodeInfo, Operation, Output, Reply, RequestBody};
 
 use crate::cluster::DevCluster;
 use crate::http::{get_array, get_string};
@@ -103,6 +105,57 @@ fn replace_every_initial_node() {
     (0..3).for_each(|index| cluster.kill_node(index));
     assert_keys_are_listed(&cluster, a);
     cluster.run_admin(&format!("verify --endpoint {b}")).expect_success();
+}
+
+#[test]
+fn repeat_lost_additions_in_any_order_and_register_nothing_after_an_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let add_nodes = |cluster: &DevCluster, hosts: &str| {
+        cluster.run_admin(&format!("add-node --output-dir {} {hosts}", directory.path().display()))
+    };
+    let ports = PortRange::reserve();
+    let [first, second, third] = [0, 2, 4].map(|offset| format!("127.0.0.1:{}", ports.base_port + offset));
+    let added =
+        add_nodes(&DevCluster::start(3), &format!("a={first} b={second}")).expect_json()["nodes"].clone();
+    // Its registry lacks both nodes, like that of a recovered controller.
+    let cluster = DevCluster::start(3);
+    add_nodes(&cluster, &format!("c={first}")).expect_failure(1, "");
+    assert_eq!(list_counts(&cluster.run_admin("plan").expect_json(), "id"), [1, 2, 3]);
+    assert_eq!(list_counts(&add_nodes(&cluster, &format!("c={third}")).expect_json(), "id"), [6]);
+    let repeated = add_nodes(&cluster, &format!("b={second} a={first}")).expect_json();
+    assert_eq!(repeated["nodes"], json!([added[1], added[0]]));
+    cluster.run_admin("decommission 4").expect_success();
+    assert_eq!(list_counts(&add_nodes(&cluster, &format!("c={first}")).expect_json(), "id"), [7]);
+}
+
+#[tokio::test]
+async fn skip_id_of_node_that_only_the_maps_of_other_nodes_have() {
+    let cluster = DevCluster::start(3);
+    let [first, lost, last] =
+        [16, 18, 20].map(|offset| format!("127.0.0.1:{}", cluster.ports.base_port + offset));
+    let add_node = |host: String| {
+        let directory = tempfile::tempdir().unwrap();
+        cluster.run_admin(&format!("add-node --output-dir {} {host}", directory.path().display()))
+    };
+    let client = Client::new(ClientConfig::new(vec![cluster.nodes[0].address.clone()])).unwrap();
+    let call_node = async |body| {
+        let operation = Operation::CallNode { node_id: NodeId(3), body: Box::new(body) };
+        match client.execute(operation, Options::with_timeout(TIMEOUT)).await.unwrap() {
+            Output::Reply(reply) => match *reply {
+                Reply::Map(map) => ClusterMap::clone(&map),
+                reply => panic!("reply is {reply:?}; expected a map"),
+            },
+            output => panic!("output is {output:?}; expected a reply"),
+        }
+    };
+    let mut map = call_node(RequestBody::GetMap { start: Default::default(), max_shard_count: 1 }).await;
+    map.version = u64::MAX;
+    map.nodes.push(NodeInfo { id: NodeId(4), zone: "b".into(), address: lost.clone() });
+    while call_node(RequestBody::ExchangeRegistry(map.clone().into())).await.nodes != map.nodes {}
+
+    assert_eq!(list_counts(&add_node(format!("a={first}")).expect_json(), "id"), [5]);
+    add_node(format!("a={lost}")).expect_failure(1, "No node was added");
+    assert_eq!(list_counts(&add_node(format!("c={last} b={lost}")).expect_json(), "id"), [6, 4]);
 }
 
 #[test]

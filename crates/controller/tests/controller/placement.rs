@@ -321,3 +321,30 @@ fn register_address_of_unreachable_process_only_while_node_is_down() {
     map.apply_delta(controller.send_report(2, 1, &[]).map_delta.unwrap());
     assert_eq!(map.nodes[0].address, "moved:1");
 }
+
+#[test]
+fn ignore_process_until_it_has_applied_its_registration() {
+    let mut controller = Controller::new(3);
+    controller.fetch_status(build_addition(build_node(4, "0", "node4:7400")));
+    let current_version = controller.send_report(1, 1, &[]).map_version;
+    for (map_version, is_accepted) in [(None, false), (Some(1), false), (Some(current_version), true)] {
+        let node = map_version.map(|map_version| NodeReport { map_version, ..NodeReport::default() });
+        let report =
+            LoadReport { node_id: NodeId(4), node, address: Some("other:1".into()), ..LoadReport::default() };
+        controller.execute_placement(PlacementRequest::Report(report)).unwrap();
+        let node = &controller.fetch_status(PlacementRequest::GetStatus { change: None }).nodes[3];
+        assert_eq!([node.is_live, node.address == "other:1"], [is_accepted; 2], "{map_version:?}");
+    }
+}
+
+#[test]
+fn refuse_to_register_voter_in_zone_of_another_voter() {
+    let (mut controller, map) = (Controller::new(3), build_map(3));
+    let shard =
+        ShardDescriptor { generation: 3, nodes: [1, 2, 4].map(NodeId).into(), ..map.shards[0].clone() };
+    controller.send_report(1, 1, &[shard]);
+    for (node, is_accepted) in map.nodes.iter().zip([false, false, true]) {
+        let result = controller.execute_placement(build_addition(build_node(4, &node.zone, "node4:7400")));
+        assert_eq!(result.is_ok(), is_accepted, "zone {}", node.zone);
+    }
+}

@@ -15,6 +15,7 @@ use zonemeta_storage::StorageResult;
 use super::Worker;
 use crate::core_speed::CoreSpeedEstimator;
 use crate::effect::JobResult;
+use crate::join::verify_zone;
 use crate::shard::Shard;
 use crate::{ConnectionId, Effect, Job};
 
@@ -178,6 +179,8 @@ impl Worker {
             self.end_recovery_check();
         }
         if let Some(delta) = directives.map_delta {
+            // The controller uses a node only after it has reported the version of its registration.
+            verify_zone(&self.node.settings, &delta.added_nodes)?;
             self.control.next_page_after = (delta.version < directives.map_version).then_some(delta.version);
             if delta.removed_nodes.contains(&self.context.node_id) {
                 tracing::info!("this node is decommissioned, and can be stopped");

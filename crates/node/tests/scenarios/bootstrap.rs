@@ -1,6 +1,6 @@
 //! A cluster bootstraps once.
 
-use zonemeta_protocol::{ClusterId, NodeId};
+use zonemeta_protocol::{ClusterId, Directives, MapDelta, NodeId, NodeInfo};
 
 use crate::harness::*;
 
@@ -102,4 +102,43 @@ fn bootstrap_once_when_node_crashes_at_each_file_operation() {
             cluster.assert_disk_counts(None);
         }
     }
+}
+
+#[test]
+fn join_no_new_cluster_that_lacks_a_configured_node() {
+    let (mut cluster, node_id) = (Cluster::new(0, |_| ()), NODE_IDS[2]);
+    let member = NodeInfo { id: NodeId(4), zone: "zone-1".into(), address: "node-4:1".into() };
+    cluster.network.isolate_node(member.id);
+    cluster[node_id].settings.initial_nodes.push(member);
+    cluster.assert_throughout(3 * SECOND, "the node waits", |cluster| {
+        find_cluster_id(cluster, node_id).is_none()
+    });
+}
+
+#[track_caller]
+fn assert_zone_is_refused(cluster: &mut Cluster, node_id: NodeId) {
+    cluster.wait_until("the node stops", |cluster| cluster[node_id].is_stopped());
+    let message = cluster[node_id].exit_error.as_ref().unwrap();
+    assert!(message.contains("expected its registered zone"), "{message}");
+}
+
+#[test]
+fn stop_node_whose_configured_zone_has_changed() {
+    let (mut cluster, _) = Cluster::start();
+    let nodes = &mut cluster[COORDINATOR].settings.initial_nodes;
+    (nodes[0].zone, nodes[1].zone) = (nodes[1].zone.clone(), nodes[0].zone.clone());
+    cluster[COORDINATOR].cycle_power();
+    assert_zone_is_refused(&mut cluster, COORDINATOR);
+    cluster[COORDINATOR].wipe_disk();
+    assert_zone_is_refused(&mut cluster, COORDINATOR);
+}
+
+#[test]
+fn stop_running_node_that_is_registered_in_another_zone() {
+    let (mut cluster, _) = Cluster::start();
+    let map = cluster.get_map();
+    let added_nodes = vec![NodeInfo { zone: map.nodes[1].zone.clone(), ..map.nodes[0].clone() }];
+    let map_delta = Some(MapDelta { version: map.version + 1, added_nodes, ..MapDelta::default() });
+    cluster.send_directives(COORDINATOR, Directives { map_delta, ..Directives::default() });
+    assert_zone_is_refused(&mut cluster, COORDINATOR);
 }
