@@ -24,7 +24,7 @@ Evaluating the old condition at every tick would have turned healthy nodes unrea
 | A child or a migrating shard is between two workers | The node has its claim |
 | The map lists a voter that has moved away, perhaps for long without a controller | Its tombstone exists, and no rebuild is running |
 
-**Cost.** If a range is damaged on all of its replicas, their nodes answer 503 until it is repaired, although they serve other keys. A
+**Cost.** At first, a range that was damaged on all of its replicas [made all their nodes unready](overlapping-damage.md). A
 node that returns after its replicas were rebuilt elsewhere may answer 503 until it reaches the controller.
 
 **Tests** in [`readiness.rs`](../crates/node/tests/scenarios/readiness.rs): `stay_unready_after_erasing_replaced_replica_of_old_disk`

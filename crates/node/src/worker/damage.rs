@@ -15,6 +15,8 @@ pub(super) struct DamageState {
     check_at: MonotonicTime,
     /// Only those that this worker repairs. Another worker may never see them.
     pub span_count: usize,
+    /// Those of them that no voter has.
+    pub lost_span_count: usize,
     /// How often `span_count` has become positive.
     pub incident_count: u64,
 }
@@ -35,6 +37,8 @@ impl Worker {
         for shard in self.shards.values_mut() {
             span_count += shard.replica.repair_rows(&mut self.context, &spans)?;
         }
+        self.damage.lost_span_count =
+            self.shards.values().map(|shard| shard.replica.count_lost_spans()).sum();
         if self.index == 0 {
             span_count += self.context.erase_unclaimed_spans(spans)?;
         }

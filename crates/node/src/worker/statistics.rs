@@ -11,7 +11,7 @@ use crate::shard::Shard;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WorkerStatistics {
     /// Whether the node has passed its startup checks, is registered, hears a peer and is not being rebuilt, and the
-    /// worker holds all of its voters, without damaged rows.
+    /// worker holds all of its voters, without damaged rows that another voter may have.
     pub is_ready: bool,
     /// Whether the node is draining, and the worker leads no shard that another node could take.
     pub is_drained: bool,
@@ -51,7 +51,7 @@ impl Worker {
                 && !self.context.view.is_draining
                 && self.context.map.find_node(self.context.node_id).is_some()
                 && self.readiness.has_all_voters
-                && self.damage.span_count == 0
+                && self.damage.span_count == self.damage.lost_span_count
                 && !self.node.rebuild.is_running(),
             is_drained: self.is_drained(),
             election_count: self.context.election_count,

@@ -137,3 +137,24 @@ fn become_unready_until_damaged_rows_are_repaired() {
     assert_unready(&mut cluster, third);
     finish_rebuild(&mut cluster, third);
 }
+
+#[test]
+fn repair_all_but_the_range_that_every_voter_lacks_and_then_become_ready() {
+    let (mut cluster, _) = Cluster::start();
+    let (first_key, _) = row_keys::iter_position_spans(&cluster.get_map().shards[0].range).next().unwrap();
+    let build_span =
+        |suffixes: [u8; 2]| suffixes.map(|suffix| [&first_key[..], &[0, 0, suffix]].concat()).into();
+    for (node_id, suffixes) in NODE_IDS.into_iter().zip([[10, 100], [5, 20], [5, 30]]) {
+        cluster[node_id]
+            .disk
+            .engines
+            .borrow()
+            .values()
+            .for_each(|engine| engine.damage_span(build_span(suffixes)));
+    }
+    cluster.run_for(3 * SECOND);
+    for node_id in NODE_IDS {
+        assert_eq!(cluster[node_id].get_node().unwrap().engine.list_damaged_spans(), [build_span([10, 20])]);
+        assert!(cluster.is_ready(node_id));
+    }
+}

@@ -7,6 +7,7 @@
 //!
 //! A leader may have the only current copy. The other members then [reconstruct](super::tail_handoff) one.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -43,6 +44,7 @@ pub(crate) struct SpanRows {
 
 struct Fetch {
     request: RowRequest,
+    peer: ReplicaId,
     deadline: MonotonicTime,
     /// Waits until this replica has applied its entry.
     response: Option<SpanRows>,
@@ -54,6 +56,8 @@ pub(super) struct RowRepair {
     timeout_count: u32,
     /// Advances after each failed request, so that every live member is asked.
     peer_index: usize,
+    /// By damaged span, the members that have answered that they lack all of it.
+    refusals: BTreeMap<KeySpan, BTreeSet<ReplicaId>>,
     /// The latest request of a peer. It waits until this replica has applied `min_index`, unless it has no rows.
     peer_request: Option<(ReplicaId, RowRequest)>,
 }
@@ -151,12 +155,26 @@ impl Replica {
             context.engine.write(&[builder.take_batch()])?;
         }
         let parts = list_damaged_parts(&row_keys::list_spans(&self.header.descriptor));
+        self.row_repair.refusals.retain(|span, _| parts.contains(span));
         // A random choice keeps a span that no peer has from blocking the others.
         match parts.choose(&mut context.rng) {
             Some(span) => self.fetch_rows(context, span),
             None => (self.row_repair.fetch, self.row_repair.timeout_count) = (None, 0),
         }
         Ok(own_part_count + parts.len())
+    }
+
+    /// Returns how many parts of [`Replica::repair_rows`] every other voter lacks too.
+    pub fn count_lost_spans(&self) -> usize {
+        let is_lost = |refusing_ids: &&BTreeSet<ReplicaId>| {
+            let lacking_ids = || refusing_ids.iter().chain([&self.header.replica_id]);
+            self.header
+                .descriptor
+                .nodes
+                .iter()
+                .all(|&node_id| lacking_ids().any(|id| id.get_node_id() == node_id))
+        };
+        self.row_repair.refusals.values().filter(is_lost).count()
     }
 
     /// Adds every row that the shard has in [`row_keys::REPLICA_FAMILY`].
@@ -183,7 +201,7 @@ impl Replica {
         let Some(peer) = peers.get(repair.peer_index % peers.len().max(1)) else { return };
         let request = RowRequest { span: span.clone(), min_index: self.applied.entry.index };
         let deadline = now + MIN_FETCH_TIMEOUT * (1 << repair.timeout_count.min(MAX_BACKOFF_EXPONENT));
-        repair.fetch = Some(Fetch { request: request.clone(), deadline, response: None });
+        repair.fetch = Some(Fetch { request: request.clone(), peer: peer.id, deadline, response: None });
         self.send_body(context, peer.id, Body::RowRequest(request));
         self.request_tail_sharing(context);
     }
@@ -198,8 +216,9 @@ impl Replica {
             return;
         };
         match response {
-            Some(rows) => fetch.response = Some(rows).filter(|rows| rows.span.0 == fetch.request.span.0),
+            Some(rows) => fetch.response = intersect_spans(&rows.span, &fetch.request.span).map(|_| rows),
             None => {
+                self.row_repair.refusals.entry(fetch.request.span.clone()).or_default().insert(fetch.peer);
                 self.row_repair.fetch = None;
                 self.row_repair.peer_index += 1;
             }
@@ -230,12 +249,10 @@ impl Replica {
         !self.header.is_installing && row_keys::list_spans(&self.header.descriptor).iter().any(contains_span)
     }
 
-    /// Sends the rows up to this node's own damage.
+    /// Sends the first part of `span` that is intact on this node.
     fn answer_row_request(&self, context: &mut ReplicaContext, peer: ReplicaId, span: KeySpan) {
         let intact_parts = subtract_spans(vec![span.clone()], context.engine.list_damaged_spans());
-        let Some(span) =
-            intact_parts.into_iter().find(|part| part.0 == span.0 && self.has_complete_span(part))
-        else {
+        let Some(span) = intact_parts.into_iter().find(|part| self.has_complete_span(part)) else {
             return self.send_body(context, peer, Body::RowResponse(None));
         };
         let reader = context.engine.clone().create_snapshot();
