@@ -231,6 +231,10 @@ impl Engine for TieredEngine {
         buffered_bytes + version.layout.estimate_size_bytes(bounds)
     }
 
+    fn scrub_span(&self, start: &[u8], end: &[u8]) -> StorageResult<()> {
+        self.store.scrub_span(&(start.into(), end.into()))
+    }
+
     fn list_damaged_spans(&self) -> Vec<KeySpan> {
         self.store.list_damaged_spans()
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use zonemeta_storage::{KeySpan, StorageResult, subtract_spans};
+use zonemeta_storage::{KeySpan, StorageError, StorageResult, intersect_spans, subtract_spans};
 
 use crate::keys::{Bounds, KeyRange};
 use crate::store::Store;
@@ -44,12 +44,37 @@ impl Store {
         let first_index = if table_id == position.table_id { position.block_index } else { 0 };
         let reader =
             tolerate_missing_file(self.fs.open_direct_reader(&get_table_path(&self.directory, table_id)))?;
-        *position = ScrubPosition { table_id, block_index: table.scrub_blocks(&*reader, first_index, pace)? };
+        *position = ScrubPosition {
+            table_id,
+            block_index: table.scrub_blocks(&*reader, first_index..table.get_block_count(), pace)?,
+        };
         if position.block_index == table.get_block_count() {
             *position = ScrubPosition { table_id: table_id.saturating_sub(1), block_index: 0 };
             table.scrub_metadata((&*self.fs, &self.directory), &*reader, pace)?;
         }
         Ok(true)
+    }
+
+    /// See [`zonemeta_storage::Engine::scrub_span`].
+    pub fn scrub_span(&self, span: &KeySpan) -> StorageResult<()> {
+        let (layout, bounds) = (self.get_layout(), Bounds::new(&span.0, &span.1));
+        if bounds.is_empty() {
+            return Ok(());
+        }
+        for index in layout.find_partitions(bounds) {
+            for table in layout.get_partitions()[index].runs.iter().map(|run| &run.table) {
+                let mut blocks = table.find_blocks(layout.get_bounds(index).intersect(bounds));
+                let path = get_table_path(&self.directory, table.get_id());
+                let reader = tolerate_missing_file(self.fs.open_direct_reader(&path))?;
+                while !blocks.is_empty() {
+                    blocks.start = table.scrub_blocks(&*reader, blocks.clone(), &mut |_| Ok(()))?;
+                }
+            }
+        }
+        match self.list_damaged_spans().iter().find_map(|damaged| intersect_spans(damaged, span)) {
+            Some(damaged) => Err(StorageError::DamagedRows(format!("span {damaged:?}"))),
+            None => Ok(()),
+        }
     }
 
     /// Reads the damaged blocks again while any range awaits repair. A read error can pass, and may have hit the same

@@ -180,6 +180,10 @@ impl Engine for FaultyReader<TieredEngine> {
         self.reader.set_free_space_target(target_bytes);
     }
 
+    fn scrub_span(&self, start: &[u8], end: &[u8]) -> StorageResult<()> {
+        self.reader.scrub_span(start, end)
+    }
+
     fn list_damaged_spans(&self) -> Vec<KeySpan> {
         self.reader.list_damaged_spans()
     }

@@ -87,6 +87,11 @@ pub trait Engine: RowReader + RowTransfer {
     fn list_damaged_spans(&self) -> Vec<KeySpan> {
         Vec::new()
     }
+    /// Reads the stored blocks of `start..end` from the device, past every cache. Fails with
+    /// [`crate::StorageError::DamagedRows`] if any of those keys is damaged.
+    fn scrub_span(&self, _start: &[u8], _end: &[u8]) -> StorageResult<()> {
+        Ok(())
+    }
     /// Returns the free disk space with which merges can always reclaim deleted rows. Never waits for the disk.
     fn estimate_merge_reserve_bytes(&self) -> u64 {
         0

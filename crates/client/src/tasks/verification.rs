@@ -62,6 +62,14 @@ impl VerificationTask {
     }
 
     fn finish_survey(&mut self, context: &mut Context) -> Option<Output> {
+        // A replica keeps only its latest digest, and that of a later verification serves as well.
+        let digests =
+            self.survey.get_replicas(self.shard_id).iter().filter_map(|(_, replica)| replica.verification);
+        let latest_index = digests.map(|digest| digest.log_index).max();
+        if latest_index > self.log_index {
+            self.log_index = latest_index;
+            self.digests.iter_mut().for_each(|(_, digest)| *digest = None);
+        }
         for (node_id, replica) in self.survey.get_replicas(self.shard_id) {
             if let Some((_, digest)) = self.digests.iter_mut().find(|(other_id, _)| other_id == node_id) {
                 *digest = replica.verification.filter(|digest| Some(digest.log_index) == self.log_index);

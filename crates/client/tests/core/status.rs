@@ -112,12 +112,14 @@ fn report_nodes_and_shards_that_the_map_lacks() {
     assert_eq!(shards, [(1, None), (2, None), (9, Some(NodeId(4)))]);
 }
 
-#[test]
-fn collect_only_digests_of_started_verification() {
+/// The replicas report digests of log index 9.
+fn check_verification(started_index: u64) {
     let mut harness = Harness::new();
     harness.submit(Operation::VerifyShard { shard_id: ShardId(1) });
-    let start = harness
-        .answer_next(1, Ok(Reply::VerificationStarted { log_index: 9, nodes: [1, 2, 3].map(NodeId).into() }));
+    let start = harness.answer_next(
+        1,
+        Ok(Reply::VerificationStarted { log_index: started_index, nodes: [1, 2, 3].map(NodeId).into() }),
+    );
     let build_digest =
         |log_index| Some(ReplicaDigest { log_index, row_count: 1, digest: 2, damaged_range_count: 0 });
     while let Some(sent) = harness.wait_for_request() {
@@ -131,6 +133,16 @@ fn collect_only_digests_of_started_verification() {
         harness.take_output(),
         Output::Verification(ShardVerification { shard_id: ShardId(1), replicas })
     );
+}
+
+#[test]
+fn collect_only_digests_of_started_verification() {
+    check_verification(9);
+}
+
+#[test]
+fn adopt_digests_of_later_verification() {
+    check_verification(7);
 }
 
 #[test]

@@ -107,15 +107,16 @@ impl Table {
         indexes.chunk_by(|left, right| left + 1 == *right).map(clip_range).collect()
     }
 
-    /// Verifies a chunk of blocks from `first_index` on through `reader`, and returns the index after the last.
+    /// Verifies the first chunk of `blocks` through `reader`, and returns the index after the last.
     pub fn scrub_blocks(
         &self,
         reader: &dyn FileReader,
-        first_index: usize,
+        blocks: Range<usize>,
         pace: &mut Pace<'_>,
     ) -> StorageResult<usize> {
+        let first_index = blocks.start;
         let start = self.get_extent(first_index).start;
-        let extents: Vec<Range<usize>> = (first_index..self.get_block_count())
+        let extents: Vec<Range<usize>> = blocks
             .take_while(|&index| self.check_block(index).is_ok())
             .map(|index| self.get_extent(index))
             .take_while(|extent| extent.start < start + CHUNK_BYTES)

@@ -205,7 +205,7 @@ impl Table {
     }
 
     /// Returns the indexes of the blocks that may have rows in `bounds`.
-    fn find_blocks(&self, bounds: Bounds<'_>) -> Range<usize> {
+    pub fn find_blocks(&self, bounds: Bounds<'_>) -> Range<usize> {
         if bounds.is_empty() || bounds.start > &*self.last_key {
             return 0..0;
         }

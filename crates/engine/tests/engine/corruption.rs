@@ -247,6 +247,17 @@ fn read_rows_of_table_that_was_unreadable_at_the_start() {
 }
 
 #[test]
+fn find_damage_of_a_cached_block_by_scrubbing_its_span() {
+    let (fs, [path, _]) = create_disk(1);
+    let engine = open_engine(&fs).unwrap();
+    list_range(&engine, &[1], &[2]).and_then(|_| engine.scrub_span(&[1], &[2])).unwrap();
+    fs.flip_bit(&path, 0).unwrap();
+    engine.scrub_span(&[ROW_COUNT], &[u8::MAX]).unwrap();
+    assert!(matches!(engine.scrub_span(&[1], &[2]), Err(StorageError::DamagedRows(_))));
+    assert!(contains_key(&engine.list_damaged_spans(), &[1]));
+}
+
+#[test]
 fn repair_a_truncated_or_missing_table() {
     let (fs, [path, _]) = create_disk(1);
     let source = open_engine(&fs).unwrap();

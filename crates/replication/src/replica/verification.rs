@@ -41,6 +41,8 @@ impl DigestScan {
                 self.row_count += 1;
                 ScanStep::Continue
             });
+            // The scan may have read only caches.
+            let result = result.and_then(|_| engine.scrub_span(start, next_key.as_ref().unwrap_or(end)));
             if let Err(StorageError::DamagedRows(_)) = result {
                 // The range may be repaired already.
                 self.damaged_range_count =
@@ -60,18 +62,13 @@ impl DigestScan {
 
 /// Reads all of `spans`, so that the engine knows each damaged block in them.
 fn count_damaged_ranges(engine: &dyn Engine, spans: &[KeySpan]) -> StorageResult<u64> {
-    let mut unread_spans = spans.to_vec();
     let mut damaged_spans = Vec::new();
-    while let Some((start, end)) = unread_spans.first().cloned() {
-        let mut last_key = start.clone();
-        let result = engine.scan_fully(&start, &end, &mut |key, _| {
-            key.clone_into(&mut last_key);
-            ScanStep::Continue
-        });
-        let read_end =
-            if let Err(StorageError::DamagedRows(_)) = result { last_key } else { result.map(|_| end)? };
+    for (start, end) in spans {
+        match engine.scrub_span(start, end) {
+            Ok(()) | Err(StorageError::DamagedRows(_)) => {}
+            Err(error) => return Err(error),
+        }
         damaged_spans = subtract_spans([damaged_spans, engine.list_damaged_spans()].concat(), Vec::new());
-        unread_spans = subtract_spans(unread_spans, [&damaged_spans[..], &[(start, read_end)]].concat());
     }
     let is_in_spans = |damaged: &&KeySpan| spans.iter().any(|span| intersect_spans(span, damaged).is_some());
     Ok(damaged_spans.iter().filter(is_in_spans).count() as u64)
