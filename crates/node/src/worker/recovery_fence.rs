@@ -4,6 +4,8 @@
 //! pause or an isolation, a node therefore asks other nodes for the recoveries of its ranges, and erases the replicas
 //! that those supersede. Each replica drops its messages until every node that may have recovered it is accounted
 //! for. journal/quorum-recovery.md has the argument and the alternatives.
+//!
+//! A node cannot notice every absence, because a pause can stop its clock. So it also keeps asking while a peer is down.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::MutexGuard;
@@ -57,6 +59,8 @@ pub(crate) struct RecoveryFence {
     /// By worker, as of its latest tick. An inspection may run on another worker.
     standbys: BTreeMap<usize, Vec<StandbyInspection>>,
     queried_at: MonotonicTime,
+    polled_at: MonotonicTime,
+    poll_count: usize,
 }
 
 struct Check {
@@ -135,6 +139,18 @@ impl RecoveryFence {
         let (id, answers) = (nonce.wrapping_add(now.0), BTreeMap::new());
         self.check =
             Some(Check { id, answers, required_peers, deadline: None, is_open: false, advanced_at: now });
+    }
+
+    /// Returns one node after another while a peer is down, because that peer may be the survivor of a recovery.
+    fn choose_poll_target(&mut self, context: &ReplicaContext) -> Option<NodeId> {
+        let now = context.now.monotonic;
+        if now - self.polled_at < RETRY_INTERVAL || context.view.peers.iter().all(|peer| peer.is_live) {
+            return None;
+        }
+        (self.polled_at, self.poll_count) = (now, self.poll_count + 1);
+        let mut targets = list_targets(context);
+        targets.retain(|&id| context.view.find_peer(id).is_none_or(|peer| peer.is_live));
+        targets.iter().nth(self.poll_count % targets.len().max(1)).copied()
     }
 
     /// Returns the nodes to ask now.
@@ -217,7 +233,9 @@ impl Worker {
         let node = self.node.clone();
         let mut fence = node.lock_fence();
         if self.index == 0 {
-            for to in fence.advance_check(&self.context, node.incarnation.nonce) {
+            let mut targets = fence.advance_check(&self.context, node.incarnation.nonce);
+            targets.extend(fence.choose_poll_target(&self.context));
+            for to in targets {
                 self.send_fence_query(to, fence.check.as_ref().map_or(0, |check| check.id));
             }
         }

@@ -126,6 +126,7 @@ fn recover_without_two_voters(stop_nodes: impl FnOnce(&mut Cluster, [NodeId; 2])
     let order =
         RecoveryOrder { inspected_nodes, ..build_order(&mut cluster, SHARD, [third, added[0], added[1]]) };
     assert_eq!(send_order(&mut cluster, third, order), Ok(Reply::RecoveryStarted));
+    cluster.wait_for_failover(SHARD, leader);
     cluster.put_values(SHARD, 5, 2);
     cluster.run_for(SECOND);
     (cluster, nodes)
@@ -223,6 +224,67 @@ fn fence_former_voters_that_had_suspended_survivor_although_answers_are_late() {
     });
     cluster.network.remove_all_rules();
     assert_fenced(&mut cluster, former_voters, SHARD);
+}
+
+/// Returns a cluster whose former voters have just resumed from a pause that stopped their clocks. The survivor is down.
+fn resume_former_voters_with_stopped_clocks() -> (Cluster, [NodeId; 2]) {
+    let (mut cluster, [leader, successor, third]) = recover_without_two_voters(|cluster, lost| {
+        cluster.network.hold_packets(move |header| lost.contains(&header.to) && !lost.contains(&header.from));
+        for node_id in lost {
+            cluster[node_id].conditions.pause_stops_clocks = true;
+            cluster[node_id].conditions.is_paused = true;
+        }
+    });
+    cluster[third].power_off();
+    cluster.network.remove_all_rules();
+    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].conditions.is_paused = false);
+    (cluster, [leader, successor])
+}
+
+#[track_caller]
+fn assert_no_old_value(cluster: &mut Cluster, former_voters: [NodeId; 2]) {
+    for node_id in former_voters {
+        let result = cluster.call_node(node_id, SHARD, cluster.build_get(SHARD, "key-0"));
+        assert!(result.is_err(), "a former voter served a read: {result:?}");
+    }
+}
+
+#[test]
+fn erase_former_voters_that_noticed_no_absence_and_have_no_informed_peer() {
+    let (mut cluster, former_voters) = resume_former_voters_with_stopped_clocks();
+    cluster.run_for(2 * SECOND);
+    assert_no_old_value(&mut cluster, former_voters);
+    assert_fenced(&mut cluster, former_voters, SHARD);
+}
+
+/// journal/former-voters.md shows that no protocol passes this test or the next two, and survives a zone's loss.
+#[test]
+#[should_panic(expected = "a former voter served a read")]
+fn known_issue_former_voters_serve_just_after_pause_that_stopped_their_clocks() {
+    let (mut cluster, former_voters) = resume_former_voters_with_stopped_clocks();
+    assert_no_old_value(&mut cluster, former_voters);
+}
+
+#[test]
+#[should_panic(expected = "shard 1 has a stale (term, leader)")]
+fn known_issue_former_voters_serve_while_cut_off_together() {
+    recover_without_two_voters(|cluster, lost| {
+        cluster.network.hold_packets(move |header| lost.contains(&header.from) != lost.contains(&header.to));
+    });
+}
+
+#[test]
+#[should_panic(expected = "shard 1 has a stale (term, leader)")]
+fn known_issue_former_voters_serve_after_restart_with_only_their_arbiters() {
+    const ARBITER: NodeId = NodeId(6);
+    let (mut cluster, [leader, successor, _]) = recover_without_two_voters(|cluster, [leader, successor]| {
+        let lost = [leader, successor, ARBITER];
+        cluster.network.hold_packets(move |header| lost.contains(&header.from) != lost.contains(&header.to));
+        cluster.run_for(5 * SECOND);
+        lost.into_iter().for_each(|node_id| cluster[node_id].power_off());
+    });
+    [leader, successor, ARBITER].into_iter().for_each(|node_id| cluster[node_id].power_on());
+    cluster.run_for(5 * SECOND);
 }
 
 #[test]
