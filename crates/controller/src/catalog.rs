@@ -5,11 +5,12 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::limits::{
-    MAX_INTEGER, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH, MAX_VERSION_FLOOR, validate_range,
+    MAX_IMPORTED_COUNTER, MAX_INTEGER, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH,
+    MAX_VERSION_FLOOR, validate_range,
 };
 use zonemeta_protocol::{
-    BucketId, BucketInfo, BucketLayout, BucketOptions, CatalogEntry, DeletionPhase, Error, Operation,
-    Timestamp, UsedTimes,
+    BucketId, BucketInfo, BucketLayout, BucketOptions, CONTROLLER_COUNTS_PER_ERA, CatalogEntry,
+    DeletionPhase, ERA_SHIFT, Error, Operation, Timestamp, UsedTimes,
 };
 
 use crate::purge_schedule::PurgeSchedule;
@@ -21,6 +22,9 @@ pub const MAX_DELETED_BUCKETS_PER_NAME: usize = 10_000;
 /// A page ends once it holds this many deleted buckets and fences, which keeps it below 1 MiB.
 const MAX_ITEMS_PER_PAGE: usize = 5_000;
 
+/// Exceeds the versions that a lost bucket can have had above its base: those of imports, and as many writes.
+const MAX_LOST_VERSION_COUNT: u64 = 2 * MAX_IMPORTED_COUNTER;
+
 /// The controller's machine state.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Counters {
@@ -30,11 +34,19 @@ pub(crate) struct Counters {
     pub last_shard_id: u64,
 }
 
+impl Counters {
+    pub fn get_era(&self) -> u64 {
+        self.catalog_version / CONTROLLER_COUNTS_PER_ERA
+    }
+}
+
 /// Each mutation returns the changed entry, or `None` if it has no effect. [`Catalog::insert_entry`] then
 /// makes the change visible.
 #[derive(Default)]
 pub(crate) struct Catalog {
     pub counters: Counters,
+    /// The era to which [`Catalog::recover_entry`] has moved every entry.
+    pub era: u64,
     entries: BTreeMap<String, CatalogEntry>,
     names_by_version: BTreeMap<u64, String>,
     /// The names that have a current bucket, so that a listing skips no deleted names.
@@ -64,6 +76,23 @@ impl Catalog {
     pub fn get_entry(&self, name: &str) -> CatalogEntry {
         let entry = self.entries.get(name).cloned();
         entry.unwrap_or_else(|| CatalogEntry { name: name.to_owned(), ..CatalogEntry::default() })
+    }
+
+    pub fn iter_entries(&self) -> impl Iterator<Item = &CatalogEntry> {
+        self.entries.values()
+    }
+
+    /// Returns the entry as it enters `self.era`. Its version replaces every lost one in the caches, and its deletion
+    /// attempt every lost one in the shards. An unfinished attempt ends, because its fences may be gone.
+    pub fn recover_entry(&mut self, name: &str) -> CatalogEntry {
+        let mut entry = self.get_entry(name);
+        if let Some(bucket) = &mut entry.current {
+            bucket.deletion_attempt = self.era << ERA_SHIFT;
+            (bucket.deletion_phase, bucket.max_version_counter) = (None, 0);
+        } else {
+            entry.purged.max_version = entry.get_max_deleted_version() + MAX_LOST_VERSION_COUNT;
+        }
+        self.assign_version(entry)
     }
 
     pub fn list_buckets(&self, start_after: &str) -> Vec<CatalogEntry> {
@@ -99,7 +128,9 @@ impl Catalog {
         let parameter = format!("the count of deleted buckets named {name:?}");
         validate_range(&parameter, entry.deleted.len(), 0, MAX_DELETED_BUCKETS_PER_NAME - 1)?;
         validate_range("the count of buckets ever created", self.counters.last_bucket_id, 0, u32::MAX - 1)?;
-        let version_base = entry.get_max_deleted_version().max(options.version_floor);
+        // Any name may have had a bucket that a recovery has lost.
+        let min_version_base = options.version_floor + self.era * MAX_LOST_VERSION_COUNT;
+        let version_base = entry.get_max_deleted_version().max(min_version_base);
         validate_range(&format!("the version_base of bucket {name:?}"), version_base, 0, MAX_INTEGER - 1)?;
         self.counters.last_bucket_id += 1;
         let layout = BucketLayout {
@@ -110,6 +141,7 @@ impl Catalog {
         entry.current = Some(BucketInfo {
             version_base,
             is_versioned: options.versioning,
+            deletion_attempt: self.era << ERA_SHIFT,
             ..BucketInfo::new(layout, created_at, creation_token)
         });
         Ok(Some(self.assign_version(entry)))

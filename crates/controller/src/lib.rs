@@ -9,6 +9,7 @@ mod measurements;
 mod pending_fences;
 mod planning;
 mod purge_schedule;
+mod reconciliation;
 mod recovery;
 mod resumption_schedule;
 mod rows;

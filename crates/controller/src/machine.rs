@@ -11,8 +11,8 @@ use zonemeta_protocol::limits::{
 };
 use zonemeta_protocol::{
     BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, Error,
-    MonotonicTime, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange, Rejection, Reply,
-    ShardId, ShardRequest, SigningKey, codec,
+    MonotonicTime, Operation, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange, Rejection,
+    Reply, ShardId, ShardRequest, SigningKey, codec,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, ReplyId, StateMachine};
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
@@ -21,6 +21,7 @@ use crate::catalog::Catalog;
 use crate::measurements::Measurements;
 use crate::pending_fences::PendingFences;
 use crate::planning::Planning;
+use crate::reconciliation::ReconciliationProgress;
 use crate::resumption_schedule::ResumptionSchedule;
 use crate::rows::{self, Row, StoredState};
 use crate::topology::{MapChange, Topology};
@@ -28,6 +29,13 @@ use crate::topology::{MapChange, Topology};
 const MAX_PROPOSAL_BYTES: usize = 512 << 10;
 
 type Response = (ReplyId, Result<Reply, Rejection>);
+
+/// What waits for one proposal.
+#[derive(Default)]
+struct Waiters {
+    responses: Vec<Response>,
+    operations: Vec<Operation>,
+}
 
 enum LoadState {
     NotStarted,
@@ -59,11 +67,12 @@ pub struct ControlMachine {
     pub(crate) cluster_version: u32,
     pub(crate) measurements: Measurements,
     pub(crate) planning: Planning,
+    pub(crate) reconciliation: ReconciliationProgress,
     resumptions: ResumptionSchedule,
     /// The proposals that replication has not taken yet.
     batches: VecDeque<WriteBatchBuilder>,
-    /// The responses that wait for each unapplied proposal, including those in `batches`.
-    waiting_responses: VecDeque<Vec<Response>>,
+    /// Of each unapplied proposal, including those in `batches`.
+    waiters: VecDeque<Waiters>,
 }
 
 impl ControlMachine {
@@ -92,9 +101,10 @@ impl ControlMachine {
             cluster_version,
             measurements: Measurements::default(),
             planning: Planning::default(),
+            reconciliation: ReconciliationProgress::default(),
             resumptions: ResumptionSchedule::default(),
             batches: VecDeque::new(),
-            waiting_responses: VecDeque::new(),
+            waiters: VecDeque::new(),
         })
     }
 
@@ -115,6 +125,11 @@ impl ControlMachine {
             ControlRequest::Placement(request) => {
                 let result = self.evaluate_placement_request(context, reply_id, *request).transpose();
                 result.map(|result| result.map(ControlResponse::Placement))
+            }
+            ControlRequest::CreateBucket { .. } | ControlRequest::BeginDeletion { .. }
+                if self.is_reconciling() =>
+            {
+                return context.effects.responses.push((reply_id, Err(Rejection::RECONCILING)));
             }
             request => Some(self.evaluate_request(context, request)),
         };
@@ -158,12 +173,18 @@ impl ControlMachine {
             Ok(response) => Ok(Reply::Control(Box::new(response))),
             Err(error) => Err(Rejection::InvalidArgument(error.message)),
         };
-        self.waiting_responses.back_mut().unwrap_or(&mut context.effects.responses).push((reply_id, result));
+        let waiting = self.waiters.back_mut().map(|waiters| &mut waiters.responses);
+        waiting.unwrap_or(&mut context.effects.responses).push((reply_id, result));
+    }
+
+    pub(crate) fn run_when_applied(&mut self, context: &mut MachineContext<'_>, operation: Operation) {
+        let waiting = self.waiters.back_mut().map(|waiters| &mut waiters.operations);
+        waiting.unwrap_or(&mut context.effects.operations).push(operation);
     }
 
     fn evaluate_request(
         &mut self,
-        context: &MachineContext<'_>,
+        context: &mut MachineContext<'_>,
         request: ControlRequest,
     ) -> Result<ControlResponse, Error> {
         let catalog = &mut self.catalog;
@@ -174,6 +195,10 @@ impl ControlMachine {
             }
             ControlRequest::ListChanges { after_version } => {
                 return Ok(ControlResponse::Entries(catalog.list_changes(*after_version)));
+            }
+            ControlRequest::ReportReconciliation { descriptor, catalog_era } => {
+                self.handle_reconciliation_report(context, descriptor, *catalog_era)?;
+                return Ok(ControlResponse::Done);
             }
             ControlRequest::GetBucket { name } => (name, None),
             ControlRequest::CreateBucket { name, stripe_count, creation_token, options } => {
@@ -226,7 +251,7 @@ impl ControlMachine {
         Ok(ControlResponse::Entry(self.catalog.get_entry(name)))
     }
 
-    fn insert_entry(&mut self, now: MonotonicTime, mut entry: CatalogEntry) {
+    pub(crate) fn insert_entry(&mut self, now: MonotonicTime, mut entry: CatalogEntry) {
         let sign_bucket = |bucket: &BucketInfo| {
             self.signing_key.sign_bucket(
                 bucket.layout.bucket_id,
@@ -265,7 +290,7 @@ impl ControlMachine {
     pub(crate) fn open_batch(&mut self) -> &mut WriteBatchBuilder {
         if self.batches.back().is_none_or(|batch| batch.get_size_bytes() >= MAX_PROPOSAL_BYTES) {
             self.batches.push_back(WriteBatchBuilder::default());
-            self.waiting_responses.push_back(Vec::new());
+            self.waiters.push_back(Waiters::default());
         }
         self.batches.back_mut().expect("a batch is open")
     }
@@ -273,11 +298,13 @@ impl ControlMachine {
     fn finish_loading(&mut self, context: &mut MachineContext<'_>, stored: StoredState) {
         self.settings = stored.settings;
         self.cluster_version = self.cluster_version.max(stored.cluster_version.unwrap_or_default());
+        (self.catalog.era, self.reconciliation.completed_era) = stored.eras;
         self.pending_fences.extend(stored.pending_fences);
         self.topology.insert_changes(stored.map_changes);
         for entry in stored.entries {
             self.insert_entry(context.now.monotonic, entry);
         }
+        self.start_reconciliation(context);
         if let LoadState::Loading(requests) = std::mem::replace(&mut self.load_state, LoadState::Loaded) {
             for (reply_id, request) in requests {
                 self.serve_request(context, reply_id, request);
@@ -329,8 +356,9 @@ impl StateMachine for ControlMachine {
     }
 
     fn handle_applied(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
-        let responses = self.waiting_responses.pop_front().expect("handle_applied follows take_proposal");
-        context.effects.responses.extend(responses);
+        let waiters = self.waiters.pop_front().expect("handle_applied follows take_proposal");
+        context.effects.responses.extend(waiters.responses);
+        context.effects.operations.extend(waiters.operations);
         Ok(())
     }
 
@@ -338,6 +366,7 @@ impl StateMachine for ControlMachine {
         self.start_loading(context);
         if matches!(self.load_state, LoadState::Loaded) {
             self.tick_planning(context);
+            self.tick_reconciliation(context);
         }
         context.effects.operations.extend(self.catalog.poll_purges());
         context.effects.operations.extend(self.resumptions.poll_resumptions(context.now.monotonic));

@@ -264,7 +264,7 @@ fn is_shard_active(descriptor: &ShardDescriptor, load: Option<ShardLoad>) -> boo
     descriptor.pending_move.is_some() || (has_load && descriptor.id != ShardId::CONTROLLER)
 }
 
-fn validate_descriptor(descriptor: &ShardDescriptor) -> Result<(), Error> {
+pub(crate) fn validate_descriptor(descriptor: &ShardDescriptor) -> Result<(), Error> {
     let ShardDescriptor { id, generation, range, nodes, .. } = descriptor;
     if *generation == 0 || nodes.is_empty() || (*id == ShardId::CONTROLLER) == (range.start < range.end) {
         return Err(Error::invalid_argument(format!(

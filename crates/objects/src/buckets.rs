@@ -5,16 +5,19 @@
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{BucketId, BucketLayout, BucketState, Position, PositionRange, Reply, codec};
+use zonemeta_protocol::{
+    BucketId, BucketLayout, BucketState, ERA_SHIFT, Position, PositionRange, Reply, codec,
+};
 use zonemeta_replication::{MachineContext, ReplyId};
-use zonemeta_storage::{RowReader, ScanStep, StorageResult};
+use zonemeta_storage::{RowReader, ScanStep, StorageResult, WriteBatchBuilder};
 
 use crate::machine::{ObjectMachine, ReadResult, start_read};
 use crate::pipeline::{Sequenced, Waiter};
+use crate::reconciliation::ReconciledState;
 use crate::rows::{
     BUCKET_FAMILY, RECORD_FAMILY, UPLOAD_FAMILY, VERSION_FAMILY, encode_position_key, visit_rows,
 };
-use crate::tombstone_retention::RetentionTable;
+use crate::tombstone_retention::{self, RetentionTable};
 
 /// Ordered by precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,14 +35,21 @@ pub(crate) struct BucketTable {
     /// The latest status, applied or not, of each bucket whose deletion was ever attempted.
     statuses: FxHashMap<BucketId, Sequenced<BucketStatus>>,
     pub retention: RetentionTable,
+    pub reconciled: Sequenced<ReconciledState>,
 }
 
 impl BucketTable {
     pub fn load_rows(reader: &dyn RowReader, range: &PositionRange) -> StorageResult<BucketTable> {
         let [start, end] = [&range.start, &range.end].map(|bound| encode_position_key(BUCKET_FAMILY, bound));
         let mut table = BucketTable::default();
+        let mut reconciled = ReconciledState::default();
         visit_rows(reader, &start, &end, |key, value| {
-            if RetentionTable::is_own_row(key) {
+            if ReconciledState::is_own_row(key) {
+                // A row at another position is that of a failed or lost split.
+                if *key == *ReconciledState::encode_row_key(&range.start) {
+                    reconciled = codec::decode(value)?;
+                }
+            } else if RetentionTable::is_own_row(key) {
                 table.retention.load_row(value)?;
             } else {
                 // A row that was added for a split that then failed is never updated.
@@ -49,10 +59,26 @@ impl BucketTable {
             }
             Ok(true)
         })?;
+        table.remove_void_statuses(reconciled.catalog.era);
+        table.reconciled.value = reconciled;
         Ok(table)
     }
 
+    /// Removes the statuses that controllers before `catalog_era` have set. Their rows remain.
+    pub fn remove_void_statuses(&mut self, catalog_era: u64) {
+        self.statuses.retain(|_, status| status.value.attempt >> ERA_SHIFT >= catalog_era);
+    }
+
     pub fn get_status(&self, bucket_id: BucketId) -> Sequenced<BucketStatus> {
+        let Sequenced { value: reconciled, sequence } = &self.reconciled;
+        if reconciled.is_dead(bucket_id) {
+            let value = BucketStatus { attempt: 0, state: BucketState::Deleted };
+            return Sequenced { value, sequence: *sequence };
+        }
+        self.get_stored_status(bucket_id)
+    }
+
+    fn get_stored_status(&self, bucket_id: BucketId) -> Sequenced<BucketStatus> {
         self.statuses.get(&bucket_id).copied().unwrap_or(Sequenced::from_applied(BucketStatus::INITIAL))
     }
 }
@@ -73,8 +99,14 @@ impl ObjectMachine {
     }
 
     pub(crate) fn set_bucket_status(&mut self, layout: BucketLayout, status: BucketStatus) {
+        if status.attempt >> ERA_SHIFT >= self.buckets.reconciled.value.catalog.era {
+            self.raise_bucket_status(layout, status);
+        }
+    }
+
+    pub(crate) fn raise_bucket_status(&mut self, layout: BucketLayout, status: BucketStatus) {
         let bucket_id = layout.bucket_id;
-        let current = self.buckets.get_status(bucket_id).value;
+        let current = self.buckets.get_stored_status(bucket_id).value;
         if current.state != BucketState::Deleted && status > current {
             let (sequence, batch) = self.pipeline.open_proposal();
             let value = codec::encode_stored(&(bucket_id, status));
@@ -92,7 +124,7 @@ impl ObjectMachine {
     /// Gives a child that starts at `start` the status of the stripe that the split divides.
     pub(crate) fn copy_bucket_status(&mut self, start: &Position) {
         let Some((_, bucket_id, _)) = start.split() else { return };
-        let status = self.buckets.get_status(bucket_id).value;
+        let status = self.buckets.get_stored_status(bucket_id).value;
         if status != BucketStatus::INITIAL {
             let key = encode_position_key(BUCKET_FAMILY, start);
             self.pipeline.open_proposal().1.put_row(&key, &codec::encode_stored(&(bucket_id, status)));
@@ -105,8 +137,9 @@ impl ObjectMachine {
         BucketStatus { attempt, state }: BucketStatus,
         is_empty: bool,
     ) -> Reply {
+        let offset = self.buckets.reconciled.value.get_version_offset(layout.bucket_id);
         let version_counter =
-            self.version_counter.max(self.buckets.retention.compute_min_reported_counter(layout));
+            (offset + self.version_counter).max(self.buckets.retention.compute_min_reported_counter(layout));
         let shard_end = self.range.end.clone();
         Reply::BucketState { attempt, state, is_empty, version_counter, shard_end }
     }
@@ -142,6 +175,23 @@ impl ObjectMachine {
             self.report_bucket(context, check.reply_id, check.layout);
         }
     }
+}
+
+/// Adds to `builder` the rows that a leader writes before a split at `child_start`, for a recovery that repeats the split.
+pub fn copy_stripe_rows(
+    reader: &dyn RowReader,
+    parent_start: &Position,
+    child_start: &Position,
+    builder: &mut WriteBatchBuilder,
+) -> StorageResult<()> {
+    let Some((slot, bucket_id, _)) = child_start.split() else { return Ok(()) };
+    let part_start = Position::new(slot, bucket_id, &[]).max(parent_start.clone());
+    for suffix in [&[][..], &[tombstone_retention::ROW_KEY_SUFFIX]] {
+        let [source_key, target_key] = [&part_start, child_start]
+            .map(|start| [&encode_position_key(BUCKET_FAMILY, start), suffix].concat());
+        reader.get(&source_key)?.inspect(|value| builder.put_row(&target_key, value));
+    }
+    Ok(())
 }
 
 /// Old versions, delete markers and open uploads count. Garbage does not: it outlives the bucket.

@@ -11,6 +11,7 @@
 //! | `garbage`, `extents` | Listing and acknowledgement of released locations |
 //! | `tombstones`, `tombstone_retention` | What an import may not restore unasked, and for how long that is known |
 //! | `buckets` | Bucket fences, tombstones and the emptiness check |
+//! | `reconciliation` | The catalog's bucket IDs after a recovery from a lost quorum |
 //! | `scan`, `version_reads`, `upload_reads` | Bounded scans of a stripe, and reads of versions and parts |
 //! | `pipeline`, `in_flight` | Unapplied proposals, their rows, and the responses that wait for them |
 //! | `shard_time`, `used_times`, `sweep` | Request ID expiry, and the purge of expired outcomes |
@@ -32,6 +33,7 @@ mod machine_state;
 mod memory;
 mod outcome_filter;
 mod pipeline;
+mod reconciliation;
 mod record_row;
 mod records;
 mod related_rows;
@@ -49,6 +51,7 @@ mod version_reads;
 mod versions;
 mod write;
 
+pub use buckets::copy_stripe_rows;
 pub use machine::{ObjectMachine, ObjectSettings};
 pub use machine_state::skip_lost_values;
 pub use memory::RequestMemory;

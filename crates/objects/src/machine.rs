@@ -101,6 +101,8 @@ enum LoadState {
 pub struct ObjectMachine {
     pub(crate) shard_id: ShardId,
     pub(crate) range: PositionRange,
+    /// As of the machine's creation. Its range and its era never change afterwards.
+    pub(crate) descriptor: ShardDescriptor,
     load_state: LoadState,
     signing_key: SigningKey,
     pub(crate) buckets: BucketTable,
@@ -135,6 +137,7 @@ impl ObjectMachine {
         Ok(ObjectMachine {
             shard_id: descriptor.id,
             range: descriptor.range.clone(),
+            descriptor: descriptor.clone(),
             load_state: LoadState::NotStarted,
             signing_key: settings.signing_key,
             memory: settings.memory,
@@ -203,6 +206,10 @@ impl ObjectMachine {
         request: ShardRequest,
     ) -> StorageResult<()> {
         match request {
+            ShardRequest::Reconcile(request) => self.reconcile_buckets(context, reply_id, *request),
+            _ if self.needs_reconciliation(context) => {
+                context.effects.responses.push((reply_id, Err(Rejection::RECONCILING)));
+            }
             ShardRequest::Get { position }
             | ShardRequest::Query { position, query: KeyQuery::Version(_) | KeyQuery::Parts { .. } }
             | ShardRequest::Scan(ScanRequest {
@@ -340,6 +347,7 @@ impl StateMachine for ObjectMachine {
                 Waiter::Response(reply_id, result) => context.effects.responses.push((reply_id, result)),
                 Waiter::BucketReport(reply_id, layout) => self.report_bucket(context, reply_id, layout),
                 Waiter::Lookup(lookup) => lookup.start_job(context, self.memory.clone()),
+                Waiter::ReconciliationReport => self.report_reconciliation(context),
                 Waiter::Memory(reservation) => drop(reservation),
             }
         }
@@ -353,6 +361,7 @@ impl StateMachine for ObjectMachine {
         let is_loaded = self.start_loading(context);
         if is_loaded {
             self.copy_bucket_status(start);
+            self.write_reconciled_state(start);
             self.write_retention_row(context, start);
         }
         is_loaded
@@ -364,6 +373,9 @@ impl StateMachine for ObjectMachine {
         let unreplicated_ms = self.clock.time.now_ms - self.pipeline.get_applied_time().now_ms;
         self.advance_sweep(context);
         self.directories.handle_tick();
+        if self.needs_reconciliation(context) && self.start_loading(context) {
+            self.report_reconciliation(context);
+        }
         if is_idle && unreplicated_ms >= IDLE_PROPOSAL_INTERVAL_MS {
             self.pipeline.open_proposal();
         }

@@ -15,7 +15,7 @@ use crate::shard_time::ShardTime;
 const MAX_PROPOSAL_BYTES: usize = 512 << 10;
 
 /// Numbers a machine's proposals from 1.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Sequence(u64);
 
 impl Sequence {
@@ -24,7 +24,7 @@ impl Sequence {
 }
 
 /// A value that may be exposed once the proposal `sequence` is applied.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Sequenced<T> {
     pub value: T,
     pub sequence: Sequence,
@@ -43,6 +43,7 @@ impl<T> Sequenced<T> {
 pub(crate) enum Waiter {
     Response(ReplyId, Result<Reply, Rejection>),
     BucketReport(ReplyId, BucketLayout),
+    ReconciliationReport,
     /// Its read job starts once the earlier writes of its key are applied.
     Lookup(Box<Lookup>),
     Memory(Reservation),

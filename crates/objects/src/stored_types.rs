@@ -4,6 +4,7 @@ use zonemeta_protocol::{BucketState, WriteFailure, WriteOutcome, declare_stored_
 
 use crate::buckets::BucketStatus;
 use crate::machine_state::MachineState;
+use crate::reconciliation::ReconciledState;
 use crate::record_row::{StoredDigest, Trailer};
 use crate::rows::{Garbage, StoredOutcome, UploadRow};
 use crate::shard_time::WallTracking;
@@ -17,6 +18,7 @@ declare_stored_types!(
         CollectedBounds,
         Garbage,
         MachineState,
+        ReconciledState,
         StoredOutcome,
         Tombstone,
         TombstoneUsage,

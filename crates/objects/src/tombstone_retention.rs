@@ -7,7 +7,8 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
-    BucketLayout, BucketState, DiskFullness, Position, STRIPE_PREFIX_BYTES, Timestamp, VERSION_6, codec,
+    BucketLayout, BucketState, CatalogSummary, DiskFullness, Position, STRIPE_PREFIX_BYTES, Timestamp,
+    VERSION_6, codec,
 };
 use zonemeta_replication::MachineContext;
 use zonemeta_storage::StorageResult;
@@ -19,7 +20,7 @@ use crate::write::Evaluation;
 
 /// Follows the position in the row key. The key of a bucket's status is a shard boundary, which has no `0x00`
 /// after its stripe prefix.
-const ROW_KEY_SUFFIX: u8 = 0;
+pub(crate) const ROW_KEY_SUFFIX: u8 = 0;
 /// A stripe that has written no more tombstones than this keeps them.
 const MAX_PERMANENT_TOMBSTONE_BYTES: u64 = 256 << 10;
 /// Imports postpone the deadline in steps of the outcome retention divided by this, so few of them write the row.
@@ -168,6 +169,22 @@ impl ObjectMachine {
     pub(crate) fn schedule_tombstone_purge(&mut self, layout: BucketLayout) {
         if self.buckets.retention.iter_states(layout).next().is_some() {
             self.sweep.record_row(0);
+        }
+    }
+
+    /// Call before a reconciliation with `catalog` deletes or reopens buckets.
+    pub(crate) fn reconcile_retention(&mut self, context: &MachineContext<'_>, catalog: &CatalogSummary) {
+        for prefix in Vec::from_iter(self.buckets.retention.0.keys().copied()) {
+            let position = Position(prefix.to_vec().into());
+            let bucket_id = get_bucket_id(&position);
+            let was_deleted = self.buckets.get_status(bucket_id).value.state == BucketState::Deleted;
+            match (was_deleted, catalog.current_ids.contains_id(bucket_id)) {
+                // The sweep may have purged the tombstones.
+                (true, true) => self.discard_tombstones(context, &position),
+                (false, false) => self.sweep.record_row(0),
+                _ => {}
+            }
+            self.seal_full_proposal();
         }
     }
 

@@ -45,6 +45,12 @@ fn validate_fields(request: &ShardRequest) -> Result<(), Error> {
         ShardRequest::SetBucketState { layout, .. } => {
             return validate_range("stripe_count", layout.stripe_count, 1, MAX_STRIPE_COUNT);
         }
+        ShardRequest::Reconcile(request) => {
+            validate_range("catalog.era", request.catalog.era, 0, u16::MAX.into())?;
+            let mut stripe_counts = request.deletions.iter().map(|(layout, ..)| layout.stripe_count);
+            return stripe_counts
+                .try_for_each(|count| validate_range("stripe_count", count, 1, MAX_STRIPE_COUNT));
+        }
         ShardRequest::Control(_) | ShardRequest::StartVerification | ShardRequest::Reconfigure(_) => {
             return Err(Error::invalid_argument("request is a control request; expected an object request"));
         }
@@ -54,13 +60,13 @@ fn validate_fields(request: &ShardRequest) -> Result<(), Error> {
 
 /// Checks an import against its bucket's options. A deleted bucket must answer first, since the client then continues
 /// with a bucket that may have other options.
-pub(crate) fn validate_import(write: &KeyWrite) -> Result<(), Error> {
+pub(crate) fn validate_import(write: &KeyWrite, version_offset: u64) -> Result<(), Error> {
     let Mutation::Import(import) = &write.mutation else { return Ok(()) };
     if import.is_delete_marker && !write.is_versioned {
         return Err(Error::invalid_argument("is_delete_marker is true; expected a bucket with versioning"));
     }
     let (revision, max_revision) =
-        (import.record.revision, write.version_base.saturating_add(MAX_IMPORTED_COUNTER));
+        (import.record.revision, write.version_base.saturating_add(version_offset + MAX_IMPORTED_COUNTER));
     if revision > max_revision {
         return Err(Error::invalid_argument(format!(
             "revision is {revision}; expected at most {max_revision}, or a bucket with a higher version_floor"

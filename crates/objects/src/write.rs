@@ -58,6 +58,10 @@ impl ObjectMachine {
         if self.clock.time.is_expired(uuid) {
             return Ok(self.answer_expired(uuid));
         }
+        let Sequenced { value: reconciled, sequence } = &self.buckets.reconciled;
+        if reconciled.is_absent(get_bucket_id(position)) {
+            return Ok(Sequenced { value: Err(Rejection::BucketDeleted), sequence: *sequence });
+        }
         let record = rows.record.value.as_deref().map(RecordRow::decode).transpose()?;
         let recorded = match record.as_ref().filter(|record| record.uuid == uuid) {
             Some(record) => {
@@ -119,7 +123,10 @@ impl ObjectMachine {
     }
 
     fn find_rejection(&self, context: &MachineContext<'_>, request: &KeyRequest) -> Option<Answer> {
-        let bucket = self.buckets.get_status(get_bucket_id(&request.position));
+        let bucket_id = get_bucket_id(&request.position);
+        let bucket = self.buckets.get_status(bucket_id);
+        let version_offset = self.buckets.reconciled.value.get_version_offset(bucket_id);
+        let version_counter = version_offset + self.version_counter;
         let lead_ms = get_uuid_time_ms(request.uuid).saturating_sub(context.median_clock.latest_ms);
         let rejection = match (bucket.value.state, request.get_write()) {
             (BucketState::Deleted, _) => Rejection::BucketDeleted,
@@ -129,6 +136,12 @@ impl ObjectMachine {
                  {MAX_REQUEST_ID_SKEW_MS} ms",
                 request.uuid
             )),
+            // A client that takes the bucket for deleted has no signature for it. This makes it read the catalog.
+            (_, Some(write))
+                if !write.is_signed && self.buckets.reconciled.value.may_be_reopened(bucket_id) =>
+            {
+                Rejection::BucketDeleted
+            }
             (_, Some(write)) if !write.is_signed => Rejection::InvalidArgument(format!(
                 "version_base is {} and is_versioned is {}; expected the values and the signature of the \
                  bucket's catalog entry",
@@ -138,15 +151,15 @@ impl ObjectMachine {
                 "position is {:?}; expected the slot of the stripe that its key selects",
                 request.position.0
             )),
-            (_, Some(write)) if write.version_base.saturating_add(self.version_counter) >= MAX_INTEGER => {
+            (_, Some(write)) if write.version_base.saturating_add(version_counter) >= MAX_INTEGER => {
                 Rejection::InvalidArgument(format!(
                     "version_base is {} and the shard's next counter is {}; expected a sum of at most \
                      {MAX_INTEGER}",
                     write.version_base,
-                    self.version_counter + 1
+                    version_counter + 1
                 ))
             }
-            (_, Some(write)) if let Err(error) = validate_import(write) => {
+            (_, Some(write)) if let Err(error) = validate_import(write, version_offset) => {
                 Rejection::InvalidArgument(error.message)
             }
             (_, Some(write)) if !context.disk_fullness.has_room_for(&write.mutation, write.is_versioned) => {

@@ -92,7 +92,7 @@ impl ShardRequest {
             ShardRequest::GetOutcome { .. } | ShardRequest::AcknowledgeGarbage { .. } => Access::Write,
             ShardRequest::SetBucketState { .. } | ShardRequest::StartVerification => Access::Administer,
             // The controller allocates the IDs of children, and expects to be the only source of changes.
-            ShardRequest::Reconfigure(_) => Access::Coordinate,
+            ShardRequest::Reconfigure(_) | ShardRequest::Reconcile(_) => Access::Coordinate,
             ShardRequest::Write(write) => write.mutation.get_access(),
             ShardRequest::Control(request) => request.get_access(),
         }
@@ -112,6 +112,7 @@ impl ControlRequest {
             | ControlRequest::ListBuckets { .. }
             | ControlRequest::ListChanges { .. } => Access::Read,
             ControlRequest::FenceRequest { .. } => Access::Write,
+            ControlRequest::ReportReconciliation { .. } => Access::Coordinate,
             ControlRequest::CreateBucket { .. }
             | ControlRequest::BeginDeletion { .. }
             | ControlRequest::DecideDeletion { .. }

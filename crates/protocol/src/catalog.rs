@@ -23,7 +23,7 @@ pub enum BucketState {
     Fenced,
     /// Overrides `Fenced` of the same attempt, so that a delayed fence has no effect.
     Open,
-    /// Permanent. Only recorded outcomes are served.
+    /// Permanent, unless a recovery of the controller loses the deletion. Only recorded outcomes are served.
     Deleted,
 }
 
@@ -52,7 +52,8 @@ pub struct BucketInfo {
     pub created_at: Timestamp,
     /// The random token of the request that created the bucket. It makes creation idempotent.
     pub creation_token: u64,
-    /// The number of the latest deletion attempt, from 1; 0 if there was none.
+    /// The number of the latest deletion attempt, from 1; 0 if there was none. The bits above [`crate::ERA_SHIFT`]
+    /// are the controller's era.
     pub deletion_attempt: u64,
     /// Set while that attempt is unfinished.
     pub deletion_phase: Option<DeletionPhase>,
@@ -76,6 +77,15 @@ impl BucketInfo {
             version_base: 0,
             max_version_counter: 0,
             is_versioned: false,
+        }
+    }
+
+    /// Returns the state that the latest deletion attempt sets in the shards of a current bucket.
+    pub fn get_shard_state(&self) -> BucketState {
+        match self.deletion_phase {
+            Some(DeletionPhase::Fencing) => BucketState::Fenced,
+            Some(DeletionPhase::Committing) => BucketState::Deleted,
+            Some(DeletionPhase::Aborting) | None => BucketState::Open,
         }
     }
 
@@ -107,6 +117,11 @@ pub struct CatalogEntry {
 }
 
 impl CatalogEntry {
+    /// Returns the era of the controller that last changed the entry.
+    pub fn get_era(&self) -> u64 {
+        self.version / crate::CONTROLLER_COUNTS_PER_ERA
+    }
+
     /// Whether a purged bucket may have executed a request ID of `time_ms`.
     pub fn is_purged_time(&self, time_ms: u64) -> bool {
         time_ms < self.purged.horizon_ms && self.purged_times.is_none_or(|times| times.contains_time(time_ms))
@@ -167,6 +182,9 @@ pub enum ControlRequest {
     /// Returns `Entry`. If that has `entry_version` and no current bucket, every later bucket of the name has
     /// `uuid` among its fences.
     FenceRequest { name: String, entry_version: u64, uuid: Uuid },
+    /// Returns `Done`. `catalog_era` is that of the shard's committed [`crate::Reconciliation`], or `None` if
+    /// it has had none since its recovery. Since version 6.
+    ReportReconciliation { descriptor: Box<crate::ShardDescriptor>, catalog_era: Option<u64> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,4 +192,6 @@ pub enum ControlResponse {
     Entry(CatalogEntry),
     Entries(Vec<CatalogEntry>),
     Placement(PlacementResponse),
+    /// Since version 6.
+    Done,
 }

@@ -8,6 +8,9 @@ use crate::{DiskId, NodeId, Position, ShardDescriptor, ShardId};
 
 /// The *era* is the part of a generation, a term or a replica number above these bits. Each recovery raises it.
 pub const ERA_SHIFT: u32 = 32;
+/// What each era adds to the controller's catalog version, map version and last shard ID. It is far more than a
+/// controller ever assigns.
+pub const CONTROLLER_COUNTS_PER_ERA: u64 = 1 << 36;
 /// A node counts as lost only after it has been silent for this long. After a shorter pause it resumes without
 /// asking for recoveries.
 pub const MIN_RECOVERY_SILENCE: Duration = Duration::from_secs(5);

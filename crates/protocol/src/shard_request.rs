@@ -128,6 +128,8 @@ pub enum ShardRequest {
     StartVerification,
     /// Returns `Descriptor`: the applied one, once the change is applied or has been found to have no effect.
     Reconfigure(Reconfiguration),
+    /// Returns `Done`. Since version 6.
+    Reconcile(Box<crate::Reconciliation>),
 }
 
 impl ShardRequest {
@@ -142,6 +144,7 @@ impl ShardRequest {
             | ShardRequest::AcknowledgeGarbage { position, .. }
             | ShardRequest::SetBucketState { position, .. } => Some(position),
             ShardRequest::Scan(scan) => Some(&scan.range.start),
+            ShardRequest::Reconcile(reconciliation) => Some(&reconciliation.position),
             ShardRequest::Control(_) | ShardRequest::StartVerification | ShardRequest::Reconfigure(_) => None,
         }
     }

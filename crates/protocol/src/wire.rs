@@ -138,7 +138,7 @@ pub enum Reply {
     Control(Box<ControlResponse>),
     VerificationStarted {
         log_index: u64,
-        /// The nodes of the voters.
+        /// The nodes of the voters and of the extra copy.
         nodes: Vec<NodeId>,
     },
     Descriptor(Box<ShardDescriptor>),

@@ -27,13 +27,8 @@ impl Survey {
         let has_majority = |voters: &Vec<VoterIdentity>| {
             voters.iter().filter(|voter| self.can_vote_for(voter, candidate)).count() > voters.len() / 2
         };
-        // A candidate that shares its vote with the standbys needs both.
-        let is_cast = |vote: &Vec<VoterIdentity>| match vote[0].replica_id == candidate.replica_id {
-            true => vote.iter().all(|voter| self.can_vote_for(voter, candidate)),
-            false => has_majority(vote),
-        };
         let meets_rule =
-            |votes: &Vec<Vec<_>>| votes.iter().filter(|vote| is_cast(vote)).count() > votes.len() / 2;
+            |votes: &Vec<Vec<_>>| votes.iter().filter(|vote| has_majority(vote)).count() > votes.len() / 2;
         is_voter
             && match &candidate.standby_rules[..] {
                 [] => candidate.voter_halves.iter().all(has_majority),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use zonemeta_protocol::{
     BucketId, BucketInfo, BucketLayout, BucketState, CatalogEntry, ClusterMap, ControlRequest, DeletionPhase,
-    Error, ErrorCode, Output, Position, PositionRange, Reply, SLOT_COUNT, ShardRequest,
+    ERA_SHIFT, Error, ErrorCode, Output, Position, PositionRange, Reply, SLOT_COUNT, ShardRequest,
 };
 
 use super::context::Context;
@@ -100,6 +100,8 @@ impl DeletionTask {
         else {
             return Ok(Some(Output::Done));
         };
+        // A recovery of the controller ends an attempt whether or not the bucket is empty.
+        self.joined_attempt.take_if(|attempt| *attempt >> ERA_SHIFT < bucket.deletion_attempt >> ERA_SHIFT);
         let is_joined_attempt_over = self
             .joined_attempt
             .is_some_and(|attempt| attempt < bucket.deletion_attempt || bucket.deletion_phase.is_none());
@@ -126,11 +128,7 @@ impl DeletionTask {
 
     fn start_broadcast(&mut self, context: &mut Context, bucket: &BucketInfo, phase: DeletionPhase) {
         let (layout, attempt) = (bucket.layout, bucket.deletion_attempt);
-        let state = match phase {
-            DeletionPhase::Fencing => BucketState::Fenced,
-            DeletionPhase::Committing => BucketState::Deleted,
-            DeletionPhase::Aborting => BucketState::Open,
-        };
+        let state = bucket.get_shard_state();
         if phase == DeletionPhase::Fencing {
             self.joined_attempt = Some(attempt);
         }

@@ -45,6 +45,10 @@ impl BucketResolver {
         match event {
             Event::Start => self.entry = context.buckets.find_entry(&self.name).cloned(),
             Event::Catalog { entry, source } => {
+                // A recovery that loses a deletion makes an earlier bucket current again.
+                if self.entry.as_ref().is_some_and(|previous| previous.get_era() < entry.get_era()) {
+                    self.last_bucket_id = BucketId(0);
+                }
                 (self.entry, self.is_linearizable) = (Some(entry), source == Source::Controller);
             }
             Event::DelayElapsed if context.get_remaining_time().is_zero() => {

@@ -3,3 +3,4 @@
 mod catalog;
 mod harness;
 mod placement;
+mod reconciliation;

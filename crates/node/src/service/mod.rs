@@ -129,7 +129,12 @@ impl Service {
         self.callers.insert(reply_id, PendingRequest { caller, confirming_index });
         let (log_index, build_reply): (_, BuildReply) = match request {
             ShardRequest::StartVerification => (Ok(replica.propose_verification()), |replica, log_index| {
-                Reply::VerificationStarted { log_index, nodes: replica.get_descriptor().nodes.clone() }
+                // A recovery can start from the extra copy.
+                let descriptor = replica.get_descriptor();
+                Reply::VerificationStarted {
+                    log_index,
+                    nodes: descriptor.nodes.iter().copied().chain(descriptor.extra_copy).collect(),
+                }
             }),
             ShardRequest::Reconfigure(Reconfiguration {
                 generation,

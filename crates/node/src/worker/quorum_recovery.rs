@@ -1,12 +1,26 @@
 //! Executes an operator's order to recover a shard from this node's replica.
 
 use zonemeta_protocol::{RecoveryOrder, Rejection, Reply, ShardId};
-use zonemeta_replication::Replica;
-use zonemeta_storage::StorageResult;
+use zonemeta_replication::{Replica, ReplicaContext};
+use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::Worker;
-use crate::effect::JobResult;
+use crate::effect::{JobResult, catch_damage};
 use crate::{Effect, Job};
+
+/// Returns the rows that the children of `order.missed_splits` inherit besides those of their ranges.
+fn build_child_rows(
+    context: &ReplicaContext,
+    replica: &Replica,
+    order: &RecoveryOrder,
+) -> StorageResult<WriteBatchBuilder> {
+    let (range, mut builder) = (&replica.get_descriptor().range, WriteBatchBuilder::default());
+    for split in order.missed_splits.iter().filter(|split| split.is_recovered && range.contains(&split.start))
+    {
+        zonemeta_objects::copy_stripe_rows(&*context.engine, &range.start, &split.start, &mut builder)?;
+    }
+    Ok(builder)
+}
 
 impl Worker {
     pub(super) fn inspect_replica(&self, shard_id: ShardId) -> Reply {
@@ -24,6 +38,13 @@ impl Worker {
         if let Err(rejection) = self.check_recovery(order) {
             return Ok(Err(rejection));
         }
+        // Nothing can be refused once the log is applied.
+        if catch_damage(build_child_rows(&self.context, &self.shards[&order.shard_id].replica, order))?
+            .is_none()
+        {
+            let message = format!("the replica of shard {} has damaged bucket rows", order.shard_id);
+            return Ok(Err(Rejection::InvalidArgument(message)));
+        }
         tracing::warn!(shard_id = order.shard_id.0, ?order.last_entry, "recovering a shard without its quorum");
         let mut shard = self.take_shard(order.shard_id).expect("the check has found the shard");
         let replica = &mut shard.replica;
@@ -33,7 +54,9 @@ impl Worker {
             _ => zonemeta_objects::skip_lost_values,
         };
         let machine_state = skip_lost_values(replica.get_machine_state(), replica.count_skipped_eras(order))?;
-        let replicas = replica.write_recovered_replicas(&self.context, order, machine_state.into())?;
+        let child_rows = build_child_rows(&self.context, replica, order)?;
+        let replicas =
+            replica.write_recovered_replicas(&self.context, order, machine_state.into(), child_rows)?;
         shard.close(&mut self.effect_buffer);
         let job =
             Job::new(false, move |engine| engine.flush().map(|()| JobResult::RecoveryFlushed(replicas)));

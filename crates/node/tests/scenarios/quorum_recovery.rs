@@ -1,8 +1,9 @@
 //! The explicit recovery of a shard that has lost two voters.
 
 use zonemeta_protocol::{
-    BucketId, ClusterMap, MIN_RECOVERY_SILENCE, MissedSplit, NodeId, NodeInfo, NodeInspection, RecoveryOrder,
-    Rejection, Reply, RequestBody, ShardChange, ShardId, ShardRequest, WriteOutcome,
+    BucketId, ClusterMap, ControlRequest, MIN_RECOVERY_SILENCE, MissedSplit, NodeId, NodeInfo,
+    NodeInspection, RecoveryOrder, Rejection, Reply, RequestBody, ShardChange, ShardId, ShardRequest,
+    WriteOutcome,
 };
 
 use crate::harness::*;
@@ -86,6 +87,38 @@ fn serve_nothing_until_second_zone_has_rows() {
     // This node was down during the recovery, and still has its earlier replica.
     cluster[successor].power_on();
     cluster.assert_shard_recovery(SHARD);
+}
+
+#[test]
+fn serve_nothing_until_controller_has_recorded_recovery() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.put_values(SHARD, 5, 1);
+    cluster.run_for(SECOND);
+    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    recover_shard(&mut cluster, SHARD, [third, leader, successor]);
+    cluster.is_controller_silent = true;
+    cluster.run_for(5 * SECOND);
+    let write = ShardRequest::Write(cluster.build_put(SHARD, "key-0", 2));
+    for request in [cluster.build_get(SHARD, "key-0"), write] {
+        assert_eq!(cluster.call_leader(SHARD, request), Err(Rejection::RECONCILING));
+    }
+    cluster.is_controller_silent = false;
+    cluster.assert_shard_recovery(SHARD);
+}
+
+#[test]
+fn verify_extra_copy_with_the_voters() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    let added = cluster.add_node(leader);
+    cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(Some(added)));
+    cluster.put_values(SHARD, 5, 1);
+    cluster.run_for(2 * SECOND);
+    let reply = cluster.call_leader(SHARD, ShardRequest::StartVerification);
+    let Ok(Reply::VerificationStarted { nodes, .. }) = reply else { panic!("got {reply:?}") };
+    assert_eq!(nodes, [leader, successor, third, added]);
+    cluster.run_for(SECOND);
+    let get_digest = |node_id| cluster.find_replica(node_id, SHARD).unwrap().verification.unwrap();
+    assert_eq!(get_digest(added), get_digest(leader));
 }
 
 #[test]
@@ -378,6 +411,10 @@ fn reuse_no_bucket_id_after_recovery_of_controller() {
     cluster[third].power_on();
     [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
     recover_shard(&mut cluster, ShardId::CONTROLLER, [third, leader, successor]);
+    for descriptor in cluster.get_map().shards.iter().cloned().map(Box::new) {
+        let report = ControlRequest::ReportReconciliation { descriptor, catalog_era: Some(1) };
+        cluster.call_leader(ShardId::CONTROLLER, ShardRequest::Control(report)).unwrap();
+    }
     let created = create_bucket(&mut cluster, "created");
     assert!(created.0 > lost.0 && created.1 > lost.1, "{created:?} follows {lost:?}");
     assert_eq!(create_bucket(&mut cluster, "kept"), kept);

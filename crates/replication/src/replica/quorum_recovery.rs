@@ -143,13 +143,14 @@ impl Replica {
         1 + (order.generation >> ERA_SHIFT).saturating_sub(self.header.descriptor.generation >> ERA_SHIFT)
     }
 
-    /// Requires [`Replica::check_recovery`] and [`Replica::apply_whole_log`]. Writes the replicas that replace this
-    /// one, which may start once the engine has flushed. This replica must get no further input.
+    /// Requires [`Replica::check_recovery`] and [`Replica::apply_whole_log`]. Writes `builder` with the replicas that
+    /// replace this one, which may start once the engine has flushed. This replica must get no further input.
     pub fn write_recovered_replicas(
         &mut self,
         context: &ReplicaContext,
         order: &RecoveryOrder,
         machine_state: Bytes,
+        mut builder: WriteBatchBuilder,
     ) -> StorageResult<Vec<ChildReplica>> {
         let era = (self.header.descriptor.generation >> ERA_SHIFT) + self.count_skipped_eras(order);
         // Of two concurrent recoveries on different nodes, one supersedes the other.
@@ -157,7 +158,7 @@ impl Replica {
         self.replace_membership(context, order, era_start);
         let entry = EntryId { index: self.applied.entry.index + 1, term: era_start };
         let applied = AppliedState { entry, machine_state };
-        let (mut builder, mut headers) = (WriteBatchBuilder::default(), Vec::new());
+        let mut headers = Vec::new();
         for split in order.missed_splits.iter().rev() {
             // The log may have held the split after all.
             if split.start < self.header.descriptor.range.end {

@@ -22,7 +22,7 @@ impl World {
             return Ok(());
         }
         self.faults.add_count("final_quorum_loss", 1);
-        (self.model, self.scenario.transient_bucket_probability) = (Default::default(), 0.0);
+        (self.model, self.scenario.transient_bucket_probability) = (Default::default(), 0.6);
         let durable_event_count = self.workload.history.len();
         let stopped_nodes = self.lose_quorums()?;
         self.check_history()?;

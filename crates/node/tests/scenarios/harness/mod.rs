@@ -136,6 +136,9 @@ impl Cluster {
         for machine in &mut self.machines {
             machine.run_step(self.time, &mut self.network);
             topology::update_map(machine, &self.map_delta, self.is_controller_silent);
+            if !self.is_controller_silent {
+                topology::reconcile_shards(machine, self.time);
+            }
             for response in machine.responses.drain(..) {
                 let previous = self.responses.insert(response.id, response.result);
                 assert_eq!(previous, None, "request {} is answered twice", response.id);

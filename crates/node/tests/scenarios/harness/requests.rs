@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use zonemeta_node::{ConnectionId, Input};
 use zonemeta_protocol::{
-    BucketId, CatalogEntry, Condition, ControlRequest, ControlResponse, Mutation, NodeId, ObjectContent,
-    Position, Record, Rejection, Reply, Request, RequestBody, ShardId, ShardRequest, SigningKey,
-    WriteOutcome, WriteRequest, build_uuid, codec, encode_key,
+    BucketId, CatalogEntry, Condition, ControlRequest, ControlResponse, ERA_SHIFT, Mutation, NodeId,
+    ObjectContent, Position, Record, Rejection, Reply, Request, RequestBody, ShardId, ShardRequest,
+    SigningKey, WriteOutcome, WriteRequest, build_uuid, codec, encode_key,
 };
 
 use super::machine::START_WALL_MS;
@@ -116,7 +116,7 @@ impl Cluster {
         self.wait_for_response(request_id)
     }
 
-    /// Retries only after `NotLeader`.
+    /// Retries only after `NotLeader`, and during a reconciliation that the controller answers.
     #[track_caller]
     pub fn call_leader(&mut self, shard_id: ShardId, request: ShardRequest) -> Result<Reply, Rejection> {
         let deadline = self.time + WAIT_TIMEOUT;
@@ -124,6 +124,13 @@ impl Cluster {
             let leader = self.wait_for_leader(shard_id);
             match self.call_node(leader, shard_id, request.clone()) {
                 Err(Rejection::NotLeader { .. }) if self.time < deadline => self.run_for(10 * MILLISECOND),
+                Err(Rejection::RECONCILING)
+                    if self.time < deadline
+                        && !self.is_controller_silent
+                        && self.served_terms[&shard_id].0 >> ERA_SHIFT > 0 =>
+                {
+                    self.run_for(10 * MILLISECOND)
+                }
                 result => return result,
             }
         }

@@ -1,9 +1,11 @@
 //! Changes to the nodes' maps. These machines have no client, so the scenario stands in for the controller.
 
+use std::time::Duration;
+
 use zonemeta_node::{ConnectionId, Input, NodeSettings};
 use zonemeta_protocol::{
-    ControlResponse, Directives, MapDelta, NodeId, NodeInfo, Output, PlacementResponse, Reply, Request,
-    RequestBody, ShardDescriptor, ShardId,
+    ControlRequest, ControlResponse, Directives, MapDelta, NodeId, NodeInfo, Operation, Output,
+    PlacementResponse, Reconciliation, Reply, Request, RequestBody, ShardDescriptor, ShardId, ShardRequest,
 };
 
 use super::machine::Machine;
@@ -18,10 +20,7 @@ impl Cluster {
         for machine in &mut self.machines {
             let Some(view) = machine.get_node().map(|node| node.liveness.get_view()) else { continue };
             for peer in view.peers.iter().filter(|peer| view.find_live_peer(peer.node_id).is_none()) {
-                let body = RequestBody::WaiveNode { node_id: peer.node_id };
-                let (connection, request) = (ConnectionId::LOCAL, Request { id: 0, timeout_ms: 1000, body });
-                let received_at = machine.read_clocks(self.time).monotonic;
-                machine.send_input(0, Input::Request { connection, request, size_bytes: 16, received_at });
+                send_local_request(machine, self.time, RequestBody::WaiveNode { node_id: peer.node_id });
             }
         }
     }
@@ -75,4 +74,31 @@ pub(super) fn update_map(machine: &Machine, delta: &MapDelta, is_controller_sile
     if !is_controller_silent {
         node.workers[0].confirm_map_version(delta.version);
     }
+}
+
+/// The request gets no response.
+fn send_local_request(machine: &mut Machine, time: Duration, body: RequestBody) {
+    let worker_index = machine.get_node().map_or(0, |node| node.assignment.find_request_worker(&body));
+    let (connection, request) = (ConnectionId::LOCAL, Request { id: 0, timeout_ms: 1000, body });
+    let received_at = machine.read_clocks(time).monotonic;
+    machine.send_input(worker_index, Input::Request { connection, request, size_bytes: 16, received_at });
+}
+
+/// Answers the reports of recovered shards with an empty catalog.
+pub(super) fn reconcile_shards(machine: &mut Machine, time: Duration) {
+    let mut bodies = Vec::new();
+    machine.operations.retain(|operation| {
+        let Operation::CallShard { request, .. } = operation else { return true };
+        let ShardRequest::Control(ControlRequest::ReportReconciliation { descriptor, catalog_era: None }) =
+            &**request
+        else {
+            return true;
+        };
+        let (position, shard_era) = (descriptor.range.start.clone(), descriptor.get_era());
+        let request =
+            Reconciliation { position, shard_era, catalog: Default::default(), deletions: Vec::new() };
+        bodies.push(RequestBody::Shard(descriptor.id, ShardRequest::Reconcile(Box::new(request))));
+        false
+    });
+    bodies.into_iter().for_each(|body| send_local_request(machine, time, body));
 }

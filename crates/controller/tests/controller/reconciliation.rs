@@ -1,0 +1,138 @@
+//! The controller's agreement with the shards after a recovery from a lost quorum.
+
+use zonemeta_protocol::ControlRequest::*;
+use zonemeta_protocol::limits::MAX_IMPORTED_COUNTER;
+use zonemeta_protocol::*;
+
+use crate::harness::*;
+
+fn recover_controller(controller: &mut Controller) {
+    controller.machine_state =
+        zonemeta_controller::skip_lost_values(&controller.machine_state, 1).unwrap().into();
+    controller.change_leader(3);
+}
+
+fn take_reconciliations(controller: &mut Controller) -> Vec<Reconciliation> {
+    let select_request = |operation| {
+        let Operation::CallShard { request, .. } = operation else { return None };
+        let ShardRequest::Reconcile(request) = *request else { return None };
+        Some(*request)
+    };
+    controller.effects.operations.drain(..).filter_map(select_request).collect()
+}
+
+fn build_report(descriptor: &ShardDescriptor, catalog_era: Option<u64>) -> ControlRequest {
+    ReportReconciliation { descriptor: Box::new(descriptor.clone()), catalog_era }
+}
+
+fn confirm_shards(controller: &mut Controller, shards: &[ShardDescriptor]) {
+    for shard in shards {
+        assert_eq!(controller.execute_request(build_report(shard, Some(1))), Ok(ControlResponse::Done));
+    }
+}
+
+#[test]
+fn send_catalog_to_recovered_shard_only_after_its_descriptor_commits() {
+    let mut controller = Controller::new(3);
+    let [deleted_id, reopened_id, fenced_id] =
+        ["deleted", "reopened", "fenced"].map(|name| controller.create_bucket(name, 1));
+    controller.run_deletion("deleted", deleted_id, true);
+    controller.run_deletion("reopened", reopened_id, false);
+    controller.fetch_entry(BeginDeletion { name: "fenced".into(), bucket_id: fenced_id, last_attempt: 0 });
+    let recovered = ShardDescriptor { generation: 1 << ERA_SHIFT, ..build_map(3).shards[0].clone() };
+    controller.submit_request(build_report(&recovered, None));
+    assert_eq!(take_reconciliations(&mut controller), []);
+    assert!(controller.commit_proposal());
+    let expected = Reconciliation {
+        position: recovered.range.start,
+        shard_era: 1,
+        catalog: CatalogSummary {
+            era: 0,
+            last_bucket_id: fenced_id,
+            current_ids: BucketIdSet::from_iter([reopened_id, fenced_id]),
+            deleted_ids: BucketIdSet::from_iter([deleted_id]),
+        },
+        deletions: vec![
+            (BucketLayout::new(fenced_id, 16), 1, BucketState::Fenced),
+            (BucketLayout::new(reopened_id, 16), 1, BucketState::Open),
+        ],
+    };
+    assert_eq!(take_reconciliations(&mut controller), [expected]);
+}
+
+#[test]
+fn create_and_delete_no_bucket_until_every_current_shard_has_confirmed() {
+    let mut controller = Controller::new(3);
+    let bucket_id = controller.create_bucket("kept", 1);
+    recover_controller(&mut controller);
+    let assert_reconciling = |controller: &mut Controller| {
+        for request in
+            [build_create("new", 2), BeginDeletion { name: "kept".into(), bucket_id, last_attempt: 0 }]
+        {
+            assert_eq!(controller.execute_request(request), Err(Rejection::RECONCILING));
+        }
+    };
+    // The recovered map lacks the split of the first shard, and the recovery of the second.
+    let shards = &build_map(3).shards;
+    let mut parent = ShardDescriptor { generation: 2, next_id: Some(ShardId(900)), ..shards[0].clone() };
+    let mut child = ShardDescriptor { id: ShardId(900), ..shards[0].clone() };
+    (parent.range.end, child.range.start) = (Position::from_slot(1), Position::from_slot(1));
+    let recovered = ShardDescriptor { generation: 1 << ERA_SHIFT, ..shards[1].clone() };
+    for [first, last] in [[&child, &recovered], [&recovered, &child]] {
+        let mut controller = Controller::new(3);
+        recover_controller(&mut controller);
+        controller.execute_request(build_report(&recovered, None)).unwrap();
+        confirm_shards(&mut controller, &[&shards[1..], &[parent.clone(), first.clone()]].concat());
+        assert_reconciling(&mut controller);
+        confirm_shards(&mut controller, std::slice::from_ref(last));
+        controller.change_leader(3);
+        controller.create_bucket("new", 2);
+    }
+
+    confirm_shards(&mut controller, &shards[1..]);
+    controller.effects.operations = controller.run_ticks(1);
+    let positions = take_reconciliations(&mut controller).into_iter().map(|request| request.position);
+    assert_eq!(Vec::from_iter(positions), [Position::from_slot(0)]);
+    controller.change_leader(3);
+    assert_reconciling(&mut controller);
+}
+
+#[test]
+fn supersede_lost_entries_and_deletion_attempts() {
+    let mut controller = Controller::new(3);
+    let (name, bucket_id) = ("photos".to_owned(), controller.create_bucket("photos", 1));
+    let fenced = controller.fetch_entry(BeginDeletion { name: name.clone(), bucket_id, last_attempt: 0 });
+    recover_controller(&mut controller);
+    confirm_shards(&mut controller, &build_map(3).shards);
+    let entries = controller.fetch_page(ListChanges { after_version: fenced.version + 1000 });
+    let decision = DecideDeletion { name, bucket_id, attempt: 1, is_empty: true, max_version_counter: 0 };
+    assert_eq!(entries, [controller.fetch_entry(decision)]);
+    let bucket = entries[0].current.as_ref().unwrap();
+    assert_eq!(
+        (entries[0].get_era(), bucket.deletion_attempt, bucket.deletion_phase),
+        (1, 1 << ERA_SHIFT, None)
+    );
+}
+
+#[test]
+fn skip_versions_of_buckets_that_recovery_may_have_lost() {
+    const FLOOR: u64 = 1 << 50;
+    let create_bucket = |controller: &mut Controller, name: &str, creation_token, version_floor| {
+        let (name, options) = (name.into(), BucketOptions { version_floor, ..Default::default() });
+        controller
+            .fetch_entry(CreateBucket { name, stripe_count: 1, creation_token, options })
+            .current
+            .unwrap()
+    };
+    let mut controller = Controller::new(3);
+    let bucket_id = create_bucket(&mut controller, "deleted", 1, FLOOR).layout.bucket_id;
+    controller.run_deletion("deleted", bucket_id, true);
+    recover_controller(&mut controller);
+    confirm_shards(&mut controller, &build_map(3).shards);
+    for (name, version_floor, lost_base) in
+        [("unknown", 0, 0), ("repeated", FLOOR, FLOOR), ("deleted", 0, FLOOR + VERSION_COUNTER)]
+    {
+        let version_base = create_bucket(&mut controller, name, 2, version_floor).version_base;
+        assert!(version_base > lost_base + MAX_IMPORTED_COUNTER, "{name} has the base {version_base}");
+    }
+}

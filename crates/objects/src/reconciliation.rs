@@ -1,0 +1,116 @@
+//! A shard's part in the reconciliation with the catalog. [`zonemeta_protocol::Reconciliation`] has the protocol.
+
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{
+    BucketId, CatalogSummary, ControlRequest, Position, Reconciliation, Reply, STRIPE_PREFIX_BYTES,
+    VERSION_6, codec, compute_version_offset,
+};
+use zonemeta_replication::{MachineContext, ReplyId};
+
+use crate::buckets::BucketStatus;
+use crate::machine::ObjectMachine;
+use crate::pipeline::{Sequenced, Waiter};
+use crate::rows::{BUCKET_FAMILY, RowKey, encode_position_key};
+
+/// Follows the shard's start in the row key. No other key of the family has these bytes after its stripe prefix.
+const ROW_KEY_SUFFIX: [u8; 2] = [0, 0xFE];
+
+/// The latest reconciliation that a shard has accepted.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ReconciledState {
+    shard_era: u64,
+    pub catalog: CatalogSummary,
+}
+
+impl ReconciledState {
+    pub fn encode_row_key(start: &Position) -> RowKey {
+        let mut key = encode_position_key(BUCKET_FAMILY, start);
+        key.extend(ROW_KEY_SUFFIX);
+        key
+    }
+
+    pub fn is_own_row(row_key: &[u8]) -> bool {
+        row_key.get(1 + STRIPE_PREFIX_BYTES..).is_some_and(|suffix| suffix.ends_with(&ROW_KEY_SUFFIX))
+    }
+
+    /// Whether the bucket is purged or lost. A recorded outcome in it is that of a lost write.
+    pub fn is_absent(&self, bucket_id: BucketId) -> bool {
+        self.is_dead(bucket_id) && !self.catalog.deleted_ids.contains_id(bucket_id)
+    }
+
+    /// Whether the bucket is deleted, purged or lost.
+    #[inline]
+    pub fn is_dead(&self, bucket_id: BucketId) -> bool {
+        (BucketId(1)..=self.catalog.last_bucket_id).contains(&bucket_id)
+            && !self.catalog.current_ids.contains_id(bucket_id)
+    }
+
+    /// Returns what the shard adds to the bucket's `version_base`. A later bucket gets nothing, because each recreation
+    /// of its name would add the offset to the base again.
+    #[inline]
+    pub fn get_version_offset(&self, bucket_id: BucketId) -> u64 {
+        let is_later = bucket_id > self.catalog.last_bucket_id;
+        if is_later { 0 } else { compute_version_offset(self.shard_era, self.catalog.era) }
+    }
+
+    /// Whether a recovery may have lost the bucket's deletion, which a client's cache can still show.
+    pub fn may_be_reopened(&self, bucket_id: BucketId) -> bool {
+        self.catalog.era > 0 && self.catalog.current_ids.contains_id(bucket_id)
+    }
+}
+
+impl ObjectMachine {
+    /// Whether the shard may lack a bucket's status, and the controller's map may lack the shard's recovery.
+    #[inline]
+    pub(crate) fn needs_reconciliation(&self, context: &MachineContext<'_>) -> bool {
+        self.buckets.reconciled.value.shard_era < self.descriptor.get_era()
+            && context.cluster_version >= VERSION_6
+    }
+
+    pub(crate) fn reconcile_buckets(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        reply_id: ReplyId,
+        Reconciliation { shard_era, catalog, deletions, .. }: Reconciliation,
+    ) {
+        let previous = &self.buckets.reconciled.value;
+        if shard_era == self.descriptor.get_era()
+            && (catalog.era, shard_era) > (previous.catalog.era, previous.shard_era)
+        {
+            // These changes can take several proposals, so the row that ends the reconciliation follows them.
+            self.reconcile_retention(context, &catalog);
+            self.buckets.remove_void_statuses(catalog.era);
+            for (layout, attempt, state) in deletions {
+                self.raise_bucket_status(layout, BucketStatus { attempt, state });
+            }
+            let sequence = self.pipeline.open_proposal().0;
+            self.buckets.reconciled = Sequenced { value: ReconciledState { shard_era, catalog }, sequence };
+            self.write_reconciled_state(&self.range.start.clone());
+            self.seal_full_proposal();
+        }
+        context.effects.responses.push((reply_id, Ok(Reply::Done)));
+        self.report_reconciliation(context);
+    }
+
+    /// Stores the state, if there is one, for the shard that begins at `start`.
+    pub(crate) fn write_reconciled_state(&mut self, start: &Position) {
+        let state = &self.buckets.reconciled.value;
+        if state.shard_era > 0 || state.catalog.era > 0 {
+            let key = ReconciledState::encode_row_key(start);
+            self.pipeline.open_proposal().1.put_row(&key, &codec::encode_stored(state));
+        }
+    }
+
+    /// Reports the state to the controller once it is applied.
+    pub(crate) fn report_reconciliation(&mut self, context: &mut MachineContext<'_>) {
+        let Sequenced { value: state, sequence } = &self.buckets.reconciled;
+        if let Some(waiters) = self.pipeline.find_waiters(*sequence) {
+            return waiters.push(Waiter::ReconciliationReport);
+        }
+        let request = ControlRequest::ReportReconciliation {
+            descriptor: Box::new(self.descriptor.clone()),
+            catalog_era: (state.shard_era == self.descriptor.get_era()).then_some(state.catalog.era),
+        };
+        context.effects.operations.push(request.into());
+    }
+}

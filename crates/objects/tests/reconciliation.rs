@@ -1,0 +1,206 @@
+//! A shard's agreement with the catalog after a recovery from a lost quorum.
+
+mod common;
+
+use common::*;
+use zonemeta_protocol::BucketState::{Deleted, Fenced, Open};
+use zonemeta_protocol::*;
+use zonemeta_storage::{Engine, WriteBatchBuilder};
+
+/// `LAYOUT` is in neither set of the catalog.
+fn build_reconciliation(shard_era: u64, catalog_era: u64) -> Reconciliation {
+    let catalog = CatalogSummary { era: catalog_era, last_bucket_id: BucketId(100), ..Default::default() };
+    Reconciliation { position: Position::from_slot(0), shard_era, catalog, deletions: Vec::new() }
+}
+
+fn build_reconciliation_with_bucket(shard_era: u64, catalog_era: u64) -> Reconciliation {
+    let mut request = build_reconciliation(shard_era, catalog_era);
+    request.catalog.current_ids = BucketIdSet::from_iter([LAYOUT.bucket_id]);
+    request
+}
+
+fn reconcile_shard(shard: &mut Shard, request: Reconciliation) {
+    assert_eq!(shard.execute_request(ShardRequest::Reconcile(Box::new(request))), Ok(Reply::Done));
+}
+
+fn recover_shard(shard: &mut Shard) {
+    shard.descriptor.generation += 1 << ERA_SHIFT;
+    shard.change_leader();
+}
+
+fn try_put(shard: &mut Shard) -> Answer {
+    let uuid = shard.generate_uuid();
+    shard.execute_request(build_put("key", uuid, &[]))
+}
+
+fn build_report(shard: &Shard, catalog_era: Option<u64>) -> Operation {
+    ControlRequest::ReportReconciliation { descriptor: Box::new(shard.descriptor.clone()), catalog_era }
+        .into()
+}
+
+#[test]
+fn serve_nothing_after_recovery_until_reconciliation_of_own_era() {
+    let mut shard = Shard::new();
+    recover_shard(&mut shard);
+    shard.run_ticks(2);
+    assert_eq!(shard.operations, [build_report(&shard, None)]);
+    reconcile_shard(&mut shard, build_reconciliation_with_bucket(0, 1));
+    assert_eq!(try_put(&mut shard), Err(Rejection::RECONCILING));
+    for request in [build_get("key"), build_state_change(1, Fenced)] {
+        assert_eq!(shard.execute_request(request), Err(Rejection::RECONCILING));
+    }
+
+    shard.operations.clear();
+    shard.submit_request(ShardRequest::Reconcile(Box::new(build_reconciliation_with_bucket(1, 0))));
+    assert_eq!(shard.operations, []);
+    shard.run_until_idle();
+    assert_eq!(shard.operations, [build_report(&shard, Some(0))]);
+    shard.change_leader();
+    shard.put_object("key", &[]);
+    recover_shard(&mut shard);
+    assert_eq!(try_put(&mut shard), Err(Rejection::RECONCILING));
+}
+
+#[test]
+fn serve_without_reconciliation_before_version_6() {
+    let mut shard = Shard::new();
+    shard.cluster_version = VERSION_6 - 1;
+    recover_shard(&mut shard);
+    shard.put_object("key", &[]);
+    shard.run_ticks(2);
+    assert_eq!(shard.operations, []);
+}
+
+#[test]
+fn reject_bucket_whose_tombstone_was_lost_and_keep_its_outcomes() {
+    let mut shard = Shard::new();
+    let (uuid, version) = shard.put_object("key", &[]);
+    recover_shard(&mut shard);
+    let mut request = build_reconciliation(1, 0);
+    request.catalog.deleted_ids = BucketIdSet::from_iter([LAYOUT.bucket_id]);
+    reconcile_shard(&mut shard, request);
+    assert_eq!(try_put(&mut shard), Err(Rejection::BucketDeleted));
+    assert_eq!(shard.execute_request(build_get("key")), Err(Rejection::BucketDeleted));
+    assert_eq!(get_version(shard.execute_request(build_lookup("key", uuid))), version);
+}
+
+#[test]
+fn reject_lost_bucket_and_its_outcomes_also_in_child_of_later_split() {
+    let mut shard = Shard::new();
+    let (uuid, _) = shard.put_object("key", &[]);
+    reconcile_shard(&mut shard, build_reconciliation(0, 2));
+    reconcile_shard(&mut shard, build_reconciliation_with_bucket(0, 1));
+    for _ in 0..2 {
+        assert_eq!(try_put(&mut shard), Err(Rejection::BucketDeleted));
+        for request in [build_get("key"), build_put("key", uuid, &[]), build_lookup("key", uuid)] {
+            assert_eq!(shard.execute_request(request), Err(Rejection::BucketDeleted));
+        }
+        shard.become_child(LAYOUT.locate_key("key"));
+    }
+}
+
+#[test]
+fn serve_bucket_that_was_created_after_reconciliation() {
+    let mut shard = Shard::new();
+    let mut request = build_reconciliation(0, 1);
+    request.catalog.last_bucket_id = BucketId(LAYOUT.bucket_id.0 - 1);
+    reconcile_shard(&mut shard, request);
+    assert_eq!(shard.put_object("key", &[]).1, 1);
+}
+
+#[test]
+fn reopen_bucket_whose_deletion_was_lost_and_ignore_its_delayed_requests() {
+    for state in [Fenced, Deleted] {
+        let mut shard = Shard::new();
+        shard.execute_request(build_state_change(3, state)).unwrap();
+        reconcile_shard(&mut shard, build_reconciliation_with_bucket(0, 1));
+        shard.put_object("key", &[]);
+        shard.change_leader();
+        shard.execute_request(build_state_change(4, state)).unwrap();
+        shard.put_object("key", &[]);
+
+        // A client that has cached the deletion sends the signature of the next bucket.
+        let ShardRequest::Write(write) = build_put("key", shard.generate_uuid(), &[]) else { unreachable!() };
+        let write = ShardRequest::Write(WriteRequest { signature: Default::default(), ..write });
+        assert_eq!(shard.execute_request(write), Err(Rejection::BucketDeleted));
+
+        shard.execute_request(build_state_change((1 << ERA_SHIFT) + 1, Fenced)).unwrap();
+        assert_eq!(try_put(&mut shard), Err(Rejection::BucketFenced));
+    }
+}
+
+#[test]
+fn restore_lost_fence_and_lost_reopening() {
+    let mut shard = Shard::new();
+    for state in [Fenced, Open] {
+        recover_shard(&mut shard);
+        let mut request = build_reconciliation_with_bucket(shard.descriptor.get_era(), 0);
+        request.deletions = vec![(LAYOUT, 1, state)];
+        reconcile_shard(&mut shard, request);
+        shard.change_leader();
+        assert_eq!(try_put(&mut shard).err(), (state == Fenced).then_some(Rejection::BucketFenced));
+    }
+}
+
+fn build_import(shard: &mut Shard, key: &str, version: u64) -> ShardRequest {
+    let content = ObjectContent::default();
+    let record = Record { version, revision: version, modified_at: Timestamp(START_MS), content };
+    let import = Mutation::Import(Box::new(ImportedVersion { record, ..Default::default() }));
+    build_write(key, shard.generate_uuid(), Condition::None, import)
+}
+
+#[test]
+fn assign_versions_above_lost_imports_and_import_them_again() {
+    let mut shard = Shard::new();
+    for shard_era in 1..=2 {
+        let lost_version = shard_era * limits::MAX_IMPORTED_COUNTER;
+        let import = build_import(&mut shard, "other", lost_version + 1);
+        assert_invalid(shard.execute_request(import), "expected at most");
+        recover_shard(&mut shard);
+        reconcile_shard(&mut shard, build_reconciliation_with_bucket(shard_era, 0));
+        let (_, version) = shard.put_object("key", &[]);
+        assert!(version > lost_version, "version is {version}");
+        let import = build_import(&mut shard, "other", version);
+        assert_eq!(get_version(shard.execute_request(import)), version);
+        let report = shard.execute_request(build_state_change(1, Open));
+        assert!(
+            matches!(report, Ok(Reply::BucketState { version_counter, .. }) if version_counter == version)
+        );
+    }
+}
+
+/// Returns the version of a deleted object.
+fn put_and_delete_object(shard: &mut Shard) -> u64 {
+    let (_, version) = shard.put_object("key", &[build_location(1)]);
+    let uuid = shard.generate_uuid();
+    get_version(shard.execute_request(build_delete("key", uuid)));
+    version
+}
+
+#[test]
+fn refuse_imports_into_reopened_bucket_also_in_child_of_missed_split() {
+    let mut shard = Shard::new();
+    let version = put_and_delete_object(&mut shard);
+    shard.execute_request(build_state_change(1, Deleted)).unwrap();
+    reconcile_shard(&mut shard, build_reconciliation_with_bucket(0, 1));
+    // A key of the same stripe stands for one whose tombstones the deletion has purged.
+    let is_in_stripe = |key: &String| LAYOUT.locate_key(key).0[..2] == LAYOUT.locate_key("key").0[..2];
+    let key = (0..).map(|index| format!("other-{index}")).find(is_in_stripe).unwrap();
+    let assert_refusal = |shard: &mut Shard| {
+        let import = build_import(shard, &key, version);
+        assert_eq!(
+            shard.execute_request(import),
+            build_answer(WriteOutcome::Failed(WriteFailure::MayBeCollected))
+        );
+    };
+    assert_refusal(&mut shard);
+
+    let (start, mut builder) = (LAYOUT.locate_key(&key), WriteBatchBuilder::default());
+    zonemeta_objects::copy_stripe_rows(&*shard.engine, &shard.descriptor.range.start, &start, &mut builder)
+        .unwrap();
+    shard.engine.write(&[builder.take_batch()]).unwrap();
+    shard.descriptor.range.start = start.clone();
+    recover_shard(&mut shard);
+    reconcile_shard(&mut shard, Reconciliation { position: start, ..build_reconciliation_with_bucket(1, 1) });
+    assert_refusal(&mut shard);
+}
