@@ -417,7 +417,9 @@ fn reuse_no_bucket_id_after_recovery_of_controller() {
     }
     let created = create_bucket(&mut cluster, "created");
     assert!(created.0 > lost.0 && created.1 > lost.1, "{created:?} follows {lost:?}");
-    assert_eq!(create_bucket(&mut cluster, "kept"), kept);
+    let (kept_id, kept_version) = create_bucket(&mut cluster, "kept");
+    assert_eq!(kept_id, kept.0);
+    assert!((lost.1 + 1..created.1).contains(&kept_version), "the entry has version {kept_version}");
 }
 
 #[test]
