@@ -37,9 +37,9 @@ It is applied to its end. An entry that the survivor has synced may have been ac
 
 Its replica then covers a child that the map already has. Refusing would leave both shards unavailable for good. The command surveys each such child: one with a replica elsewhere is cut off the survivor's range, and one without is recovered from the survivor's rows in the same engine write.
 
-## Not tested
+## Simulation
 
-The simulator does not run recoveries, because its checker rejects any lost write.
+At first the simulator ran no recoveries, because its checker rejects any lost write. [It does now](simulated-recovery.md).
 
 ## Returning former voters
 
@@ -83,3 +83,4 @@ earlier tests hid this, because the answers arrived within 2 ms. A lease now end
 
 What remains cannot be removed. Former voters that keep hearing each other, or that had suspended the survivor and return with
 their arbiters, receive the same messages as the survivors of a zone outage, which must serve without an operator.
+[Former voters](former-voters.md) has the executions.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use zonemeta_liveness::{Suspension, SuspensionKey, SuspensionView};
-use zonemeta_protocol::{MonotonicTime, NodeId, PositionRange};
+use zonemeta_protocol::{ERA_SHIFT, MonotonicTime, NodeId, PositionRange};
 
 use crate::ReplicaId;
 use crate::membership::{Member, Membership};
@@ -75,8 +75,10 @@ impl Survey {
         self.states.values().filter_map(|state| state.configuration.as_ref())
     }
 
+    /// The log that a recovery has lost can be longer than the recovered one.
     pub fn find_latest_configuration(&self) -> Option<&Configuration> {
-        self.iter_configurations().max_by_key(|configuration| configuration.commit_index)
+        self.iter_configurations()
+            .max_by_key(|configuration| (configuration.generation >> ERA_SHIFT, configuration.commit_index))
     }
 
     pub fn find_unsplit_range(&self) -> Option<&PositionRange> {
@@ -137,5 +139,23 @@ impl Survey {
             .map(|(id, state)| (state.log_end, id.get_node_id(), state.nonce));
         let (log_end, source, source_nonce) = log_ends.max().unwrap_or_default();
         Bound { term, log_end, source, source_nonce, computed_at }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefer_recovered_configuration_to_longer_log_of_former_voter() {
+        let mut survey = Survey::default();
+        for (replica_id, generation, commit_index) in [(1, 5, 115), (2, 1 << ERA_SHIFT, 97)] {
+            let (membership, unsplit_range) = (Membership::start_after(generation), PositionRange::default());
+            let configuration = Some(Configuration { commit_index, generation, membership, unsplit_range });
+            survey
+                .states
+                .insert(ReplicaId(replica_id), VoterState { configuration, ..VoterState::default() });
+        }
+        assert_eq!(survey.find_latest_configuration().unwrap().commit_index, 97);
     }
 }
