@@ -24,6 +24,9 @@ pub struct RenewArguments {
     /// The output directory of `zonemeta admin init`
     #[arg(value_name = "DIR")]
     directory: PathBuf,
+    /// Leave DIR as it is, and write a copy with a new CA and new keys
+    #[arg(long, value_name = "NEW_DIR")]
+    new_ca: Option<PathBuf>,
 }
 
 pub fn initialize_cluster(arguments: &InitArguments, is_json: bool) -> Result<()> {
@@ -51,12 +54,20 @@ pub fn initialize_cluster(arguments: &InitArguments, is_json: bool) -> Result<()
 }
 
 pub fn renew_certificates(arguments: &RenewArguments, is_json: bool) -> Result<()> {
-    let certificate_count = zonemeta_provisioning::renew_certificates(&arguments.directory)?;
+    let (certificate_count, next_step) = match &arguments.new_ca {
+        None => {
+            (zonemeta_provisioning::renew_certificates(&arguments.directory)?, "Copy them to their hosts")
+        }
+        Some(output_directory) => (
+            zonemeta_provisioning::replace_authority(&arguments.directory, output_directory)?,
+            "Append the new ca.pem to every existing one before you install them",
+        ),
+    };
     if is_json {
         return print_json(&serde_json::json!({ "certificate_count": certificate_count }));
     }
     print_line(format_args!(
-        "Renewed {certificate_count} certificates. Copy them to their hosts; nodes reload them without a restart."
+        "Renewed {certificate_count} certificates. {next_step}; nodes reload them without a restart."
     ))
 }
 

@@ -51,6 +51,15 @@ pub struct GeneratedCluster {
 /// Writes nothing if `hosts` is invalid or `output_directory` has any entry.
 pub fn generate_cluster(hosts: &[HostSpec], output_directory: &Path) -> anyhow::Result<GeneratedCluster> {
     let configs = build_configs(hosts)?;
+    let generator = create_authority(output_directory, &(hex::encode(generate_secret::<32>()?) + "\n"))?;
+    let write_client = |identity| generator.write_directory(identity, None, None);
+    Ok(GeneratedCluster {
+        node_configs: configs.iter().map(|config| generator.write_node(config)).collect::<Result<_, _>>()?,
+        client_directories: Identity::CLIENTS.into_iter().map(write_client).collect::<Result<_, _>>()?,
+    })
+}
+
+fn create_authority(output_directory: &Path, heartbeat_key: &str) -> anyhow::Result<NodeGenerator> {
     fs::create_dir_all(output_directory).with_context(|| format!("cannot create {output_directory:?}"))?;
     ensure!(
         fs::read_dir(output_directory)?.next().is_none(),
@@ -62,15 +71,8 @@ pub fn generate_cluster(hosts: &[HostSpec], output_directory: &Path) -> anyhow::
     write_new_file(&authority_files.key, &authority_key.serialize_pem(), SECRET_MODE)?;
     let authority_pem = CertificateAuthority::new(authority_key)?.build_certificate_pem()?;
     write_new_file(&authority_files.ca, &authority_pem, PUBLIC_MODE)?;
-    let heartbeat_key = hex::encode(generate_secret::<32>()?) + "\n";
-    write_new_file(&authority_files.key.with_file_name(HEARTBEAT_KEY_FILE), &heartbeat_key, SECRET_MODE)?;
-
-    let generator = NodeGenerator::open(output_directory, true)?;
-    let write_client = |identity| generator.write_directory(identity, None, None);
-    Ok(GeneratedCluster {
-        node_configs: configs.iter().map(|config| generator.write_node(config)).collect::<Result<_, _>>()?,
-        client_directories: Identity::CLIENTS.into_iter().map(write_client).collect::<Result<_, _>>()?,
-    })
+    write_new_file(&authority_files.key.with_file_name(HEARTBEAT_KEY_FILE), heartbeat_key, SECRET_MODE)?;
+    NodeGenerator::open(output_directory, true)
 }
 
 /// Writes the directories of nodes.
@@ -120,7 +122,7 @@ impl NodeGenerator {
         let identity = Identity::Node(config.id);
         let path = self.output_directory.join(identity.to_string()).join(CONFIG_FILE);
         if !path.exists() {
-            self.write_directory(identity, Some(get_host(config)?), Some(config))?;
+            self.write_directory(identity, Some(get_host(config)?), Some(&config.to_toml()?))?;
         }
         ensure!(
             NodeConfig::load(&path)?.find_node(config.id) == config.find_node(config.id),
@@ -153,7 +155,7 @@ impl NodeGenerator {
         &self,
         identity: Identity,
         host: Option<&str>,
-        config: Option<&NodeConfig>,
+        config_text: Option<&str>,
     ) -> anyhow::Result<PathBuf> {
         let directory = self.get_directory(identity, host);
         let temporary_directory =
@@ -171,10 +173,10 @@ impl NodeGenerator {
             write_new_file(&files.key, &key.serialize_pem(), SECRET_MODE)?;
             write_new_file(&files.certificate, &certificate, PUBLIC_MODE)?;
             copy_file(&files.ca)?;
-            config.map(|_| copy_file(&temporary_directory.join(HEARTBEAT_KEY_FILE))).transpose()?;
+            config_text.map(|_| copy_file(&temporary_directory.join(HEARTBEAT_KEY_FILE))).transpose()?;
         }
-        if let Some(config) = config {
-            write_new_file(&temporary_directory.join(CONFIG_FILE), &config.to_toml()?, PUBLIC_MODE)?;
+        if let Some(config_text) = config_text {
+            write_new_file(&temporary_directory.join(CONFIG_FILE), config_text, PUBLIC_MODE)?;
         }
         fs::rename(&temporary_directory, &directory)
             .with_context(|| format!("cannot create {directory:?}"))?;
@@ -192,9 +194,7 @@ fn load_authority(output_directory: &Path) -> anyhow::Result<CertificateAuthorit
 pub fn renew_certificates(output_directory: &Path) -> anyhow::Result<usize> {
     let authority = load_authority(output_directory)?;
     let mut renewed_count = 0;
-    for entry in fs::read_dir(output_directory)? {
-        let directory = entry?.path();
-        let Some((identity, host)) = find_subject(&directory)? else { continue };
+    for (directory, identity, host) in list_subjects(output_directory)? {
         let files = TlsFiles::from_directory(&directory);
         let certificate = authority.issue_certificate(identity, host.as_deref(), &read_key(&files.key)?)?;
         let temporary_path = files.certificate.with_extension(format!("{}.tmp", std::process::id()));
@@ -203,6 +203,34 @@ pub fn renew_certificates(output_directory: &Path) -> anyhow::Result<usize> {
         renewed_count += 1;
     }
     Ok(renewed_count)
+}
+
+/// Writes a copy of `source_directory` with a new CA and new keys, and returns the number of certificates. Identities,
+/// configurations and the heartbeat key stay the same.
+pub fn replace_authority(source_directory: &Path, output_directory: &Path) -> anyhow::Result<usize> {
+    let read_text =
+        |path: PathBuf| fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"));
+    let heartbeat_key = read_text(source_directory.join(AUTHORITY_DIRECTORY).join(HEARTBEAT_KEY_FILE))?;
+    let mut subjects = Vec::new();
+    for (directory, identity, host) in list_subjects(source_directory)? {
+        let is_node = matches!(identity, Identity::Node(_));
+        subjects.push((identity, host, is_node.then(|| read_text(directory.join(CONFIG_FILE))).transpose()?));
+    }
+    let generator = create_authority(output_directory, &heartbeat_key)?;
+    for (identity, host, config_text) in &subjects {
+        generator.write_directory(*identity, host.as_deref(), config_text.as_deref())?;
+    }
+    Ok(subjects.len())
+}
+
+/// Returns each directory of credentials, with the result of [`find_subject`].
+fn list_subjects(output_directory: &Path) -> anyhow::Result<Vec<(PathBuf, Identity, Option<String>)>> {
+    let mut subjects = Vec::new();
+    for entry in fs::read_dir(output_directory)? {
+        let directory = entry?.path();
+        subjects.extend(find_subject(&directory)?.map(|(identity, host)| (directory, identity, host)));
+    }
+    Ok(subjects)
 }
 
 /// Returns the identity whose credentials `directory` holds, and the host if it is a node or a proxy.

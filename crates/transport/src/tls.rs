@@ -6,13 +6,13 @@ use std::sync::{Arc, RwLock, Weak};
 use std::time::Duration;
 
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::Identity;
+use crate::{Identity, NODE_SERVER_NAME};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -60,6 +60,45 @@ struct Credentials {
     expiry_time_s: i64,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
+    roots: Arc<RootCertStore>,
+    chain: Vec<CertificateDer<'static>>,
+}
+
+impl Credentials {
+    /// Verifies the certificate as a remote end with the same CA file would now.
+    fn verify_certificate(&self) -> Result<(), webpki::Error> {
+        let certificate = webpki::EndEntityCert::try_from(&self.chain[0])?;
+        let algorithms = self.acceptor.config().crypto_provider().signature_verification_algorithms.all;
+        let verify_usage = |usage| {
+            let (roots, intermediates) = (&self.roots.roots, &self.chain[1..]);
+            certificate
+                .verify_for_usage(algorithms, roots, intermediates, UnixTime::now(), usage, None, None)
+                .map(drop)
+        };
+        if matches!(self.identity, Identity::Node(_) | Identity::Proxy(_)) {
+            verify_usage(webpki::KeyUsage::server_auth())?;
+            let name = ServerName::try_from(NODE_SERVER_NAME).expect("NODE_SERVER_NAME is a DNS name");
+            certificate.verify_is_valid_for_subject_name(&name)?;
+        }
+        verify_usage(webpki::KeyUsage::client_auth())
+    }
+
+    /// A proxy or a client may change its role. Credentials that fail verification themselves accept any successor of
+    /// their kind, because another CA than their own may be meant to verify them.
+    fn validate_replacement(&self, replacement: &Credentials) -> Result<(), String> {
+        match (self.identity, replacement.identity) {
+            (Identity::Proxy(_), Identity::Proxy(_)) => {}
+            (current, new)
+                if current == new || [current, new].iter().all(|id| Identity::CLIENTS.contains(id)) => {}
+            (current, new) => return Err(format!("the certificate is for {new}; expected {current}")),
+        }
+        match replacement.verify_certificate() {
+            Err(error) if self.verify_certificate().is_ok() => {
+                Err(format!("the certificate fails verification against the CA file: {error}"))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 /// The latest valid contents of a [`TlsFiles`]. Cloning is cheap.
@@ -104,22 +143,32 @@ impl std::fmt::Debug for TlsContext {
     }
 }
 
-/// Files that are missing, half written or mismatched leave the previous credentials in use.
-fn poll_files(files: &TlsFiles, mut previous: PemContents, credentials: &Weak<RwLock<Credentials>>) {
+/// Files that are missing, half written, mismatched or unusable leave the previous credentials in use. Refused files are
+/// checked again, because a certificate may not be valid yet.
+fn poll_files(files: &TlsFiles, mut loaded: PemContents, credentials: &Weak<RwLock<Credentials>>) {
+    let mut refused = None;
     loop {
         std::thread::sleep(RELOAD_INTERVAL);
         let Some(credentials) = credentials.upgrade() else { return };
-        let Some(contents) = files.read_contents().ok().filter(|contents| *contents != previous) else {
+        let Some(contents) = files.read_contents().ok().filter(|contents| *contents != loaded) else {
+            refused = None;
             continue;
         };
-        match parse_credentials(files, &contents) {
+        let result = parse_credentials(files, &contents).and_then(|reloaded| {
+            let validation = credentials.read().unwrap().validate_replacement(&reloaded);
+            validation.map(|()| reloaded).map_err(|reason| describe_invalid_file(&files.certificate, reason))
+        });
+        match result {
             Ok(reloaded) => {
-                *credentials.write().unwrap() = reloaded;
+                (*credentials.write().unwrap(), loaded) = (reloaded, contents);
                 tracing::info!(certificate = ?files.certificate, "reloaded the TLS files");
             }
-            Err(error) => tracing::warn!(%error, "the previous TLS credentials stay in use"),
+            Err(_) if refused.as_ref() == Some(&contents) => {}
+            Err(error) => {
+                refused = Some(contents);
+                tracing::warn!(%error, "the previous TLS credentials stay in use");
+            }
         }
-        previous = contents;
     }
 }
 
@@ -160,13 +209,15 @@ fn build_credentials(
     provider.kx_groups.retain(|group| group.name() == rustls::NamedGroup::X25519);
     let client = ClientConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&rustls::version::TLS13])?
-        .with_root_certificates(roots)
-        .with_client_auth_cert(chain, key)?;
+        .with_root_certificates(roots.clone())
+        .with_client_auth_cert(chain.clone(), key)?;
     Ok(Credentials {
         identity,
         expiry_time_s,
         connector: Arc::new(client).into(),
         acceptor: Arc::new(server).into(),
+        roots,
+        chain,
     })
 }
 

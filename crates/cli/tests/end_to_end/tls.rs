@@ -2,6 +2,8 @@
 
 use std::path::Path;
 
+use zonemeta_client::{ClientTls, TlsFiles};
+
 use crate::http::{get_array, get_string};
 use crate::process::*;
 
@@ -85,4 +87,34 @@ fn enforce_roles_of_generated_credentials() {
         .expect_success();
     assert!(run_curl("own/read-write", "delete_object", name)["version"].is_u64());
     run_cli("own/read-only", "get photos key").expect_failure(3, "no_such_key");
+}
+
+#[test]
+fn keep_identities_configurations_and_heartbeat_key_under_new_authority() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+    let roots = ["old", "new"].map(|name| directory.path().join(name));
+    let run_admin = |line: &str| {
+        run_command(build_command(PROGRAM).current_dir(&directory).arg("admin").args(line.split(' ')))
+    };
+    generate_cluster(&roots[0], &ports);
+    std::fs::remove_dir_all(roots[0].join("node-1")).unwrap();
+    run_admin("add-proxy --output-dir old localhost").expect_success();
+    assert_eq!(run_admin("renew old --new-ca new --json").expect_json()["certificate_count"], 6);
+    run_admin("renew old --new-ca new").expect_failure(1, "has entries");
+
+    let is_unchanged = |path: String| {
+        let [old, new] = roots.each_ref().map(|root| std::fs::read(root.join(&path)).unwrap());
+        old == new
+    };
+    for name in ["node-2", "node-3", "administrator", "proxy-read-write@localhost"] {
+        let tls = ClientTls::load(&TlsFiles::from_directory(&roots[1].join(name))).unwrap();
+        assert_eq!(tls.get_identity().to_string(), name.trim_end_matches("@localhost"));
+        assert!(
+            !is_unchanged(format!("{name}/key.pem")) && !is_unchanged(format!("{name}/ca.pem")),
+            "{name}"
+        );
+    }
+    for path in ["ca/heartbeat.key", "node-3/heartbeat.key", "node-3/node.toml"] {
+        assert!(is_unchanged(path.into()), "{path}");
+    }
 }

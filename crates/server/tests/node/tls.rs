@@ -128,3 +128,25 @@ async fn keep_serving_through_an_invalid_certificate_and_a_renewal() {
     cluster.wait_until_ready(0).await;
     cluster.assert_serving().await;
 }
+
+#[tokio::test]
+async fn keep_credentials_when_replacement_has_another_identity_or_authority() {
+    let (cluster, foreign) = (TestCluster::start(true).await, TestCluster::generate(true));
+    let directory = cluster.get_node_directory(0);
+    for (source, expected_reason) in [
+        (cluster.directory.path().join("read-only"), "is for read-only"),
+        (cluster.get_node_directory(1), "is for node-2"),
+        (foreign.get_node_directory(0), "fails verification"),
+    ] {
+        for file_name in ["certificate.pem", "key.pem"] {
+            fs::copy(source.join(file_name), directory.join(file_name)).unwrap();
+        }
+        wait_until("the node refuses the files", async || {
+            let log = cluster.read_log(0);
+            assert!(!log.contains("reloaded"), "{source:?} was loaded");
+            log.contains(expected_reason)
+        })
+        .await;
+        cluster.connect_as(0, "read-only").await;
+    }
+}
