@@ -60,6 +60,10 @@ impl PeerFrame {
         }
     }
 
+    pub fn is_join_message(&self) -> bool {
+        matches!(self.0, FrameBody::Join(_))
+    }
+
     /// Returns each worker's part of the frame, with the worker's index.
     pub fn split_by_worker(self, assignment: &WorkerAssignment) -> Vec<(usize, PeerFrame)> {
         let worker_count = assignment.get_worker_count();

@@ -1,12 +1,18 @@
 //! Host names, changed addresses and copies of a node.
 
 use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
 use serde_json::json;
+use tokio::io::copy;
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use zonemeta_server::NodeConfig;
 
 use crate::cluster::DevCluster;
 use crate::faults::BucketModel;
+use crate::http::HttpClient;
 use crate::process::*;
 
 /// Forms a cluster whose nodes are all named `db.test`, and writes to it.
@@ -91,7 +97,7 @@ fn warn_of_running_copy_of_node() {
     cluster.wait_until_replicated();
 
     let path = copy.join("node.toml");
-    let mut config = zonemeta_server::NodeConfig::load(&path).unwrap();
+    let mut config = NodeConfig::load(&path).unwrap();
     config.data_directory = copy.join("data");
     config.listen_address = Some(format!("127.0.0.1:{}", cluster.ports.base_port + 20));
     config.http_address = format!("127.0.0.1:{}", cluster.ports.base_port + 21);
@@ -106,4 +112,80 @@ fn warn_of_running_copy_of_node() {
     // Every quorum now needs the original.
     cluster.kill_node(1);
     model.overwrite_keys(&cluster.connect_http(0));
+}
+
+/// Starts node 3 at a new address with `data_directory`, and waits until it is ready.
+fn replace_host_of_node(cluster: &DevCluster, data_directory: PathBuf) {
+    let mut config = NodeConfig::load(cluster.nodes[2].command.last().unwrap().as_ref()).unwrap();
+    let [address, http_address] =
+        [20, 21].map(|offset| format!("127.0.0.1:{}", cluster.ports.base_port + offset));
+    config.nodes[2].address = address;
+    let config = NodeConfig { data_directory, listen_address: None, http_address, ..config };
+    let path = cluster.get_directory().join("moved.toml");
+    fs::write(&path, config.to_toml().unwrap()).unwrap();
+    let _node = ChildGuard(build_command(PROGRAM).args(["node", "--config"]).arg(path).spawn().unwrap());
+    let client = HttpClient::new(&config.http_address);
+    wait_until(|| client.send_request("GET", "/health", &[], b"")?.check_success());
+    BucketModel::create(&client).check_keys(&cluster.connect_http(0));
+}
+
+/// Returns a cluster in which no other node's configuration overrides the address of node 3.
+fn start_cluster_without_address_override() -> DevCluster {
+    let mut cluster = DevCluster::start(3);
+    for index in 0..2 {
+        cluster.kill_node(index);
+        let path = cluster.nodes[index].command.last().unwrap();
+        let mut config = NodeConfig::load(path.as_ref()).unwrap();
+        config.nodes[2].id.0 = 9;
+        fs::write(path, config.to_toml().unwrap()).unwrap();
+        cluster.restart_node(index);
+    }
+    cluster.wait_until_replicated();
+    cluster
+}
+
+#[test]
+fn admit_node_with_empty_disk_at_new_address() {
+    let mut cluster = start_cluster_without_address_override();
+    cluster.kill_node(2);
+    let data_directory = cluster.get_directory().join("empty");
+    replace_host_of_node(&cluster, data_directory);
+}
+
+/// Forwards datagrams and connections from `address` to `target`. A connection is read even after `target` has closed it.
+async fn forward_traffic(address: String, target: SocketAddr) -> std::io::Result<()> {
+    let (listener, socket) = (TcpListener::bind(&address).await?, UdpSocket::bind(&address).await?);
+    let mut datagram = vec![0; 1 << 16];
+    loop {
+        tokio::select! {
+            size_bytes = socket.recv(&mut datagram) => drop(socket.send_to(&datagram[..size_bytes?], target).await),
+            accepted = listener.accept() => drop(tokio::spawn(async move {
+                let (mut source_reader, mut source_writer) = accepted?.0.into_split();
+                let (mut target_reader, mut target_writer) = TcpStream::connect(target).await?.into_split();
+                _ = tokio::join!(copy(&mut source_reader, &mut target_writer), copy(&mut target_reader, &mut source_writer));
+                copy(&mut source_reader, &mut tokio::io::sink()).await
+            })),
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn send_frames_to_new_address_while_sockets_at_old_address_stay_open() {
+    let mut cluster = start_cluster_without_address_override();
+    cluster.kill_node(2);
+    let (path, target) = (
+        cluster.nodes[2].command.last().unwrap(),
+        SocketAddr::from(([127, 0, 0, 1], cluster.ports.base_port + 24)),
+    );
+    let config =
+        NodeConfig { listen_address: Some(target.to_string()), ..NodeConfig::load(path.as_ref()).unwrap() };
+    fs::write(path, config.to_toml().unwrap()).unwrap();
+    tokio::spawn(forward_traffic(cluster.nodes[2].address.clone(), target));
+    cluster.restart_node(2);
+    cluster.wait_until_replicated();
+    cluster.kill_node(2);
+    let data_directory = cluster.get_directory().join("moved");
+    run_command(Command::new("cp").arg("-a").args([&cluster.nodes[2].data_dir, &data_directory]))
+        .expect_success();
+    replace_host_of_node(&cluster, data_directory);
 }

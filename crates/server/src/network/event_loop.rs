@@ -80,7 +80,7 @@ impl EventLoop {
         inbox.take_inputs(inputs);
         self.clients.take_requests(inputs);
         if let Some(Input::Liveness(view)) = inputs.first() {
-            self.peers.view = view.clone();
+            self.peers.set_view(view.clone());
         }
         Ok(())
     }

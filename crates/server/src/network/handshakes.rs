@@ -81,6 +81,11 @@ impl Acceptor {
             .inspect_err(|_| _ = host.get_metrics().failed_handshakes.inc())?;
         let origin = socket.remote_hello.node_id;
         let connection = match origin {
+            // Worker 0 answers a joining node.
+            Some(peer_id) if socket.remote_hello.cluster_id.is_none() => {
+                host.inboxes[0].push_connection(self.admit_peer(peer_id, socket)?);
+                return Ok(());
+            }
             Some(peer_id) => self.admit_peer(peer_id, socket)?,
             None => self.admit_client(socket)?,
         };

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
-use zonemeta_liveness::LivenessView;
+use zonemeta_liveness::{Incarnation, LivenessView};
 use zonemeta_node::{Input, MAX_PEER_FRAME_BYTES, PeerFrame};
 use zonemeta_protocol::{MonotonicTime, NodeId, codec};
 use zonemeta_transport::{
@@ -48,6 +48,10 @@ struct PeerState {
 struct Route {
     /// The socket that carries them. It may have closed.
     token: Option<u64>,
+    /// The process that liveness has admitted most recently.
+    incarnation: Option<Incarnation>,
+    /// The latest socket that a joining process has opened under the peer's ID, if this node is a member.
+    joining_token: Option<u64>,
     /// The frames that wait for the dial in progress, if there is one.
     pending_frames: Option<Vec<u8>>,
     next_dial_at: MonotonicTime,
@@ -60,7 +64,7 @@ pub(crate) struct PeerConnections {
     host: Arc<Host>,
     worker_index: usize,
     handshakes: Handle,
-    pub view: Arc<LivenessView>,
+    view: Arc<LivenessView>,
     sockets: SocketSet<PeerState>,
     next_token: u64,
     routes: FxHashMap<NodeId, Route>,
@@ -97,12 +101,28 @@ impl PeerConnections {
     ) {
         let token = self.next_token;
         self.next_token += 1;
+        let is_joining = socket.remote_hello.cluster_id.is_none() && self.host.process.map.get().is_some();
         socket.set_max_frame_bytes(MAX_PEER_FRAME_BYTES);
         self.sockets.add_socket(poller, token, socket, PeerState { peer_id, is_dialed, used_at: now });
         if is_dialed {
             self.offer_route(now, peer_id, token);
             self.finish_dial(peer_id);
+        } else if is_joining && let Some(route) = self.find_route(peer_id) {
+            route.joining_token = Some(token);
         }
+    }
+
+    /// A peer's new process gets a new route. The previous process may be at another address, with its sockets open.
+    pub fn set_view(&mut self, view: Arc<LivenessView>) {
+        for peer in &view.peers {
+            if let Some(incarnation) = peer.incarnation
+                && let Some(route) = self.find_route(peer.node_id)
+                && route.incarnation.replace(incarnation).is_some_and(|previous| previous != incarnation)
+            {
+                route.token = None;
+            }
+        }
+        self.view = view;
     }
 
     pub fn finish_dial(&mut self, peer_id: NodeId) {
@@ -166,6 +186,7 @@ impl PeerConnections {
         let (now, mut bytes) = (read_monotonic_clock(), std::mem::take(&mut self.encoded_frame));
         encode_frame(frame, &mut bytes);
         match self.find_route(to).map_or(Duration::ZERO, |route| route.injected_delay) {
+            _ if frame.is_join_message() && self.queue_join_frame(to, &bytes) => {}
             Duration::ZERO => self.queue_frames(now, to, &bytes),
             delay => self.delayed_frames.push_back((now + delay, to, bytes.clone())),
         }
@@ -211,6 +232,19 @@ impl PeerConnections {
         if let Some(frames) = route.pending_frames.as_mut().map(std::mem::take) {
             self.queue_frames(now, peer_id, &frames);
         }
+    }
+
+    /// Returns whether `frame` belongs on the socket of a joining process, which cannot register a new address before
+    /// it has joined. While the registered process is live, another one is not admitted.
+    fn queue_join_frame(&mut self, to: NodeId, frame: &[u8]) -> bool {
+        let route = self.routes.get(&to).filter(|_| self.view.find_live_peer(to).is_none());
+        let Some(token) = route.and_then(|route| route.joining_token) else { return false };
+        let Some(peer) = self.sockets.entries.get_mut(&token) else { return false };
+        if peer.socket.count_queued_bytes() == 0 {
+            peer.socket.queue_frames(frame);
+            self.unwritten_tokens.push(token);
+        }
+        true
     }
 
     fn queue_frames(&mut self, now: MonotonicTime, to: NodeId, frames: &[u8]) {
