@@ -39,6 +39,7 @@ impl Worker {
             let node_ids = self.iter_replicas().flat_map(|replica| replica.iter_peer_nodes(&self.context));
             node_ids
                 .chain(self.standbys.iter_peer_nodes(&self.context))
+                .chain(self.readiness.expected_peers.iter().copied())
                 .filter(|&node_id| node_id != self.context.node_id)
                 .collect()
         })

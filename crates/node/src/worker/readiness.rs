@@ -3,10 +3,11 @@
 //! A node takes part in each split and move that gives it a voter, so its own disk normally shows which it has, and
 //! the map only reveals gaps. That fails once it has lost replicas: see [`super::rebuild`].
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use rustc_hash::FxHashMap;
-use zonemeta_protocol::{ClusterMap, MonotonicTime, ShardDescriptor, ShardId};
+use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, ShardDescriptor, ShardId};
 use zonemeta_replication::{Replica, ReplicaId};
 
 use super::Worker;
@@ -15,6 +16,8 @@ use super::Worker;
 pub(super) struct Readiness {
     pub has_all_voters: bool,
     pub controller_available_since: MonotonicTime,
+    /// On worker 0, while the node hears no peer: the voters of the shards that the map has last given it.
+    pub expected_peers: BTreeSet<NodeId>,
     /// The replicas that have been current voters in this process. A snapshot or a move does not undo that.
     established_voters: FxHashMap<ShardId, ReplicaId>,
     /// The groups of `scanned_map` that have a replica on this node.
@@ -26,6 +29,7 @@ impl Worker {
     /// Call at every tick.
     pub(super) fn check_voters(&mut self) {
         self.update_mapped_groups();
+        self.update_expected_peers();
         for (&shard_id, shard) in &self.shards {
             if shard.replica.is_voter() && shard.replica.is_current(&self.context) {
                 self.readiness.established_voters.insert(shard_id, shard.replica.get_replica_id());
@@ -43,6 +47,18 @@ impl Worker {
             let groups = map.iter_groups().filter(|group| group.has_replica_on(self.context.node_id));
             (readiness.mapped_groups, readiness.scanned_map) =
                 (groups.cloned().collect(), Arc::downgrade(map));
+        }
+    }
+
+    /// A node that cannot exchange heartbeats never gets the replica that would give it peers. With these, it counts as
+    /// isolated and unreachable, also after the planner has cancelled the moves to it.
+    fn update_expected_peers(&mut self) {
+        let readiness = &mut self.readiness;
+        if self.index != 0 || self.context.view.peers.iter().any(|peer| peer.incarnation.is_some()) {
+            readiness.expected_peers.clear();
+        } else if !readiness.mapped_groups.is_empty() {
+            readiness.expected_peers =
+                readiness.mapped_groups.iter().flat_map(|group| &group.nodes).copied().collect();
         }
     }
 

@@ -1,7 +1,8 @@
 //! A node is ready exactly while it holds all of its voters.
 
+use zonemeta_liveness::PEER_RETENTION;
 use zonemeta_node::NodeSettings;
-use zonemeta_protocol::{Directives, NodeId};
+use zonemeta_protocol::{Directives, NodeId, ShardChange};
 use zonemeta_replication::row_keys;
 use zonemeta_storage::FileSystem;
 
@@ -157,4 +158,29 @@ fn repair_all_but_the_range_that_every_voter_lacks_and_then_become_ready() {
         assert_eq!(cluster[node_id].get_node().unwrap().engine.list_damaged_spans(), [build_span([10, 20])]);
         assert!(cluster.is_ready(node_id));
     }
+}
+
+#[test]
+fn report_node_without_replicas_as_unreachable_until_it_hears_a_peer() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    let added = cluster.add_node(third);
+    cluster
+        .network
+        .hold_packets(move |header| header.kind == Kind::NodeHeartbeat && header.has_endpoint(added));
+    start_move(&mut cluster, SHARD, third, added);
+    cluster.publish_descriptor(SHARD);
+    cluster.run_for(2 * SECOND);
+    cluster.reconfigure_shard(SHARD, ShardChange::CancelMove);
+    cluster.run_for(SECOND);
+    cluster.publish_descriptor(SHARD);
+    cluster[added].operations.clear();
+    cluster.run_for(PEER_RETENTION);
+    assert_unready(&mut cluster, added);
+    let reports = format!("{:?}", cluster[added].operations);
+    assert!(
+        reports.contains("is_unreachable: true") && !reports.contains("is_unreachable: false"),
+        "{reports}"
+    );
+    cluster.network.remove_all_rules();
+    cluster.wait_until("the node is ready", |cluster| cluster.is_ready(added));
 }

@@ -117,7 +117,13 @@ impl HeartbeatSocket {
                     heartbeat.socket_delay = measure_socket_delay(&self.socket).unwrap_or_default();
                     handle_heartbeat(heartbeat)
                 }
-                None => _ = self.process.metrics.refused_heartbeats.inc(),
+                None => {
+                    if (self.process.metrics.refused_heartbeats.inc() + 1).is_power_of_two() {
+                        _ = self.warnings.try_send(
+                            "refused a heartbeat; expected the same tls.heartbeat_key on every node".into(),
+                        );
+                    }
+                }
             }
         }
         self.has_unread_datagrams = true;
