@@ -34,7 +34,8 @@ pub fn plan_changes(input: &PlannerInput) -> Vec<PlannedChange> {
 
     repair::cancel_moves(&cluster, &mut plan);
     extra_copies::drop_extra_copies(&cluster, &mut plan);
-    let is_repairing = repair::plan_repairs(&cluster, &mut replicas, &mut plan);
+    let is_repairing = repair::plan_urgent_repairs(&cluster, &mut replicas, &mut plan)
+        | repair::plan_repairs(&cluster, &mut replicas, &mut plan);
     preferences::demote_drained_nodes(&cluster, &mut loads, &mut plan);
     splits::split_by_size(&cluster, &mut plan);
     if !input.is_warming_up && cluster.can_rebalance() {

@@ -61,6 +61,12 @@ impl<'a> Plan<'a> {
         self.receive_counts[node] < self.cluster.settings.max_copies_per_node
     }
 
+    /// Lets no further copy from or to `node` start in this round.
+    pub fn reserve_node(&mut self, node: usize) {
+        let max_count = self.cluster.settings.max_copies_per_node;
+        (self.send_counts[node], self.receive_counts[node]) = (max_count, max_count);
+    }
+
     /// Does nothing unless `can_change`.
     pub fn add_action(&mut self, shard_index: usize, action: PlannedAction, reason: ChangeReason) {
         if self.can_change(shard_index) {

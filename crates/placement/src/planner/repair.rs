@@ -1,8 +1,9 @@
 //! Moves replicas off nodes that are lost or being decommissioned, and cancels moves that cannot finish.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use zonemeta_protocol::{ChangeReason, NodeMode, ShardChange};
+use zonemeta_protocol::{ChangeReason, NodeId, NodeMode, ShardChange};
 
 use super::cluster::{Cluster, Node, Shard};
 use super::extra_copies::ExtraCopies;
@@ -14,9 +15,13 @@ const TARGET_DOWN_DELAY: Duration = Duration::from_secs(10);
 /// Replaces the repair delay for a shard with one live voter, whose standbys retain every write until it has two.
 const URGENT_REPAIR_DELAY: Duration = Duration::from_secs(10);
 
-fn is_repair_urgent(cluster: &Cluster, shard: &Shard, source: usize) -> bool {
+fn has_single_voter(shard: &Shard) -> bool {
     let single_voter_time = Duration::from_secs(shard.load.map_or(0, |load| load.single_voter_time_s.into()));
-    single_voter_time >= URGENT_REPAIR_DELAY && !cluster.nodes[source].is_live()
+    single_voter_time >= URGENT_REPAIR_DELAY
+}
+
+fn is_repair_urgent(cluster: &Cluster, shard: &Shard, source: usize) -> bool {
+    has_single_voter(shard) && !cluster.nodes[source].is_live()
 }
 
 /// Whether a copy to `target` that is still in progress should be abandoned.
@@ -41,15 +46,81 @@ pub fn cancel_moves(cluster: &Cluster, plan: &mut Plan) {
     }
 }
 
-/// Starts copies, for the shards with the fewest live ones first. Returns whether a repair move was possible,
+fn has_urgent_move(cluster: &Cluster, shard: &Shard) -> bool {
+    let source = shard.descriptor.pending_move.and_then(|pending| cluster.find_node(pending.from));
+    source.is_some_and(|source| is_repair_urgent(cluster, shard, source))
+}
+
+/// Cancels one copy in progress that is not urgent. `is_selected` takes its shard and its target.
+fn preempt_copy(cluster: &Cluster, plan: &mut Plan, is_selected: impl Fn(&Shard, NodeId) -> bool) {
+    for (shard_index, shard) in cluster.shards.iter().enumerate() {
+        let is_complete = shard.load.is_some_and(|load| load.is_extra_copy_complete);
+        let change = match (shard.descriptor.pending_move, shard.descriptor.extra_copy) {
+            _ if !shard.has_quorum() || !plan.can_change(shard_index) => continue,
+            (Some(pending), _) if is_selected(shard, pending.to) && !has_urgent_move(cluster, shard) => {
+                ShardChange::CancelMove
+            }
+            (_, Some(target)) if !is_complete && is_selected(shard, target) => {
+                ShardChange::SetExtraCopy(None)
+            }
+            _ => continue,
+        };
+        return plan.add_change(shard_index, change, ChangeReason::NodeDown);
+    }
+}
+
+/// Gives shards with one live voter a second, and cancels the other copies that keep those from starting. Returns
+/// whether such a rebuild was possible.
+pub fn plan_urgent_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan) -> bool {
+    let (mut is_repairing, mut waiting_senders, mut waiting_targets) =
+        (false, BTreeSet::new(), BTreeSet::new());
+    let mut shards: Vec<_> = cluster
+        .shards
+        .iter()
+        .enumerate()
+        .filter(|(_, shard)| {
+            has_single_voter(shard) && shard.has_quorum() && !has_urgent_move(cluster, shard)
+        })
+        .collect();
+    shards.sort_by_key(|(_, shard)| shard.descriptor.extra_copy.is_some());
+    for (shard_index, shard) in shards {
+        for source in shard.voters.into_iter().filter(|&source| is_repair_urgent(cluster, shard, source)) {
+            if iter_zone_targets(cluster, replicas, shard, source).next().is_none() {
+                continue;
+            }
+            is_repairing = true;
+            if shard.descriptor.pending_move.is_some() {
+                // The last live voter cannot leave, because no other could lead meanwhile.
+                plan.add_change(shard_index, ShardChange::CancelMove, ChangeReason::NodeDown);
+            }
+            if !plan.can_change(shard_index) {
+                break;
+            } else if !plan.can_send(shard_index) {
+                if waiting_senders.insert(shard.sender) {
+                    preempt_copy(cluster, plan, |other, _| other.sender == shard.sender);
+                }
+            } else if let Some(target) = choose_target(cluster, replicas, shard, source) {
+                if plan.can_receive(target) {
+                    replicas.start_move(Move { shard_index, source, target }, ChangeReason::NodeDown, plan);
+                } else if waiting_targets.insert(target) {
+                    preempt_copy(cluster, plan, |_, node_id| node_id == cluster.nodes[target].id);
+                }
+                waiting_senders.extend(plan.can_change(shard_index).then_some(shard.sender));
+            }
+        }
+    }
+    waiting_senders.into_iter().flatten().chain(waiting_targets).for_each(|node| plan.reserve_node(node));
+    is_repairing
+}
+
+/// Starts the other copies, for the shards with the fewest live ones first. Returns whether a repair move was possible,
 /// in which case no other move may start.
 pub fn plan_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan) -> bool {
     let needs_extra_copy = |node: usize| {
         !cluster.nodes[node].is_drained()
             && cluster.nodes[node].is_down_for(cluster.settings.zone_repair_delay)
     };
-    let must_move =
-        |shard, node: usize| cluster.nodes[node].is_leaving || is_repair_urgent(cluster, shard, node);
+    let must_move = |shard, node: usize| cluster.nodes[node].is_leaving && !has_single_voter(shard);
     // By live copies, then with lost voters before those that are being decommissioned.
     let mut repairs: Vec<(usize, bool, usize, usize)> = Vec::new();
     for (shard_index, shard) in cluster.shards.iter().enumerate() {

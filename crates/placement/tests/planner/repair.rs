@@ -171,3 +171,24 @@ fn leave_space_for_writes_and_drop_extra_copies_as_data_grows() {
     }
     assert!(count_extra_copies(&model) < copy_count / 2);
 }
+
+#[test]
+fn cancel_other_copies_for_the_rebuild_of_a_shard_with_one_live_voter() {
+    // Moves off the survivor, and then extra copies, fill its slots and do not end.
+    for (mode, outage_round_count) in [(NodeMode::Decommissioning, 30), (NodeMode::Active, 920)] {
+        let mut model = Model::new([3; 3], 16, 0);
+        model.stop_nodes(&model.list_zone(2));
+        (model.has_standbys, model.max_copy_rounds) = (true, 1_000_000_000);
+        model.set_modes(&model.list_zone(1)[..1], mode);
+        model.run_rounds(outage_round_count);
+        let mut groups = model.input.map.iter_groups();
+        let copied = groups.find(|shard| shard.pending_move.is_some() || shard.extra_copy.is_some()).unwrap();
+        let failed = *copied.nodes.iter().find(|&&node_id| model.get_zone(node_id) == "a").unwrap();
+        drop(groups);
+        model.stop_nodes(&[failed]);
+        model.run_rounds(9);
+        model.max_copy_rounds = 3;
+        model.run_rounds(40);
+        assert_eq!(model.input.map.iter_groups().filter(|shard| shard.nodes.contains(&failed)).count(), 0);
+    }
+}
