@@ -16,7 +16,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rustc_hash::{FxBuildHasher, FxHashSet};
-use zonemeta_protocol::{BucketId, Flow, MonotonicTime, Rejection, Reply, Response, ShardRequest, Traffic};
+use zonemeta_protocol::{
+    BucketId, ControlRequest, Flow, MonotonicTime, Rejection, Reply, Response, ShardRequest, Traffic,
+};
 use zonemeta_storage::PACING_PRESSURE;
 
 use self::budget::{Budget, Charge};
@@ -90,6 +92,11 @@ pub(crate) struct Caller {
     write_hash: Option<u64>,
 }
 
+/// Whether `request` directs repair or placement. It writes little, and may be all that can end a write backlog.
+fn is_control_traffic(request: &ShardRequest) -> bool {
+    matches!(request, ShardRequest::Reconfigure(_) | ShardRequest::Control(ControlRequest::Placement(_)))
+}
+
 /// One request's job in the read pool.
 pub(crate) struct ReadPermit(Charge, Sample);
 
@@ -108,7 +115,7 @@ pub(crate) struct EffectBuffer {
     read_jobs: Window,
     /// Its samples are proposals, because a retry can be answered without waiting for a commit.
     pub mutation_bytes: Window,
-    /// Includes retries that join a write in progress: they need memory, but no disk.
+    /// Includes control traffic, and retries that join a write in progress: they need memory, but hardly any disk.
     read_bytes: Budget,
     /// The request ID and position of each write in progress. A collision only charges the wrong budget.
     write_hashes: FxHashSet<u64>,
@@ -182,7 +189,9 @@ impl EffectBuffer {
             ShardRequest::Write(write) => Some(FxBuildHasher.hash_one((write.uuid, &write.position))),
             _ => None,
         };
-        let is_new_mutation = is_mutation && write_hash.is_none_or(|hash| !self.write_hashes.contains(&hash));
+        let is_new_mutation = is_mutation
+            && !is_control_traffic(&arrival.request)
+            && write_hash.is_none_or(|hash| !self.write_hashes.contains(&hash));
         let exceeded_limit = if !self.read_jobs.has_capacity(flow) {
             Some(AdmissionLimit::ReadJobs)
         } else if !is_new_mutation {
