@@ -180,3 +180,32 @@ fn hash_a_large_shard_in_several_jobs() {
     assert!(cluster.time - start > SECOND, "the digest took {:?}", cluster.time - start);
     assert_eq!(find_digest(&cluster).unwrap().row_count, KEY_COUNT as u64);
 }
+
+#[test]
+fn release_permit_of_offer_that_live_node_does_not_answer() {
+    let (mut cluster, [leader, _, third]) = Cluster::start_with(0, |settings| {
+        force_snapshots(settings);
+        (settings.worker_count, settings.shards_per_node) = (1, 4);
+    });
+    let map = cluster.get_map();
+    let shard_ids: Vec<_> =
+        map.shards.iter().filter(|shard| shard.nodes[0] == leader).map(|shard| shard.id).collect();
+    let mut rules = Vec::new();
+    for &shard_id in &shard_ids {
+        rules.push(cluster.network.isolate_replica(shard_id, third));
+        cluster.put_values(shard_id, 3, 1);
+    }
+    cluster.run_for(SECOND);
+    let (&last_id, blocked_ids) = shard_ids.split_last().unwrap();
+    blocked_ids.iter().for_each(|&shard_id| _ = cluster.network.hold_messages(shard_id, Kind::SnapshotOffer));
+    for rule in rules {
+        cluster.network.remove_rule(rule);
+        cluster.run_for(500 * MILLISECOND);
+    }
+    cluster.wait_until("the last shard has caught up", |cluster| {
+        let [expected, actual] =
+            [leader, third].map(|node_id| cluster.find_replica(node_id, last_id).unwrap().applied_index);
+        actual == expected
+    });
+    cluster.assert_recovery();
+}

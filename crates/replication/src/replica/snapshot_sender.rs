@@ -22,6 +22,8 @@ const MAX_CONCURRENT_SNAPSHOT_COUNT: usize = 2;
 /// Per job.
 const READ_CHUNK_COUNT: usize = 4;
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(500);
+/// Apart from round trips. A snapshot whose offers go unanswered for this long releases its permit.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const REFUSAL_BACKOFF: Duration = Duration::from_millis(200);
 
 pub(super) struct ChunksRead {
@@ -42,6 +44,8 @@ pub(super) struct SnapshotSender {
     /// An upper estimate of the chunks that are not read yet. Absent before the first read.
     pub remaining_bytes: Option<u64>,
     offer_at: MonotonicTime,
+    /// The offers since the receiver's last answer. None is repeated while the pacer delays a message.
+    unanswered_offer_count: u32,
     /// Released when the last chunk is acknowledged.
     permit: Option<Arc<()>>,
 }
@@ -54,6 +58,11 @@ impl SnapshotSender {
     /// Whether the follower has acknowledged the last chunk.
     pub fn is_acknowledged(&self) -> bool {
         self.permit.is_none()
+    }
+
+    fn has_timed_out(&self, round_trip: Duration) -> bool {
+        self.permit.is_some()
+            && RETRANSMISSION_TIMEOUT * self.unanswered_offer_count > ANSWER_TIMEOUT + 2 * round_trip
     }
 
     fn queue_message(&self, context: &mut ReplicaContext, body: Body) {
@@ -76,6 +85,7 @@ impl SnapshotSender {
             && !context.repair.data.has_message(self.offer.header.descriptor.id, self.to)
         {
             self.offer_at = now + RETRANSMISSION_TIMEOUT;
+            self.unanswered_offer_count += 1;
             self.queue_message(context, Body::SnapshotOffer(Box::new(self.offer.clone())));
         }
     }
@@ -145,6 +155,7 @@ impl Replica {
             export: Some(context.engine.create_export()),
             unacknowledged_chunks: VecDeque::new(),
             offer_at: context.now.monotonic,
+            unanswered_offer_count: 0,
             permit: Some(context.snapshot_permit.clone()),
         };
         sender.send_offer_if_due(context);
@@ -203,6 +214,9 @@ impl Replica {
         acceptance: SnapshotAcceptance,
     ) {
         let SnapshotAcceptance { snapshot_id, session_id, bases, missing_numbers } = acceptance;
+        self.find_snapshot_sender(snapshot_id)
+            .into_iter()
+            .for_each(|sender| sender.unanswered_offer_count = 0);
         let Some(sender) =
             self.iter_snapshot_senders().find(|sender| sender.offer.snapshot_id == snapshot_id)
         else {
@@ -231,6 +245,7 @@ impl Replica {
         staged_count: u64,
     ) {
         let Some(sender) = self.find_snapshot_sender(snapshot_id) else { return };
+        sender.unanswered_offer_count = 0;
         while let Some(chunk) = sender.unacknowledged_chunks.pop_front_if(|chunk| chunk.number < staged_count)
         {
             sender.offer_at = context.now.monotonic + RETRANSMISSION_TIMEOUT;
@@ -287,10 +302,15 @@ impl Replica {
         let Some(leadership) = &mut self.leadership else { return false };
         let (mut waiting_ids, mut failed_snapshot_ids) = (Vec::new(), Vec::new());
         for follower in &mut leadership.followers {
-            let is_live = Self::find_live_member(context, &follower.member).is_some();
+            let peer = Self::find_live_member(context, &follower.member);
             let needs_snapshot = follower.catch_up.needs_snapshot();
             match follower.catch_up.find_sender_mut() {
-                Some(sender) if is_live => sender.send_offer_if_due(context),
+                Some(sender) if peer.is_some_and(|peer| sender.has_timed_out(peer.round_trip)) => {
+                    follower.catch_up.abort_snapshot();
+                    follower.catch_up.delay_next_offer(context.now.monotonic + ANSWER_TIMEOUT);
+                    self.raft.abort_snapshot(follower.member.id);
+                }
+                Some(sender) if peer.is_some() => sender.send_offer_if_due(context),
                 Some(sender) => failed_snapshot_ids.push(sender.offer.snapshot_id),
                 None if needs_snapshot => waiting_ids.push(follower.member.id),
                 None => {}
