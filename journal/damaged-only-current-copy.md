@@ -30,3 +30,6 @@ drops these entries as it drops appends.
 **Cost.** One small message per member and row request. No format changes: a standby of 0.2.0 ignores the request.
 
 **Tests.** `repair_only_current_copy_from_returned_voter_and_standbys` and `repair_only_current_copy_under_steady_writes`. Both time out on `a15339d`.
+
+**The seeds.** Any change makes them pass by accident. The fix was therefore also applied to `a15339d` behind a switch that the simulator set only once the
+shard was stuck. With the switch off, all four seeds failed as before. With it, all passed.

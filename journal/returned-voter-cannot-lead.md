@@ -64,3 +64,8 @@ until the standbys leave or the move ends. No format changes.
 | `elect_rebuilt_voter_with_the_standby_on_its_own_node` | The same |
 | `keep_write_of_returned_leader_whose_only_standby_is_rolled_back` | The order of entries: a log without a committed entry wins |
 | `elect_no_incoming_voter_by_a_vote_that_a_standby_has_forgotten` | The order of votes: one term has two leaders |
+
+**The seeds.** Any change makes them pass by accident. The fix was therefore also applied to `a15339d` behind a switch that the simulator set only once the
+shard was stuck. With the switch off, all eight seeds failed as before. With it, all passed.
+
+The reproduction on real processes passed too, before [the fix](distant-replica-never-catches-up.md) that would have hidden this bug from it.

@@ -54,8 +54,7 @@ fn elect_rebuilt_voter_with_the_standby_on_its_own_node() {
 }
 
 #[test]
-#[should_panic(expected = "timed out")]
-fn known_issue_promote_no_learner_by_an_acknowledgement_from_before_its_restart() {
+fn promote_no_learner_by_an_acknowledgement_from_before_its_restart() {
     let (mut cluster, [leader, follower, third]) = Cluster::start();
     let target = cluster.add_node(follower);
     cluster.reconfigure_shard(SHARD, zonemeta_protocol::ShardChange::SetExtraCopy(Some(target)));
@@ -71,4 +70,35 @@ fn known_issue_promote_no_learner_by_an_acknowledgement_from_before_its_restart(
     cluster.run_for(SECOND);
     assert_writable_within(&mut cluster, SECOND, 2);
     crate::moves::wait_for_move(&mut cluster, SHARD, follower, target);
+}
+
+#[test]
+fn replace_leader_that_reaches_only_one_standby() {
+    for index in 0..2 {
+        let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys(|_| ());
+        cluster.network.cut_link(leader, follower);
+        cluster.network.cut_link(leader, standbys[index]);
+        let failover_time = cluster.wait_for_failover(SHARD, leader);
+        assert!(failover_time < 2 * SECOND, "the failover took {failover_time:?}");
+        assert_writable_within(&mut cluster, SECOND, 2);
+        assert_recovery_without_standbys(&mut cluster);
+    }
+}
+
+#[test]
+fn finish_move_whose_source_is_the_last_live_voter() {
+    let Outage { mut cluster, leader, follower, .. } = start_with_standbys(|_| ());
+    let target = cluster.add_node(follower);
+    start_move(&mut cluster, SHARD, follower, target);
+    cluster.wait_until("the target has the rows", |cluster| cluster.get_applied_index(target) > 0);
+    let joint_index = cluster.get_applied_index(target) + 1;
+    cluster.wait_until("the configuration is joint", |cluster| {
+        cluster.get_applied_index(follower) == joint_index
+    });
+    cluster[leader].power_off();
+    cluster.network.hold_packets(move |header| header.from == target && header.kind == Kind::PreVote);
+    cluster.wait_for_failover(SHARD, leader);
+    assert_eq!(cluster.find_leader(SHARD), Some(follower));
+    crate::moves::wait_for_move(&mut cluster, SHARD, follower, target);
+    assert_writable_within(&mut cluster, SECOND, 2);
 }

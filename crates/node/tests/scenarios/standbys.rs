@@ -287,3 +287,57 @@ fn reject_writes_while_standby_in_use_has_no_room() {
     assert!(matches!(response, Err(Rejection::Overloaded { .. })), "{response:?}");
     assert_eq!(cluster.get_value(SHARD, "key"), Some(1));
 }
+
+#[test]
+fn replace_standby_at_once_under_leader_that_never_heard_the_absent_voter() {
+    let Outage { mut cluster, leader, follower, standbys, .. } =
+        start_with_standbys(|settings| settings.replication.standby_delay = 15 * SECOND);
+    let added = cluster.add_node(follower);
+    cluster[leader].cycle_power();
+    cluster.wait_for_failover(SHARD, leader);
+    cluster.wait_for_failover(SHARD, follower);
+    cluster[standbys[1]].power_off();
+    let duration =
+        cluster.wait_until("the standby is replaced", |cluster| list_standbys(cluster).contains(&added));
+    assert!(duration < 6 * SECOND, "the replacement took {duration:?}");
+    cluster[follower].power_off();
+    assert_writable_within(&mut cluster, 2 * SECOND, 2);
+}
+
+#[test]
+fn commit_on_standbys_while_live_voter_acknowledges_nothing() {
+    let Outage { mut cluster, follower, .. } = start_with_standbys(|_| ());
+    cluster
+        .network
+        .hold_packets(move |header| header.to == follower && header.is_message(SHARD, Kind::Append));
+    assert_writable_within(&mut cluster, 2 * SECOND, 2);
+    let max_latency = cluster.write_for(100 * MILLISECOND, 3 * SECOND);
+    assert!(max_latency < 50 * MILLISECOND, "a write took {max_latency:?}");
+    assert_recovery_without_standbys(&mut cluster);
+}
+
+#[test]
+fn count_distant_voter_as_caught_up_under_steady_writes() {
+    let Outage { mut cluster, absent, .. } = start_with_standbys(|_| ());
+    (cluster.network.delay, cluster.network.delayed_node) = (75 * MILLISECOND, Some(absent));
+    cluster[absent].wipe_disk();
+    cluster.write_until(2 * MILLISECOND, |cluster| {
+        cluster.is_ready(absent) && list_standbys(cluster).is_empty()
+    });
+}
+
+#[test]
+fn start_rebuild_while_standby_has_no_room() {
+    let Outage { mut cluster, follower, standbys, .. } =
+        start_with_standbys(|settings| settings.replication.standby_delay = 9 * SECOND);
+    let target = cluster.add_node(follower);
+    cluster[standbys[1]].settings.min_free_bytes = Some(u64::MAX / 2);
+    cluster[standbys[1]].cycle_power();
+    cluster.run_for(2 * SECOND);
+    cluster[follower].power_off();
+    cluster.run_for(SECOND);
+    start_move(&mut cluster, SHARD, follower, target);
+    wait_for_move(&mut cluster, SHARD, follower, target);
+    cluster.run_for(SECOND);
+    assert_writable_within(&mut cluster, SECOND, 2);
+}

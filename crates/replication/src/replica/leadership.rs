@@ -5,7 +5,7 @@ use std::time::Duration;
 use zonemeta_protocol::MonotonicTime;
 
 use super::Replica;
-use super::catch_up::CatchUp;
+use super::catch_up::{AcknowledgementLatency, CatchUp};
 use super::confirmation::Rounds;
 use super::standby_membership::StandbyTimers;
 use super::standby_replication::StandbyProgress;
@@ -18,9 +18,6 @@ use crate::{ReplicaContext, ReplicaId};
 /// A follower that is behind and has acknowledged nothing for this long, beyond the round trip, gets a Raft heartbeat.
 const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// The committed entries that a follower may lack because the other follower acknowledged them first.
-const MAX_CAUGHT_UP_LAG: u64 = 16;
-
 pub(super) struct Follower {
     pub member: Member,
     /// The support epoch to which the follower has bound this term.
@@ -30,6 +27,7 @@ pub(super) struct Follower {
     /// The follower's matched index when the retransmission timer started, and that time.
     waiting_since: Option<(u64, MonotonicTime)>,
     pub catch_up: CatchUp,
+    pub latency: AcknowledgementLatency,
     pub tail_grant: Option<TailGrant>,
 }
 
@@ -136,7 +134,14 @@ impl Replica {
         let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(id));
         follower.is_none_or(|follower| follower.tail_grant.is_none())
             && matched_index >= self.raft.get_log_base().index
-            && matched_index + MAX_CAUGHT_UP_LAG >= self.raft.get_commit_index()
+            && (matched_index >= self.raft.get_commit_index()
+                || follower.is_some_and(|follower| follower.latency.is_expected()))
+    }
+
+    /// Whether the follower has answered since its node's latest start or failure, which takes a complete survey.
+    pub(super) fn is_follower_bound(&self, context: &ReplicaContext, id: ReplicaId) -> bool {
+        let follower = self.leadership.as_ref().and_then(|leadership| leadership.find_follower(id));
+        follower.is_some_and(|follower| follower.find_promise_expiry(context).is_some())
     }
 
     /// Makes the followers match the membership.
@@ -156,6 +161,7 @@ impl Replica {
                     confirmed_round: 0,
                     waiting_since: None,
                     catch_up: CatchUp::default(),
+                    latency: AcknowledgementLatency::default(),
                     tail_grant: None,
                 }),
             }
@@ -203,11 +209,13 @@ impl Replica {
         let mut has_timed_out = false;
         for follower in &mut leadership.followers {
             let progress = raft.get_progress(follower.member.id);
+            let peer = Self::find_live_member(context, &follower.member);
+            follower.latency.update_sample(now, peer, progress.matched_index, raft.get_last_index());
             let is_behind = progress.matched_index < raft.get_last_index()
                 || progress.commit_index < raft.get_commit_index()
                 || follower.tail_grant.is_some()
                 || follower.find_promise_expiry(context).is_none();
-            if !is_behind || Self::find_live_member(context, &follower.member).is_none() {
+            if !is_behind || peer.is_none() {
                 follower.waiting_since = None;
                 continue;
             }

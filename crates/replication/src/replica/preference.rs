@@ -85,9 +85,15 @@ impl Replica {
             return Vec::new();
         }
         let better = ranked.into_iter().take_while(|(_, voter)| voter.id != self.header.replica_id);
+        let membership = &self.header.membership;
         better
             .filter(|(rank, voter)| {
-                !rank.is_draining && voter.role == Role::Voter && !self.header.membership.is_absent(voter.id)
+                // With standbys, the incoming voter can be the only other live one.
+                let may_lead = voter.role == Role::Voter
+                    || voter.role == Role::Incoming
+                        && membership.are_standbys_voting()
+                        && self.must_transfer(context);
+                !rank.is_draining && may_lead && !membership.is_absent(voter.id)
             })
             .map(|(_, voter)| voter)
             .collect()

@@ -35,12 +35,13 @@ impl Replica {
     /// A rebuild delays the confirmation of its promotion, unless that would delay another change too.
     fn plan_membership_change(&self, context: &ReplicaContext) -> Option<MembershipChange> {
         let change = self.plan_member_change(context);
-        if self.header.membership.promotion.is_none() {
-            return change;
-        }
-        // With standbys, the replaced voter may still have one of only two copies of their base entry.
+        let Some(promotion) = self.header.membership.promotion else { return change };
+        // With standbys, the replaced voter may still have one of only two copies of their base entry, until
+        // its replacement or two other voters have it.
+        let complete_index =
+            if self.has_granted_tail() { 0 } else { self.get_matched_index(promotion.promoted) };
         let is_replicated = !self.header.membership.are_standbys_voting()
-            || self.compute_released_index() >= self.raft.get_reconfiguration_index();
+            || self.compute_released_index().max(complete_index) >= self.raft.get_reconfiguration_index();
         (is_replicated && (change.is_some() || self.find_rebuilding_voter().is_none()))
             .then_some(MembershipChange::ConfirmPromotion)
     }
@@ -72,7 +73,8 @@ impl Replica {
             };
             let may_be_empty = is_disk_lost && membership.iter_voters().all(is_reachable);
             voter.id != local_id
-                && (may_be_empty || self.is_caught_up(learner.id))
+                && (may_be_empty
+                    || self.is_caught_up(learner.id) && self.is_follower_bound(context, learner.id))
                 && !self.must_standbys_leave_first(context, learner)
         });
         match promotion {

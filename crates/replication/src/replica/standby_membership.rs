@@ -19,22 +19,33 @@ const MAX_CANDIDATE_COUNT: usize = 8;
 const CANDIDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// A standby is replaced after this fraction of `standby_delay`, because its shard is unprotected meanwhile.
 const REPLACEMENT_DELAY_DIVISOR: u32 = 3;
+/// A voter that the leader's process has never heard may have been down for any time. It gets only this fraction of
+/// `standby_delay`, which covers a first contact.
+const UNHEARD_DELAY_DIVISOR: u32 = 8;
+
+#[derive(Clone, Copy)]
+struct Downtime {
+    started_at: MonotonicTime,
+    /// Whether `started_at` is only the latest possible start.
+    is_start_unknown: bool,
+}
 
 #[derive(Default)]
 pub(super) struct StandbyTimers {
     /// For the members whose nodes are not live.
-    down_since: BTreeMap<ReplicaId, MonotonicTime>,
-    /// Present while standbys are due, and have no nodes yet.
+    downtimes: BTreeMap<ReplicaId, Downtime>,
+    /// Present while standbys are due and have no nodes yet, or one of them is down.
     search_started_at: Option<MonotonicTime>,
 }
 
 impl Replica {
+    fn find_downtime(&self, member: &Member) -> Option<Downtime> {
+        self.leadership.as_ref()?.standby_timers.downtimes.get(&member.id).copied()
+    }
+
     fn measure_downtime(&self, context: &ReplicaContext, member: &Member) -> Duration {
-        let down_since = self
-            .leadership
-            .as_ref()
-            .and_then(|leadership| leadership.standby_timers.down_since.get(&member.id));
-        down_since.map_or(Duration::ZERO, |&time| context.now.monotonic - time)
+        self.find_downtime(member)
+            .map_or(Duration::ZERO, |downtime| context.now.monotonic - downtime.started_at)
     }
 
     /// Returns for how long this leader has been the only live voter.
@@ -42,12 +53,17 @@ impl Replica {
         self.header.membership.find_voter_majority_value(|voter| self.measure_downtime(context, voter))
     }
 
-    /// Returns the voter for which standbys are due.
+    /// Returns the voter for which standbys are due, or will be once a failed one has left.
     fn find_absent_voter(&self, context: &ReplicaContext) -> Option<&Member> {
         let (membership, delay) = (&self.header.membership, context.settings.standby_delay);
-        let absent = membership.iter_voters().find(|voter| self.measure_downtime(context, voter) >= delay);
+        let absent = membership.iter_voters().find(|voter| {
+            let is_unheard = self.find_downtime(voter).is_some_and(|downtime| downtime.is_start_unknown);
+            self.measure_downtime(context, voter)
+                >= if is_unheard { delay / UNHEARD_DELAY_DIVISOR } else { delay }
+        });
         absent.filter(|_| {
-            membership.standbys.is_empty()
+            (membership.standbys.is_empty()
+                || membership.standbys.iter().any(|standby| self.find_downtime(standby).is_some()))
                 && !membership.is_joint()
                 && self.is_voter_majority_current(context)
         })
@@ -81,10 +97,12 @@ impl Replica {
         let find_failure = |member: &Member| {
             let peer = context.view.find_peer(member.id.get_node_id()).filter(|peer| !peer.is_live)?;
             // A new peer or a new process of one has not been heard yet.
-            let heard_at = if peer.heard_at == MonotonicTime::default() { now } else { peer.heard_at };
-            Some((member.id, *timers.down_since.get(&member.id).unwrap_or(&heard_at)))
+            let is_start_unknown = peer.heard_at == MonotonicTime::default();
+            let downtime =
+                Downtime { started_at: if is_start_unknown { now } else { peer.heard_at }, is_start_unknown };
+            Some((member.id, *timers.downtimes.get(&member.id).unwrap_or(&downtime)))
         };
-        timers.down_since =
+        timers.downtimes =
             membership.iter_voters().chain(&membership.standbys).filter_map(find_failure).collect();
         if is_due != timers.search_started_at.is_some() {
             timers.search_started_at = is_due.then_some(now);

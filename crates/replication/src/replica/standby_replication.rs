@@ -54,9 +54,8 @@ impl Replica {
         // A voter that has restarted is live before its survey lets it answer.
         let is_responsive = |voter: &Member| {
             Self::find_live_member(context, voter).is_some_and(|peer| !peer.is_draining)
-                && leadership
-                    .find_follower(voter.id)
-                    .is_some_and(|follower| follower.find_promise_expiry(context).is_some())
+                && self.is_follower_bound(context, voter.id)
+                && leadership.find_follower(voter.id).is_some_and(|follower| !follower.latency.is_stalled())
         };
         !self.header.membership.find_quorum_value(|member| {
             member.id == self.header.replica_id

@@ -1,7 +1,9 @@
 //! Tells a follower's catch-up from live replication, and routes its messages through the repair pacer.
 
+mod latency;
 mod state;
 
+pub(super) use self::latency::AcknowledgementLatency;
 pub(super) use self::state::CatchUp;
 use super::Replica;
 use crate::message::{Body, Kind, RaftMessage};

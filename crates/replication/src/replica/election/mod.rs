@@ -183,7 +183,16 @@ impl Replica {
     }
 
     /// A replica that has stepped down never leads the same term again, so the answer is final.
+    ///
+    /// With standbys or in a joint configuration, a leader without a quorum can bind a member that every other quorum needs.
     pub(super) fn handle_leader_check(&mut self, context: &mut ReplicaContext, from: ReplicaId, term: u64) {
+        if self.leadership.is_some()
+            && self.raft.get_term() == term
+            && !self.has_lease(context)
+            && !self.is_quorum_responsive(context)
+        {
+            self.step_down(context);
+        }
         if self.leadership.is_none() || self.raft.get_term() != term {
             self.send_body(context, from, Body::Release { term });
         }
