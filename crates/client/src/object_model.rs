@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use zonemeta_protocol::limits::{MAX_VERSION_FLOOR, validate_range};
 use zonemeta_protocol::{
     BucketOptions, BucketSummary, Error, GarbagePage, Imported, ImportedVersion, ListGarbage, ListParts,
     ListUploads, ListVersions, Mutation, Operation, Output, Part, PartPage, Record, Relocated, Relocation,
@@ -17,6 +18,7 @@ impl Client {
         stripe_count: Option<u16>,
         options: BucketOptions,
     ) -> Result<(), Error> {
+        validate_range("version_floor", options.version_floor, 0, MAX_VERSION_FLOOR)?;
         let operation = Operation::CreateBucket { bucket: bucket.to_owned(), stripe_count, options };
         self.execute(operation, self.options).await.map(drop)
     }

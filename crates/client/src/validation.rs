@@ -16,7 +16,7 @@ pub(crate) fn validate_operation(operation: &Operation, options: &Options) -> Re
     match operation {
         Operation::CreateBucket { bucket, stripe_count, options } => {
             validate_bucket_name(bucket)?;
-            validate_range("version_floor", options.version_floor, 0, limits::MAX_VERSION_FLOOR)?;
+            validate_range("version_floor", options.version_floor, 0, limits::MAX_RESTORED_VERSION_FLOOR)?;
             validate_range("stripe_count", stripe_count.unwrap_or(1), 1, limits::MAX_STRIPE_COUNT)
         }
         Operation::DeleteBucket { bucket }

@@ -5,8 +5,8 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::limits::{
-    MAX_IMPORTED_COUNTER, MAX_INTEGER, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH,
-    MAX_VERSION_FLOOR, validate_range,
+    MAX_IMPORTED_COUNTER, MAX_INTEGER, MAX_PAGE_ENTRIES, MAX_RESTORED_VERSION_FLOOR, MAX_STRIPE_COUNT,
+    MAX_STRIPE_DEPTH, validate_new_bucket_name, validate_range,
 };
 use zonemeta_protocol::{
     BucketId, BucketInfo, BucketLayout, BucketOptions, CONTROLLER_COUNTS_PER_ERA, CatalogEntry,
@@ -119,12 +119,13 @@ impl Catalog {
     ) -> Result<Option<CatalogEntry>, Error> {
         validate_range("stripe_count", stripe_count, 1, MAX_STRIPE_COUNT)?;
         validate_range("stripe_depth", options.stripe_depth, 0, MAX_STRIPE_DEPTH)?;
-        validate_range("version_floor", options.version_floor, 0, MAX_VERSION_FLOOR)?;
+        validate_range("version_floor", options.version_floor, 0, MAX_RESTORED_VERSION_FLOOR)?;
         let mut entry = self.get_entry(name);
         let is_duplicate = entry.deleted.iter().any(|bucket| bucket.creation_token == creation_token);
         if entry.current.is_some() || is_duplicate {
             return Ok(None);
         }
+        validate_new_bucket_name(name)?;
         let parameter = format!("the count of deleted buckets named {name:?}");
         validate_range(&parameter, entry.deleted.len(), 0, MAX_DELETED_BUCKETS_PER_NAME - 1)?;
         validate_range("the count of buckets ever created", self.counters.last_bucket_id, 0, u32::MAX - 1)?;
@@ -254,4 +255,17 @@ pub fn collect_page<'a>(entries: impl Iterator<Item = &'a CatalogEntry>) -> Vec<
 
 fn find_current(entry: &mut CatalogEntry, bucket_id: BucketId) -> Option<&mut BucketInfo> {
     entry.current.as_mut().filter(|bucket| bucket.layout.bucket_id == bucket_id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn find_an_existing_bucket_whose_name_is_no_longer_valid() {
+        let (mut catalog, name) = (Catalog::default(), "photos-.old");
+        let current = Some(BucketInfo::new(BucketLayout::new(BucketId(1), 1), Timestamp(0), 1));
+        catalog.insert_entry(CatalogEntry { name: name.into(), current, ..CatalogEntry::default() });
+        assert_eq!(catalog.create_bucket(name, 1, 2, BucketOptions::default(), Timestamp(0)), Ok(None));
+    }
 }

@@ -6,9 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use zonemeta_protocol::limits::{
-    MAX_INTEGER, validate_bucket_name, validate_new_bucket_name, validate_range,
-};
+use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_range};
 use zonemeta_protocol::{
     BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, Error,
     MonotonicTime, Operation, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange, Rejection,
@@ -202,7 +200,6 @@ impl ControlMachine {
             }
             ControlRequest::GetBucket { name } => (name, None),
             ControlRequest::CreateBucket { name, stripe_count, creation_token, options } => {
-                validate_new_bucket_name(name)?;
                 let created_at = context.get_timestamp();
                 let mut entry =
                     catalog.create_bucket(name, *stripe_count, *creation_token, *options, created_at)?;

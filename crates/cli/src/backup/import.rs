@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use zonemeta_client::{Client, Completion, Options};
+use zonemeta_protocol::limits::MAX_RESTORED_VERSION_FLOOR;
 use zonemeta_protocol::{BucketOptions, Error, ErrorCode, Mutation, Operation, Output, WriteTarget};
 
 use super::format::{Bucket, Line, LineReader, Object};
@@ -138,7 +139,8 @@ impl Importer {
                 _ if line_number < arguments.start_line => continue,
                 Line::Header(_) | Line::End { .. } => {}
                 Line::Bucket(bucket) => {
-                    let result = Handle::current().block_on(create_bucket(&self.client, bucket));
+                    let result =
+                        Handle::current().block_on(create_bucket(&self.client, self.options, bucket));
                     result.map_err(|error| add_line_context(line_number, error))?
                 }
                 Line::Object(object) => {
@@ -259,16 +261,24 @@ fn add_line_context(line_number: u64, error: anyhow::Error) -> anyhow::Error {
 
 async fn create_bucket(
     client: &Client,
+    call_options: Options,
     Bucket { name, stripe_count, stripe_depth, versioning, version_floor }: Bucket,
 ) -> Result<()> {
-    let options = BucketOptions { versioning, version_floor, stripe_depth: stripe_depth.unwrap_or(0) };
-    let existing = match client.create_bucket_with_options(&name, stripe_count, options).await {
+    let options = BucketOptions {
+        versioning,
+        version_floor: version_floor.min(MAX_RESTORED_VERSION_FLOOR),
+        stripe_depth: stripe_depth.unwrap_or(0),
+    };
+    let creation = Operation::CreateBucket { bucket: name.clone(), stripe_count, options };
+    let existing = match client.execute(creation, call_options).await {
+        Ok(_) if options.version_floor == version_floor => return Ok(()),
+        Ok(_) => client.get_bucket(&name).await?,
         Err(error) if error.code == ErrorCode::BucketExists => client.get_bucket(&name).await?,
         // This code replaces `bucket_exists` while a copy of the request is unanswered.
         Err(error) if error.code == ErrorCode::OutcomeUnknown => {
             client.get_bucket(&name).await.or(Err(error))?
         }
-        result => return Ok(result?),
+        Err(error) => return Err(error.into()),
     };
     ensure!(
         existing.versioning == versioning,

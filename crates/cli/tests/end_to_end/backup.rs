@@ -93,6 +93,24 @@ fn export_a_bucket_again_that_was_recreated_before_the_resumption() {
 }
 
 #[test]
+fn restore_a_bucket_with_the_highest_version_floor() {
+    let cluster = get_shared_cluster();
+    let [source, target] = [(); 2].map(|()| crate::http::generate_bucket_name());
+    let create_source =
+        |floor: u64| run_line(&cluster, &format!("bucket create {source} --version-floor {floor}"));
+    create_source((1 << 52) + 1).expect_failure(2, "version_floor");
+    create_source(1 << 52).expect_success();
+    let put_key = |bucket, key| cluster.connect_http(0).put_object(bucket, key, json!({})).expect_version();
+    put_key(&source, "exported");
+    let exported = run_line(&cluster, &format!("export - --bucket {source}")).expect_success();
+    assert_eq!(
+        import_text(&cluster, exported.replace(&source, &target), "").expect_json()["imported_count"],
+        1
+    );
+    assert!(put_key(&target, "later") > put_key(&source, "later"));
+}
+
+#[test]
 fn keep_a_newer_write() {
     let cluster = get_shared_cluster();
     let bucket = cluster.connect_http(0).create_bucket();

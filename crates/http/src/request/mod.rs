@@ -6,7 +6,7 @@ pub(crate) mod uploads;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
-use zonemeta_protocol::limits::{MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH, validate_range};
+use zonemeta_protocol::limits::{MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH, MAX_VERSION_FLOOR, validate_range};
 use zonemeta_protocol::{BucketOptions, Error, Operation, PlacementRequest, RequestId};
 
 use crate::Call;
@@ -145,7 +145,7 @@ define_request! {
         let stripe_count = narrow_integer("stripe_count", stripe_count, 1, MAX_STRIPE_COUNT)?;
         let options = BucketOptions {
             versioning: versioning.unwrap_or(false),
-            version_floor: version_floor.unwrap_or(0),
+            version_floor: narrow_integer("version_floor", version_floor, 0, MAX_VERSION_FLOOR)?.unwrap_or(0),
             stripe_depth: narrow_integer("stripe_depth", stripe_depth, 0, MAX_STRIPE_DEPTH)?.unwrap_or(0),
         };
         Operation::CreateBucket { bucket, stripe_count, options }
