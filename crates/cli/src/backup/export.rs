@@ -16,7 +16,7 @@ use zonemeta_protocol::{
 use super::format::{Bucket, FORMAT_VERSION, Header, Line, LineReader, Object};
 use super::progress::Progress;
 use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient};
-use crate::output::print_notice;
+use crate::output::{OutputError, print_notice};
 use crate::session::Session;
 
 /// No shard's version counter reaches this: an import raises it to at most 2^44, and a forced recovery by 2^36.
@@ -71,7 +71,10 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
     let result = Exporter { client, timeout, sender, progress, object_count: start.object_count }
         .export_buckets(buckets, &header, start)
         .await;
-    writer.await?.with_context(|| format!("cannot write {:?}", arguments.file))?;
+    match writer.await? {
+        Err(error) if arguments.file == Path::new("-") => return Err(OutputError(error).into()),
+        written => written.with_context(|| format!("cannot write {:?}", arguments.file))?,
+    }
     let object_count =
         result.inspect_err(|_| print_notice("The export is incomplete; continue it with --resume."))?;
     print_notice(format_args!("Exported {object_count} objects"));

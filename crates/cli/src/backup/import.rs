@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use zonemeta_client::{Client, Completion, Options};
-use zonemeta_protocol::limits::MAX_RESTORED_VERSION_FLOOR;
+use zonemeta_protocol::limits::{MAX_RESTORED_VERSION_FLOOR, validate_range};
 use zonemeta_protocol::{BucketOptions, Error, ErrorCode, Mutation, Operation, Output, WriteTarget};
 
 use super::format::{Bucket, Line, LineReader, Object};
@@ -61,6 +61,7 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         imported_count: 0,
         skipped_count: 0,
         refused_count: 0,
+        first_refused_line: u64::MAX,
         finished_at: Instant::now(),
         progress: Progress::new(0),
     };
@@ -122,6 +123,8 @@ struct Importer {
     skipped_count: u64,
     /// The lines whose bytes may have been collected.
     refused_count: u64,
+    /// A continuation must start at or before this line, so that its exit code reports the refusal.
+    first_refused_line: u64,
     /// When a write last succeeded.
     finished_at: Instant,
     progress: Progress,
@@ -151,6 +154,8 @@ impl Importer {
             self.next_line = line_number + 1;
         }
         ensure!(reader.line_number > 0, "the file is empty; expected JSON Lines");
+        validate_range("--start-line", arguments.start_line, 0, reader.line_number + 1)
+            .inspect_err(|_| self.next_line = 1)?;
         ensure!(
             reader.header.is_none() || reader.has_ended,
             "the file ends at line {} without an `end` line, so the export is incomplete",
@@ -198,8 +203,11 @@ impl Importer {
             Ok(Output::Imported(imported)) if imported.is_imported => self.imported_count += 1,
             Ok(_) => self.skipped_count += 1,
             Err(error) if error.code == ErrorCode::PreconditionFailed => {
-                print_notice(format_args!("Refused line {tag}: its bytes may have been collected."));
+                print_notice(format_args!(
+                    "Refused line {tag}: it may have been deleted, or its bytes may have been collected."
+                ));
                 self.refused_count += 1;
+                self.first_refused_line = self.first_refused_line.min(tag);
             }
             Err(error) => return failures.push((tag, error)),
         }
@@ -247,7 +255,7 @@ impl Importer {
     }
 
     fn find_resume_line(&self) -> u64 {
-        self.window.front().map_or(self.next_line, |line| line.line_number)
+        self.window.front().map_or(self.next_line, |line| line.line_number).min(self.first_refused_line)
     }
 }
 

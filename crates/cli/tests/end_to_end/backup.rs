@@ -1,12 +1,13 @@
 //! Export and import.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 
 use serde_json::{Value, json};
 
 use crate::cluster::{DevCluster, get_shared_cluster};
-use crate::process::CommandOutput;
+use crate::process::{CommandOutput, PROGRAM};
 
 fn run_line(cluster: &DevCluster, line: &str) -> CommandOutput {
     cluster.run_cli(&line.split(' ').chain(["--timeout", "100s", "--json"]).collect::<Vec<_>>())
@@ -108,6 +109,33 @@ fn restore_a_bucket_with_the_highest_version_floor() {
         1
     );
     assert!(put_key(&target, "later") > put_key(&source, "later"));
+}
+
+#[test]
+fn exit_with_141_when_the_output_of_an_export_is_closed() {
+    let (cluster, (reader, writer)) = (get_shared_cluster(), std::io::pipe().unwrap());
+    drop(reader);
+    // A child of another test holds the reader until it executes its program.
+    while (&writer).write(b"\n").is_ok() {}
+    let mut command = cluster.build_client_command(PROGRAM);
+    let status = command.args(["export", "-", "--timeout", "100s"]).stdout(writer).status().unwrap();
+    assert_eq!(status.code(), Some(141));
+}
+
+#[test]
+fn reject_a_start_line_beyond_the_file() {
+    let (cluster, text) = (get_shared_cluster(), format_object("absent-bucket", "key", 1));
+    import_text(&cluster, &text, "--start-line 2").expect_success();
+    import_text(&cluster, &text, "--start-line 3").expect_failure(2, "--start-line is 3");
+}
+
+#[test]
+fn continue_an_interrupted_import_at_its_first_refused_line() {
+    let cluster = get_shared_cluster();
+    let (client, bucket) = (cluster.connect_http(0), cluster.connect_http(0).create_bucket());
+    client.delete_object(&bucket, "deleted", json!({"version": 1})).expect_success();
+    let text = ["first", "deleted", "last"].map(|key| format_object(&bucket, key, 1)).concat() + "invalid";
+    import_text(&cluster, text, "").expect_failure(1, "--start-line 2.");
 }
 
 #[test]
