@@ -61,6 +61,12 @@ def test_objects_versions_and_garbage(client, bucket):
     assert [version.is_delete_marker for page in pages for version in page.versions] == [True, False]
 
 
+def test_invalid_key_fails_only_its_own_request(client, bucket):
+    results = client.batch_put_objects(Put(bucket, key, **CONTENT) for key in ("a", "k" * 1025, "", "b"))
+    codes = [getattr(result, "code", None) for result in results]
+    assert codes == [None, "invalid_argument", "invalid_argument", None]
+
+
 def test_batches_and_pagination(client, bucket):
     keys = [f"{number % 3}/{number:03}" for number in range(100)]
     results = client.batch_put_objects(Put(bucket, key, **CONTENT) for key in keys)

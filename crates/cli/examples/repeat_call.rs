@@ -18,7 +18,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 async fn repeat_call(client: Client, call: Call, deadline: Instant) -> Vec<Option<ErrorCode>> {
     let operations = match call {
         Call::Single(operation) => vec![*operation],
-        Call::Batch(operations) => operations,
+        Call::Batch(requests) => requests.into_iter().collect::<Result<_, _>>().expect("the batch is valid"),
     };
     let execute =
         async |operation| client.execute(operation, Options::default()).await.err().map(|error| error.code);

@@ -12,8 +12,8 @@ use crate::response::{BatchResult, SuccessBody};
 pub enum Call {
     /// Boxed, because every future on a call's path holds a copy of its arguments.
     Single(Box<Operation>),
-    /// Each operation has a result of its own.
-    Batch(Vec<Operation>),
+    /// Each operation has a result of its own. An invalid request has it already.
+    Batch(Vec<Result<Operation, Error>>),
 }
 
 impl From<Operation> for Call {
@@ -23,15 +23,16 @@ impl From<Operation> for Call {
 }
 
 impl Call {
-    pub(crate) fn get_operations(&self) -> &[Operation] {
-        match self {
-            Call::Single(operation) => std::slice::from_ref(operation),
-            Call::Batch(operations) => operations,
-        }
+    pub(crate) fn iter_operations(&self) -> impl Iterator<Item = &Operation> {
+        let (single, batch) = match self {
+            Call::Single(operation) => (Some(&**operation), &[][..]),
+            Call::Batch(requests) => (None, &requests[..]),
+        };
+        single.into_iter().chain(batch.iter().flatten())
     }
 
     pub(crate) fn is_read(&self) -> bool {
-        self.get_operations().iter().all(Operation::is_read)
+        self.iter_operations().all(Operation::is_read)
     }
 }
 
@@ -49,12 +50,19 @@ pub async fn execute_call(
             let output = client.start_operation(*{ operation }, options);
             Ok(SuccessBody::from_output(output.await?, key))
         }
-        Call::Batch(operations) => {
-            operations.iter().try_for_each(|operation| role.authorize_operation(operation))?;
-            let keys: Vec<String> = operations.iter().map(get_read_key).collect();
-            let results = Box::pin(client.execute_batch(operations, options)).await?.into_iter().zip(keys);
-            let results = results.map(|(result, key)| match result {
-                Ok(output) => BatchResult::Success(SuccessBody::from_output(output, key)),
+        Call::Batch(requests) => {
+            requests.iter().flatten().try_for_each(|operation| role.authorize_operation(operation))?;
+            let keys: Vec<_> = requests
+                .iter()
+                .map(|request| request.as_ref().map(get_read_key).map_err(Error::clone))
+                .collect();
+            let operations = requests.into_iter().flatten().collect();
+            let mut outputs = Box::pin(client.execute_batch(operations, options)).await?.into_iter();
+            let mut build_body = |key| {
+                Ok(SuccessBody::from_output(outputs.next().expect("each operation has a result")?, key))
+            };
+            let results = keys.into_iter().map(|key| match key.and_then(&mut build_body) {
+                Ok(body) => BatchResult::Success(body),
                 Err(error) => BatchResult::Failure(error.into()),
             });
             Ok(SuccessBody::Batch { results: results.collect() })

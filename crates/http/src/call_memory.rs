@@ -62,7 +62,7 @@ impl CallMemory {
         timeout: &mut Duration,
     ) -> Result<Vec<OwnedSemaphorePermit>, Error> {
         let (mut bucket, mut request_bytes, mut size_bytes) = ("", 0, 0);
-        for (name, owned_bytes, result_bytes) in call.get_operations().iter().map(estimate_memory) {
+        for (name, owned_bytes, result_bytes) in call.iter_operations().map(estimate_memory) {
             bucket = name;
             request_bytes += size_of::<Operation>() + owned_bytes;
             size_bytes += OPERATION_BYTES + REQUEST_COPY_COUNT * owned_bytes + result_bytes;

@@ -184,7 +184,9 @@ async fn serve_uploads_and_batches() {
     }));
     assert_error(result, Code::NotFound, "no_such_upload");
 
-    let puts = ["new", key].map(|key| PutObjectRequest {
+    let puts = ["malformed ID", "new", "two conditions", key].map(|key| PutObjectRequest {
+        request_id: (key == "malformed ID").then(|| key.into()),
+        if_version: (key == "two conditions").then_some(1),
         bucket: bucket.into(),
         key: key.into(),
         if_absent: Some(true),
@@ -208,7 +210,18 @@ async fn serve_uploads_and_batches() {
     };
     let results: Vec<_> =
         batches.into_iter().flat_map(|batch| batch.unwrap().results).map(describe_result).collect();
-    assert_eq!(results, ["written", "precondition_failed", "written", "no_such_key", "size 5"]);
+    assert_eq!(
+        results,
+        [
+            "invalid_argument",
+            "written",
+            "invalid_argument",
+            "precondition_failed",
+            "written",
+            "no_such_key",
+            "size 5"
+        ]
+    );
 }
 
 #[tokio::test]

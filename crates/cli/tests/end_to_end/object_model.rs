@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::cluster::get_shared_cluster;
-use crate::http::{HttpClient, generate_bucket_name, get_array, get_string};
+use crate::http::{HttpClient, generate_bucket_name, get_array, get_string, merge_fields};
 use crate::process::{PROGRAM, run_command};
 
 fn build_locations(volume_id: u64) -> Value {
@@ -195,6 +195,26 @@ fn reproduce_a_version_listing_by_importing_it() {
     assert!(
         Some(client.put_object(&target, "a", json!({})).expect_version()) > versions[0]["version"].as_u64()
     );
+}
+
+#[test]
+fn fail_only_the_invalid_request_of_a_batch() {
+    let cluster = get_shared_cluster();
+    let client = cluster.connect_http(2);
+    let (bucket, long_key) = (client.create_bucket(), "k".repeat(1025));
+    let valid = json!({ "bucket": bucket, "key": "key" });
+    for fields in [
+        json!({ "key": long_key, "request_id": format!("01a2f454-0ec4-7362-9f56-da056b806a3b:{bucket}/{long_key}") }),
+        json!({ "request_id": "malformed" }),
+        json!({ "if_version": -1 }),
+        json!({ "unknown_field": 1 }),
+        json!({ "timeout_ms": 1 }),
+    ] {
+        let requests = json!({ "requests": [valid, merge_fields(valid.clone(), fields), valid] });
+        let results = &client.call_operation("batch_delete_objects", requests).expect_success()["results"];
+        assert_eq!(results[1]["error"]["code"], "invalid_argument", "{results}");
+        assert!(results[0]["version"].is_u64() && results[2]["version"].is_u64(), "{results}");
+    }
 }
 
 #[test]

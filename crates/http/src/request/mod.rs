@@ -1,5 +1,6 @@
 //! Parses JSON request bodies into operations. The client validates names, keys and content.
 
+mod batch;
 pub(crate) mod objects;
 pub(crate) mod uploads;
 

@@ -8,8 +8,8 @@ use zonemeta_protocol::{
     ObjectContent, Operation, PutObject, Record, Relocation, RequestId, Timestamp, WriteTarget,
 };
 
-use super::{ApiRequest, define_request, narrow_integer};
-use crate::Call;
+use super::batch::BatchRequests;
+use super::{define_request, narrow_integer};
 
 define_request! {
     PutObjectRequest {
@@ -150,25 +150,11 @@ define_request! {
         Operation::AcknowledgeGarbage { bucket, garbage_ids }
 }
 
-define_request! { BatchGetRequest { requests: Vec<GetObjectRequest> } => build_batch(requests)? }
+define_request! { BatchGetRequest { requests: BatchRequests<GetObjectRequest> } => requests.into_call()? }
 
-define_request! { BatchPutRequest { requests: Vec<PutObjectRequest> } => build_batch(requests)? }
+define_request! { BatchPutRequest { requests: BatchRequests<PutObjectRequest> } => requests.into_call()? }
 
-define_request! { BatchDeleteRequest { requests: Vec<DeleteObjectRequest> } => build_batch(requests)? }
-
-fn build_batch(requests: Vec<impl ApiRequest>) -> Result<Call, Error> {
-    let operations = requests.into_iter().enumerate().map(|(index, request)| {
-        let describe_error = |detail: &str| Error::invalid_argument(format!("requests[{index}]: {detail}"));
-        if request.get_timeout_ms().is_some() {
-            return Err(describe_error("timeout_ms is set; expected it only beside requests"));
-        }
-        match request.into_call().map_err(|error| describe_error(&error.message))? {
-            Call::Single(operation) => Ok(*operation),
-            Call::Batch(_) => unreachable!("no batch type holds batches"),
-        }
-    });
-    operations.collect::<Result<_, _>>().map(Call::Batch)
-}
+define_request! { BatchDeleteRequest { requests: BatchRequests<DeleteObjectRequest> } => requests.into_call()? }
 
 pub(super) fn build_condition(if_version: Option<u64>, if_absent: Option<bool>) -> Result<Condition, Error> {
     match (if_version, if_absent.unwrap_or(false)) {
