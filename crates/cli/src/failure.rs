@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use zonemeta_http::ErrorBody;
 use zonemeta_protocol::{Error, ErrorCode};
 
-use crate::output::{OutputError, escape_message, print_notice, quote_shell_word};
+use crate::output::{OutputError, escape_lines, escape_message, format_json, print_notice, quote_shell_word};
 
 pub const EXIT_CODE_HELP: &str = "\
 Exit codes:
@@ -28,12 +28,11 @@ pub fn report_failure(error: &anyhow::Error, is_json: bool) -> ExitCode {
     }
     let Some(error) = error.downcast_ref::<Error>() else {
         // Local errors can span lines, as those of a configuration file do.
-        let lines: Vec<String> = format!("{error:#}").lines().map(escape_message).collect();
-        print_notice(format_args!("error: {}", lines.join("\n")));
+        print_notice(escape_lines(&format!("error: {error:#}")));
         return ExitCode::FAILURE;
     };
     if is_json {
-        print_notice(serde_json::json!(ErrorBody::from(error.clone())));
+        print_notice(format_json(&ErrorBody::from(error.clone())));
     } else {
         print_notice(format_args!("error: {}", escape_message(&error.to_string())));
         if let Some(request_id) = &error.request_id {

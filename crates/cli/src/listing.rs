@@ -4,7 +4,7 @@ use anyhow::Result;
 use zonemeta_protocol::limits::MAX_PAGE_ENTRIES;
 use zonemeta_protocol::{ListObjects, Page};
 
-use crate::output::{escape_value, print_line, print_notice, print_text};
+use crate::output::{escape_value, format_json, print_line, print_notice, print_text};
 use crate::session::Session;
 
 #[derive(clap::Args)]
@@ -106,7 +106,7 @@ impl JsonPrinter {
         let mut text = String::new();
         for object in &page.objects {
             text += if self.has_printed_object { "," } else { Self::DOCUMENT_START };
-            text += &serde_json::to_string(object)?;
+            text += &format_json(object);
             self.has_printed_object = true;
         }
         self.common_prefixes.extend(page.common_prefixes);
@@ -115,10 +115,9 @@ impl JsonPrinter {
 
     fn finish_listing(self, continuation_token: Option<String>) -> Result<()> {
         let start = if self.has_printed_object { "" } else { Self::DOCUMENT_START };
-        let mut text =
-            format!(r#"{start}],"common_prefixes":{}"#, serde_json::to_string(&self.common_prefixes)?);
+        let mut text = format!(r#"{start}],"common_prefixes":{}"#, format_json(&self.common_prefixes));
         if let Some(token) = continuation_token {
-            text += &format!(r#","next_continuation_token":{}"#, serde_json::to_string(&token)?);
+            text += &format!(r#","next_continuation_token":{}"#, format_json(&token));
         }
         print_line(text + "}")
     }

@@ -117,7 +117,14 @@ enum AdminCommand {
 }
 
 fn main() -> ExitCode {
-    let arguments = Arguments::parse();
+    let arguments = match Arguments::try_parse() {
+        // The message quotes arguments.
+        Err(error) if error.use_stderr() => {
+            output::print_notice(output::escape_lines(&error.to_string()));
+            return ExitCode::from(error.exit_code() as u8);
+        }
+        result => result.unwrap_or_else(|error| error.exit()),
+    };
     let is_json = arguments.client.json;
     let result = match arguments.command {
         // A node creates its own threads and runtime.

@@ -20,7 +20,13 @@ pub fn print_line(line: impl Display) -> Result<()> {
 }
 
 pub fn print_json(value: &impl Serialize) -> Result<()> {
-    print_line(serde_json::to_string(value)?)
+    print_line(format_json(value))
+}
+
+/// Also escapes the control characters that JSON permits in a string.
+pub fn format_json(value: &impl Serialize) -> String {
+    let json = serde_json::to_string(value).expect("every printed map has string keys");
+    replace_controls(&json, |character| format!("\\u{:04x}", u32::from(character)))
 }
 
 /// Prints to standard error. A failure is ignored, because no stream remains to report it on.
@@ -63,15 +69,21 @@ pub fn escape_value(value: &str) -> Cow<'_, str> {
 
 /// Escapes the control characters of a message that may embed user text.
 pub fn escape_message(message: &str) -> String {
-    let mut escaped = String::with_capacity(message.len());
-    for character in message.chars() {
-        if is_terminal_control(character) {
-            escaped.extend(character.escape_default());
-        } else {
-            escaped.push(character);
-        }
+    replace_controls(message, |character| character.escape_default().to_string())
+}
+
+fn replace_controls(text: &str, escape_control: impl Fn(char) -> String) -> String {
+    let (mut escaped, mut start) = (String::with_capacity(text.len()), 0);
+    for (index, character) in text.char_indices().filter(|&(_, character)| is_terminal_control(character)) {
+        escaped.extend([&text[start..index], &escape_control(character)]);
+        start = index + character.len_utf8();
     }
-    escaped
+    escaped + &text[start..]
+}
+
+/// Like [`escape_message`], but keeps line ends.
+pub fn escape_lines(message: &str) -> String {
+    message.lines().map(escape_message).collect::<Vec<_>>().join("\n")
 }
 
 /// Quotes one argument of a suggested Bash command. The result contains no control character.

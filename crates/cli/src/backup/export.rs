@@ -16,7 +16,7 @@ use zonemeta_protocol::{
 use super::format::{Bucket, FORMAT_VERSION, Header, Line, LineReader, Object};
 use super::progress::Progress;
 use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient};
-use crate::output::{OutputError, print_notice};
+use crate::output::{OutputError, format_json, print_notice};
 use crate::session::Session;
 
 /// No shard's version counter reaches this: an import raises it to at most 2^44, and a forced recovery by 2^36.
@@ -149,8 +149,7 @@ fn write_lines(file: Option<File>, mut receiver: mpsc::Receiver<Vec<Line>>) -> i
     let mut output = BufWriter::with_capacity(BUFFER_BYTES, output);
     while let Some(lines) = receiver.blocking_recv() {
         for line in lines {
-            serde_json::to_writer(&mut output, &line)?;
-            output.write_all(b"\n")?;
+            writeln!(output, "{}", format_json(&line))?;
         }
         output.flush()?;
     }

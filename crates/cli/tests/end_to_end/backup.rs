@@ -139,6 +139,19 @@ fn continue_an_interrupted_import_at_its_first_refused_line() {
 }
 
 #[test]
+fn escape_control_characters_in_exports_json_and_usage_errors() {
+    let cluster = get_shared_cluster();
+    let (bucket, key) = (cluster.connect_http(0).create_bucket(), "a\u{9b}\u{202e}b");
+    let written = run_line(&cluster, &format!("put {bucket} {key} --size 1 --checksum 00")).expect_json();
+    assert!(written["request_id"].as_str().unwrap().ends_with(key));
+    for line in ["export - --bucket NAME", "get NAME KEY", "list NAME", "get NAME a KEY"] {
+        let output = run_line(&cluster, &line.replace("NAME", &bucket).replace("KEY", key));
+        let text = output.stdout + &output.stderr;
+        assert!(text.is_ascii() && text.contains("202e"), "{line}: {text:?}");
+    }
+}
+
+#[test]
 fn keep_a_newer_write() {
     let cluster = get_shared_cluster();
     let bucket = cluster.connect_http(0).create_bucket();
