@@ -1,7 +1,7 @@
 //! Checks of an operation before anything is sent.
 
 use zonemeta_protocol::limits::{self, validate_bucket_name, validate_key, validate_range};
-use zonemeta_protocol::{Condition, Error, ListObjects, Operation, RequestId, codec};
+use zonemeta_protocol::{Condition, Error, ListObjects, Operation, Position, RequestId, SLOT_COUNT, codec};
 
 use crate::listing::validate_listing;
 use crate::options::Options;
@@ -55,8 +55,8 @@ pub(crate) fn validate_operation(operation: &Operation, options: &Options) -> Re
         | Operation::Ping
         | Operation::GetStatus
         | Operation::VerifyShard { .. }
-        | Operation::CallNode { .. }
-        | Operation::CallShard { .. } => Ok(()),
+        | Operation::CallNode { .. } => Ok(()),
+        Operation::CallShard { request, .. } => request.get_position().map_or(Ok(()), validate_position),
     }
 }
 
@@ -88,6 +88,17 @@ pub(crate) fn estimate_size_bytes(operation: &Operation) -> usize {
 fn validate_bucket_listing(request: &ListObjects) -> Result<(), Error> {
     validate_bucket_name(&request.bucket)?;
     validate_listing(request)
+}
+
+/// No shard would ever accept a position outside the key space.
+fn validate_position(position: &Position) -> Result<(), Error> {
+    if !(Position::from_slot(0)..Position::from_slot(SLOT_COUNT)).contains(position) {
+        let start = &position.0[..position.0.len().min(16)];
+        return Err(Error::invalid_argument(format!(
+            "position starts with {start:?}; expected one within the key space"
+        )));
+    }
+    Ok(())
 }
 
 fn validate_path(bucket: &str, key: &str) -> Result<(), Error> {

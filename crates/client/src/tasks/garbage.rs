@@ -3,10 +3,12 @@
 //! A recreated bucket can reference the garbage of a deleted one, as it does after a restore. Each entry of a
 //! deleted bucket is therefore filtered by its key's shard in every later bucket of the name.
 
-use zonemeta_protocol::limits::{MAX_BATCH_ITEMS, MAX_PAGE_ENTRIES, validate_bucket_name, validate_range};
+use zonemeta_protocol::limits::{
+    MAX_BATCH_ITEMS, MAX_PAGE_ENTRIES, validate_bucket_name, validate_key, validate_range,
+};
 use zonemeta_protocol::{
     BucketId, BucketLayout, CatalogEntry, Error, ErrorCode, GarbageEntry, GarbagePage, KeyQuery, ListEntry,
-    ListGarbage, ListObjects, Location, Output, Position, Reply, ScanKind, ShardRequest, Uuid,
+    ListGarbage, ListObjects, Location, Output, Position, Reply, ScanKind, ShardRequest, Uuid, decode_key,
     estimate_location_bytes,
 };
 
@@ -59,7 +61,7 @@ fn decode_garbage_id(bucket: &str, garbage_id: &str) -> Option<ShardRequest> {
     let payload = decode_checked(garbage_id, bucket)?;
     let (position, uuid) = payload.split_last_chunk()?;
     let position = Position(position.to_vec().into());
-    position.split()?;
+    validate_key(&decode_key(position.split()?.2)?).ok()?;
     Some(ShardRequest::AcknowledgeGarbage { position, uuid: Uuid::from_bytes(*uuid) })
 }
 
@@ -273,10 +275,15 @@ impl AcknowledgeTask {
                 // The other entries may be acknowledged.
                 Err(error) => return Err(build_outcome_unknown(&error, None)),
             },
-            Event::Catalog { entry, .. } if entry.current.is_none() && entry.deleted.is_empty() => {
-                return Err(build_no_such_bucket(&self.bucket));
+            Event::Catalog { entry, .. } => {
+                let bucket = entry.current.as_ref().or(entry.deleted.last());
+                let position =
+                    bucket.ok_or_else(|| build_no_such_bucket(&self.bucket))?.layout.locate_key("-");
+                // No row has this ID, but only a node can check the caller's role.
+                let request = ShardRequest::AcknowledgeGarbage { position, uuid: Uuid::nil() };
+                self.unanswered_count += 1;
+                context.start_call(0, CallRequest::Positioned(request));
             }
-            Event::Catalog { .. } => {}
             // Without an ID, which only a listing of the bucket can have produced, nothing shows that it existed.
             _ if self.garbage_ids.is_empty() => {
                 context.read_catalog(&self.bucket, Source::Controller);
@@ -303,5 +310,21 @@ impl AcknowledgeTask {
             })
         });
         requests.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decode_only_a_garbage_id_with_a_valid_key() {
+        for (encoded_key, is_valid) in
+            [(&b"key"[..], true), (&[0xFF; 3], false), (&[], false), (&[b'k'; 1025], false)]
+        {
+            let position = Position::new(u16::MAX, BucketId(u32::MAX), encoded_key);
+            let garbage_id = encode_garbage_id("photos", &position, Uuid::nil());
+            assert_eq!(decode_garbage_id("photos", &garbage_id).is_some(), is_valid, "{position:?}");
+        }
     }
 }

@@ -5,6 +5,7 @@ mod congestion;
 mod deletion;
 mod failover;
 mod fleet;
+mod garbage;
 mod harness;
 mod map;
 mod outcomes;
