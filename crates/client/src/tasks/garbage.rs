@@ -24,6 +24,10 @@ use crate::routing::call::{CallRequest, Failure};
 
 /// Shortens the pages of a name with many deleted buckets.
 const MAX_FILTER_CALL_COUNT: u32 = 4000;
+/// An entry goes to several later buckets at once, as long as its copies take no more memory than this.
+const MAX_FILTER_WINDOW_BYTES: usize = 64 << 10;
+/// The low bits of a filter's tag are the index of its layout, and the others that of its entry.
+const LAYOUT_INDEX_BITS: u32 = 16;
 /// The result of such a call is ignored: a later listing repeats it.
 const ACKNOWLEDGEMENT_TAG: u32 = u32::MAX;
 
@@ -82,22 +86,23 @@ pub(crate) struct ListGarbageTask {
 enum Phase {
     ReadingCatalog,
     Scanning(ListingMerge),
-    /// The tag of a call is the index of its entry.
-    Filtering {
-        entries: Vec<FilteredEntry>,
-        unanswered_count: usize,
-        next_cursor: Option<Cursor>,
-    },
+    Filtering { entries: Vec<FilteredEntry>, unanswered_count: usize, next_cursor: Option<Cursor> },
 }
 
+#[derive(Default)]
 struct FilteredEntry {
     key: String,
     uuid: Uuid,
     locations: Vec<Location>,
     /// Of the locations that the latest filter returned.
     size_bytes: usize,
-    /// The index of the last layout that the entry was sent to.
+    /// The index of the layout that returned `remainder`, or else of the last one that the entry was sent to.
     layout_index: usize,
+    /// The result of the earliest layout among the outstanding calls that has changed `locations`.
+    remainder: Option<Vec<Location>>,
+    unanswered_count: usize,
+    /// Whether the entry is to be neither listed nor acknowledged.
+    is_withheld: bool,
 }
 
 impl ListGarbageTask {
@@ -119,10 +124,12 @@ impl ListGarbageTask {
             (Event::CallFinished { tag, result }, Phase::Filtering { entries, unanswered_count, .. }) => {
                 *unanswered_count -= 1;
                 // Any other call is an acknowledgement, or its entry was left to the next page.
-                if (tag as usize) < entries.len() {
+                let (index, layout_index) = ((tag >> LAYOUT_INDEX_BITS) as usize, usize::from(tag as u16));
+                if index < entries.len() {
                     self.handle_filtered_entry(
                         context,
-                        tag as usize,
+                        index,
+                        layout_index,
                         result.reply.map_err(Failure::into_error)?,
                     )?;
                 }
@@ -167,7 +174,7 @@ impl ListGarbageTask {
             .into_iter()
             .filter_map(|entry| {
                 let ListEntry::Garbage { key, uuid, locations } = entry else { return None };
-                Some(FilteredEntry { key, uuid, locations, size_bytes: 0, layout_index: 0 })
+                Some(FilteredEntry { key, uuid, locations, ..FilteredEntry::default() })
             })
             .collect();
         let next_cursor = match next_start {
@@ -187,18 +194,31 @@ impl ListGarbageTask {
         &mut self,
         context: &mut Context,
         index: usize,
+        layout_index: usize,
         reply: Reply,
     ) -> Result<(), Error> {
         let Phase::Filtering { entries, next_cursor, .. } = &mut self.phase else { return Ok(()) };
+        let entry = &mut entries[index];
         match reply {
-            Reply::Locations(locations) => {
-                entries[index].size_bytes = estimate_location_bytes(&locations);
-                entries[index].locations = locations;
+            Reply::Locations(locations)
+                if layout_index <= entry.layout_index && locations != entry.locations =>
+            {
+                (entry.layout_index, entry.remainder) = (layout_index, Some(locations))
             }
-            // The entry is neither listed nor acknowledged.
-            Reply::Done => return Ok(()),
+            Reply::Locations(_) => {}
+            Reply::Done => entry.is_withheld = true,
             _ => return Err(build_protocol_error("Locations")),
         }
+        entry.unanswered_count -= 1;
+        if entry.unanswered_count > 0 {
+            return Ok(());
+        } else if entry.is_withheld {
+            entry.locations.clear();
+            return Ok(());
+        } else if let Some(remainder) = entry.remainder.take() {
+            entry.locations = remainder;
+        }
+        entry.size_bytes = estimate_location_bytes(&entry.locations);
         let mut size_bytes = 0;
         let last_index = entries.iter().position(|entry| {
             size_bytes += entry.size_bytes;
@@ -216,27 +236,33 @@ impl ListGarbageTask {
         Ok(())
     }
 
-    /// Sends an entry to the next bucket. No collector sees an empty entry, so this task acknowledges it.
+    /// Sends an entry to the next buckets. No collector sees an empty entry, so this task acknowledges it.
     fn advance_entry(&mut self, context: &mut Context, index: usize) {
         let Phase::Filtering { entries, unanswered_count, .. } = &mut self.phase else { return };
-        let FilteredEntry { key, uuid, locations, layout_index, .. } = &mut entries[index];
-        *layout_index += 1;
-        let (tag, request) = if locations.is_empty() {
-            (
-                ACKNOWLEDGEMENT_TAG,
-                ShardRequest::AcknowledgeGarbage { position: self.layouts[0].locate_key(key), uuid: *uuid },
-            )
-        } else if let Some(layout) = self.layouts.get(*layout_index) {
+        let entry = &mut entries[index];
+        if entry.locations.is_empty() {
+            let position = self.layouts[0].locate_key(&entry.key);
+            let request = ShardRequest::AcknowledgeGarbage { position, uuid: entry.uuid };
+            *unanswered_count += 1;
+            return context.start_call(ACKNOWLEDGEMENT_TAG, CallRequest::Positioned(request));
+        }
+        let call_count = (MAX_FILTER_WINDOW_BYTES / estimate_location_bytes(&entry.locations)).max(1);
+        for (layout_index, layout) in
+            self.layouts.iter().enumerate().skip(entry.layout_index + 1).take(call_count)
+        {
             let query = KeyQuery::FilterGarbage {
-                locations: std::mem::take(locations),
+                locations: entry.locations.clone(),
                 min_age_ms: self.request.min_age_ms,
             };
-            (index as u32, ShardRequest::Query { position: layout.locate_key(key), query })
-        } else {
-            return;
-        };
-        *unanswered_count += 1;
-        context.start_call(tag, CallRequest::Positioned(request));
+            let request = ShardRequest::Query { position: layout.locate_key(&entry.key), query };
+            context.start_call(
+                (index << LAYOUT_INDEX_BITS | layout_index) as u32,
+                CallRequest::Positioned(request),
+            );
+            entry.layout_index = layout_index;
+            entry.unanswered_count += 1;
+            *unanswered_count += 1;
+        }
     }
 
     fn take_page(&mut self) -> Option<GarbagePage> {

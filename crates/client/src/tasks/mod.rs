@@ -11,6 +11,7 @@ pub(crate) mod garbage;
 mod list;
 mod locate;
 pub(crate) mod object;
+mod outcome_search;
 mod purge;
 pub(crate) mod replies;
 mod resolver;

@@ -8,6 +8,7 @@ use zonemeta_protocol::{
 
 use super::context::Context;
 use super::event::{Event, Step};
+use super::outcome_search::{FIRST_SEARCH_TAG, OutcomeSearch};
 use super::replies::expect_entry;
 use super::resolver::{BucketResolver, History};
 use super::write_result::{build_no_such_upload, convert_outcome};
@@ -34,12 +35,13 @@ pub(crate) struct ObjectTask {
     /// Nil for a read.
     uuid: Uuid,
     action: Action,
+    search: Option<Box<OutcomeSearch>>,
 }
 
 impl ObjectTask {
     pub fn new_get(bucket: String, key: String) -> ObjectTask {
         let resolver = BucketResolver::new(bucket, History::None);
-        ObjectTask { resolver, key, uuid: Uuid::nil(), action: Action::Get }
+        ObjectTask { resolver, key, uuid: Uuid::nil(), action: Action::Get, search: None }
     }
 
     pub fn new_query(bucket: String, key: String, query: KeyQuery) -> ObjectTask {
@@ -52,6 +54,7 @@ impl ObjectTask {
             key,
             uuid,
             action: Action::GetOutcome,
+            search: None,
         }
     }
 
@@ -71,7 +74,7 @@ impl ObjectTask {
             ),
         };
         let resolver = BucketResolver::new(bucket, history);
-        ObjectTask { resolver, key, uuid, action: Action::Write(condition, Box::new(mutation)) }
+        ObjectTask { resolver, key, uuid, action: Action::Write(condition, Box::new(mutation)), search: None }
     }
 
     /// Prepares the end of the task, which frees or returns these.
@@ -101,6 +104,18 @@ impl ObjectTask {
                     Event::Catalog { entry: entry.into(), source: Source::Controller },
                 )
             }
+            Event::CallFinished { tag: tag @ FIRST_SEARCH_TAG.., ref result } => {
+                let search = self.search.as_mut().expect("the tag belongs to a search");
+                let Some((bucket, may_hold_outcome)) = search.handle_result(tag, result) else {
+                    return Ok(None);
+                };
+                self.resolver.skip_to_bucket(&bucket);
+                if !may_hold_outcome {
+                    return self.call_next_bucket(context, event);
+                }
+                context.start_call(0, CallRequest::Positioned(self.build_request(&bucket)));
+                Ok(None)
+            }
             // `BucketDeleted` is permanent and implies that the shard has no outcome, so it proves that no
             // copy sent to that bucket ever commits, ambiguous or not.
             Event::CallFinished { result, .. } if !matches!(result.reply, Err(Failure::BucketDeleted)) => {
@@ -118,7 +133,12 @@ impl ObjectTask {
         match (bucket, &self.action) {
             (Ok(None), _) => {}
             (Ok(Some(bucket)), _) => {
-                context.start_call(0, CallRequest::Positioned(self.build_request(&bucket)))
+                let deleted = self.resolver.get_remaining_deleted_buckets();
+                self.search =
+                    OutcomeSearch::start_calls(context, deleted, |bucket| self.build_request(bucket));
+                if self.search.is_none() {
+                    context.start_call(0, CallRequest::Positioned(self.build_request(&bucket)))
+                }
             }
             // Without a bucket no shard can fence the ID, and the write could commit in a later bucket.
             (Err(Error { code: ErrorCode::NoSuchBucket, .. }), Action::GetOutcome) => {

@@ -80,6 +80,18 @@ impl BucketResolver {
         self.entry.as_ref().expect("the name is resolved")
     }
 
+    /// Returns the deleted buckets from the selected one on.
+    pub fn get_remaining_deleted_buckets(&self) -> &[BucketInfo] {
+        let deleted = &self.get_entry().deleted;
+        let index = deleted.binary_search_by_key(&self.last_bucket_id, |bucket| bucket.layout.bucket_id);
+        index.map_or(&[], |index| &deleted[index..])
+    }
+
+    /// Selects `bucket`. Requires that all buckets before it have answered `BucketDeleted`.
+    pub fn skip_to_bucket(&mut self, bucket: &BucketInfo) {
+        self.last_bucket_id = bucket.layout.bucket_id;
+    }
+
     fn select_bucket(&mut self) -> Option<BucketInfo> {
         let entry = self.entry.as_ref()?;
         let deleted = match self.history {

@@ -82,6 +82,25 @@ fn visit_deleted_buckets_oldest_first_for_caller_request_id() {
 }
 
 #[test]
+fn search_many_deleted_buckets_in_few_round_trips() {
+    // The result must be that of the oldest bucket that does not answer `BucketDeleted`.
+    for first_answering_id in [1, 700, 2999, 3000] {
+        let mut harness =
+            Harness::new_warm(build_settings(), build_entry(&Vec::from_iter(1..3000), Some(3000)));
+        harness.submit(build_put(Some(build_request_id())));
+        let round_count = harness.answer_in_rounds(|sent| {
+            let version = u64::from(sent.get_bucket_id());
+            let outcome = WriteOutcome::Committed { version, revision: version };
+            if version < first_answering_id { DELETED } else { Ok(Reply::Outcome(outcome)) }
+        });
+        assert!(
+            matches!(harness.take_output(), Output::Written(written) if written.version == first_answering_id)
+        );
+        assert!(round_count < 50, "round_count is {round_count}");
+    }
+}
+
+#[test]
 fn skip_earlier_deleted_buckets_for_generated_request_id() {
     let mut harness = Harness::new_warm(build_settings(), build_entry(&[1, 2], Some(3)));
     harness.submit(build_put(None));

@@ -20,3 +20,32 @@ fn let_a_node_check_the_role_for_an_empty_acknowledgement() {
     harness.answer_next(1, Err(Rejection::PermissionDenied("role is read-only".into())));
     assert_eq!(harness.take_error().code, ErrorCode::PermissionDenied);
 }
+
+#[test]
+fn filter_an_entry_through_many_later_buckets_in_few_round_trips() {
+    let build_location = |volume_id| Location { volume_id, ..Location::default() };
+    let mut harness = Harness::new();
+    harness.submit(Operation::ListGarbage(ListGarbage { bucket: BUCKET.into(), ..ListGarbage::default() }));
+    harness.answer_get_bucket(build_entry(&Vec::from_iter(1..1000), Some(1000)));
+    let mut entries = vec![ListEntry::Garbage {
+        key: KEY.into(),
+        uuid: Uuid::nil(),
+        locations: [0, 2, 3, 900, 1000].map(build_location).into(),
+    }];
+    let round_count = harness.answer_in_rounds(|sent| match sent.get_shard_request().clone() {
+        ShardRequest::Scan(scan) => Ok(Reply::Scan(ScanResponse {
+            entries: std::mem::take(&mut entries),
+            reached: scan.range.end,
+            is_size_limited: false,
+        })),
+        // Each bucket references the volume with its ID.
+        ShardRequest::Query { query: KeyQuery::FilterGarbage { mut locations, .. }, position } => {
+            locations.retain(|location| location.volume_id != u64::from(position.split().unwrap().1.0));
+            Ok(Reply::Locations(locations))
+        }
+        request => panic!("request is {request:?}; expected a scan or a filter"),
+    });
+    let Output::Garbage(page) = harness.take_output() else { panic!("expected a page of garbage") };
+    assert_eq!(page.entries[0].locations, [build_location(0)]);
+    assert!(round_count < 50, "round_count is {round_count}");
+}

@@ -112,6 +112,21 @@ impl Harness {
         sent
     }
 
+    /// Answers all outstanding requests, newest first, until none is left. Returns the number of round trips.
+    pub fn answer_in_rounds(
+        &mut self,
+        mut build_result: impl FnMut(&Sent) -> Result<Reply, Rejection>,
+    ) -> usize {
+        let mut round_count = 0;
+        while !self.requests.is_empty() {
+            round_count += 1;
+            for sent in std::mem::take(&mut self.requests).iter().rev() {
+                self.answer(sent, build_result(sent));
+            }
+        }
+        round_count
+    }
+
     /// Answers the oldest request, which must be `expected`, with `entry`.
     #[track_caller]
     pub fn answer_control(&mut self, expected: ControlRequest, entry: CatalogEntry) {

@@ -1,0 +1,53 @@
+//! Asks many deleted buckets of a name at once whether they hold the outcome of a request ID.
+//!
+//! A deleted bucket executes no write and fences no ID, so the order of the calls is free. A write sends copies of
+//! itself, which lack the signature of these buckets: a lookup would fence its ID in one that a recovery has reopened.
+
+use zonemeta_protocol::{BucketInfo, ShardRequest};
+
+use super::context::Context;
+use crate::routing::call::{CallRequest, CallResult, Failure};
+
+/// Each call has its own tag, from this one.
+pub(super) const FIRST_SEARCH_TAG: u32 = 2;
+/// Fewer buckets are asked in turn.
+const MIN_BUCKET_COUNT: usize = 4;
+const MAX_BUCKET_COUNT: usize = 512;
+/// Limits the copies of a large write.
+const MAX_COPIED_BYTES: usize = 4 << 20;
+
+pub(super) struct OutcomeSearch {
+    /// Oldest first. It ends at the oldest bucket that has not answered `BucketDeleted`.
+    buckets: Vec<BucketInfo>,
+    is_found: bool,
+    unanswered_count: usize,
+}
+
+impl OutcomeSearch {
+    /// Returns `None` if `deleted` is too short for a search.
+    pub fn start_calls(
+        context: &mut Context,
+        deleted: &[BucketInfo],
+        build_request: impl Fn(&BucketInfo) -> ShardRequest,
+    ) -> Option<Box<OutcomeSearch>> {
+        if deleted.len() < MIN_BUCKET_COUNT {
+            return None;
+        }
+        let copy_count = MAX_COPIED_BYTES / build_request(&deleted[0]).estimate_size_bytes(1);
+        let buckets: Vec<_> = deleted.iter().take(copy_count.clamp(1, MAX_BUCKET_COUNT)).cloned().collect();
+        for (tag, bucket) in (FIRST_SEARCH_TAG..).zip(&buckets) {
+            context.start_call(tag, CallRequest::Positioned(build_request(bucket)));
+        }
+        Some(Box::new(OutcomeSearch { unanswered_count: buckets.len(), buckets, is_found: false }))
+    }
+
+    /// After the last result, returns a bucket and whether it may hold the outcome. No older one does.
+    pub fn handle_result(&mut self, tag: u32, result: &CallResult) -> Option<(BucketInfo, bool)> {
+        if !matches!(result.reply, Err(Failure::BucketDeleted)) {
+            self.buckets.truncate((tag - FIRST_SEARCH_TAG) as usize + 1);
+            self.is_found = true;
+        }
+        self.unanswered_count -= 1;
+        Some((self.buckets.pop_if(|_| self.unanswered_count == 0)?, self.is_found))
+    }
+}
