@@ -26,9 +26,17 @@ fn is_same_blob(left: &Location, right: &Location) -> bool {
     left.volume_id == right.volume_id && left.blob_id == right.blob_id
 }
 
-/// A set of bytes. For each blob, it maps the start of each extent to its end. Extents are disjoint.
+/// The volume ID and the blob ID.
+type Blob = (u64, HexBytes);
+
+/// Returns the key of the extent that starts at `start` in the blob of `location`.
+fn build_key(location: &Location, start: u64) -> (Blob, u64) {
+    ((location.volume_id, location.blob_id.clone()), start)
+}
+
+/// A set of bytes. It maps the blob and the start of each extent to its end. Extents are disjoint.
 #[derive(Default)]
-pub(crate) struct ExtentSet(BTreeMap<(u64, HexBytes), BTreeMap<u64, u64>>);
+pub(crate) struct ExtentSet(BTreeMap<(Blob, u64), u64>);
 
 impl<'a> FromIterator<&'a Location> for ExtentSet {
     fn from_iter<I: IntoIterator<Item = &'a Location>>(locations: I) -> ExtentSet {
@@ -41,24 +49,29 @@ impl<'a> FromIterator<&'a Location> for ExtentSet {
 impl ExtentSet {
     pub fn insert_location(&mut self, location: &Location) {
         let (mut start, mut end) = get_bounds(location);
-        let extents = self.0.entry((location.volume_id, location.blob_id.clone())).or_default();
-        while let Some((&other_start, &other_end)) = extents.range(..end).next_back()
+        while let Some((other_start, other_end)) = self.find_last_extent(location, end)
             && other_end > start
         {
-            extents.remove(&other_start);
+            self.0.remove(&build_key(location, other_start));
             (start, end) = (start.min(other_start), end.max(other_end));
         }
-        extents.insert(start, end);
+        self.0.insert(build_key(location, start), end);
     }
 
     pub fn count_extents(&self) -> usize {
-        self.0.values().map(BTreeMap::len).sum()
+        self.0.len()
     }
 
     pub fn overlaps_location(&self, location: &Location) -> bool {
         let (start, end) = get_bounds(location);
-        let extents = self.0.get(&(location.volume_id, location.blob_id.clone()));
-        extents.and_then(|extents| extents.range(..end).next_back()).is_some_and(|(_, &end)| end > start)
+        self.find_last_extent(location, end).is_some_and(|(_, end)| end > start)
+    }
+
+    /// Returns the last extent that starts below `bound` in the blob of `location`.
+    fn find_last_extent(&self, location: &Location, bound: u64) -> Option<(u64, u64)> {
+        let key = build_key(location, bound);
+        let ((blob, start), end) = self.0.range(..&key).next_back()?;
+        (*blob == key.0).then_some((*start, *end))
     }
 
     /// Removes the bytes of this set from `locations`. A location that shares none is unchanged. The others
@@ -68,27 +81,29 @@ impl ExtentSet {
         for location in locations.extract_if(.., |location| self.overlaps_location(location)) {
             overlapping.insert_location(&location);
         }
-        for (blob, extents) in overlapping.0 {
-            for (start, end) in extents.into_iter().flat_map(|extent| list_gaps(&self.0[&blob], extent)) {
-                let (volume_id, blob_id) = blob.clone();
+        for (((volume_id, blob_id), start), end) in overlapping.0 {
+            let blob = Location { volume_id, blob_id, offset: None, length: None };
+            for (start, end) in self.list_gaps(&blob, start, end) {
                 let offset = start / UNITS_PER_BYTE;
                 let length = (end != BLOB_END).then(|| end / UNITS_PER_BYTE - offset);
-                locations.push(Location { volume_id, blob_id, offset: Some(offset), length });
+                locations.push(Location { offset: Some(offset), length, ..blob.clone() });
             }
         }
     }
-}
 
-/// Returns the parts of `start..end` that no extent covers.
-fn list_gaps(extents: &BTreeMap<u64, u64>, (start, end): (u64, u64)) -> Vec<(u64, u64)> {
-    let mut gaps = Vec::new();
-    let mut cursor = extents.range(..start).next_back().map_or(start, |(_, &end)| end.max(start));
-    for (&extent_start, &extent_end) in extents.range(start..end) {
-        gaps.extend((cursor < extent_start).then_some((cursor, extent_start)));
-        cursor = extent_end;
+    /// Returns the parts of `start..end` in the blob of `location` that no extent covers.
+    fn list_gaps(&self, location: &Location, start: u64, end: u64) -> Vec<(u64, u64)> {
+        let mut gaps = Vec::new();
+        let mut cursor = self.find_last_extent(location, start).map_or(start, |(_, end)| end.max(start));
+        for (&(_, extent_start), &extent_end) in
+            self.0.range(build_key(location, start)..build_key(location, end))
+        {
+            gaps.extend((cursor < extent_start).then_some((cursor, extent_start)));
+            cursor = extent_end;
+        }
+        gaps.extend((cursor < end).then_some((cursor, end)));
+        gaps
     }
-    gaps.extend((cursor < end).then_some((cursor, end)));
-    gaps
 }
 
 /// Removes the bytes of `retained` from `released`.

@@ -1,7 +1,8 @@
 //! Checks of untrusted requests that need no stored state.
 
 use zonemeta_protocol::limits::{
-    MAX_IMPORTED_COUNTER, MAX_KEY_BYTES, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, validate_range,
+    MAX_FILTERED_LOCATION_COUNT, MAX_IMPORTED_COUNTER, MAX_KEY_BYTES, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT,
+    validate_range,
 };
 use zonemeta_protocol::{
     BucketId, Error, KeyQuery, Mutation, Position, Rejection, ScanKind, ScanRequest, ShardRequest, Uuid,
@@ -29,6 +30,8 @@ fn validate_fields(request: &ShardRequest) -> Result<(), Error> {
         ShardRequest::Query { position, query } => {
             if let KeyQuery::Parts { max_parts, .. } = query {
                 validate_range("max_parts", *max_parts, 1, MAX_PAGE_ENTRIES)?;
+            } else if let KeyQuery::FilterGarbage { locations, .. } = query {
+                validate_range("locations count", locations.len(), 0, MAX_FILTERED_LOCATION_COUNT)?;
             }
             position
         }

@@ -118,3 +118,25 @@ fn bound_the_content_of_each_round_of_a_listing_and_list_every_version() {
     }
     assert_eq!(listed_keys, keys);
 }
+
+#[test]
+fn decode_an_oversized_request_in_bounded_memory_and_reject_it() {
+    const ELEMENT_COUNT: usize = 500_000;
+    let mut shard = Shard::new();
+    let (uuid, locations) = (shard.generate_uuid(), vec![Location::default(); ELEMENT_COUNT]);
+    let metadata = (0..ELEMENT_COUNT).map(|number| (number.to_string(), String::new())).collect();
+    let parts = vec![PartReference { part_number: 1, checksum: HexBytes::default() }; ELEMENT_COUNT];
+    let completion = Box::new(UploadCompletion { upload_id: 1, parts, checksum: HexBytes::default() });
+    let query = KeyQuery::FilterGarbage { locations: locations.clone(), min_age_ms: None };
+    for (request, parameter) in [
+        (ShardRequest::Query { position: LAYOUT.locate_key("key"), query }, "locations count"),
+        (build_put("key", uuid, &locations), "locations count"),
+        (build_write("key", uuid, Condition::None, Mutation::CreateUpload { metadata }), "metadata size"),
+        (build_write("key", uuid, Condition::None, Mutation::CompleteUpload(completion)), "parts count"),
+    ] {
+        let decoded: ShardRequest = codec::decode(&codec::encode(&request)).unwrap();
+        let size_bytes = decoded.estimate_size_bytes(0);
+        assert!((256 << 10..20 << 20).contains(&size_bytes), "{parameter}: size_bytes is {size_bytes}");
+        assert_invalid(shard.execute_request(decoded), parameter);
+    }
+}

@@ -4,12 +4,14 @@
 //! except for an enum variant appended at the end.
 
 mod stored;
+mod truncation;
 
 use std::convert::Infallible;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::stored::{Stored, encode_stored, encode_stored_into};
+pub(crate) use self::truncation::{deserialize_metadata, deserialize_truncated};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("cannot decode {type_name}: {reason}")]

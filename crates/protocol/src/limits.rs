@@ -8,6 +8,8 @@ pub const MAX_BLOB_ID_BYTES: usize = 64;
 /// Keys plus values of one record.
 pub const MAX_METADATA_BYTES: usize = 8 << 10;
 pub const MAX_LOCATION_COUNT: usize = 10_000;
+/// The locations of a [`crate::KeyQuery::FilterGarbage`]. Subtractions can divide those of a record.
+pub const MAX_FILTERED_LOCATION_COUNT: usize = 6 * MAX_LOCATION_COUNT;
 pub const MAX_PART_COUNT: u32 = 10_000;
 /// The operations of a batch, and the garbage IDs of an acknowledgement.
 pub const MAX_BATCH_ITEMS: usize = 1000;

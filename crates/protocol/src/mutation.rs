@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_INTEGER, MAX_PART_COUNT, validate_range};
+use crate::codec::{deserialize_metadata, deserialize_truncated};
+use crate::limits::{MAX_INTEGER, MAX_LOCATION_COUNT, MAX_PART_COUNT, validate_range};
 use crate::record::{
     estimate_location_bytes, estimate_metadata_bytes, validate_checksum, validate_locations,
     validate_metadata,
@@ -27,6 +28,7 @@ pub enum Mutation {
     Import(Box<ImportedVersion>),
     /// `metadata` becomes that of the completed object.
     CreateUpload {
+        #[serde(deserialize_with = "deserialize_metadata")]
         metadata: BTreeMap<String, String>,
     },
     /// Replaces any part with the same number.
@@ -46,6 +48,7 @@ pub struct Relocation {
     /// Defaults to the current version.
     pub version: Option<u64>,
     pub if_revision: u64,
+    #[serde(deserialize_with = "deserialize_truncated::<MAX_LOCATION_COUNT, _, _>")]
     pub locations: Vec<Location>,
 }
 
@@ -66,6 +69,7 @@ pub struct Part {
     pub part_number: u32,
     pub size: u64,
     pub checksum: HexBytes,
+    #[serde(deserialize_with = "deserialize_truncated::<MAX_LOCATION_COUNT, _, _>")]
     pub locations: Vec<Location>,
 }
 
@@ -82,6 +86,7 @@ pub struct PartReference {
 pub struct UploadCompletion {
     pub upload_id: u64,
     /// At least one, in ascending order of part number.
+    #[serde(deserialize_with = "deserialize_truncated::<{ MAX_PART_COUNT as usize }, _, _>")]
     pub parts: Vec<PartReference>,
     /// Of the whole object.
     pub checksum: HexBytes,

@@ -3,6 +3,8 @@
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Serialize, Serializer};
 
+use crate::codec::deserialize_truncated;
+use crate::limits::MAX_BATCH_ITEMS;
 use crate::{
     BucketId, BucketInfo, BucketOptions, ClusterStatus, Condition, ControlRequest, GarbagePage, Imported,
     ListGarbage, ListParts, ListUploads, ListVersions, Mutation, NodeId, ObjectContent, ObjectSummary,
@@ -74,7 +76,11 @@ pub enum Operation {
     /// Returns `Garbage`.
     ListGarbage(ListGarbage),
     /// Returns `Done`.
-    AcknowledgeGarbage { bucket: String, garbage_ids: Vec<String> },
+    AcknowledgeGarbage {
+        bucket: String,
+        #[serde(deserialize_with = "deserialize_truncated::<MAX_BATCH_ITEMS, _, _>")]
+        garbage_ids: Vec<String>,
+    },
     /// Used by nodes: removes a deleted bucket from the catalog if it has no outcomes and no garbage. Returns
     /// `Done` either way.
     PurgeBucket { bucket: String, deleted: Box<BucketInfo> },

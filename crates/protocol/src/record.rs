@@ -8,7 +8,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
 
 use crate::Error;
-use crate::limits::{self, MAX_INTEGER, validate_range};
+use crate::codec::{deserialize_metadata, deserialize_truncated};
+use crate::limits::{self, MAX_INTEGER, MAX_LOCATION_COUNT, validate_range};
 
 /// A checksum or blob ID: hexadecimal in JSON, raw bytes in the binary encoding.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -122,7 +123,9 @@ impl Serialize for Location {
 pub struct ObjectContent {
     pub size: u64,
     pub checksum: HexBytes,
+    #[serde(deserialize_with = "deserialize_truncated::<MAX_LOCATION_COUNT, _, _>")]
     pub locations: Vec<Location>,
+    #[serde(deserialize_with = "deserialize_metadata")]
     pub metadata: BTreeMap<String, String>,
 }
 

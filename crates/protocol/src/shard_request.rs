@@ -3,9 +3,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::codec::deserialize_truncated;
+use crate::limits::MAX_FILTERED_LOCATION_COUNT;
 use crate::{
     BucketLayout, BucketSignature, BucketState, ControlRequest, ListEntry, Location, Mutation, Position,
-    PositionRange, Reconfiguration, ScanKind, Uuid, WriteFailure,
+    PositionRange, Reconfiguration, ScanKind, Uuid, WriteFailure, estimate_location_bytes,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,7 +78,11 @@ pub enum KeyQuery {
     /// Returns `Locations`: the bytes of `locations` that the key neither references nor has released within
     /// `min_age_ms`, which defaults to the grace period. Also served for a deleted bucket.
     /// Returns `Done` if the key references too many extents of them.
-    FilterGarbage { locations: Vec<Location>, min_age_ms: Option<u64> },
+    FilterGarbage {
+        #[serde(deserialize_with = "deserialize_truncated::<MAX_FILTERED_LOCATION_COUNT, _, _>")]
+        locations: Vec<Location>,
+        min_age_ms: Option<u64>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -149,10 +155,14 @@ impl ShardRequest {
         }
     }
 
-    /// Estimates the memory of the decoded request. For a write it can be a multiple of `encoded_bytes`.
+    /// Estimates the memory of the decoded request. It can be a multiple of `encoded_bytes`.
     pub fn estimate_size_bytes(&self, encoded_bytes: usize) -> usize {
         match self {
             ShardRequest::Write(write) => encoded_bytes.max(write.mutation.estimate_size_bytes()),
+            // The locations, and a B-tree of them whose nodes are at least half full.
+            ShardRequest::Query { query: KeyQuery::FilterGarbage { locations, .. }, .. } => {
+                encoded_bytes.max(3 * estimate_location_bytes(locations))
+            }
             _ => encoded_bytes,
         }
     }

@@ -4,7 +4,8 @@
 //! deleted bucket is therefore filtered by its key's shard in every later bucket of the name.
 
 use zonemeta_protocol::limits::{
-    MAX_BATCH_ITEMS, MAX_PAGE_ENTRIES, validate_bucket_name, validate_key, validate_range,
+    MAX_BATCH_ITEMS, MAX_FILTERED_LOCATION_COUNT, MAX_PAGE_ENTRIES, validate_bucket_name, validate_key,
+    validate_range,
 };
 use zonemeta_protocol::{
     BucketId, BucketLayout, CatalogEntry, Error, ErrorCode, GarbageEntry, GarbagePage, KeyQuery, ListEntry,
@@ -245,6 +246,11 @@ impl ListGarbageTask {
             let request = ShardRequest::AcknowledgeGarbage { position, uuid: entry.uuid };
             *unanswered_count += 1;
             return context.start_call(ACKNOWLEDGEMENT_TAG, CallRequest::Positioned(request));
+        }
+        if entry.locations.len() > MAX_FILTERED_LOCATION_COUNT && entry.layout_index + 1 < self.layouts.len()
+        {
+            // The entry waits until fewer references divide it.
+            return entry.locations.clear();
         }
         let call_count = (MAX_FILTER_WINDOW_BYTES / estimate_location_bytes(&entry.locations)).max(1);
         for (layout_index, layout) in
