@@ -6,7 +6,7 @@
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
-    BucketId, BucketLayout, BucketState, ERA_SHIFT, Position, PositionRange, Reply, codec,
+    BucketId, BucketLayout, BucketState, ERA_SHIFT, PROBE_ATTEMPT, Position, PositionRange, Reply, codec,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
 use zonemeta_storage::{RowReader, ScanStep, StorageResult, WriteBatchBuilder};
@@ -164,6 +164,27 @@ impl ObjectMachine {
                 Ok(ReadResult::Emptiness(EmptinessCheck { reply_id, layout, status, is_empty }))
             });
         }
+    }
+
+    /// Checks the applied rows without a fence, so only a row that it finds proves anything.
+    pub(crate) fn probe_bucket(
+        &self,
+        context: &mut MachineContext<'_>,
+        reply_id: ReplyId,
+        layout: BucketLayout,
+    ) {
+        let range = self.range.clone();
+        let job = self.memory.build_reply_job(reply_id, move |reader| {
+            let (state, is_empty) = (BucketState::Fenced, is_bucket_empty(reader, layout, &range)?);
+            Ok(Reply::BucketState {
+                attempt: PROBE_ATTEMPT,
+                state,
+                is_empty,
+                version_counter: 0,
+                shard_end: range.end,
+            })
+        });
+        start_read(context, job);
     }
 
     pub(crate) fn handle_emptiness(&mut self, context: &mut MachineContext<'_>, check: EmptinessCheck) {

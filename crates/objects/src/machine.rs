@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use zonemeta_protocol::{
-    KeyQuery, Position, PositionRange, Rejection, Reply, ScanKind, ScanRequest, ShardDescriptor, ShardId,
-    ShardRequest, SigningKey, Uuid, WriteRequest,
+    BucketState, KeyQuery, PROBE_ATTEMPT, Position, PositionRange, Rejection, Reply, ScanKind, ScanRequest,
+    ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid, WriteRequest,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, ReplyId, StateMachine};
 use zonemeta_storage::{CachedRead, RowReader, StorageResult};
@@ -260,6 +260,12 @@ impl ObjectMachine {
                 let action = KeyAction::AcknowledgeGarbage;
                 self.handle_key_request(context, KeyRequest { reply_id, position, uuid, action })?;
             }
+            ShardRequest::SetBucketState {
+                layout,
+                attempt: PROBE_ATTEMPT,
+                state: BucketState::Fenced,
+                ..
+            } => self.probe_bucket(context, reply_id, layout),
             ShardRequest::SetBucketState { layout, attempt, state, .. } => {
                 self.set_bucket_status(layout, BucketStatus { attempt, state });
                 self.report_bucket(context, reply_id, layout);

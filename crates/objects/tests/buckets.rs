@@ -167,3 +167,13 @@ fn reject_version_above_max_integer() {
     let answer = shard.execute_request(set_version_base(put, limits::MAX_INTEGER - 1));
     assert_eq!(get_version(answer), limits::MAX_INTEGER);
 }
+
+#[test]
+fn probe_for_objects_without_fencing() {
+    let mut shard = Shard::new();
+    for is_empty in [true, false] {
+        let answer = shard.execute_request(build_state_change(PROBE_ATTEMPT, Fenced));
+        assert_eq!(answer, build_report(PROBE_ATTEMPT, Fenced, is_empty, 0));
+        shard.put_object("key", &[]);
+    }
+}

@@ -10,6 +10,9 @@ use crate::{
     PositionRange, Reconfiguration, ScanKind, Uuid, WriteFailure, estimate_location_bytes,
 };
 
+/// No deletion has this attempt. A request to fence it changes nothing, and only checks whether the bucket is empty.
+pub const PROBE_ATTEMPT: u64 = 0;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Condition {
     #[default]

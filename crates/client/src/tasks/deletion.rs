@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use zonemeta_protocol::{
     BucketId, BucketInfo, BucketLayout, BucketState, CatalogEntry, ClusterMap, ControlRequest, DeletionPhase,
-    ERA_SHIFT, Error, ErrorCode, Output, Position, PositionRange, Reply, SLOT_COUNT, ShardRequest,
+    ERA_SHIFT, Error, ErrorCode, Output, PROBE_ATTEMPT, Position, PositionRange, Reply, SLOT_COUNT,
+    ShardRequest,
 };
 
 use super::context::Context;
@@ -29,6 +30,8 @@ struct Broadcast {
     unanswered: BTreeMap<u32, Position>,
     is_empty: bool,
     max_version_counter: u64,
+    /// For a probe, the bucket's latest attempt.
+    last_attempt: Option<u64>,
 }
 
 impl Broadcast {
@@ -113,13 +116,8 @@ impl DeletionTask {
             }
             None if self.is_resuming => return Ok(Some(Output::Done)),
             None => {
-                // Whoever begins the next attempt does so after this read, and no copy of the request can
-                // begin another.
-                let last_attempt = bucket.deletion_attempt;
-                self.joined_attempt = Some(last_attempt + 1);
-                let request =
-                    ControlRequest::BeginDeletion { name: self.name.clone(), bucket_id, last_attempt };
-                context.start_call(BEGIN_TAG, CallRequest::from_control(request));
+                let last_attempt = Some(bucket.deletion_attempt);
+                self.call_shards(context, bucket.layout, PROBE_ATTEMPT, BucketState::Fenced, last_attempt)
             }
             Some(phase) => self.start_broadcast(context, bucket, phase),
         }
@@ -134,9 +132,27 @@ impl DeletionTask {
         }
         self.has_begun |= phase != DeletionPhase::Aborting;
         self.is_aborted = phase == DeletionPhase::Aborting && self.joined_attempt.is_some();
+        self.call_shards(context, layout, attempt, state, None);
+    }
+
+    fn call_shards(
+        &mut self,
+        context: &mut Context,
+        layout: BucketLayout,
+        attempt: u64,
+        state: BucketState,
+        last_attempt: Option<u64>,
+    ) {
         let unanswered = BTreeMap::new();
-        let broadcast =
-            Broadcast { layout, attempt, state, unanswered, is_empty: true, max_version_counter: 0 };
+        let broadcast = Broadcast {
+            layout,
+            attempt,
+            state,
+            unanswered,
+            is_empty: true,
+            max_version_counter: 0,
+            last_attempt,
+        };
         let range = PositionRange { start: Position::from_slot(0), end: Position::from_slot(SLOT_COUNT) };
         self.broadcast.insert(broadcast).start_calls(context, &range);
     }
@@ -144,29 +160,45 @@ impl DeletionTask {
     /// A shard is past the requested state only after the attempt was decided. The controller then ignores
     /// the decision that this broadcast sends, so the state in a reply needs no check.
     fn handle_shard_result(&mut self, context: &mut Context, tag: u32, result: CallResult) -> Step {
-        let Reply::BucketState { is_empty, version_counter, shard_end, .. } =
+        let Reply::BucketState { state, is_empty, version_counter, shard_end, .. } =
             result.reply.map_err(Failure::into_error)?
         else {
             return Err(build_protocol_error("BucketState"));
         };
         let broadcast = self.broadcast.as_mut().expect("shard calls belong to a broadcast");
-        broadcast.is_empty &= is_empty;
+        // A node of 0.2.0 answers a probe with the state `Open`, and checks nothing.
+        broadcast.is_empty &= is_empty || (broadcast.last_attempt.is_some() && state == BucketState::Open);
         broadcast.max_version_counter = broadcast.max_version_counter.max(version_counter);
         // The shard ends earlier than expected if it has split.
         let end = broadcast.unanswered.remove(&tag).expect("a call finishes once");
-        broadcast.start_calls(context, &PositionRange { start: shard_end, end });
-        if broadcast.unanswered.is_empty() {
-            let Broadcast { layout, attempt, state, is_empty, max_version_counter, .. } = *broadcast;
-            let (name, bucket_id) = (self.name.clone(), layout.bucket_id);
-            let request = match state {
-                BucketState::Fenced => {
-                    ControlRequest::DecideDeletion { name, bucket_id, attempt, is_empty, max_version_counter }
-                }
-                BucketState::Open | BucketState::Deleted => {
-                    ControlRequest::FinishDeletion { name, bucket_id, attempt }
-                }
-            };
-            send_control(context, request);
+        if broadcast.state == BucketState::Fenced && !broadcast.is_empty {
+            // One object decides the attempt, even if another shard is unavailable.
+            context.cancel_calls();
+        } else {
+            broadcast.start_calls(context, &PositionRange { start: shard_end, end });
+            if !broadcast.unanswered.is_empty() {
+                return Ok(None);
+            }
+        }
+        let Broadcast { layout, attempt, state, is_empty, max_version_counter, last_attempt, .. } =
+            *broadcast;
+        let (name, bucket_id) = (self.name.clone(), layout.bucket_id);
+        match (last_attempt, state) {
+            (Some(_), _) if !is_empty => return Err(self.build_not_empty()),
+            (Some(last_attempt), _) => {
+                // Whoever begins the next attempt does so after this task has read the entry, and no copy of the
+                // request can begin another.
+                self.joined_attempt = Some(last_attempt + 1);
+                let request = ControlRequest::BeginDeletion { name, bucket_id, last_attempt };
+                context.start_call(BEGIN_TAG, CallRequest::from_control(request));
+            }
+            (None, BucketState::Fenced) => send_control(
+                context,
+                ControlRequest::DecideDeletion { name, bucket_id, attempt, is_empty, max_version_counter },
+            ),
+            (None, BucketState::Open | BucketState::Deleted) => {
+                send_control(context, ControlRequest::FinishDeletion { name, bucket_id, attempt })
+            }
         }
         Ok(None)
     }

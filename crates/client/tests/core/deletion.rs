@@ -14,7 +14,17 @@ fn build_attempt_entry(attempt: u64, phase: Option<DeletionPhase>) -> CatalogEnt
     entry
 }
 
+/// Any probe finds the bucket empty.
 fn start_deletion(entry: CatalogEntry) -> Harness {
+    let is_probed = entry.current.as_ref().is_some_and(|bucket| bucket.deletion_phase.is_none());
+    let mut harness = submit_deletion(entry);
+    if is_probed {
+        harness.answer_shards(PROBE_ATTEMPT, Fenced, [true; 2]);
+    }
+    harness
+}
+
+fn submit_deletion(entry: CatalogEntry) -> Harness {
     let mut harness = Harness::new();
     harness.submit(Operation::DeleteBucket { bucket: BUCKET.into() });
     harness.answer_get_bucket(entry);
@@ -123,6 +133,43 @@ fn rule_11_fences_the_child_of_a_shard_that_has_split() {
 }
 
 #[test]
+fn fence_no_shard_of_a_bucket_with_an_object_or_an_unavailable_shard() {
+    for (is_empty, expected_code) in [(false, ErrorCode::BucketNotEmpty), (true, ErrorCode::RetryLater)] {
+        let mut harness = submit_deletion(build_attempt_entry(0, None));
+        harness.answer_shard(PROBE_ATTEMPT, Fenced, is_empty, 0, Position::from_slot(SLOT_COUNT / 2));
+        harness.advance_time(5000);
+        assert_eq!(harness.take_error().code, expected_code);
+    }
+}
+
+#[test]
+fn begin_an_attempt_when_the_nodes_do_not_support_probes() {
+    let mut harness = submit_deletion(build_attempt_entry(0, None));
+    for shard in build_map().shards {
+        let shard_end = shard.range.end;
+        harness.answer_next(
+            1,
+            Ok(Reply::BucketState {
+                attempt: 0,
+                state: Open,
+                is_empty: false,
+                version_counter: 0,
+                shard_end,
+            }),
+        );
+    }
+    harness.answer_begin(0, build_attempt_entry(1, Some(Fencing)));
+}
+
+#[test]
+fn abort_an_attempt_at_the_first_shard_with_an_object() {
+    let mut harness = start_deletion(build_attempt_entry(1, Some(Fencing)));
+    harness.take_any_request();
+    harness.answer_shard(1, Fenced, false, VERSION_COUNTERS[0], Position::from_slot(SLOT_COUNT));
+    harness.answer_decide(1, false, build_attempt_entry(1, Some(Aborting)));
+}
+
+#[test]
 fn reopen_bucket_that_is_not_empty() {
     let mut harness = start_deletion(build_attempt_entry(0, None));
     harness.answer_begin(0, build_attempt_entry(1, Some(Fencing)));
@@ -135,6 +182,7 @@ fn begin_new_attempt_after_finishing_one_that_was_already_aborting() {
     let mut harness = start_deletion(build_attempt_entry(1, Some(Aborting)));
     harness.answer_shards(1, Open, [false; 2]);
     harness.answer_finish(1, build_attempt_entry(1, None));
+    harness.answer_shards(PROBE_ATTEMPT, Fenced, [true; 2]);
     harness.answer_begin(1, build_attempt_entry(2, Some(Fencing)));
     harness.abort_attempt(2);
     assert_eq!(harness.take_error().code, ErrorCode::BucketNotEmpty);

@@ -1,0 +1,16 @@
+# A failing `delete_bucket` blocked a whole bucket
+
+**Found by** an independent model-run test of the object model. With one of 18 shards down, one call on a bucket with objects made the other 17 reject every put.
+
+**Cause.** The deletion fenced all shards first, and decided only once all had answered.
+
+**Fix.** It first asks every shard for an object, without a fence, and begins only if all report none. An attempt aborts at the first shard that is not empty.
+The probe is a fence of attempt 0, which 0.2.0 ignores, so it needs no cluster version.
+
+**Open.** A bucket that was empty at the probe stays fenced if a shard or the controller loses its quorum just afterwards, until that returns. The controller
+cannot abort such an attempt after a timeout, because clients report every abort as `bucket_not_empty`.
+
+**Cost.** One more round trip to each shard per deletion.
+
+**Tests.** `fence_no_shard_of_a_bucket_with_an_object_or_an_unavailable_shard`, `abort_an_attempt_at_the_first_shard_with_an_object`,
+`begin_an_attempt_when_the_nodes_do_not_support_probes`, `probe_for_objects_without_fencing`.
