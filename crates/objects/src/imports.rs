@@ -14,7 +14,6 @@ use crate::record_row::{ImportRevisions, RecordRow, StoredDigest, decode_row, en
 use crate::related_rows::RelatedRows;
 use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY};
 use crate::tombstones::{Tombstone, compute_fingerprint, visit_tombstones};
-use crate::validation::get_bucket_id;
 use crate::write::Evaluation;
 
 /// What the rows of a key show of the deletes and releases that an import would undo.
@@ -139,9 +138,7 @@ impl ObjectMachine {
         {
             stamp.revision = stamp.revision.max(replaced.packed.stamp.revision + 1);
         }
-        let offset = self.buckets.reconciled.value.get_version_offset(get_bucket_id(position));
-        self.version_counter =
-            self.version_counter.max(stamp.revision.saturating_sub(write.version_base + offset));
+        self.raise_stripe_counter(evaluation, stamp.revision);
         let digest = if stamp.revision != stamp.version && context.cluster_version >= VERSION_6 {
             let revisions = ImportRevisions { source: record.revision, committed: stamp.revision };
             StoredDigest::Import(write.compute_digest(), revisions)

@@ -10,7 +10,6 @@ use crate::extents::exclude_retained;
 use crate::machine::ObjectMachine;
 use crate::record_row::{RecordRow, build_outcome, encode_record};
 use crate::rows::{self, GARBAGE_FAMILY, Garbage, OUTCOME_FAMILY, RECORD_FAMILY, StoredOutcome};
-use crate::validation::get_bucket_id;
 use crate::write::Evaluation;
 
 impl Evaluation<'_> {
@@ -23,8 +22,7 @@ impl Evaluation<'_> {
 impl ObjectMachine {
     pub(crate) fn assign_version(&mut self, evaluation: &Evaluation<'_>) -> u64 {
         self.version_counter += 1;
-        let offset = self.buckets.reconciled.value.get_version_offset(get_bucket_id(evaluation.position));
-        evaluation.write.version_base + offset + self.version_counter
+        evaluation.write.version_base + self.compute_stripe_counter(evaluation.position)
     }
 
     fn assign_stamp(&mut self, evaluation: &Evaluation<'_>) -> RecordStamp {

@@ -8,7 +8,7 @@ use crate::reconciliation::ReconciledState;
 use crate::record_row::{StoredDigest, Trailer};
 use crate::rows::{Garbage, StoredOutcome, UploadRow};
 use crate::shard_time::WallTracking;
-use crate::tombstone_retention::{CollectedBounds, TombstoneUsage};
+use crate::tombstone_retention::{CollectedBounds, StripeUsage};
 use crate::tombstones::Tombstone;
 
 declare_stored_types!(
@@ -21,7 +21,7 @@ declare_stored_types!(
         ReconciledState,
         StoredOutcome,
         Tombstone,
-        TombstoneUsage,
+        StripeUsage,
         Trailer,
         UploadRow,
         WallTracking

@@ -1,4 +1,4 @@
-//! Bounds the space of tombstones.
+//! What a stripe keeps for imports: the bound on the space of its tombstones, and the offset of its versions.
 //!
 //! A stripe either has a tombstone for everything that was removed from it, or has discarded them for good and refuses
 //! every import without `restore_deleted`. Like a bucket's status, that state has a row at the start of each part of a
@@ -45,19 +45,21 @@ impl CollectedBounds {
 
 /// Follows the bounds in the row from cluster version 6 on.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct TombstoneUsage {
+pub(crate) struct StripeUsage {
     /// Stops growing above [`MAX_PERMANENT_TOMBSTONE_BYTES`].
     written_bytes: u64,
     /// Above that limit, the shard time at which the tombstones are discarded.
     deadline_ms: Option<u64>,
     /// Whether the stripe has imported locations from a source whose later versions can exceed the bucket's.
     has_foreign_locations: bool,
+    /// Keeps the versions that the stripe assigns above its imports.
+    version_offset: u64,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct StripeState {
     is_discarded: bool,
-    usage: TombstoneUsage,
+    usage: StripeUsage,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,10 +85,12 @@ impl RetentionTable {
 
     pub fn load_row(&mut self, value: &[u8]) -> StorageResult<()> {
         let ((stripe, bounds), remainder): ((_, CollectedBounds), _) = codec::decode_prefix(value)?;
-        let usage = if remainder.is_empty() { TombstoneUsage::default() } else { codec::decode(remainder)? };
+        let usage = if remainder.is_empty() { StripeUsage::default() } else { codec::decode(remainder)? };
         // A row that was added for a split that then failed is never updated.
         let state = self.0.entry(stripe).or_default();
+        let version_offset = state.usage.version_offset.max(usage.version_offset);
         *state = StripeState { is_discarded: bounds.max_version > 0, usage }.max(*state);
+        state.usage.version_offset = version_offset;
         Ok(())
     }
 
@@ -96,6 +100,10 @@ impl RetentionTable {
 
     fn iter_states(&self, layout: BucketLayout) -> impl Iterator<Item = &StripeState> {
         layout.iter_stripe_ranges().filter_map(|stripe| self.0.get(&get_stripe_prefix(&stripe.start)))
+    }
+
+    pub fn find_max_version_offset(&self, layout: BucketLayout) -> u64 {
+        self.iter_states(layout).map(|state| state.usage.version_offset).max().unwrap_or(0)
     }
 
     /// Returns the least counter that a deletion of the bucket may report. Its tombstones go with it, so its successor
@@ -185,6 +193,28 @@ impl ObjectMachine {
                 _ => {}
             }
             self.seal_full_proposal();
+        }
+    }
+
+    /// Returns what the latest version in the stripe of `position` can have added to its bucket's `version_base`.
+    #[inline]
+    pub(crate) fn compute_stripe_counter(&self, position: &Position) -> u64 {
+        self.version_counter
+            + self.buckets.reconciled.value.get_version_offset(get_bucket_id(position))
+            + self.buckets.retention.get_state(position).usage.version_offset
+    }
+
+    /// Makes the later versions of the stripe exceed `revision`. Each recreation of a bucket adds the shard's counter
+    /// to its base, so raising that counter would use up the versions of other names.
+    pub(crate) fn raise_stripe_counter(&mut self, evaluation: &Evaluation<'_>, revision: u64) {
+        let &Evaluation { context, position, write, .. } = evaluation;
+        let increment = revision.saturating_sub(write.version_base + self.compute_stripe_counter(position));
+        if context.cluster_version < VERSION_6 {
+            self.version_counter += increment;
+        } else if increment > 0 {
+            let mut state = self.buckets.retention.get_state(position);
+            state.usage.version_offset += increment;
+            self.set_stripe_state(context, position, state);
         }
     }
 

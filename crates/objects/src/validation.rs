@@ -1,8 +1,7 @@
 //! Checks of untrusted requests that need no stored state.
 
 use zonemeta_protocol::limits::{
-    MAX_FILTERED_LOCATION_COUNT, MAX_IMPORTED_COUNTER, MAX_KEY_BYTES, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT,
-    validate_range,
+    MAX_FILTERED_LOCATION_COUNT, MAX_KEY_BYTES, MAX_PAGE_ENTRIES, MAX_STRIPE_COUNT, validate_range,
 };
 use zonemeta_protocol::{
     BucketId, Error, KeyQuery, Mutation, Position, Rejection, ScanKind, ScanRequest, ShardRequest, Uuid,
@@ -63,13 +62,12 @@ fn validate_fields(request: &ShardRequest) -> Result<(), Error> {
 
 /// Checks an import against its bucket's options. A deleted bucket must answer first, since the client then continues
 /// with a bucket that may have other options.
-pub(crate) fn validate_import(write: &KeyWrite, version_offset: u64) -> Result<(), Error> {
+pub(crate) fn validate_import(write: &KeyWrite, max_counter: u64) -> Result<(), Error> {
     let Mutation::Import(import) = &write.mutation else { return Ok(()) };
     if import.is_delete_marker && !write.is_versioned {
         return Err(Error::invalid_argument("is_delete_marker is true; expected a bucket with versioning"));
     }
-    let (revision, max_revision) =
-        (import.record.revision, write.version_base.saturating_add(version_offset + MAX_IMPORTED_COUNTER));
+    let (revision, max_revision) = (import.record.revision, write.version_base.saturating_add(max_counter));
     if revision > max_revision {
         return Err(Error::invalid_argument(format!(
             "revision is {revision}; expected at most {max_revision}, or a bucket with a higher version_floor"

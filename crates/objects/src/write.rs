@@ -1,6 +1,6 @@
 //! Evaluates a write or an outcome lookup into an answer and row changes (safety rules 7, 8 and 10).
 
-use zonemeta_protocol::limits::{MAX_INTEGER, MAX_REQUEST_ID_SKEW_MS};
+use zonemeta_protocol::limits::{MAX_IMPORTED_COUNTER, MAX_INTEGER, MAX_REQUEST_ID_SKEW_MS};
 use zonemeta_protocol::{
     BucketState, Condition, DiskFullness, Mutation, Position, Rejection, Reply, Timestamp, Uuid,
     WriteFailure, WriteOutcome, get_uuid_time_ms,
@@ -126,7 +126,7 @@ impl ObjectMachine {
         let bucket_id = get_bucket_id(&request.position);
         let bucket = self.buckets.get_status(bucket_id);
         let version_offset = self.buckets.reconciled.value.get_version_offset(bucket_id);
-        let version_counter = version_offset + self.version_counter;
+        let version_counter = self.compute_stripe_counter(&request.position);
         let lead_ms = get_uuid_time_ms(request.uuid).saturating_sub(context.median_clock.latest_ms);
         let rejection = match (bucket.value.state, request.get_write()) {
             (BucketState::Deleted, _) => Rejection::BucketDeleted,
@@ -159,7 +159,10 @@ impl ObjectMachine {
                     version_counter + 1
                 ))
             }
-            (_, Some(write)) if let Err(error) = validate_import(write, version_offset) => {
+            (_, Some(write))
+                if let Err(error) =
+                    validate_import(write, version_counter.max(version_offset + MAX_IMPORTED_COUNTER)) =>
+            {
                 Rejection::InvalidArgument(error.message)
             }
             (_, Some(write)) if !context.disk_fullness.has_room_for(&write.mutation, write.is_versioned) => {

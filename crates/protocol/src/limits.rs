@@ -13,8 +13,8 @@ pub const MAX_FILTERED_LOCATION_COUNT: usize = 6 * MAX_LOCATION_COUNT;
 pub const MAX_PART_COUNT: u32 = 10_000;
 /// The operations of a batch, and the garbage IDs of an acknowledgement.
 pub const MAX_BATCH_ITEMS: usize = 1000;
-/// How far an imported revision may exceed its bucket's `version_base`. An import raises a counter that the
-/// buckets of a shard share, so this keeps it from exhausting their versions.
+/// How far an imported revision may exceed its bucket's `version_base`. A recovery and an export skip
+/// this many versions.
 pub const MAX_IMPORTED_COUNTER: u64 = 1 << 44;
 /// Leaves half of the versions for the writes that follow.
 pub const MAX_VERSION_FLOOR: u64 = 1 << 52;

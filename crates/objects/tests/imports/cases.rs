@@ -153,6 +153,25 @@ fn report_a_deleted_bucket_before_checking_an_import_against_its_options() {
 }
 
 #[test]
+fn accept_every_version_that_the_bucket_has_assigned() {
+    let mut bucket = Bucket::new(false, 0);
+    assert_eq!(bucket.import_version(KEY, &build_import(1, MAX_IMPORTED_COUNTER, 1, &[])), Imported);
+    let exported = bucket.put_volumes(KEY, &[]);
+    assert_eq!(bucket.import_version(KEY, &exported), Skipped);
+}
+
+#[test]
+fn raise_only_the_versions_of_the_importing_bucket() {
+    let mut bucket = Bucket::new(false, 0);
+    assert_eq!(bucket.import_version(KEY, &build_import(1, MAX_IMPORTED_COUNTER, 1, &[])), Imported);
+    assert_eq!(bucket.shard.put_object("key of another bucket", &[]).1, 1);
+    bucket.shard.become_child(bucket.get_layout().locate_key(KEY));
+    let version = bucket.delete_key(KEY, None);
+    bucket.delete_bucket();
+    assert!(MAX_IMPORTED_COUNTER < version && version <= bucket.max_deleted_version, "version is {version}");
+}
+
+#[test]
 fn report_the_imported_revision_as_the_outcome() {
     for is_versioned in [false, true] {
         let (mut bucket, import) = (Bucket::new(is_versioned, 0), build_import(5, 9, 1, &[1]));
