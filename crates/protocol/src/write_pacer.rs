@@ -11,6 +11,9 @@ use crate::{MonotonicTime, Reply, Request, RequestBody, Response};
 
 /// A write of this size amortizes its packets without a delay.
 pub const MAX_DELAYED_BYTES: usize = 32 << 10;
+/// The `max_delay` of a node whose network is congested. It is just below the 40 ms after which Linux sends an
+/// acknowledgement in a packet of its own.
+pub const MAX_CONGESTED_CLIENT_DELAY: Duration = Duration::from_millis(36);
 /// The number of gaps that the moving average covers.
 const SMOOTHING_COUNT: f32 = 16.0;
 /// No `max_delay` that a response can carry delays a connection with this gap.

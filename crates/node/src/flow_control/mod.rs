@@ -10,9 +10,9 @@ mod processor;
 
 use std::time::Duration;
 
-use zonemeta_liveness::LivenessView;
+use zonemeta_liveness::{LivenessView, PeerView};
 pub(crate) use zonemeta_protocol::LoadEstimator;
-use zonemeta_protocol::compute_level;
+use zonemeta_protocol::{MAX_CONGESTED_CLIENT_DELAY, compute_level};
 
 pub(crate) use self::cycle::Batching;
 pub(crate) use self::processor::WorkerLoads;
@@ -29,17 +29,26 @@ const MAX_CLIENT_DELAY: Duration = Duration::from_millis(26);
 const MAX_CLIENT_DELAY_LEVEL: f64 = 0.67;
 /// On a congested path, a message waits this many times as long for others as its packet waits in the network.
 const INTERVAL_PER_QUEUEING_DELAY: u32 = 2;
-/// Just below the 40 ms after which Linux sends an acknowledgement in a packet of its own.
-const MAX_CONGESTED_CLIENT_DELAY: Duration = Duration::from_millis(36);
-/// A write waits for up to one interval in each direction between its leader and a follower.
+/// A request waits for up to one interval in each direction between its leader and a follower.
 const MAX_NETWORK_INTERVAL: Duration = Duration::from_millis(72);
+/// Applies while both nodes queue on all their links. Their frames then compete with the clients' requests.
+const MAX_SHARED_QUEUE_INTERVAL: Duration = Duration::from_millis(200);
+/// That interval plus twice the queueing delay stays below this. Behind a longer queue, requests fail by their timeouts.
+const MAX_SHARED_QUEUE_LATENCY: Duration = Duration::from_millis(500);
 
 pub(crate) fn compute_cycle_interval(load: f64) -> Duration {
     CYCLE_STEP * MAX_CYCLE_INTERVAL.mul_f64(compute_level(load)).div_duration_f64(CYCLE_STEP) as u32
 }
 
-/// Returns the lowest interval between frames on a path.
-pub(crate) fn compute_network_interval(queueing_delay: Duration) -> Duration {
+/// Returns the lowest interval between frames to `peer`.
+pub(crate) fn compute_frame_interval(view: &LivenessView, peer: &PeerView) -> Duration {
+    let shared_queue_interval = (INTERVAL_PER_QUEUEING_DELAY * view.local_delay.min(peer.local_delay))
+        .min(MAX_SHARED_QUEUE_INTERVAL)
+        .min(MAX_SHARED_QUEUE_LATENCY.saturating_sub(2 * peer.queueing_delay));
+    compute_network_interval(peer.queueing_delay).max(shared_queue_interval)
+}
+
+fn compute_network_interval(queueing_delay: Duration) -> Duration {
     (INTERVAL_PER_QUEUEING_DELAY * queueing_delay).min(MAX_NETWORK_INTERVAL)
 }
 
@@ -76,6 +85,19 @@ mod tests {
         assert_eq!(run_phase(1, 50), Duration::ZERO);
         assert_eq!(run_phase(20, 50), MAX_CYCLE_INTERVAL);
         assert_eq!(run_phase(4, 15), Duration::ZERO);
+    }
+
+    #[test]
+    fn space_frames_furthest_behind_a_shared_queue_of_moderate_length() {
+        for (local_ms, peer_ms, expected_ms) in
+            [(10, 10, 20), (100, 0, 72), (0, 100, 72), (100, 100, 200), (600, 600, 72)]
+        {
+            let [local_delay, peer_delay] = [local_ms, peer_ms].map(Duration::from_millis);
+            let view = LivenessView { local_delay, ..LivenessView::default() };
+            let queueing_delay = local_delay.max(peer_delay);
+            let peer = PeerView { local_delay: peer_delay, queueing_delay, ..PeerView::default() };
+            assert_eq!(compute_frame_interval(&view, &peer).as_millis(), expected_ms);
+        }
     }
 
     #[test]

@@ -7,7 +7,7 @@ use zonemeta_replication::ShardMessage;
 
 use super::Worker;
 use crate::flow_control::{
-    LoadEstimator, SATURATED_LOAD, compute_cycle_interval, compute_network_interval,
+    LoadEstimator, SATURATED_LOAD, compute_cycle_interval, compute_frame_interval,
     compute_request_interval_ms,
 };
 
@@ -52,7 +52,7 @@ impl Worker {
         self.pacing.release_at = None;
         for peer in self.context.view.peers.iter().filter(|peer| !peer.queueing_delay.is_zero()) {
             let Some(&sent_at) = self.frame_sent_at.get(&peer.node_id) else { continue };
-            let release_at = sent_at + compute_network_interval(peer.queueing_delay);
+            let release_at = sent_at + compute_frame_interval(&self.context.view, peer);
             let messages = &mut self.context.messages;
             if now < release_at && can_delay_messages(messages, peer.node_id) {
                 delayed.extend(messages.extract_if(.., |(to, _)| *to == peer.node_id));

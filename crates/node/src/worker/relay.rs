@@ -16,7 +16,7 @@ use zonemeta_storage::StorageResult;
 
 use super::Worker;
 use crate::admission::{Arrival, Caller};
-use crate::flow_control::compute_network_interval;
+use crate::flow_control::compute_frame_interval;
 use crate::peer_frame::FrameBody;
 use crate::{ConnectionId, Effect, PeerFrame};
 
@@ -208,9 +208,8 @@ impl Worker {
         }
         let (view, now) = (&self.context.view, self.context.now.monotonic);
         self.relay.batches.retain(|&to, batch| {
-            let interval = compute_network_interval(
-                view.find_peer(to).map_or(Duration::ZERO, |peer| peer.queueing_delay),
-            );
+            let interval =
+                view.find_peer(to).map_or(Duration::ZERO, |peer| compute_frame_interval(view, peer));
             if batch.messages.is_empty() {
                 return now < batch.sent_at + interval;
             }
