@@ -11,7 +11,7 @@ use zonemeta_protocol::MonotonicTime;
 use super::delay::TARGET_DELAY;
 
 const BACKOFF_FACTOR: u32 = 3;
-const MAX_BACKOFF: Duration = Duration::from_secs(2);
+pub(super) const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct SilenceBackoff {
@@ -43,6 +43,12 @@ impl SilenceBackoff {
             self.spans_zones = false;
             self.unanswered_since = Some(self.last_sent_at).filter(|&last_sent_at| last_sent_at > sent_at);
         }
+    }
+
+    /// Whether the latest answers are late, and with a request to `zone_index` several zones owe one.
+    pub fn may_show_shared_queue(&self, now: MonotonicTime, zone_index: usize) -> bool {
+        (self.spans_zones || zone_index != self.last_zone_index)
+            && self.unanswered_since.is_some_and(|since| now - since > self.distance + TARGET_DELAY / 4)
     }
 
     /// Whether a request that was sent well after `sent_at` has been answered.

@@ -9,7 +9,7 @@ use zonemeta_protocol::MonotonicTime;
 
 use super::delay::{DelayEstimator, Delays, EMPTY_QUEUE_DELAY, MAX_ROUND_TRIP, TARGET_DELAY};
 use super::distance::is_steady;
-use super::silence::SilenceBackoff;
+use super::silence::{MAX_BACKOFF, SilenceBackoff};
 
 const INITIAL_SIZE: f64 = 16.0;
 /// The window stays this far ahead of its use. Before a surge shows as delay, it is all that limits the surge.
@@ -43,6 +43,8 @@ pub(crate) struct Window {
     updated_at: MonotonicTime,
     released_at: MonotonicTime,
     state: State,
+    /// See [`Window::select_entry_zone`]. A timely answer resets it.
+    entry_zone_index: Option<usize>,
 }
 
 impl Window {
@@ -57,6 +59,7 @@ impl Window {
             updated_at: MonotonicTime::default(),
             released_at: MonotonicTime::default(),
             state: State::Open,
+            entry_zone_index: None,
         }
     }
 
@@ -73,6 +76,16 @@ impl Window {
         (self.is_congested() && self.estimator.mean.round_trip > 2 * TARGET_DELAY)
             || self.silence.get_send_time() > now + TARGET_DELAY
             || self.estimator.shared_delay > TARGET_DELAY
+            || self.entry_zone_index.is_some()
+    }
+
+    /// Returns the zone that receives the requests that bypass the window, while all paths may queue. Only Nagle's
+    /// algorithm limits their packets, so the queue is proportional to the number of connections in use.
+    pub fn select_entry_zone(&mut self, now: MonotonicTime, leader_zone_index: usize) -> Option<usize> {
+        if self.is_delay_excessive(now) || self.silence.may_show_shared_queue(now, leader_zone_index) {
+            self.entry_zone_index.get_or_insert(leader_zone_index);
+        }
+        self.entry_zone_index
     }
 
     /// Whether a delay that has been steady since the size was `earlier_size` may be the queue that the window aims at.
@@ -97,7 +110,12 @@ impl Window {
 
     /// See [`SilenceBackoff::get_escalation_time`].
     pub fn get_escalation_time(&self, silent_since: MonotonicTime) -> MonotonicTime {
-        self.silence.get_escalation_time(silent_since, 8 * self.estimator.shared_delay)
+        let min_silence = 8 * self.estimator.shared_delay;
+        match self.entry_zone_index {
+            // Coalesced packets overtake each other, and suspicion would put the other zones' connections into use.
+            Some(_) => silent_since + min_silence.max(MAX_BACKOFF),
+            None => self.silence.get_escalation_time(silent_since, min_silence),
+        }
     }
 
     /// Returns the time that the window needs to pass `request_count` requests.
@@ -133,6 +151,7 @@ impl Window {
     /// Call before [`Window::remove_request`].
     pub fn record_answer(&mut self, now: MonotonicTime, sample: Delays) {
         let is_timely = sample.queueing_delay < TARGET_DELAY / 4;
+        self.entry_zone_index.take_if(|_| is_timely);
         let previous = self.estimator.mean;
         let round_duration = self.estimator.add_sample(now, sample);
         match self.state {

@@ -3,6 +3,8 @@
 //! That serves a leader that only this client cannot reach, and one whose own link is congested. Such a node cannot
 //! help itself, because a rejection takes as many packets as a reply. A follower puts the requests of all its clients
 //! into the packets that it sends to the leader anyway.
+//!
+//! Each zone has a replica of every shard, so relays also let a client use a third of its connections.
 
 use std::time::Duration;
 
@@ -11,6 +13,7 @@ use zonemeta_protocol::NodeId;
 use super::router::Router;
 use super::routes::Route;
 use crate::keys::{CallKey, PeerIndex, RouteKey};
+use crate::options::RetryPolicy;
 
 /// A copy that a suspect leader has not answered for this long is presumed lost.
 const RELAY_DELAY: Duration = Duration::from_millis(750);
@@ -19,6 +22,8 @@ const RELAY_DELAY: Duration = Duration::from_millis(750);
 const RELAYED_CALLS_PER_REPORT: u32 = 4;
 /// A stale report may cause a relay, which costs only latency, but no rejection.
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
+/// After this many redirects, the follower in the entry zone may be cut off.
+const MAX_ENTRY_ZONE_HOP_COUNT: u32 = 3;
 
 impl Router {
     pub(super) fn record_congested_node(&mut self, node_id: NodeId) {
@@ -28,18 +33,22 @@ impl Router {
         }
     }
 
-    /// Returns the member that receives the call's next copy in place of `peer`, if that was recently congested.
+    /// Returns the member that receives the call's next copy in place of `peer`, if that or the network is congested.
     pub(super) fn select_relaying_peer(&mut self, key: CallKey, peer: PeerIndex) -> Option<PeerIndex> {
         let call = &self.calls[key];
         // A call that has waited for the window, or whose attempt has timed out, keeps its choice.
         if call.relaying_peer.is_some_and(|previous| !self.peers.is_suspect(previous)) {
             return call.relaying_peer;
         }
+        let route_key = call.route_key;
+        if call.options.retry == RetryPolicy::Immediate
+            && call.hop_count < MAX_ENTRY_ZONE_HOP_COUNT
+            && let Some(member) = self.select_entry_peer(route_key, peer)
+        {
+            return Some(member);
+        }
         let remaining_count = self.peers[peer].pending_relay_count.checked_sub(1)?;
-        let route = self
-            .routes
-            .find_route(call.route_key)
-            .filter(|_| matches!(call.route_key, RouteKey::Shard(_)))?;
+        let route = self.routes.find_route(route_key).filter(|_| matches!(route_key, RouteKey::Shard(_)))?;
         self.peers[peer].pending_relay_count = remaining_count;
         let members = route.members.iter().copied().filter(|&member| {
             member != peer
@@ -48,6 +57,19 @@ impl Router {
         });
         // The other zone may have failed without this client's knowledge.
         members.max_by_key(|&member| self.peers.get_zone_answer_time(member))
+    }
+
+    /// Returns the shard's follower in the window's entry zone, if it is connected.
+    fn select_entry_peer(&mut self, route_key: RouteKey, leader: PeerIndex) -> Option<PeerIndex> {
+        let now = self.get_time();
+        let route = self.routes.find_route(route_key).filter(|_| matches!(route_key, RouteKey::Shard(_)))?;
+        let zone_index = self.core_context.window.select_entry_zone(now, self.peers[leader].zone_index)?;
+        route.members.iter().copied().find(|&member| {
+            member != leader
+                && self.peers[member].zone_index == zone_index
+                && self.peers[member].established_at.is_some()
+                && !self.peers.is_suspect(member)
+        })
     }
 
     /// Returns whether `peer` should pass the request on to a leader that only this client cannot reach. A leader

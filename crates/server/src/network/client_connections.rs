@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use zonemeta_node::{AdmissionFilter, ConnectionId, Input};
 use zonemeta_protocol::{
-    MAX_DELAYED_BYTES, MonotonicTime, Rejection, Request, RequestHeader, Response, WritePacer, codec,
+    MAX_CONGESTED_CLIENT_DELAY, MAX_DELAYED_BYTES, MonotonicTime, Rejection, Request, RequestBody,
+    RequestHeader, Response, WritePacer, codec,
 };
 use zonemeta_transport::{FrameSocket, Poller, SocketEvent, TransportError, encode_frame};
 
@@ -49,6 +50,9 @@ struct ClientState {
     pacer: WritePacer,
     /// When the queued responses are due.
     write_at: Option<MonotonicTime>,
+    /// Whether the socket uses Nagle's algorithm. It does from a relayed request until the network's congestion ends,
+    /// because such a client shares few connections among requests that no window limits.
+    is_coalescing: bool,
 }
 
 /// A connection's token is its [`ConnectionId`], whose remainder by the worker count is the index of its worker.
@@ -105,6 +109,7 @@ impl ClientConnections {
             timeout_ms: 0,
             pacer,
             write_at: None,
+            is_coalescing: false,
         };
         self.sockets.add_socket(poller, self.next_token, socket, state);
         self.next_token += self.router.host.inboxes.len() as u64;
@@ -259,6 +264,7 @@ impl Router {
         let (origin, mut refused_count) =
             (RequestOrigin { connection, role: socket.remote_role, received_at }, 0);
         let needs_header = !matches!(self.admission_filters[..], [None]);
+        let mut has_relay = false;
         while let Some(payload) = socket.take_frame()? {
             state.read_at.get_or_insert(received_at);
             self.request_count += 1;
@@ -282,10 +288,16 @@ impl Router {
             }
             let request: Request = codec::decode(payload)?;
             state.timeout_ms = request.timeout_ms;
+            has_relay |= matches!(request.body, RequestBody::Relay(..));
             match self.host.assignment.find_request_worker(&request.body) {
                 index if index == self.worker_index => self.accept_request(origin, request, payload.len()),
                 index => self.requests[index].push_frame((origin, request.id), payload),
             }
+        }
+        let is_coalescing = (has_relay || state.is_coalescing)
+            && Duration::from_millis(self.max_delay_ms.into()) >= MAX_CONGESTED_CLIENT_DELAY;
+        if std::mem::replace(&mut state.is_coalescing, is_coalescing) != is_coalescing {
+            socket.set_coalescing(is_coalescing);
         }
         if refused_count > 0 {
             self.host.get_metrics().count_rejections(&AdmissionFilter::REJECTION, refused_count);
