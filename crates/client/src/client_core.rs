@@ -207,6 +207,7 @@ impl ClientCore {
 
     fn dispatch_results(&mut self) {
         loop {
+            self.router.grant_tokens();
             self.router.dispatch_resumed_calls();
             self.router.dispatch_window_waiters();
             if self.operations.is_empty() {

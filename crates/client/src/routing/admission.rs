@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use super::call::{Failure, Phase};
+use zonemeta_protocol::BucketId;
+
+use super::call::{Call, Failure, Phase};
 use super::peer::Peer;
 use super::router::Router;
 use super::waiters::Waiter;
@@ -40,10 +42,13 @@ impl Router {
         }
         let (now, window) = (self.core_context.now.monotonic, &mut self.core_context.window);
         let call = &self.calls[key];
-        if !call.needs_admission
-            || (self.window_waiters.is_empty()
-                && (call.is_continuation() || window.find_send_time(now) == Some(now)))
+        if !call.needs_admission {
+            return false;
+        }
+        if self.window_waiters.is_empty()
+            && (call.is_continuation() || window.find_send_time(now) == Some(now))
         {
+            self.rejection_times.remove(&call.route_key);
             return false;
         }
         let bucket_id = call.request.get_bucket_id();
@@ -51,13 +56,32 @@ impl Router {
         let max_wait = if timeout < LONG_TIMEOUT { timeout / TIMEOUT_PER_WAIT } else { timeout };
         let predicted_wait =
             window.estimate_wait(self.window_waiters.count_predecessors(bucket_id)).min(MAX_PREDICTED_WAIT);
-        if window.is_congested() && predicted_wait > max_wait && !call.is_continuation() {
-            self.reject_call(key);
+        let is_full = window.is_congested() && predicted_wait > max_wait && !call.is_continuation();
+        let waiter = Waiter { call: key, latest_start_at: now + max_wait };
+        self.set_timer(key, Phase::Queued, now + timeout);
+        if is_full {
+            let rejected_key = self.replace_waiter(bucket_id, waiter).unwrap_or(key);
+            self.reject_call(rejected_key);
         } else {
-            self.window_waiters.push_waiter(bucket_id, Waiter { call: key, latest_start_at: now + max_wait });
-            self.set_timer(key, Phase::Queued, now + timeout);
+            self.window_waiters.push_waiter(bucket_id, waiter);
         }
         true
+    }
+
+    /// Lets a starved shard's `waiter` replace the next one, and returns that call. Callers that repeat their requests in
+    /// one order would otherwise find the window full for the same shards each time.
+    fn replace_waiter(&mut self, bucket_id: BucketId, waiter: Waiter) -> Option<CallKey> {
+        let now = self.get_time();
+        let measure_starvation = |call: &Call| {
+            self.rejection_times.get(&call.route_key).map_or(Duration::ZERO, |&time| now - time)
+        };
+        let first = self.window_waiters.find_first_waiter(bucket_id)?;
+        let replaced = self
+            .calls
+            .get(first.call)
+            .filter(|call| call.can_fail_at_once() && call.options.get_request_timeout() < LONG_TIMEOUT)?;
+        (measure_starvation(&self.calls[waiter.call]) > measure_starvation(replaced).max(MAX_PREDICTED_WAIT))
+            .then(|| std::mem::replace(first, waiter).call)
     }
 
     /// Call after every input, and after every finished call.
@@ -89,12 +113,14 @@ impl Router {
                 Some(_) => {}
             }
             call.needs_admission = false;
+            self.rejection_times.remove(&call.route_key);
             self.window_waiters.pop_waiter(ends_turn);
             self.start_attempt(key);
         }
     }
 
     pub(super) fn reject_call(&mut self, key: CallKey) {
+        self.rejection_times.entry(self.calls[key].route_key).or_insert(self.core_context.now.monotonic);
         let round_trip_ms = self.core_context.window.estimator.mean.round_trip.as_millis();
         let message = format!("the client's congestion window is full; the round trip is {round_trip_ms} ms");
         self.shed_call(key, message);

@@ -124,6 +124,8 @@ pub(super) struct Call {
     pub needs_admission: bool,
     /// Whether the next copy needs no token from the budget.
     pub has_retry_token: bool,
+    /// Orders the calls that wait for a token.
+    pub token_number: Option<u64>,
     /// Whether a copy that is no longer in `copies` may have been proposed.
     pub has_lost_copy: bool,
     /// Why the latest attempt failed.
@@ -160,6 +162,7 @@ impl Call {
             next_peer: None,
             relaying_peer: None,
             has_retry_token: true,
+            token_number: None,
             has_lost_copy: false,
             last_error: None,
         }

@@ -58,6 +58,7 @@ impl Router {
     fn remove_call(&mut self, key: CallKey) -> Option<Call> {
         self.calls.contains_key(key).then(|| self.abandon_copies(key))?;
         self.leave_search(key);
+        self.cancel_token_wait(key);
         let call = self.calls.remove(key)?;
         self.core_context.timers.remove_timer(call.timer);
         Some(call)
@@ -142,9 +143,11 @@ impl Router {
             }
             let is_exempt =
                 std::mem::take(&mut call.has_retry_token) || call.options.retry == RetryPolicy::Immediate;
-            if is_exempt || self.core_context.withdraw_token() {
+            if is_exempt || self.withdraw_spare_token() {
+                self.cancel_token_wait(key);
                 self.send_copy(key, peer);
             } else if self.find_latest_copy(key, peer).is_none() {
+                self.wait_for_token(key);
                 let delay = draw_backoff(&mut self.core_context.random, 3);
                 return self.set_timer(key, Phase::Delayed, now + delay);
             }

@@ -208,11 +208,13 @@ impl Router {
     fn handle_overload(&mut self, copy: RequestCopy, retry_after_ms: u32) {
         self.finish_search(self.calls[copy.call].route_key);
         let now = self.get_time();
-        let call = &mut self.calls[copy.call];
+        let mut call = &mut self.calls[copy.call];
         let hint = Duration::from_millis(retry_after_ms.into());
         if call.can_fail_at_once() {
             let has_time = now + hint < call.deadline;
-            call.has_retry_token = has_time && self.core_context.withdraw_token();
+            let has_token = has_time && self.withdraw_spare_token();
+            call = &mut self.calls[copy.call];
+            call.has_retry_token = has_token;
             if !has_time || (!call.has_retry_token && call.options.get_request_timeout() < LONG_TIMEOUT) {
                 call.options.max_attempts = 0;
             }

@@ -21,5 +21,6 @@ mod routes;
 mod search;
 mod searches;
 mod slot_index;
+mod tokens;
 mod waiters;
 mod zone;

@@ -1,6 +1,6 @@
 //! The state of all calls. The other files of this module add the router's behavior.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,6 +36,10 @@ pub(crate) struct Router {
     pub(super) resumed_calls: VecDeque<CallKey>,
     pub(super) window_waiters: WindowWaiters,
     pub(super) window_timer: TimerKey,
+    /// For each route, when the window first rejected a call after it last admitted one.
+    pub(super) rejection_times: FxHashMap<RouteKey, MonotonicTime>,
+    /// By `Call::token_number`.
+    pub(super) token_waiters: BTreeMap<u64, CallKey>,
 }
 
 impl Router {
@@ -54,6 +58,8 @@ impl Router {
             resumed_calls: VecDeque::new(),
             window_waiters: WindowWaiters::default(),
             window_timer: TimerKey::default(),
+            rejection_times: FxHashMap::default(),
+            token_waiters: BTreeMap::new(),
         }
     }
 

@@ -43,6 +43,12 @@ impl WindowWaiters {
         self.waiter_count += 1;
     }
 
+    /// Returns the first waiter of `bucket_id`, or else the first of all.
+    pub fn find_first_waiter(&mut self, bucket_id: BucketId) -> Option<&mut Waiter> {
+        let bucket_id = if self.queues.contains_key(&bucket_id) { bucket_id } else { *self.order.front()? };
+        self.queues.get_mut(&bucket_id)?.front_mut()
+    }
+
     /// Returns the waiters of the bucket whose turn it is.
     pub fn get_current_queue(&self) -> Option<&VecDeque<Waiter>> {
         Some(&self.queues[self.order.front()?])

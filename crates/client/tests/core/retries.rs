@@ -115,6 +115,20 @@ fn finish_rejected_calls_soon_after_an_overload_has_emptied_the_budget() {
 }
 
 #[test]
+fn grant_retry_tokens_in_order() {
+    let (mut harness, mut request_counts) = (Harness::new(), [0; 50]);
+    let options = Options::with_timeout(std::time::Duration::from_secs(600));
+    (0..50).for_each(|slot| harness.submit_with_options(build_slot_read(slot), options));
+    for _ in 0..250 {
+        let sent = harness.wait_for_request().expect("no operation has failed");
+        let (slot, ..) = sent.get_shard_request().get_position().unwrap().split().unwrap();
+        request_counts[usize::from(slot)] += 1;
+        harness.answer(&sent, Err(OVERLOADED));
+    }
+    assert!(request_counts.iter().all(|count| (4..=6).contains(count)), "{request_counts:?}");
+}
+
+#[test]
 fn retry_a_whole_batch_that_one_stall_rejected() {
     let mut harness = Harness::new();
     (0..1000).for_each(|_| harness.submit(build_get()));

@@ -348,3 +348,57 @@ fn keep_the_window_of_a_light_client_open_when_many_nodes_are_slow() {
     let errors = harness.results.drain(..).filter_map(|(result, _)| result.err());
     assert_eq!(errors.filter(|error| error.message.contains("window is full")).count(), 0);
 }
+
+#[test]
+fn admit_every_shard_of_a_periodic_burst_under_congestion() {
+    let (mut harness, mut request_counts) = (Harness::new_large(), [0; 12]);
+    for elapsed_ms in 0..60_000 {
+        for shard_id in (1..=12).filter(|_| elapsed_ms % 1000 == 0) {
+            harness
+                .submit_with_options(build_shard_read(shard_id), build_options(500, 4, RetryPolicy::Backoff));
+        }
+        harness.advance_time(1);
+        // The queue grows with the requests in flight, and varies, unlike a distance.
+        let delay_ms = 60 + 20 * harness.requests.len() as u64 + elapsed_ms / 1000 % 3 * 10;
+        while let Some(sent) =
+            harness.requests.pop_front_if(|sent| sent.sent_at_ms + delay_ms <= harness.now_ms)
+        {
+            request_counts[usize::from(sent.node) - 1] += u32::from(elapsed_ms >= 30_000);
+            harness.answer(&sent, NOT_FOUND);
+        }
+        if elapsed_ms == 0 {
+            harness.answer_live_nodes();
+        }
+    }
+    assert!(request_counts.iter().sum::<u32>() < 300, "the window rejected too little: {request_counts:?}");
+    assert!(request_counts.iter().all(|&count| count >= 3), "{request_counts:?}");
+}
+
+#[test]
+fn send_immediate_calls_through_one_zone_until_an_answer_is_timely() {
+    let mut harness = Harness::new_large();
+    let submit_reads = |harness: &mut Harness, shard_ids, gap_ms| {
+        for shard_id in shard_ids {
+            harness.submit_with_options(
+                build_shard_read(shard_id),
+                build_options(500, 4, RetryPolicy::Immediate),
+            );
+            harness.advance_time(gap_ms);
+        }
+    };
+    (1..=9).for_each(|shard_id| harness.submit(build_shard_read(shard_id)));
+    harness.answer_live_nodes();
+    harness.advance_time(10);
+    submit_reads(&mut harness, 1..=6, 30);
+    harness.advance_time(1500);
+    let nodes: Vec<_> = harness.requests.iter().map(|sent| sent.node).collect();
+    assert_eq!(nodes[..6], [1, 2, 5, 5, 5, 8]);
+    assert_eq!(nodes[6..], [[2, 2, 5, 5, 5, 8]; 3].concat());
+    assert!(harness.core.should_coalesce_packets());
+    for shard_ids in [2..=2, 7..=9] {
+        harness.answer_live_nodes();
+        submit_reads(&mut harness, shard_ids, 0);
+    }
+    assert!(harness.requests.iter().map(|sent| sent.node).eq(7..=9), "{:?}", harness.requests);
+    assert!(!harness.core.should_coalesce_packets());
+}
