@@ -61,7 +61,7 @@ pub struct DiskCondition {
     pub base_latency: Duration,
     /// The node's write pressure in hundredths, by which leaders pace the writes that it follows.
     pub write_pressure_percent: u8,
-    /// Whether syncs have been slow for long enough that leaders should avoid the node.
+    /// Whether the disk has been slow for long enough that leaders should avoid the node.
     pub is_slow: bool,
     /// Whether the node is receiving snapshots, catching up or warming its cache, which takes its spare bandwidth.
     pub is_repairing: bool,
@@ -90,6 +90,8 @@ pub struct WorkerReport {
     /// When the worker submitted its oldest log write that is not synced yet.
     pub unsynced_since: Option<MonotonicTime>,
     pub disk: DiskCondition,
+    /// The time since a flush or a merge last asked to write.
+    pub engine_idle_time: Duration,
     /// Whether requests wait so long for the worker that it limits them.
     pub is_overloaded: bool,
     /// The senders of the frames received since the previous report.

@@ -10,6 +10,7 @@
 //! - **Witnesses.** A node remembers how far each peer's log was durable. A peer whose disk has since lost
 //!   that position learns so before anyone accepts a message from it.
 
+mod disk_health;
 mod heartbeat;
 mod leader_shedding;
 mod network_health;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::{ClusterId, MonotonicTime, NodeId, Now};
 
+use crate::disk_health::DiskHealth;
 use crate::leader_shedding::LeaderShedding;
 use crate::network_health::NetworkHealth;
 use crate::peer::{Grantor, Peer};
@@ -16,7 +17,8 @@ use crate::{
 
 /// A node starts after this many heartbeat intervals, which exceeds [`SUPPORT_DURATION`] by more than the
 /// drift margin. Counting rounds instead of time keeps a pause from consuming the wait for rollback evidence.
-const STARTUP_ROUND_COUNT: u64 = (SUPPORT_DURATION.as_millis() / HEARTBEAT_INTERVAL.as_millis()) as u64 + 3;
+pub(crate) const STARTUP_ROUND_COUNT: u64 =
+    (SUPPORT_DURATION.as_millis() / HEARTBEAT_INTERVAL.as_millis()) as u64 + 3;
 
 #[derive(Debug, Default)]
 pub struct LivenessOutput {
@@ -49,6 +51,10 @@ pub struct Liveness {
     last_epoch: u64,
     workers: Vec<WorkerHealth>,
     is_draining: bool,
+    engine_idle_time: Duration,
+    disk: DiskHealth,
+    /// As of the latest round.
+    is_stalled: bool,
     network: NetworkHealth,
     shedding: LeaderShedding,
     round_count: u64,
@@ -78,6 +84,9 @@ impl Liveness {
             last_epoch: position.incarnation.nonce,
             workers: vec![WorkerHealth::default(); worker_count],
             is_draining: false,
+            engine_idle_time: Duration::ZERO,
+            disk: DiskHealth::default(),
+            is_stalled: false,
             network: NetworkHealth::default(),
             shedding: LeaderShedding::default(),
             round_count: 0,
@@ -132,6 +141,7 @@ impl Liveness {
             disk: report.disk,
             is_overloaded: report.is_overloaded,
         };
+        self.engine_idle_time = report.engine_idle_time;
         if report.peers.is_some() {
             self.needed_peers[report.worker_index] = report.peers;
         }
@@ -159,6 +169,7 @@ impl Liveness {
             self.round_count += 1;
             self.update_peers(now.monotonic);
             self.update_network_health(now.monotonic);
+            self.detect_stall(now.monotonic);
             self.shedding
                 .record_round(self.workers.iter().any(|worker| worker.is_overloaded), &self.view.peers);
             output.heartbeats = self.build_heartbeats(now);
@@ -205,6 +216,14 @@ impl Liveness {
         self.network.update_congestion(now, &self.view.peers);
     }
 
+    fn detect_stall(&mut self, now: MonotonicTime) {
+        let pressure_percent = self.get_disk_condition().write_pressure_percent;
+        self.disk.update_pressure(now, pressure_percent, self.engine_idle_time, &self.view.peers);
+        let is_hung =
+            |worker: &WorkerHealth| worker.progressed_at.is_none_or(|time| now - time >= STALL_TIMEOUT);
+        self.is_stalled = self.disk.is_stalled || self.workers.iter().any(is_hung);
+    }
+
     /// No restored peer is dropped, with its witnesses, before every worker has said what it needs.
     fn update_peers(&mut self, now: MonotonicTime) {
         if self.round_count == 1 || self.needed_peers.contains(&None) {
@@ -221,16 +240,17 @@ impl Liveness {
     }
 
     fn get_disk_condition(&self) -> DiskCondition {
-        self.workers
-            .iter()
-            .map(|worker| worker.disk)
-            .fold(DiskCondition::default(), DiskCondition::merge_worst)
+        self.workers.iter().map(|worker| worker.disk).fold(
+            DiskCondition { is_slow: self.disk.is_slow, ..DiskCondition::default() },
+            DiskCondition::merge_worst,
+        )
     }
 
     fn build_view(&self) -> LivenessView {
         LivenessView {
             is_started: self.is_started(),
             generation: self.view.generation,
+            is_stalled: self.is_stalled,
             is_draining: self.is_draining,
             is_lossy: self.network.is_lossy,
             is_congested: self.network.is_congested,
@@ -242,10 +262,7 @@ impl Liveness {
     }
 
     fn build_heartbeats(&self, now: Now) -> Vec<Heartbeat> {
-        let is_progressing = |worker: &WorkerHealth| {
-            worker.progressed_at.is_some_and(|progressed_at| now.monotonic - progressed_at < STALL_TIMEOUT)
-        };
-        let is_healthy = self.is_started() && self.workers.iter().all(is_progressing);
+        let is_healthy = self.is_started() && !self.is_stalled;
         let disk = self.get_disk_condition();
         let build_heartbeat = |(&to, peer): (&NodeId, &Peer)| Heartbeat {
             cluster_id: self.cluster_id,

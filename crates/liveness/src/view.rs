@@ -21,6 +21,8 @@ pub struct PeerView {
     pub incarnation: Option<Incarnation>,
     /// Whether heartbeats and frames pass in both directions, and the peer's workers and log make progress.
     pub is_live: bool,
+    /// Until this time, only the wait that follows a start of either node keeps the peer from being live.
+    pub starting_until: MonotonicTime,
     /// Since when the peer has been live, and neither lossy nor congested.
     pub healthy_since: Option<MonotonicTime>,
     /// How often `healthy_since` has ended in this incarnation, without a long healthy period in between.
@@ -54,6 +56,13 @@ pub struct PeerView {
     pub witnesses: WitnessList,
 }
 
+impl PeerView {
+    /// Whether the peer cannot take part in commits with this node, although its frames may arrive.
+    pub fn is_down(&self, now: MonotonicTime) -> bool {
+        !self.is_live && now >= self.starting_until
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LivenessView {
     /// False until support granted before a restart has expired and peers have had time to object to the
@@ -61,6 +70,8 @@ pub struct LivenessView {
     pub is_started: bool,
     /// Increases with every change that can affect a binding or the choice of a leader.
     pub generation: u64,
+    /// Whether a worker, the log or the engine of this node is hung. Its heartbeats then make it down for all peers.
+    pub is_stalled: bool,
     /// Whether this node is about to stop.
     pub is_draining: bool,
     /// Whether nearly all of this node's links lose packets, so that the fault is its own.
@@ -110,6 +121,16 @@ impl LivenessView {
     /// Whether the node has peers, and none is live.
     pub fn is_isolated(&self) -> bool {
         !self.peers.is_empty() && self.peers.iter().all(|peer| !peer.is_live)
+    }
+
+    /// Whether this node cannot take part in any commit.
+    pub fn is_down(&self, now: MonotonicTime) -> bool {
+        self.is_stalled || !self.peers.is_empty() && self.peers.iter().all(|peer| peer.is_down(now))
+    }
+
+    /// Returns false for a node that is no peer.
+    pub fn is_peer_down(&self, now: MonotonicTime, node_id: NodeId) -> bool {
+        self.find_peer(node_id).is_some_and(|peer| peer.is_down(now))
     }
 
     pub fn find_peer(&self, node_id: NodeId) -> Option<&PeerView> {

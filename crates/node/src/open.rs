@@ -133,7 +133,7 @@ fn recover_node(
         peers,
         worker_count,
     );
-    let suspensions = Suspensions::new(node_id, incarnation.nonce, stored_suspensions);
+    let suspensions = Suspensions::new(node_id, incarnation.nonce, settings.worker_count, stored_suspensions);
     let (suspension_view, surveyed_shards) = (suspensions.build_view(), Arc::<SurveyedShards>::default());
     let node = Arc::new(NodeContext {
         settings: settings.clone(),

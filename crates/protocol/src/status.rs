@@ -84,7 +84,7 @@ pub struct ShardVerification {
 /// What one worker sees of other nodes. It stands in for the answers of those that a client cannot reach.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerObservations {
-    /// Whether each peer is live. Empty while the node cannot tell.
+    /// Whether each peer is live, if the node can tell. It lists itself only while it is down.
     pub liveness: Vec<(NodeId, bool)>,
     pub followed_leaders: Vec<(ShardId, NodeId)>,
 }

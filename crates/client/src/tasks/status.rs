@@ -111,8 +111,7 @@ impl StatusTask {
             id: node.id,
             zone: node.zone.clone(),
             address: node.address.clone(),
-            is_live: self.survey.has_answer(node.id)
-                || self.survey.peer_verdicts.get(&node.id) == Some(&true),
+            is_live: self.survey.is_live(node.id),
         });
         ClusterStatus {
             nodes: nodes.collect(),

@@ -23,6 +23,8 @@ pub(super) struct Survey {
     missing_worker_counts: BTreeMap<NodeId, u32>,
     /// By each node that an answer names as a peer, whether any names it as live.
     pub peer_verdicts: BTreeMap<NodeId, bool>,
+    /// The nodes whose own answer says that they cannot take part in commits.
+    down_nodes: BTreeSet<NodeId>,
     /// The leaders that followers hear from.
     pub followed_leaders: BTreeSet<(ShardId, NodeId)>,
 }
@@ -54,9 +56,22 @@ impl Survey {
             self.replicas.entry(replica.shard_id).or_default().push((node_id, replica));
         }
         for (peer_id, is_live) in peers.liveness {
-            *self.peer_verdicts.entry(peer_id).or_default() |= is_live;
+            if peer_id == node_id && !is_live {
+                self.down_nodes.insert(node_id);
+            } else {
+                *self.peer_verdicts.entry(peer_id).or_default() |= is_live;
+            }
         }
         self.followed_leaders.extend(peers.followed_leaders);
+    }
+
+    /// A node that answers is down only if its peers agree, because it also reports that when they are all lost.
+    pub fn is_live(&self, node_id: NodeId) -> bool {
+        match self.peer_verdicts.get(&node_id) {
+            Some(true) => true,
+            Some(false) if self.down_nodes.contains(&node_id) => false,
+            _ => self.has_answer(node_id),
+        }
     }
 
     pub fn has_answer(&self, node_id: NodeId) -> bool {

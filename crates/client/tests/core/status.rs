@@ -69,6 +69,21 @@ fn survey_without_first_node(is_heard_by_peers: bool) -> (bool, Option<NodeId>) 
 }
 
 #[test]
+fn report_answering_node_as_down_only_if_it_and_its_peers_agree() {
+    for (reporting_nodes, expected) in [(&[1][..], true), (&[2, 3], true), (&[1, 2], false)] {
+        let mut harness = Harness::new();
+        harness.submit(Operation::GetStatus);
+        while let Some(sent) = harness.wait_for_request() {
+            let liveness = Vec::from_iter(reporting_nodes.contains(&sent.node).then_some((NodeId(1), false)));
+            let peers = Box::new(PeerObservations { liveness, followed_leaders: Vec::new() });
+            harness.answer(&sent, Ok(Reply::Replicas { worker_count: 1, replicas: Vec::new(), peers }));
+        }
+        let Output::Status(status) = harness.take_output() else { panic!("expected Status") };
+        assert_eq!(status.nodes[0].is_live, expected, "reporting_nodes={reporting_nodes:?}");
+    }
+}
+
+#[test]
 fn take_state_of_unreachable_node_from_its_peers() {
     assert_eq!(survey_without_first_node(true), (true, Some(NodeId(1))));
     assert_eq!(survey_without_first_node(false), (false, None));

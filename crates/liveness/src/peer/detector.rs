@@ -28,6 +28,8 @@ pub(super) struct FailureDetector {
     timeout: Duration,
     /// The timeout that the round trip alone requires.
     min_timeout: Duration,
+    /// The arrival of the latest echo, and of the latest that was recent enough to keep the peer live.
+    echoed_at: MonotonicTime,
     heard_at: MonotonicTime,
     /// `None` while the peer is not live, or is lossy or congested.
     healthy_since: Option<MonotonicTime>,
@@ -64,13 +66,16 @@ impl FailureDetector {
         let expected_silence = round_trip + 2 * HEARTBEAT_INTERVAL;
         // A repeated echo ends no silence. It is all that a peer sends that has stopped receiving.
         let silence = now - self.silent_since.filter(|&time| time < echoed_time).unwrap_or(now);
-        self.peak_silence = decay_duration(self.peak_silence, now - self.heard_at, SILENCE_DECAY_TIME)
+        self.peak_silence = decay_duration(self.peak_silence, now - self.echoed_at, SILENCE_DECAY_TIME)
             .max(silence.min(MAX_PEAK_SILENCE));
         self.min_timeout = (2 * expected_silence).clamp(SUPPORT_DURATION, MAX_FAILURE_TIMEOUT);
         self.timeout = self.min_timeout.max(2 * self.peak_silence);
-        self.heard_at = now;
+        self.echoed_at = now;
         self.silent_since = self.silent_since.max(Some(echoed_time));
         self.check_deadline(now);
+        if self.silent_since.is_some() {
+            self.heard_at = now;
+        }
         if is_impaired {
             self.end_healthy_period(now);
         } else if self.silent_since.is_some() {

@@ -14,6 +14,7 @@ use self::detector::{FailureDetector, MAX_FAILURE_TIMEOUT};
 use self::duplicate::DuplicateDetector;
 use self::loss::LossWindow;
 use crate::heartbeat::Echo;
+use crate::tracker::STARTUP_ROUND_COUNT;
 use crate::{
     DATA_TIMEOUT, DRIFT_MARGIN, Heartbeat, Incarnation, PEER_RETENTION, PeerView, SUPPORT_DURATION, Support,
     Witness, WitnessList,
@@ -195,6 +196,9 @@ impl Peer {
             self.delay.record_round_trip(now, (now - echo.sent_at).saturating_sub(host_delay));
         }
         self.update_view(now, heartbeat, echo);
+        if heartbeat.round <= STARTUP_ROUND_COUNT || grantor.is_none() && heartbeat.is_healthy {
+            self.view.starting_until = now + SUPPORT_DURATION;
+        }
         if let Some(grantor) = grantor
             && heartbeat.is_healthy
             && self.is_receiving_frames(now)

@@ -25,7 +25,7 @@ pub(super) enum Verdict {
 }
 
 pub(super) struct Arbiter {
-    /// At most one per ordered pair of nodes.
+    /// At most two per ordered pair of nodes: a suspension and its successor.
     pub held_keys: BTreeSet<SuspensionKey>,
     /// Random at each start.
     initial_token: u64,
@@ -43,7 +43,7 @@ impl Arbiter {
         let current_token = self.tokens.entry((key.node_id, key.peer_id)).or_insert(self.initial_token);
         match action {
             Action::Hold { token } if token == *current_token => {
-                self.held_keys.retain(|held| (held.node_id, held.peer_id) != (key.node_id, key.peer_id));
+                self.held_keys.retain(|held| held.get_slot() != key.get_slot());
                 self.held_keys.insert(key);
             }
             Action::Revoke => {
@@ -67,6 +67,14 @@ mod tests {
         let mut arbiter = Arbiter::new(BTreeSet::new(), 40);
         arbiter.handle_action(SuspensionKey { peer_id: NodeId(3), ..key }, Action::Revoke);
         assert_eq!(arbiter.handle_action(key, Action::Hold { token: 40 }), Verdict::Held);
+    }
+
+    #[test]
+    fn hold_suspension_with_its_successor_only() {
+        let keys = [7, 8, 11].map(|id| SuspensionKey { node_id: NodeId(1), peer_id: NodeId(2), id });
+        let mut arbiter = Arbiter::new(BTreeSet::new(), 40);
+        keys.into_iter().for_each(|key| _ = arbiter.handle_action(key, Action::Hold { token: 40 }));
+        assert_eq!(Vec::from_iter(arbiter.held_keys), keys[1..]);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! The link to one silent peer, from the search for arbiters to the revocation of its suspension.
+//! One suspension of the link to a peer that is down, from the search for arbiters to its revocation.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -6,10 +6,10 @@ use std::time::Duration;
 use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId};
 
 use super::arbiter::{Action, Verdict};
-use super::{RETRY_INTERVAL, SuspendedLink, Suspension, SuspensionKey};
-use crate::HEARTBEAT_INTERVAL;
+use super::candidates::CandidateSearch;
+use super::{RETRY_INTERVAL, SuspendedLink, Suspension};
+use crate::LivenessView;
 
-const CANDIDATES_PER_ZONE: usize = 2;
 /// The time that candidates get to answer.
 const PROBE_DURATION: Duration = Duration::from_millis(250);
 /// The link cannot resume while a single arbiter is down, so a short fault does not suspend it.
@@ -20,7 +20,7 @@ const ARBITER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Phase {
-    /// The link is open, and the suspension has no arbiters yet.
+    /// The suspension has no arbiters yet, and is not in force.
     Probing,
     /// Read from the disk, which may be older than a revocation.
     Restored,
@@ -33,7 +33,9 @@ pub(super) struct Link {
     pub suspension: Suspension,
     pub phase: Phase,
     created_at: MonotonicTime,
-    activated_at: MonotonicTime,
+    pub candidates: CandidateSearch,
+    /// The workers that have durably logged their replicas under the suspension, and delegated their states.
+    pub covered_workers: BTreeSet<usize>,
     send_at: MonotonicTime,
     /// The latest from each node, with its arrival time.
     verdicts: BTreeMap<NodeId, (Verdict, MonotonicTime)>,
@@ -48,7 +50,8 @@ impl Link {
             suspension,
             phase,
             created_at: now,
-            activated_at: now,
+            candidates: CandidateSearch::default(),
+            covered_workers: BTreeSet::new(),
             send_at: now,
             verdicts,
             revoked_arbiters,
@@ -65,14 +68,19 @@ impl Link {
             >= self.suspension.get_confirmation_quorum()
     }
 
-    /// Whether the suspension is held, and every worker has had a tick to log its replicas under it.
-    pub fn is_established(&self, now: MonotonicTime) -> bool {
-        self.phase == Phase::Active && self.is_held() && now - self.activated_at >= 2 * HEARTBEAT_INTERVAL
+    pub fn is_ending(&self) -> bool {
+        matches!(self.phase, Phase::Revoking | Phase::Resumed)
     }
 
-    pub fn build_view(&self) -> SuspendedLink {
+    /// Whether a restart of either node could rely on this suspension alone.
+    pub fn is_established(&self, worker_count: usize) -> bool {
+        self.phase == Phase::Active && self.is_held() && self.covered_workers.len() == worker_count
+    }
+
+    /// `is_resuming` is whether every suspension of the link is ending.
+    pub fn build_view(&self, is_resuming: bool) -> SuspendedLink {
         let arbiters = self.suspension.arbiters.iter().copied();
-        let is_awaited = |id: &NodeId| self.phase == Phase::Revoking && !self.revoked_arbiters.contains(id);
+        let is_awaited = |id: &NodeId| is_resuming && !self.revoked_arbiters.contains(id);
         SuspendedLink {
             suspension: self.suspension.clone(),
             awaited_arbiters: arbiters.filter(is_awaited).collect(),
@@ -86,6 +94,11 @@ impl Link {
         }
     }
 
+    /// A node whose log hangs answers queries, but cannot hold a suspension.
+    pub fn discard_down_candidates(&mut self, now: MonotonicTime, view: &LivenessView) {
+        self.verdicts.retain(|id, _| self.suspension.arbiters.contains(id) || !view.is_peer_down(now, *id));
+    }
+
     pub fn start_revocation(&mut self, now: MonotonicTime) {
         match self.phase {
             Phase::Probing => self.phase = Phase::Resumed,
@@ -94,7 +107,7 @@ impl Link {
         }
     }
 
-    /// The peer has sent nothing for `silence`. `is_lost` selects the nodes that will never answer.
+    /// The peer has been down for `silence`. `is_lost` selects the nodes that will never answer.
     pub fn update_phase(
         &mut self,
         now: MonotonicTime,
@@ -110,7 +123,7 @@ impl Link {
                 let arbiters = self.choose_arbiters(now, map);
                 if arbiters.len() > usize::from(silence < SINGLE_ARBITER_SILENCE_TIMEOUT) {
                     self.suspension.arbiters = arbiters;
-                    (self.phase, self.activated_at, self.send_at) = (Phase::Active, now, now);
+                    (self.phase, self.send_at) = (Phase::Active, now);
                 }
             }
             Phase::Restored if self.is_held() => self.phase = Phase::Active,
@@ -118,9 +131,6 @@ impl Link {
                 if self.suspension.arbiters.iter().filter(cannot_confirm).count()
                     >= self.suspension.get_revocation_quorum() =>
             {
-                self.start_revocation(now)
-            }
-            Phase::Active if now >= self.send_at && self.has_better_arbiters(now, map) => {
                 self.start_revocation(now)
             }
             Phase::Revoking => {
@@ -133,25 +143,38 @@ impl Link {
         }
     }
 
-    fn has_better_arbiters(&self, now: MonotonicTime, map: &ClusterMap) -> bool {
+    pub fn has_better_arbiters(&self, now: MonotonicTime, map: &ClusterMap) -> bool {
+        if self.phase != Phase::Active || now < self.send_at {
+            return false;
+        }
         let arbiters = self.choose_arbiters(now, map);
         (1..self.suspension.get_confirmation_quorum()).contains(&arbiters.len())
             || arbiters.iter().any(|id| !self.suspension.arbiters.contains(id))
+    }
+
+    /// Returns one node per zone. Arbiters come before candidates.
+    fn list_responsive_nodes<'a>(
+        &self,
+        now: MonotonicTime,
+        map: &'a ClusterMap,
+    ) -> BTreeMap<&'a str, NodeId> {
+        let is_responsive = |id: &&NodeId| {
+            self.verdicts.get(id).is_some_and(|&(_, received_at)| now - received_at < ARBITER_TIMEOUT)
+        };
+        let mut node_ids = BTreeMap::new();
+        for &node_id in self.suspension.arbiters.iter().chain(self.verdicts.keys()).filter(is_responsive) {
+            if let Some(node) = map.find_node(node_id) {
+                node_ids.entry(node.zone.as_str()).or_insert(node_id);
+            }
+        }
+        node_ids
     }
 
     /// Returns one responsive node per zone, or none at all without the third zone: the node then has no quorum
     /// that a suspension could serve.
     fn choose_arbiters(&self, now: MonotonicTime, map: &ClusterMap) -> Vec<NodeId> {
         let find_zone = |node_id| map.find_node(node_id).map(|node| node.zone.as_str());
-        let is_responsive = |id: &&NodeId| {
-            self.verdicts.get(id).is_some_and(|&(_, received_at)| now - received_at < ARBITER_TIMEOUT)
-        };
-        let mut arbiters = BTreeMap::new();
-        for &node_id in self.suspension.arbiters.iter().chain(self.verdicts.keys()).filter(is_responsive) {
-            if let Some(zone) = find_zone(node_id) {
-                arbiters.entry(zone).or_insert(node_id);
-            }
-        }
+        let arbiters = self.list_responsive_nodes(now, map);
         let link_zones = [self.suspension.key.node_id, self.suspension.key.peer_id].map(find_zone);
         if arbiters.keys().all(|&zone| link_zones.contains(&Some(zone))) {
             return Vec::new();
@@ -159,7 +182,12 @@ impl Link {
         arbiters.into_values().collect()
     }
 
-    pub fn take_due_actions(&mut self, now: MonotonicTime, map: &ClusterMap) -> Vec<(NodeId, Action)> {
+    pub fn take_due_actions(
+        &mut self,
+        now: MonotonicTime,
+        view: &LivenessView,
+        map: &ClusterMap,
+    ) -> Vec<(NodeId, Action)> {
         if now < self.send_at {
             return Vec::new();
         }
@@ -178,23 +206,11 @@ impl Link {
         let unrevoked = arbiters.iter().filter(|id| !self.revoked_arbiters.contains(id));
         let mut actions: Vec<_> = unrevoked.map(|&id| (id, choose_action(id))).collect();
         if matches!(self.phase, Phase::Probing | Phase::Active) {
-            let candidates = list_candidates(self.suspension.key, map).into_iter();
+            let responsive_nodes = self.list_responsive_nodes(now, map).into_values().collect();
+            let candidates =
+                self.candidates.take_candidates(self.suspension.key, responsive_nodes, view, map).into_iter();
             actions.extend(candidates.filter(|id| !arbiters.contains(id)).map(|id| (id, Action::Query)));
         }
         actions
     }
-}
-
-/// Returns the nodes of each zone that follow the local one in the order of IDs, so that all its links share
-/// connections to a few arbiters, and no node arbitrates for many.
-fn list_candidates(key: SuspensionKey, map: &ClusterMap) -> Vec<NodeId> {
-    let (lower, higher) = map.nodes.split_at(map.nodes.partition_point(|node| node.id < key.node_id));
-    let mut counts = BTreeMap::new();
-    let others = higher.iter().chain(lower).filter(|node| node.id != key.node_id && node.id != key.peer_id);
-    let candidates = others.filter(|node| {
-        let count = counts.entry(&node.zone).or_insert(0);
-        *count += 1;
-        *count <= CANDIDATES_PER_ZONE
-    });
-    candidates.map(|node| node.id).collect()
 }

@@ -1,13 +1,17 @@
 //! Proof that two nodes have formed no quorum since some moment, which a rolled-back disk cannot forge.
 //!
-//! A node *suspends* its link to a silent peer: it records that durably, and sends the peer no shard message.
+//! A node *suspends* its link to a peer that is down: it records that durably, and sends the peer no shard message.
 //! Up to three *arbiters*, one per zone, then hold the suspension. The node resumes the link only after so many
 //! of them have durably revoked it that no majority holds it. Whoever finds a majority that holds a suspension
 //! therefore knows that the link has not resumed before the question.
 //!
+//! To change arbiters, the node establishes a *successor* before it revokes the suspension. The link resumes only
+//! once all its suspensions are revoked.
+//!
 //! docs/rollback.md has the protocol, and journal/old-disks.md the alternatives.
 
 mod arbiter;
+mod candidates;
 mod departure;
 mod link;
 
@@ -15,14 +19,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId};
+use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, VERSION_6};
 
 use self::arbiter::{Action, Arbiter, Verdict};
 use self::departure::{Departure, EXIT_TIMEOUT};
 use self::link::{Link, Phase};
 use crate::{KEEPALIVE_INTERVAL, LivenessView};
 
-/// A peer is silent once no frame and no healthy heartbeat of it has arrived for this long.
+/// A peer is silent once it has been without contact and without a healthy heartbeat for this long.
 const SILENCE_TIMEOUT: Duration = KEEPALIVE_INTERVAL.saturating_mul(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(150);
 /// Bounds the messages that wait for a hung log.
@@ -35,6 +39,13 @@ pub struct SuspensionKey {
     pub peer_id: NodeId,
     /// Never repeats.
     id: u64,
+}
+
+impl SuspensionKey {
+    /// An arbiter holds one key per slot, which removes those whose revocation it has missed.
+    fn get_slot(self) -> (NodeId, NodeId, u64) {
+        (self.node_id, self.peer_id, self.id % 2)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +72,7 @@ impl Suspension {
 /// What a node stores in its log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredSuspensions {
+    /// Oldest first. Before cluster version 6, at most one per peer.
     local: Vec<Suspension>,
     held_keys: BTreeSet<SuspensionKey>,
 }
@@ -100,6 +112,7 @@ pub struct SuspendedLink {
 /// What workers read.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SuspensionView {
+    /// Among those of one peer, the first is the newest that is held, if any is.
     pub links: Vec<SuspendedLink>,
     /// Suspensions, of any node, that were still in force when this process started.
     pub confirmed_keys: BTreeSet<SuspensionKey>,
@@ -110,6 +123,13 @@ pub struct SuspensionView {
 }
 
 impl SuspensionView {
+    /// Iterates over the first suspension of each peer.
+    pub fn iter_preferred_suspensions(&self) -> impl Iterator<Item = &Suspension> {
+        let peer_links =
+            self.links.chunk_by(|link, next| link.suspension.key.peer_id == next.suspension.key.peer_id);
+        peer_links.map(|links| &links[0].suspension)
+    }
+
     pub fn find_link(&self, peer_id: NodeId) -> Option<&SuspendedLink> {
         self.links.iter().find(|link| link.suspension.key.peer_id == peer_id)
     }
@@ -127,7 +147,9 @@ pub struct Suspensions {
     node_id: NodeId,
     nonce: u64,
     last_id: u64,
-    links: BTreeMap<NodeId, Link>,
+    worker_count: usize,
+    /// Oldest first. At most two per peer are not ending.
+    links: Vec<Link>,
     heard_at: BTreeMap<NodeId, MonotonicTime>,
     drained_workers: BTreeSet<usize>,
     departure: Option<Departure>,
@@ -142,14 +164,13 @@ pub struct Suspensions {
 
 impl Suspensions {
     /// `nonce` is the incarnation's.
-    pub fn new(node_id: NodeId, nonce: u64, stored: StoredSuspensions) -> Suspensions {
-        let restore_link = |suspension: Suspension| {
-            (suspension.key.peer_id, Link::new(suspension, Phase::Restored, MonotonicTime::default()))
-        };
+    pub fn new(node_id: NodeId, nonce: u64, worker_count: usize, stored: StoredSuspensions) -> Suspensions {
+        let restore_link = |suspension| Link::new(suspension, Phase::Restored, MonotonicTime::default());
         Suspensions {
             node_id,
             nonce,
             last_id: nonce,
+            worker_count,
             links: stored.local.into_iter().map(restore_link).collect(),
             heard_at: BTreeMap::new(),
             drained_workers: BTreeSet::new(),
@@ -164,19 +185,20 @@ impl Suspensions {
     }
 
     /// Call when a worker of a stopping node leads no shard that it could transfer. The last one starts the departure.
-    pub fn record_drain(
-        &mut self,
-        now: MonotonicTime,
-        view: &LivenessView,
-        worker_index: usize,
-        worker_count: usize,
-    ) {
-        if self.drained_workers.insert(worker_index) && self.drained_workers.len() == worker_count {
+    pub fn record_drain(&mut self, now: MonotonicTime, view: &LivenessView, worker_index: usize) {
+        if self.drained_workers.insert(worker_index) && self.drained_workers.len() == self.worker_count {
             self.departure = Some(Departure::new(now, view));
         }
     }
 
-    /// Call when a frame of `peer_id` has arrived. `nonce` is that of its incarnation.
+    /// Call once a worker's log durably covers its replicas under `key`, and it has delegated their states.
+    pub fn record_coverage(&mut self, worker_index: usize, key: SuspensionKey) {
+        if let Some(link) = self.links.iter_mut().find(|link| link.suspension.key == key) {
+            link.covered_workers.insert(worker_index);
+        }
+    }
+
+    /// Call when a frame of `peer_id` has arrived, unless the peer is down. `nonce` is that of its incarnation.
     pub fn record_contact(&mut self, now: MonotonicTime, peer_id: NodeId, nonce: u64) {
         if self.departing_peers.get(&peer_id).is_some_and(|&(departing_nonce, _)| departing_nonce == nonce) {
             return;
@@ -184,12 +206,12 @@ impl Suspensions {
         self.departing_peers.remove(&peer_id);
         self.heard_at.insert(peer_id, now);
         self.waived_nodes.remove(&peer_id);
-        if let Some(link) = self.links.get_mut(&peer_id) {
+        for link in self.links.iter_mut().filter(|link| link.suspension.key.peer_id == peer_id) {
             link.start_revocation(now);
         }
     }
 
-    /// Stops waiting for `node_id`, until a frame of it arrives. Returns false if its frames are arriving.
+    /// Stops waiting for `node_id`, until the next contact. Returns false if the latest is recent.
     pub fn waive_node(&mut self, now: MonotonicTime, node_id: NodeId) -> bool {
         let is_silent = self.heard_at.get(&node_id).is_none_or(|&time| now - time >= 2 * KEEPALIVE_INTERVAL);
         self.waived_nodes.extend(is_silent.then_some(node_id));
@@ -217,8 +239,7 @@ impl Suspensions {
                 self.send_message(from, key, nonce, Body::Response(verdict));
             }
             Body::Response(verdict) if nonce == self.nonce => {
-                if let Some(link) = self.links.get_mut(&key.peer_id).filter(|link| link.suspension.key == key)
-                {
+                if let Some(link) = self.links.iter_mut().find(|link| link.suspension.key == key) {
                     link.handle_verdict(now, from, verdict);
                     if link.phase == Phase::Restored && link.is_held() {
                         self.confirmed_keys.insert(key);
@@ -229,7 +250,7 @@ impl Suspensions {
             }
             Body::Departure => {
                 self.departing_peers.insert(from, (nonce, now));
-                if self.links.get(&from).is_some_and(|link| link.is_established(now)) {
+                if self.iter_peer_links(from).any(|link| link.is_established(self.worker_count)) {
                     self.send_message(from, key, nonce, Body::DepartureAcknowledgement);
                 }
             }
@@ -241,7 +262,15 @@ impl Suspensions {
     }
 
     /// Call at each tick and after each message.
-    pub fn update_links(&mut self, now: MonotonicTime, view: &LivenessView, map: &ClusterMap) {
+    pub fn update_links(
+        &mut self,
+        now: MonotonicTime,
+        view: &LivenessView,
+        map: &ClusterMap,
+        cluster_version: u32,
+    ) {
+        // An earlier build restores one suspension per peer, and would resume the link without revoking the others.
+        let may_overlap = cluster_version >= VERSION_6;
         for peer_id in
             self.departure.as_mut().map_or(Vec::new(), |departure| departure.take_due_peers(now, view))
         {
@@ -256,15 +285,14 @@ impl Suspensions {
         for (peer_id, heartbeat_time) in view.peers.iter().map(|peer| (peer.node_id, peer.heard_at)) {
             let heard_at = heartbeat_time.max(*self.heard_at.entry(peer_id).or_insert(now));
             if (now - heard_at >= SILENCE_TIMEOUT || self.departing_peers.contains_key(&peer_id))
-                && !self.links.contains_key(&peer_id)
+                && self.iter_peer_links(peer_id).all(|link| may_overlap && link.is_ending())
             {
-                self.last_id = self.last_id.wrapping_add(1);
-                let key = SuspensionKey { node_id: self.node_id, peer_id, id: self.last_id };
-                let suspension = Suspension { key, arbiters: Vec::new() };
-                self.links.insert(peer_id, Link::new(suspension, Phase::Probing, now));
+                self.add_link(now, peer_id, None);
             }
         }
-        for (peer_id, mut link) in std::mem::take(&mut self.links) {
+        for link in &mut self.links {
+            let peer_id = link.suspension.key.peer_id;
+            link.discard_down_candidates(now, view);
             if view.find_peer(peer_id).is_none() {
                 link.start_revocation(now);
             }
@@ -273,13 +301,50 @@ impl Suspensions {
             link.update_phase(now, silence, map, |id| {
                 self.waived_nodes.contains(&id) || map.find_node(id).is_none()
             });
-            if link.phase != Phase::Resumed {
-                for (to, action) in link.take_due_actions(now, map) {
-                    self.send_message(to, link.suspension.key, self.nonce, Body::Request(action));
-                }
-                self.links.insert(peer_id, link);
+        }
+        (0..self.links.len()).for_each(|index| self.replace_arbiters(now, index, map, may_overlap));
+        self.links.retain(|link| link.phase != Phase::Resumed);
+        for index in 0..self.links.len() {
+            for (to, action) in self.links[index].take_due_actions(now, view, map) {
+                self.send_message(to, self.links[index].suspension.key, self.nonce, Body::Request(action));
             }
         }
+    }
+
+    /// A successor takes the other slot at the arbiters, and continues the search for candidates.
+    fn add_link(&mut self, now: MonotonicTime, peer_id: NodeId, predecessor_index: Option<usize>) {
+        let predecessor = predecessor_index.map(|index| &self.links[index]);
+        let mut key = SuspensionKey { node_id: self.node_id, peer_id, id: self.last_id.wrapping_add(1) };
+        if predecessor.is_some_and(|link| link.suspension.key.get_slot() == key.get_slot()) {
+            key.id = key.id.wrapping_add(1);
+        }
+        self.last_id = key.id;
+        let mut link = Link::new(Suspension { key, arbiters: Vec::new() }, Phase::Probing, now);
+        link.candidates = predecessor.map(|link| link.candidates.clone()).unwrap_or_default();
+        self.links.push(link);
+    }
+
+    /// Starts the successor of the suspension at `index`, or ends its predecessor.
+    fn replace_arbiters(&mut self, now: MonotonicTime, index: usize, map: &ClusterMap, may_overlap: bool) {
+        let link = &self.links[index];
+        let (peer_id, is_outdated) = (link.suspension.key.peer_id, link.has_better_arbiters(now, map));
+        let is_overlapping = |other: &Link| other.suspension.key.peer_id == peer_id && !other.is_ending();
+        let has_successor = self.links[index + 1..].iter().any(is_overlapping);
+        let revoked_index = match self.links[..index].iter().position(is_overlapping) {
+            Some(predecessor_index) if link.is_established(self.worker_count) => predecessor_index,
+            _ if !is_outdated || has_successor => return,
+            // An active predecessor starts another successor. A restored one has not been confirmed.
+            Some(predecessor_index) if self.links[predecessor_index].phase == Phase::Restored => {
+                predecessor_index
+            }
+            None if may_overlap => return self.add_link(now, peer_id, Some(index)),
+            _ => index,
+        };
+        self.links[revoked_index].start_revocation(now);
+    }
+
+    fn iter_peer_links(&self, peer_id: NodeId) -> impl Iterator<Item = &Link> {
+        self.links.iter().filter(move |link| link.suspension.key.peer_id == peer_id)
     }
 
     fn send_message(&mut self, to: NodeId, key: SuspensionKey, nonce: u64, body: Body) {
@@ -293,8 +358,8 @@ impl Suspensions {
         std::mem::take(&mut self.messages)
     }
 
-    fn iter_suspended_links(&self) -> impl Iterator<Item = &Link> {
-        self.links.values().filter(|link| link.is_suspended())
+    fn iter_suspended_links(&self) -> impl DoubleEndedIterator<Item = &Link> {
+        self.links.iter().filter(|link| link.is_suspended())
     }
 
     pub fn build_stored_state(&self) -> StoredSuspensions {
@@ -305,8 +370,12 @@ impl Suspensions {
     }
 
     pub fn build_view(&self) -> SuspensionView {
+        let mut links: Vec<_> = self.iter_suspended_links().rev().collect();
+        links.sort_by_key(|link| (link.suspension.key.peer_id, link.is_ending(), !link.is_held()));
+        let is_resuming =
+            |link: &Link| self.iter_peer_links(link.suspension.key.peer_id).all(Link::is_ending);
         SuspensionView {
-            links: self.iter_suspended_links().map(Link::build_view).collect(),
+            links: links.into_iter().map(|link| link.build_view(is_resuming(link))).collect(),
             confirmed_keys: self.confirmed_keys.clone(),
             waived_nodes: self.waived_nodes.clone(),
             has_departed: self.departure.as_ref().is_some_and(|departure| departure.awaited_peers.is_empty()),

@@ -120,13 +120,13 @@ impl Worker {
             disk_available_bytes: self.space.usable_bytes,
             traffic,
         };
-        let (node_id, peers) = (self.context.node_id, &self.context.view.peers);
+        let node_id = self.context.node_id;
         let configured =
             self.node.settings.initial_nodes.iter().find(|node| node.id == node_id && self.index == 0);
         LoadReport {
             node_id,
             address: configured.map(|node| node.address.clone()),
-            is_unreachable: !peers.is_empty() && peers.iter().all(|peer| peer.incarnation.is_none()),
+            is_unreachable: self.context.view.is_down(self.context.now.monotonic),
             node: (self.index == 0).then_some(node),
             is_overloaded: std::mem::take(&mut self.control.is_overloaded),
             shards: shards.collect(),

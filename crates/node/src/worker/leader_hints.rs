@@ -46,8 +46,9 @@ impl Worker {
         let (view, local_id) = (&self.context.view, self.context.node_id);
         // A node that hears no peer is starting, or may be the one that is cut off.
         let peers = view.peers.iter().filter(|_| !view.is_isolated());
+        let local_verdict = view.is_down(self.context.now.monotonic).then_some((local_id, false));
         PeerObservations {
-            liveness: peers.map(|peer| (peer.node_id, peer.is_live)).collect(),
+            liveness: peers.map(|peer| (peer.node_id, peer.is_live)).chain(local_verdict).collect(),
             followed_leaders: self
                 .list_leaders()
                 .into_iter()

@@ -125,6 +125,7 @@ impl Worker {
                 // For `add_disk_estimates`.
                 ..DiskCondition::default()
             },
+            engine_idle_time: Duration::ZERO,
             is_overloaded: self.requests.get_admission_filter().is_some(),
             senders: std::mem::take(&mut self.senders),
             peers,

@@ -13,6 +13,7 @@ impl Worker {
     pub fn add_disk_estimates(report: &mut WorkerReport, scheduler: &IoScheduler, now: MonotonicTime) {
         report.disk.base_latency = scheduler.get_estimator().estimate_base_latency(now);
         report.disk.is_slow = scheduler.get_estimator().is_disk_slow(now);
+        report.engine_idle_time = scheduler.get_engine_idle_time(now);
     }
 
     /// Reports this worker's demand since the previous call, and takes its share of the budgets. Call with each

@@ -3,7 +3,7 @@
 
 use std::sync::MutexGuard;
 
-use zonemeta_liveness::{ArbitrationMessage, StoredSuspensions, Suspensions};
+use zonemeta_liveness::{ArbitrationMessage, StoredSuspensions, SuspensionKey, Suspensions};
 use zonemeta_protocol::{NodeId, Rejection, Reply, ShardId};
 use zonemeta_replication::LogRecord;
 
@@ -16,6 +16,10 @@ pub(super) struct SuspensionLog {
     /// `None` until this process has written it.
     state: Option<StoredSuspensions>,
     unsynced_write_number: Option<u64>,
+    synced_write_number: u64,
+    /// The suspensions that cover the worker's replicas once write `coverage_write_number` is synced.
+    covering_keys: Vec<SuspensionKey>,
+    coverage_write_number: u64,
 }
 
 impl NodeContext {
@@ -29,11 +33,15 @@ impl Worker {
     pub(super) fn tick_rollback_checks(&mut self) {
         let now = self.context.now.monotonic;
         let mut suspensions = self.node.lock_suspensions();
-        self.senders
-            .iter()
-            .for_each(|(id, sender)| suspensions.record_contact(now, *id, sender.incarnation.nonce));
+        for (id, sender) in self.senders.iter().filter(|(id, _)| !self.context.view.is_peer_down(now, *id)) {
+            suspensions.record_contact(now, *id, sender.incarnation.nonce);
+        }
+        let log = &mut self.suspension_log;
+        if log.coverage_write_number <= log.synced_write_number {
+            log.covering_keys.drain(..).for_each(|key| suspensions.record_coverage(self.index, key));
+        }
         if self.has_transferred_leaders() {
-            suspensions.record_drain(now, &self.context.view, self.index, self.node.settings.worker_count);
+            suspensions.record_drain(now, &self.context.view, self.index);
         }
         for suspension in self.context.rollback.iter_unconfirmed_suspensions() {
             if self.context.view.find_live_peer(suspension.key.node_id).is_none() {
@@ -42,12 +50,21 @@ impl Worker {
         }
         drop(suspensions);
         self.update_suspensions();
-        self.context.record_coverage(self.shards.values().map(|shard| &shard.replica));
+        self.write_coverage();
         self.shards.values().for_each(|shard| shard.replica.discard_stale_bound(&mut self.context));
         if self.context.view.is_started {
             for shard_id in self.context.rollback.list_surveyed_shards() {
                 self.advance_survey(shard_id);
             }
+        }
+    }
+
+    fn write_coverage(&mut self) {
+        let keys = self.context.record_coverage(self.shards.values().map(|shard| &shard.replica));
+        if self.suspension_log.covering_keys.is_empty() {
+            self.suspension_log.covering_keys = keys;
+            self.suspension_log.coverage_write_number =
+                self.context.log_write_number - u64::from(self.context.log_buffer.is_empty());
         }
     }
 
@@ -102,7 +119,12 @@ impl Worker {
         if self.index == 0 {
             let context = &self.context;
             let mut suspensions = self.node.lock_suspensions();
-            suspensions.update_links(context.now.monotonic, &context.view, &context.map);
+            suspensions.update_links(
+                context.now.monotonic,
+                &context.view,
+                &context.map,
+                self.node.map.get_cluster_version(),
+            );
             let has_changed = self.suspension_log.state != Some(suspensions.build_stored_state());
             drop(suspensions);
             if has_changed {
@@ -112,8 +134,13 @@ impl Worker {
         }
         let view = self.node.lock_suspensions().build_view();
         let previous = std::mem::replace(&mut self.context.rollback.suspensions, view);
-        let is_known = |key| previous.links.iter().any(|link| link.suspension.key == key);
-        if !self.context.rollback.suspensions.links.iter().all(|link| is_known(link.suspension.key)) {
+        if self
+            .context
+            .rollback
+            .suspensions
+            .iter_preferred_suspensions()
+            .any(|suspension| !previous.iter_preferred_suspensions().any(|known| known == suspension))
+        {
             self.delegate_states();
         }
     }
@@ -123,8 +150,8 @@ impl Worker {
         // A suspension ends with its peer, so the peers must be stored no later.
         self.write_witnesses();
         self.context.append_log_record(&LogRecord::Suspensions(state.clone()));
-        let unsynced_write_number = Some(self.context.log_write_number);
-        self.suspension_log = SuspensionLog { state: Some(state), unsynced_write_number };
+        self.suspension_log.state = Some(state);
+        self.suspension_log.unsynced_write_number = Some(self.context.log_write_number);
     }
 
     /// Call once per checkpoint.
@@ -136,6 +163,7 @@ impl Worker {
     }
 
     pub(super) fn release_arbitration_messages(&mut self, synced_number: u64) {
+        self.suspension_log.synced_write_number = synced_number;
         if self.suspension_log.unsynced_write_number.take_if(|number| *number <= synced_number).is_some() {
             self.send_arbitration_messages();
         }
@@ -152,9 +180,9 @@ impl Worker {
     }
 
     fn delegate_states(&mut self) {
-        for link in self.context.rollback.suspensions.links.clone() {
+        for suspension in self.context.rollback.suspensions.clone().iter_preferred_suspensions() {
             for shard in self.shards.values() {
-                shard.replica.delegate_state(&mut self.context, &link.suspension);
+                shard.replica.delegate_state(&mut self.context, suspension);
             }
         }
     }

@@ -10,7 +10,7 @@ use crate::shard::Shard;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WorkerStatistics {
-    /// Whether the node has passed its startup checks, is registered, hears a peer and is not being rebuilt, and the
+    /// Whether the node has passed its startup checks, is registered, hears a peer and is neither hung nor being rebuilt, and the
     /// worker holds all of its voters, without damaged rows that another voter may have.
     pub is_ready: bool,
     /// Whether the node is draining, and the worker leads no shard that another node could take.
@@ -48,6 +48,7 @@ impl Worker {
         WorkerStatistics {
             is_ready: self.context.view.is_started
                 && !self.context.view.is_isolated()
+                && !self.context.view.is_stalled
                 && !self.context.view.is_draining
                 && self.context.map.find_node(self.context.node_id).is_some()
                 && self.readiness.has_all_voters

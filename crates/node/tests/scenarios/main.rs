@@ -1,5 +1,6 @@
 //! Scripted failure scenarios on virtual time. docs/safety-rules.md maps each safety rule to its tests.
 
+mod arbiters;
 mod bad_requests;
 mod bootstrap;
 mod candidates;
@@ -8,6 +9,7 @@ mod crashes;
 mod damaged_disks;
 mod decoding;
 mod discovery;
+mod down_nodes;
 mod drain;
 mod elections;
 mod flow_control;

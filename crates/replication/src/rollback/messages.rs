@@ -149,7 +149,9 @@ impl ReplicaContext {
         for id in members().map(|member| member.id).chain(survey.senders.iter().copied()) {
             let is_due =
                 survey.queried_at.get(&id).is_none_or(|&queried_at| now - queried_at >= QUERY_INTERVAL);
-            if is_due && self.view.find_live_peer(id.get_node_id()).is_some() {
+            // An answer needs no sync, so a peer whose disk hangs gives one. A peer that is starting drops the query.
+            let peer = self.view.find_peer(id.get_node_id()).filter(|peer| peer.incarnation.is_some());
+            if is_due && peer.is_some_and(|peer| peer.is_live || peer.is_down(now)) {
                 survey.queried_at.insert(id, now);
                 let disk_id = members().find(|member| member.id == id).map(|member| member.disk_id);
                 queries.push((id, Query { nonce, disk_id, generation }));

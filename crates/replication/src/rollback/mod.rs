@@ -66,6 +66,14 @@ fn is_split_from(child: &PositionRange, parent: &PositionRange) -> bool {
     parent.start < child.start && child.start < parent.end
 }
 
+fn covers_replica(
+    covered: &BTreeMap<ReplicaKey, PositionRange>,
+    key: ReplicaKey,
+    range: &PositionRange,
+) -> bool {
+    covered.contains_key(&key) || covered.values().any(|parent| is_split_from(range, parent))
+}
+
 /// The surveys of one worker. They also run for replicas that do not exist yet, which a rollback may have erased.
 #[derive(Default)]
 pub struct RollbackChecks {
@@ -192,8 +200,7 @@ impl RollbackChecks {
             self.recovered_coverage.iter().any(|(suspension, replicas)| {
                 suspension.peer_id == node_id
                     && self.suspensions.confirmed_keys.contains(suspension)
-                    && (replicas.contains_key(&key)
-                        || replicas.values().any(|parent| is_split_from(range, parent)))
+                    && covers_replica(replicas, key, range)
             })
         };
         survey.list_awaited_voters(key.1, &self.suspensions, is_covered)
@@ -252,10 +259,13 @@ impl ReplicaContext {
     }
 
     /// Logs which of `replicas` are current during each suspension. The worker must have stopped sending to the
-    /// suspended peers.
-    pub fn record_coverage<'a>(&mut self, replicas: impl Iterator<Item = &'a Replica> + Clone) {
+    /// suspended peers. Returns the preferred suspensions that cover every replica that another of their link covers.
+    pub fn record_coverage<'a>(
+        &mut self,
+        replicas: impl Iterator<Item = &'a Replica> + Clone,
+    ) -> Vec<SuspensionKey> {
         let keys: Vec<_> = self.rollback.suspensions.links.iter().map(|link| link.suspension.key).collect();
-        for key in keys {
+        for &key in &keys {
             let covered = self.rollback.logged_coverage.get(&key);
             let added: Vec<_> = replicas
                 .clone()
@@ -268,6 +278,21 @@ impl ReplicaContext {
                 self.append_log_record(&LogRecord::Coverage(key, added));
             }
         }
+        let is_covered = |key, replica: &Replica| {
+            covers_replica(
+                &self.rollback.logged_coverage[&key],
+                replica.get_key(),
+                &replica.get_descriptor().range,
+            )
+        };
+        let is_complete = |&key: &SuspensionKey| {
+            let mut others = keys.iter().filter(|&&other| other != key && other.peer_id == key.peer_id);
+            others.all(|&other| {
+                replicas.clone().all(|replica| is_covered(key, replica) || !is_covered(other, replica))
+            })
+        };
+        let preferred = self.rollback.suspensions.iter_preferred_suspensions();
+        preferred.map(|suspension| suspension.key).filter(is_complete).collect()
     }
 
     /// Restates the records of [`ReplicaContext::record_coverage`], for a checkpoint.

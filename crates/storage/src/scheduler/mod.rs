@@ -112,6 +112,8 @@ pub struct IoScheduler {
     /// A flush needs all of the engine's rate until then.
     flush_exclusive_until: MonotonicTime,
     merge_active_until: MonotonicTime,
+    /// The latest request of a flush or a merge, granted or not.
+    engine_active_at: MonotonicTime,
     receive_active_until: MonotonicTime,
     /// By worker index.
     repair_active_until: Vec<MonotonicTime>,
@@ -161,6 +163,11 @@ impl IoScheduler {
     /// Returns the write pressure of a flush that is slower than the log.
     pub fn get_flush_pressure(&self) -> f64 {
         self.flush_backlog.compute_pressure(self.log_bytes_per_second)
+    }
+
+    /// Returns the time since a flush or a merge last asked to write.
+    pub fn get_engine_idle_time(&self, now: MonotonicTime) -> Duration {
+        now - self.engine_active_at
     }
 
     pub fn finish_flush(&mut self) {
@@ -216,6 +223,9 @@ impl IoScheduler {
         size_bytes: u64,
     ) -> Result<(), Duration> {
         self.advance_interval(now);
+        if class != WriteClass::Scrub {
+            self.engine_active_at = now;
+        }
         let cost_bytes = size_bytes.max(MIN_WRITE_COST_BYTES);
         let engine_rate = self.limit_rate(ENGINE_RATE_FACTOR);
         let (result, rate) = match class {

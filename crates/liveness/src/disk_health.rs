@@ -1,0 +1,71 @@
+//! Detects the faults of this node's disk that leave its log fast.
+//!
+//! Write pressure on most nodes is an overload, which no failover or transfer relieves. It is a fault only while two
+//! or more peers, and most of the live ones, are without it.
+
+use std::time::Duration;
+
+use zonemeta_protocol::MonotonicTime;
+
+use crate::{PeerView, STALL_TIMEOUT};
+
+/// From this pressure a leader paces its writes.
+const PACING_PERCENT: u8 = 50;
+/// Above this pressure a node admits fewer writes as a leader than it allows as a follower.
+const SLOW_PERCENT: u8 = 75;
+/// From this pressure a leader admits no write.
+const REJECTING_PERCENT: u8 = 100;
+/// Fewer peers are no quorum without this node.
+const MIN_PEER_COUNT: usize = 2;
+const MIN_SLOW_DURATION: Duration = Duration::from_secs(2);
+/// A flush or a merge ends with several syncs, during which it writes nothing.
+const ENGINE_STALL_TIMEOUT: Duration = STALL_TIMEOUT.saturating_mul(2);
+/// The disk stays slow for this long after its pressure has fallen below [`PACING_PERCENT`].
+const PRESSURE_PENALTY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(crate) struct DiskHealth {
+    /// Whether the engine accepts no write, and neither flushes nor merges.
+    pub is_stalled: bool,
+    /// Whether leaders should avoid the node.
+    pub is_slow: bool,
+    rejecting_since: Option<MonotonicTime>,
+    behind_since: Option<MonotonicTime>,
+    behind_until: MonotonicTime,
+}
+
+impl DiskHealth {
+    pub fn update_pressure(
+        &mut self,
+        now: MonotonicTime,
+        pressure_percent: u8,
+        engine_idle_time: Duration,
+        peers: &[PeerView],
+    ) {
+        let measure_duration = |since: &mut Option<MonotonicTime>, holds: bool| {
+            *since = since.or(Some(now)).filter(|_| holds);
+            now - since.unwrap_or(now)
+        };
+        // A peer's restart does not end a stall.
+        let min_peer_count = if self.is_stalled { 1 } else { MIN_PEER_COUNT };
+        let is_rejecting = pressure_percent >= REJECTING_PERCENT
+            && are_peers_below(peers, REJECTING_PERCENT, min_peer_count);
+        self.is_stalled = measure_duration(&mut self.rejecting_since, is_rejecting).min(engine_idle_time)
+            >= ENGINE_STALL_TIMEOUT;
+        let is_outlier =
+            pressure_percent >= PACING_PERCENT && are_peers_below(peers, PACING_PERCENT, MIN_PEER_COUNT);
+        let is_behind = is_outlier && pressure_percent > SLOW_PERCENT;
+        if measure_duration(&mut self.behind_since, is_behind) >= MIN_SLOW_DURATION
+            || is_outlier && now < self.behind_until
+        {
+            self.behind_until = now + PRESSURE_PENALTY;
+        }
+        self.is_slow = now < self.behind_until;
+    }
+}
+
+fn are_peers_below(peers: &[PeerView], pressure_percent: u8, min_count: usize) -> bool {
+    let live_peers = peers.iter().filter(|peer| peer.is_live);
+    let count = live_peers.clone().filter(|peer| peer.disk.write_pressure_percent < pressure_percent).count();
+    count >= min_count && 2 * count > live_peers.count()
+}

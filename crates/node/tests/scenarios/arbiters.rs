@@ -1,0 +1,101 @@
+//! The choice and the replacement of the arbiters of a suspension.
+
+use zonemeta_protocol::NodeId;
+
+use crate::harness::*;
+
+/// Returns the nodes of [`SHARD`], of which the first has been down for long, and a spare node in the zone of the second.
+fn start_outage(is_spare_running: bool) -> (Cluster, [NodeId; 3], NodeId) {
+    let (mut cluster, nodes) = Cluster::start_with(0, |settings| settings.worker_count = 2);
+    let spare = cluster.add_node(nodes[1]);
+    if !is_spare_running {
+        cluster[spare].power_off();
+    }
+    cluster[nodes[0]].power_off();
+    cluster.run_for(5 * SECOND);
+    cluster.put_value(SHARD, "key", 1);
+    (cluster, nodes, spare)
+}
+
+/// Stops or starts `spare`, which changes the arbiters of the other node in its zone.
+fn toggle_power(cluster: &mut Cluster, spare: NodeId) {
+    if cluster[spare].is_stopped() {
+        cluster[spare].power_on();
+    } else {
+        cluster[spare].power_off();
+    }
+}
+
+#[test]
+fn serve_after_restart_at_any_time_during_arbiter_change() {
+    for delay_ms in (0..2800).step_by(100) {
+        let (mut cluster, [_, survivor, _], spare) = start_outage(false);
+        toggle_power(&mut cluster, spare);
+        cluster.run_for(delay_ms * MILLISECOND);
+        // The second start interrupts the change that the first resumes.
+        for _ in 0..2 {
+            cluster[survivor].cycle_power();
+            cluster.run_for(600 * MILLISECOND);
+        }
+        cluster.wait_until(&format!("the node is ready with delay_ms={delay_ms}"), |c| c.is_ready(survivor));
+        cluster.assert_acknowledged_values();
+    }
+}
+
+/// Each disk image is from a moment of the change, and the lost node has taken a write since.
+#[test]
+fn rule_14_trusts_no_suspension_of_arbiter_change_after_link_has_resumed() {
+    for (is_spare_running, delays_ms) in [(false, 1000..2400), (true, 3000..4400)] {
+        for delay_ms in delays_ms.step_by(100) {
+            let (mut cluster, [partner, restored, outdated], spare) = start_outage(is_spare_running);
+            toggle_power(&mut cluster, spare);
+            cluster.run_for(delay_ms * MILLISECOND);
+            cluster.network.hold_packets(move |h| h.has_endpoint(outdated) && h.kind != Kind::Arbitration);
+            cluster.run_for(10 * STEP);
+            let old_disk = cluster[restored].disk.copy_image();
+            cluster.is_waiving_nodes = true;
+            cluster[partner].power_on();
+            cluster.run_for(2 * SECOND);
+            cluster.put_value(SHARD, "key", 2);
+            cluster.is_waiving_nodes = false;
+            cluster[partner].power_off();
+            cluster[restored].replace_disk(old_disk);
+            cluster.network.remove_all_rules();
+            cluster
+                .assert_throughout(4 * SECOND, "the shard has no leader", |c| c.find_leader(SHARD).is_none());
+            cluster[partner].power_on();
+            cluster.assert_acknowledged_values();
+        }
+    }
+}
+
+#[test]
+fn suspend_link_while_first_candidates_of_third_zone_are_down() {
+    let (mut cluster, _) = Cluster::start();
+    let [arbiter, survivor, lost] = NODE_IDS;
+    for _ in 0..2 {
+        let spare = cluster.add_node(arbiter);
+        cluster[spare].power_off();
+    }
+    cluster[lost].power_off();
+    cluster.run_for(5 * SECOND);
+    cluster.put_value(SHARD, "key", 1);
+    cluster[survivor].cycle_power();
+    cluster.wait_until("the node is ready", |cluster| cluster.is_ready(survivor));
+    cluster.assert_acknowledged_values();
+}
+
+#[test]
+fn replace_only_arbiter_after_it_has_failed() {
+    let (mut cluster, _) = Cluster::start();
+    let [arbiter, survivor, lost] = NODE_IDS;
+    let spare = cluster.add_node(arbiter);
+    let rule = cluster.network.hold_packets(move |h| h.from == arbiter && h.kind == Kind::Arbitration);
+    cluster[lost].power_off();
+    cluster.run_for(5 * SECOND);
+    cluster.network.remove_rule(rule);
+    cluster[spare].power_off();
+    cluster.run_for(6 * SECOND);
+    cluster[survivor].cycle_power();
+    cluster.wait_until("the node is ready", |cluster| cluster.is_ready(survivor));
+}

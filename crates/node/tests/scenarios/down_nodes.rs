@@ -1,0 +1,134 @@
+//! A node that runs but cannot take part in commits is down for its peers, the controller and the operator alike.
+
+use std::time::Duration;
+
+use zonemeta_protocol::{
+    ControlRequest, NodeId, Operation, PlacementRequest, Reply, RequestBody, ShardRequest,
+};
+use zonemeta_storage::memory::EngineFaults;
+
+use crate::harness::*;
+
+const FAULTS: [fn(&mut Cluster, NodeId); 3] = [hang_log, drop_heartbeats, hang_flushes];
+
+fn hang_log(cluster: &mut Cluster, node_id: NodeId) {
+    cluster[node_id].conditions.sync_latency = Duration::MAX;
+}
+
+fn drop_heartbeats(cluster: &mut Cluster, node_id: NodeId) {
+    cluster.network.hold_packets(move |header| header.to == node_id && header.kind == Kind::NodeHeartbeat);
+}
+
+fn hang_flushes(cluster: &mut Cluster, node_id: NodeId) {
+    cluster[node_id].disk.set_engine_faults(EngineFaults { write_pressure: 1.5, ..Default::default() });
+}
+
+fn is_reported_unreachable(cluster: &Cluster, node_id: NodeId) -> bool {
+    let latest = cluster[node_id].operations.iter().rev().find_map(|operation| {
+        let Operation::CallShard { request, .. } = operation else { return None };
+        let ShardRequest::Control(ControlRequest::Placement(request)) = &**request else { return None };
+        let PlacementRequest::Report(report) = &**request else { return None };
+        Some(report.is_unreachable)
+    });
+    latest.expect("the node has sent a report")
+}
+
+#[test]
+fn serve_after_restart_while_running_peer_is_down() {
+    for inject_fault in FAULTS {
+        let (mut cluster, [failed, _, third]) = Cluster::start();
+        inject_fault(&mut cluster, failed);
+        cluster.run_for(8 * SECOND);
+        for value in 0..2 {
+            cluster.put_value(SHARD, "key", value);
+            cluster[third].cycle_power();
+            let start_time = cluster.wait_until("the node is ready", |cluster| cluster.is_ready(third));
+            assert!(start_time < 1500 * MILLISECOND, "the start took {start_time:?}");
+        }
+        cluster.assert_acknowledged_values();
+    }
+}
+
+#[test]
+fn keep_waiver_of_running_peer_that_is_down() {
+    let (mut cluster, [failed, _, third]) = Cluster::start();
+    hang_log(&mut cluster, failed);
+    cluster.network.hold_packets(move |header| header.from == failed && header.kind == Kind::Rollback);
+    cluster[third].cycle_power();
+    cluster.run_for(8 * SECOND);
+    assert_eq!(cluster.find_replica(third, SHARD).unwrap().awaited_nodes, [failed]);
+    assert_eq!(cluster.call_worker(third, RequestBody::WaiveNode { node_id: failed }), Ok(Reply::Done));
+    cluster.put_value(SHARD, "key", 1);
+}
+
+#[test]
+fn survey_peer_whose_log_hangs_before_link_is_suspended() {
+    let (mut cluster, [_, failed, third]) = Cluster::start();
+    hang_log(&mut cluster, failed);
+    cluster.wait_until("the peer is down", |cluster| {
+        cluster[third].get_node().unwrap().liveness.get_view().find_live_peer(failed).is_none()
+    });
+    cluster[third].cycle_power();
+    cluster.put_value(SHARD, "key", 1);
+}
+
+#[test]
+fn report_node_as_unreachable_and_unready_while_it_is_down() {
+    for inject_fault in FAULTS {
+        let (mut cluster, nodes @ [failed, ..]) = Cluster::start();
+        inject_fault(&mut cluster, failed);
+        cluster.run_for(6 * SECOND);
+        assert_eq!(nodes.map(|node_id| is_reported_unreachable(&cluster, node_id)), [true, false, false]);
+        assert_eq!(nodes.map(|node_id| cluster.is_ready(node_id)), [false, true, true]);
+        cluster.put_value(SHARD, "key", 1);
+        cluster[failed].conditions.sync_latency = STEP;
+        cluster[failed].disk.set_engine_faults(EngineFaults::default());
+        cluster.network.remove_all_rules();
+        cluster.run_for(2 * SECOND);
+        assert!(!is_reported_unreachable(&cluster, failed));
+        cluster.assert_recovery();
+    }
+}
+
+#[test]
+fn fail_over_from_leader_with_hung_flushes() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    hang_flushes(&mut cluster, leader);
+    let failover_time = cluster.wait_for_failover(SHARD, leader);
+    assert!(failover_time < 3500 * MILLISECOND, "the failover took {failover_time:?}");
+    cluster.put_value(SHARD, "key", 1);
+}
+
+#[test]
+fn move_leaders_only_from_node_that_alone_has_write_pressure() {
+    let (mut cluster, nodes @ [leader, ..]) = Cluster::start();
+    let set_pressure = |cluster: &mut Cluster, node_ids: &[NodeId], write_pressure| {
+        for &node_id in node_ids {
+            cluster[node_id].disk.set_engine_faults(EngineFaults { write_pressure, ..Default::default() });
+        }
+    };
+    set_pressure(&mut cluster, &nodes, 0.6);
+    set_pressure(&mut cluster, &[leader], 0.9);
+    cluster.assert_throughout(5 * SECOND, "the leader stays", |c| c.find_leader(SHARD) == Some(leader));
+    set_pressure(&mut cluster, &nodes[1..], 0.0);
+    cluster.run_for(3 * SECOND);
+    set_pressure(&mut cluster, &[leader], 0.6);
+    cluster.assert_throughout(15 * SECOND, "the node follows", |c| {
+        c.count_leaders(leader) == 0 && c.is_ready(leader)
+    });
+    set_pressure(&mut cluster, &[leader], 0.0);
+    cluster.wait_until("the leader returns", |cluster| cluster.find_leader(SHARD) == Some(leader));
+}
+
+#[test]
+fn serve_reads_while_every_quorum_has_hung_flushes() {
+    let stop_node: fn(&mut Cluster, NodeId) = |cluster, node_id| cluster[node_id].power_off();
+    for inject_fault in [hang_flushes, stop_node] {
+        let (mut cluster, [leader, _, third]) = Cluster::start();
+        cluster.put_value(SHARD, "key", 1);
+        inject_fault(&mut cluster, third);
+        hang_flushes(&mut cluster, leader);
+        cluster.assert_throughout(8 * SECOND, "the leader serves", |c| c.find_leader(SHARD) == Some(leader));
+        cluster.assert_acknowledged_values();
+    }
+}
