@@ -3,7 +3,7 @@
 //! Every change is a compare-and-swap on its shard's generation, so one from an earlier plan or an earlier
 //! controller is harmless. Work in progress is visible in the descriptors, and needs no state here.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use zonemeta_placement::{PlannerInput, PlannerSettings, plan_changes};
@@ -41,6 +41,10 @@ pub(crate) struct Planning {
     /// The changes that no report has confirmed yet.
     directives: BTreeMap<ShardId, Reconfiguration>,
     directives_expire_at: MonotonicTime,
+    /// The shards and generations of the previous plan's unconfirmed changes. No plan waits for their repetitions.
+    ineffective_changes: BTreeSet<(ShardId, u64)>,
+    /// The splits that clients wait for, with their expiry times. No plan waits for them either.
+    requested_splits: BTreeMap<ShardId, (Reconfiguration, MonotonicTime)>,
     pub latest_plan: Vec<PlannedChange>,
     /// Since when each decommissioning node has been without a replica.
     empty_since: BTreeMap<NodeId, MonotonicTime>,
@@ -92,6 +96,12 @@ impl ControlMachine {
                     self.planning.directives.remove(&descriptor.id);
                 }
                 _ => {}
+            }
+            // Of two changes for one generation, the shard applies the first that has an effect.
+            if let Some((split, _)) = self.planning.requested_splits.get(&descriptor.id)
+                && split.generation == descriptor.generation
+            {
+                reconfigurations.push((descriptor.id, split.clone()));
             }
             changes.extend(self.topology.is_newer(&descriptor).then_some(MapChange::Shard(descriptor)));
         }
@@ -150,11 +160,13 @@ impl ControlMachine {
             return Ok(SplitProgress::Complete(Box::new(shard.clone())));
         }
         // Concurrent requests for one shard take turns.
-        let is_taken = self.planning.directives.get(&id).is_some_and(|directive| {
-            matches!(directive.change, ShardChange::Split { point: SplitPoint::At(_), .. })
-        });
-        if !is_taken {
-            self.direct_change(now, id, generation, PlannedAction::Split(SplitPoint::At(position)));
+        if self.planning.requested_splits.get(&id).is_none_or(|(split, _)| split.generation != generation) {
+            let change =
+                ShardChange::Split { child_id: self.allocate_shard_id(), point: SplitPoint::At(position) };
+            self.planning
+                .requested_splits
+                .insert(id, (Reconfiguration { generation, change }, now + DIRECTIVE_TIMEOUT));
+            self.planning.active_at = Some(now);
         }
         Ok(SplitProgress::Pending)
     }
@@ -186,11 +198,16 @@ impl ControlMachine {
         let total_rate = loads.map(|load| f64::from(load.read_rate) + f64::from(load.write_rate)).sum();
         self.planning.load_trend.record_total_rate(now, total_rate);
         self.remove_decommissioned_nodes(now);
-        if now >= self.planning.directives_expire_at {
-            self.planning.directives.clear();
-        }
-        if self.planning.directives.is_empty() && !std::mem::replace(&mut self.planning.is_running, true) {
-            self.planning.is_superseded = false;
+        let planning = &mut self.planning;
+        planning.requested_splits.retain(|_, (_, expires_at)| now < *expires_at);
+        let unconfirmed: BTreeSet<_> =
+            planning.directives.iter().map(|(&id, change)| (id, change.generation)).collect();
+        let is_due =
+            now >= planning.directives_expire_at || unconfirmed.is_subset(&planning.ineffective_changes);
+        if is_due && !std::mem::replace(&mut planning.is_running, true) {
+            planning.ineffective_changes = unconfirmed;
+            planning.directives.clear();
+            planning.is_superseded = false;
             let snapshot = self.capture_snapshot(now);
             start_read(context, move |_| Ok(ReadResult::Plan(plan_changes(&snapshot.into_planner_input()))));
         }
@@ -198,7 +215,7 @@ impl ControlMachine {
 
     pub(crate) fn handle_plan(&mut self, now: MonotonicTime, plan: Vec<PlannedChange>) {
         self.planning.is_running = false;
-        if self.planning.is_superseded || !self.planning.directives.is_empty() {
+        if self.planning.is_superseded {
             return;
         }
         for change in &plan {

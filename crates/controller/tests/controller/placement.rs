@@ -1,6 +1,7 @@
 //! The registry, the map and its deltas, and directives.
 
 use zonemeta_protocol::*;
+use zonemeta_replication::StateMachine;
 
 use crate::harness::*;
 
@@ -347,4 +348,36 @@ fn refuse_to_register_voter_in_zone_of_another_voter() {
         let result = controller.execute_placement(build_addition(build_node(4, &node.zone, "node4:7400")));
         assert_eq!(result.is_ok(), is_accepted, "zone {}", node.zone);
     }
+}
+
+/// Counts the plans of 20 s, during which no change has an effect. `request` precedes each tick.
+fn count_plans(mut controller: Controller, request: PlacementRequest) -> usize {
+    let groups: Vec<_> = build_map(3).iter_groups().cloned().collect();
+    let run_second = |_| {
+        controller.execute_placement(request.clone()).unwrap();
+        (1..=3).for_each(|node_id| _ = controller.send_report(node_id, u64::MAX, &groups));
+        controller.now.monotonic = controller.now.monotonic + std::time::Duration::from_secs(1);
+        controller.call_machine(|machine, context| machine.handle_tick(context)).unwrap();
+        let plan_count = controller.effects.reads.len();
+        controller.finish_reads();
+        plan_count
+    };
+    (0..20).map(run_second).sum()
+}
+
+#[test]
+fn plan_at_every_tick_while_requested_split_waits() {
+    let mut controller = Controller::new(3);
+    controller.create_bucket("photos", 1);
+    assert_eq!(
+        count_plans(controller, PlacementRequest::SplitShard { bucket: "photos".into(), key: "a".into() }),
+        20
+    );
+}
+
+#[test]
+fn wait_only_once_for_planned_change_without_effect() {
+    let change = ClusterChange::SetNodeMode { node_ids: vec![NodeId(1)], mode: NodeMode::Drained };
+    let plan_count = count_plans(Controller::new(3), PlacementRequest::ChangeCluster(change));
+    assert_eq!(plan_count, 18);
 }
