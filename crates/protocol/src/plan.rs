@@ -80,7 +80,9 @@ impl std::fmt::Display for BlockerCause {
             Self::LastNodeOfZone => "the zone has no other active node",
             Self::NoLiveTarget => "every other active node of the zone is down",
             Self::NoDiskSpace => "no other node of the zone has enough disk space",
-            Self::HoldsStandby => "the node holds a standby until a voter that is down returns or is rebuilt",
+            Self::HoldsStandby => {
+                "the node holds a standby or a third copy until a voter that is down returns or is rebuilt"
+            }
             Self::RepairPaused => "repair is paused: max_copies_per_node is 0",
         })
     }

@@ -25,6 +25,12 @@ pub fn find_blockers(input: &PlannerInput, node_ids: &[NodeId]) -> Vec<Blocker> 
         blockers.entry((node_id, cause)).or_insert(first).shard_count += 1;
     };
     for shard in &cluster.shards {
+        if let Some(node) = cluster.find_complete_extra_copy(shard).filter(|&node| is_selected[node])
+            && cluster.nodes[node].state.mode == NodeMode::Decommissioning
+            && cluster.iter_standbys(shard).all(|standby| standby != node)
+        {
+            add_blocker(cluster.nodes[node].id, BlockerCause::HoldsStandby, shard.descriptor.id);
+        }
         for node in
             shard.voters.into_iter().chain(cluster.iter_standbys(shard)).filter(|&node| is_selected[node])
         {
@@ -103,7 +109,14 @@ fn find_move_blocker(
         return Some(BlockerCause::NoLiveTarget);
     }
     let Some(target) = iter_zone_targets(cluster, replicas, shard, node).next() else {
-        return Some(BlockerCause::NoDiskSpace);
+        let extra_copy_zone =
+            cluster.find_complete_extra_copy(shard).map(|holder| cluster.nodes[holder].zone);
+        let is_third_copy_needed = extra_copy_zone == Some(cluster.nodes[node].zone);
+        return Some(if is_third_copy_needed {
+            BlockerCause::HoldsStandby
+        } else {
+            BlockerCause::NoDiskSpace
+        });
     };
     replicas.reserve_space(shard, target);
     (cluster.settings.max_copies_per_node == 0).then_some(BlockerCause::RepairPaused)

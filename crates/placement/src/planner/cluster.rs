@@ -227,6 +227,16 @@ impl<'a> Cluster<'a> {
         node_ids.filter_map(|node_id| self.find_node(node_id))
     }
 
+    /// Returns the node of the shard's extra copy, if that has its rows.
+    pub fn find_complete_extra_copy(&self, shard: &Shard) -> Option<usize> {
+        shard.load.filter(|load| load.is_extra_copy_complete)?;
+        self.find_node(shard.descriptor.extra_copy?)
+    }
+
+    pub fn is_zone_mostly_down(&self, zone: usize) -> bool {
+        self.is_majority(&self.zones[zone], |node| !node.is_live())
+    }
+
     pub fn count_live_voters(&self, shard: &Shard) -> usize {
         shard.voters.iter().filter(|&&node| self.nodes[node].is_live()).count()
     }

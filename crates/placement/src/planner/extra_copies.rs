@@ -6,7 +6,7 @@ use zonemeta_protocol::{ChangeReason, NodeMode, ShardChange};
 use super::cluster::{Cluster, Shard};
 use super::divide_or_zero;
 use super::plan::Plan;
-use super::repair::{is_low_on_space, is_target_lost};
+use super::repair::{TARGET_DOWN_DELAY, is_low_on_space, is_target_lost};
 use super::replicas::Replicas;
 use crate::ZONE_COUNT;
 
@@ -19,7 +19,12 @@ pub fn drop_extra_copies(cluster: &Cluster, plan: &mut Plan) {
     for (shard_index, shard) in cluster.shards.iter().enumerate() {
         let (Some(node_id), Some(load)) = (shard.descriptor.extra_copy, shard.load) else { continue };
         let is_lost = cluster.find_node(node_id).map(|node| &cluster.nodes[node]).is_none_or(|node| {
-            let is_lost = if load.is_extra_copy_complete { node.is_leaving } else { is_target_lost(node) };
+            // A descriptor has one extra copy, so one on a live node cannot be replaced before it is dropped.
+            let is_lost = if load.is_extra_copy_complete {
+                node.is_leaving && node.is_down_for(TARGET_DOWN_DELAY)
+            } else {
+                is_target_lost(node)
+            };
             is_lost || is_low_on_space(node) && relieved_nodes.insert(node_id)
         });
         let change = ShardChange::SetExtraCopy(None);
@@ -32,6 +37,54 @@ pub fn drop_extra_copies(cluster: &Cluster, plan: &mut Plan) {
             let reason =
                 if is_decommissioning { ChangeReason::Decommission } else { ChangeReason::TargetUnavailable };
             plan.add_change(shard_index, change, reason);
+        }
+    }
+}
+
+/// The extra copies that give way to the second voter of another shard: those of shards with two live voters.
+pub struct DroppableCopies<'a> {
+    cluster: &'a Cluster<'a>,
+    /// By node: their total size, and the shard of the first. A node drops one per round, because it frees the space
+    /// only seconds later.
+    nodes: Vec<(u64, Option<usize>)>,
+}
+
+impl<'a> DroppableCopies<'a> {
+    pub fn new(cluster: &'a Cluster<'a>) -> Self {
+        let mut nodes = vec![(0_u64, None); cluster.nodes.len()];
+        for (shard_index, shard) in cluster.shards.iter().enumerate() {
+            if let Some(node) = shard.descriptor.extra_copy.and_then(|node_id| cluster.find_node(node_id))
+                && cluster.count_live_voters(shard) >= 2
+                && shard.load.is_some_and(|load| load.size_bytes > 0 && load.single_voter_time_s == 0)
+            {
+                let (size_bytes, first_index) = nodes[node];
+                nodes[node] =
+                    (size_bytes.saturating_add(shard.get_size_bytes()), first_index.or(Some(shard_index)));
+            }
+        }
+        DroppableCopies { cluster, nodes }
+    }
+
+    /// Drops a copy on the node of `zones` that is closest to having space for `shard`, if any can get enough.
+    pub fn free_space(
+        &self,
+        shard: &Shard,
+        zones: impl Iterator<Item = usize>,
+        replicas: &mut Replicas,
+        plan: &mut Plan,
+    ) {
+        let candidates = zones.flat_map(|zone| &self.cluster.zones[zone]).filter_map(|&node| {
+            let ((size_bytes, shard_index), spare_bytes) = (self.nodes[node], replicas.get_spare_bytes(node));
+            let is_sufficient = spare_bytes.saturating_add(size_bytes) > shard.get_size_bytes();
+            (is_sufficient && self.cluster.nodes[node].is_available()).then_some((
+                spare_bytes,
+                node,
+                shard_index?,
+            ))
+        });
+        if let Some((_, node, shard_index)) = candidates.max() {
+            replicas.has_waiting_voter[self.cluster.nodes[node].zone] = true;
+            plan.add_change(shard_index, ShardChange::SetExtraCopy(None), ChangeReason::NodeDown);
         }
     }
 }
@@ -88,6 +141,7 @@ impl<'a> ExtraCopies<'a> {
         let survivors = shard.voters.into_iter().filter(|&voter| nodes[voter].is_live());
         let is_eligible = |&node: &usize| {
             replicas.can_hold(shard, node)
+                && !replicas.has_waiting_voter[nodes[node].zone]
                 && !shard.voters.contains(&node)
                 && survivors.clone().any(|voter| nodes[voter].zone == nodes[node].zone)
         };

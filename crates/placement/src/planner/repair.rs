@@ -6,12 +6,12 @@ use std::time::Duration;
 use zonemeta_protocol::{ChangeReason, NodeId, NodeMode, ShardChange};
 
 use super::cluster::{Cluster, Node, Shard};
-use super::extra_copies::ExtraCopies;
+use super::extra_copies::{DroppableCopies, ExtraCopies};
 use super::plan::Plan;
 use super::replicas::{Move, Replicas};
 
 /// A copy survives a restart of its target.
-const TARGET_DOWN_DELAY: Duration = Duration::from_secs(10);
+pub const TARGET_DOWN_DELAY: Duration = Duration::from_secs(10);
 /// Replaces the repair delay for a shard with one live voter, whose standbys retain every write until it has two.
 const URGENT_REPAIR_DELAY: Duration = Duration::from_secs(10);
 
@@ -83,12 +83,22 @@ pub fn plan_urgent_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mu
         })
         .collect();
     shards.sort_by_key(|(_, shard)| shard.descriptor.extra_copy.is_some());
+    let mut droppable_copies = None;
     for (shard_index, shard) in shards {
-        for source in shard.voters.into_iter().filter(|&source| is_repair_urgent(cluster, shard, source)) {
+        let sources = shard.voters.into_iter().filter(|&source| is_repair_urgent(cluster, shard, source));
+        if sources.clone().all(|source| iter_zone_targets(cluster, replicas, shard, source).next().is_none())
+        {
+            let zones = sources.clone().map(|source| cluster.nodes[source].zone);
+            droppable_copies
+                .get_or_insert_with(|| DroppableCopies::new(cluster))
+                .free_space(shard, zones, replicas, plan);
+        }
+        for source in sources {
             if iter_zone_targets(cluster, replicas, shard, source).next().is_none() {
                 continue;
             }
             is_repairing = true;
+            replicas.has_waiting_voter[cluster.nodes[source].zone] = true;
             if shard.descriptor.pending_move.is_some() {
                 // The last live voter cannot leave, because no other could lead meanwhile.
                 plan.add_change(shard_index, ShardChange::CancelMove, ChangeReason::NodeDown);
@@ -163,11 +173,32 @@ pub fn plan_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan)
     is_repairing
 }
 
-/// The first node of a zone to return must not receive the replicas of those that are still starting.
-fn is_established(cluster: &Cluster, shard: &Shard, source: usize, target: usize) -> bool {
+/// The first node of a zone to return must not receive the replicas of those that are still starting, nor the last
+/// one to survive those of all others.
+fn is_established(
+    cluster: &Cluster,
+    replicas: &Replicas,
+    shard: &Shard,
+    source: usize,
+    target: usize,
+) -> bool {
     is_repair_urgent(cluster, shard, source)
         || cluster.nodes[source].state.mode == NodeMode::Decommissioning
         || cluster.nodes[target].is_live_for(cluster.settings.node_repair_delay)
+            && replicas.can_absorb_voter(shard, target)
+}
+
+/// Promoting the extra copy in place of a live voter would leave the shard with one copy fewer.
+fn is_eligible_target(
+    cluster: &Cluster,
+    replicas: &Replicas,
+    shard: &Shard,
+    source: usize,
+    target: usize,
+) -> bool {
+    let is_copy_lost =
+        cluster.nodes[source].is_live() && shard.descriptor.extra_copy == Some(cluster.nodes[target].id);
+    !is_copy_lost && is_established(cluster, replicas, shard, source, target)
 }
 
 /// Iterates over all nodes that can take the replica of `shard` on `source`.
@@ -179,7 +210,7 @@ pub fn iter_zone_targets(
 ) -> impl Iterator<Item = usize> {
     let zone = cluster.zones[cluster.nodes[source].zone].iter().copied();
     zone.filter(move |&target| {
-        replicas.can_hold(shard, target) && is_established(cluster, shard, source, target)
+        replicas.can_hold(shard, target) && is_eligible_target(cluster, replicas, shard, source, target)
     })
 }
 
@@ -187,13 +218,15 @@ pub fn iter_zone_targets(
 fn choose_target(cluster: &Cluster, replicas: &Replicas, shard: &Shard, source: usize) -> Option<usize> {
     let extra_copy = shard.descriptor.extra_copy.and_then(|node_id| cluster.find_node(node_id));
     let is_promotable = |&node: &usize| {
-        cluster.nodes[node].zone == cluster.nodes[source].zone && cluster.nodes[node].is_available()
+        cluster.nodes[node].zone == cluster.nodes[source].zone
+            && cluster.nodes[node].is_available()
+            && !cluster.nodes[source].is_live()
     };
     if let Some(target) = extra_copy.filter(is_promotable) {
         return Some(target);
     }
     let mut targets = replicas.list_targets(shard, source);
-    targets.retain(|&target| is_established(cluster, shard, source, target));
+    targets.retain(|&target| is_eligible_target(cluster, replicas, shard, source, target));
     if targets.is_empty() {
         targets.extend(iter_zone_targets(cluster, replicas, shard, source));
     }

@@ -8,6 +8,7 @@ use zonemeta_protocol::{ChangeReason, ReplicaMove, ShardChange};
 use super::cluster::{Cluster, Shard};
 use super::peers::Peers;
 use super::plan::Plan;
+use super::repair::is_low_on_space;
 use super::{compute_penalty, divide_or_zero};
 use crate::{DiskSpace, ZONE_COUNT};
 
@@ -31,6 +32,8 @@ const MIN_BALANCED_DISK_USE: f64 = 0.3;
 const DISTANT_TARGET_COUNT: usize = 4;
 /// Prefers existing peers among targets that are otherwise equal.
 const NEW_PEER_PRICE: f64 = 0.002;
+/// While most of a zone is down, repair gives a node at most this many times its usual share of the zone's voters.
+const MAX_SURVIVOR_SHARE: f64 = 3.0;
 
 #[derive(Clone, Copy)]
 pub struct Move {
@@ -47,6 +50,10 @@ pub struct Replicas<'a> {
     scales: Vec<Amounts>,
     /// By node: the bytes that it can still receive.
     spare_bytes: Vec<u64>,
+    /// By zone: whether a shard with one live voter waits for a second there. Such a zone gets no extra copy.
+    pub has_waiting_voter: [bool; ZONE_COUNT],
+    /// By zone, if most of it is down: the limit from `MAX_SURVIVOR_SHARE`.
+    max_counts_per_core: [Option<f64>; ZONE_COUNT],
     is_move_source: Vec<bool>,
     /// By zone: the available nodes that are not above their share, emptiest first.
     emptiest_nodes: [Vec<usize>; ZONE_COUNT],
@@ -72,6 +79,13 @@ impl<'a> Replicas<'a> {
                 .iter()
                 .map(|node| node.state.disk.map_or(u64::MAX, DiskSpace::compute_spare_bytes))
                 .collect(),
+            has_waiting_voter: Default::default(),
+            max_counts_per_core: std::array::from_fn(|zone| {
+                let cores: f64 = cluster.zones[zone].iter().map(|&node| cluster.nodes[node].cores).sum();
+                cluster
+                    .is_zone_mostly_down(zone)
+                    .then(|| MAX_SURVIVOR_SHARE * cluster.shards.len() as f64 / cores)
+            }),
             is_move_source: vec![false; node_count],
             emptiest_nodes: Default::default(),
             price_scale: divide_or_zero(node_count as f64, (ZONE_COUNT * cluster.shards.len()) as f64),
@@ -112,7 +126,23 @@ impl<'a> Replicas<'a> {
     }
 
     pub fn reserve_space(&mut self, shard: &Shard, node: usize) {
-        self.spare_bytes[node] = self.spare_bytes[node].saturating_sub(shard.get_size_bytes());
+        if self.cluster.find_complete_extra_copy(shard) != Some(node) {
+            self.spare_bytes[node] = self.spare_bytes[node].saturating_sub(shard.get_size_bytes());
+        }
+    }
+
+    pub fn get_spare_bytes(&self, node: usize) -> u64 {
+        self.spare_bytes[node]
+    }
+
+    /// Whether `target` may take one more voter of a node that is down. Unlike an extra copy, a voter cannot be dropped
+    /// when its disk fills, so the few survivors of a zone take a limited number, and keep room for their data to double.
+    pub fn can_absorb_voter(&self, shard: &Shard, target: usize) -> bool {
+        let (node, amounts) = (&self.cluster.nodes[target], self.amounts[target]);
+        self.max_counts_per_core[node.zone].is_none_or(|max_count_per_core| {
+            amounts[COUNT] < max_count_per_core * node.cores
+                && self.spare_bytes[target] as f64 > amounts[BYTES] + 2.0 * shard.get_size_bytes() as f64
+        })
     }
 
     pub fn has_space(&self, shard: &Shard, node: usize) -> bool {
@@ -199,7 +229,10 @@ impl<'a> Replicas<'a> {
     }
 
     pub fn can_hold(&self, shard: &Shard, target: usize) -> bool {
-        self.cluster.nodes[target].is_available() && self.has_space(shard, target)
+        let node = &self.cluster.nodes[target];
+        let has_rows =
+            || self.cluster.find_complete_extra_copy(shard) == Some(target) && !is_low_on_space(node);
+        node.is_available() && (self.has_space(shard, target) || has_rows())
     }
 
     /// Returns the decrease in the node's penalty when it gains (`sign` 1) or loses (-1) a replica.

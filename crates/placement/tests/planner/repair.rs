@@ -113,6 +113,8 @@ fn replace_a_lost_extra_copy() {
     model.run_rounds(1_000);
     model.set_modes(&[NodeId(5)], NodeMode::Decommissioning);
     model.run_until_still(100);
+    model.stop_nodes(&[NodeId(5)]);
+    model.run_until_still(100);
     assert_eq!(model.iter_replicas(NodeId(5)).count(), 0);
     assert!(model.input.map.iter_groups().all(|shard| shard.extra_copy.is_some()));
 }
@@ -190,5 +192,65 @@ fn cancel_other_copies_for_the_rebuild_of_a_shard_with_one_live_voter() {
         model.max_copy_rounds = 3;
         model.run_rounds(40);
         assert_eq!(model.input.map.iter_groups().filter(|shard| shard.nodes.contains(&failed)).count(), 0);
+    }
+}
+
+#[test]
+fn keep_extra_copies_of_live_node_until_its_decommission_loses_no_third_copy() {
+    let (mut model, node_id) = (Model::new([4; 3], 16, 3), NodeId(5));
+    model.stop_nodes(&model.list_zone(0));
+    model.run_rounds(1_000);
+    model.set_modes(&[node_id], NodeMode::Decommissioning);
+    for _ in 0..100 {
+        model.run_round();
+        assert!(model.input.loads.values().all(|load| load.is_extra_copy_complete), "round {}", model.round);
+    }
+    let blockers = zonemeta_placement::find_blockers(&model.input, &[node_id]);
+    assert_eq!(Vec::from_iter(blockers.iter().map(|blocker| blocker.cause)), [BlockerCause::HoldsStandby]);
+    model.start_nodes(&model.list_zone(0));
+    model.run_until_still(100);
+    assert_eq!(model.iter_replicas(node_id).count(), 0);
+}
+
+fn limit_disks(model: &mut Model, node_ids: &[NodeId], shard_count: u64) {
+    model.shards.iter_mut().for_each(|shard| shard.size_bytes = 1 << 30);
+    model.disk_bytes = node_ids.iter().map(|&node_id| (node_id, shard_count << 30)).collect();
+}
+
+#[test]
+fn promote_or_drop_extra_copies_that_take_the_space_of_a_second_voter() {
+    let mut model = Model::new([3; 3], 16, 0);
+    let zone = model.list_zone(0);
+    limit_disks(&mut model, &zone, 84);
+    model.stop_nodes(&model.list_zone(2));
+    model.has_standbys = true;
+    model.run_rounds(1_100);
+    model.stop_nodes(&zone[..1]);
+    model.run_rounds(200);
+    assert_eq!(model.iter_replicas(zone[0]).filter(|shard| shard.nodes.contains(&zone[0])).count(), 0);
+}
+
+#[test]
+fn limit_voters_that_last_node_of_zone_receives() {
+    for (zone_size, disk_shard_count, expected_counts) in
+        [(3, 1000, 145..=145), (12, 1000, 140..=145), (12, 160, 60..=80)]
+    {
+        let mut model = Model::new([zone_size; 3], 16, 0);
+        let zone = model.list_zone(0);
+        limit_disks(&mut model, &zone, disk_shard_count);
+        model.stop_nodes(&zone[1..]);
+        model.run_rounds(1_100);
+        let replica_count = model.iter_replicas(zone[0]).count();
+        assert!(
+            expected_counts.contains(&replica_count),
+            "{replica_count} replicas in a zone of {zone_size}"
+        );
+        assert!(
+            model
+                .input
+                .map
+                .iter_groups()
+                .all(|shard| shard.nodes.contains(&zone[0]) || shard.extra_copy.is_some())
+        );
     }
 }
