@@ -16,6 +16,10 @@ permit and on the repair rate, and came too seldom for a follower to keep up wit
 **Safety.** No quorum or vote changes. The follower copies only entries that the sender knows as committed in the follower's term, so they
 are in its leader's log, and it acknowledges nothing. A standby raises its commit index only to an entry that it holds with the same term.
 
+**The first fix was incomplete.** A later seed had the entries in three pieces: a complete voter's log, the other voter's tail, and the standbys. Those had released
+the tail's last entry, which its holder had acknowledged but did not know as committed, so nobody passed it on. A voter with a tail now learns that from a standby:
+a log that contains a committed entry has only committed entries before it. The test is `repair_only_current_copy_through_tail_whose_last_entry_is_not_known_as_committed`.
+
 **Also changed.** Each announcement started a sequence of requests that duplicate answers kept alive, so repeated announcements would have
 multiplied the traffic of a long handoff. A sequence now continues only while the commit index rises. A follower under write pressure
 drops these entries as it drops appends.

@@ -51,3 +51,26 @@ fn repair_only_current_copy_under_steady_writes() {
     cluster.write_until(20 * MILLISECOND, |cluster| is_repaired(cluster, leader));
     assert_recovery_without_standbys(&mut cluster);
 }
+
+#[test]
+fn repair_only_current_copy_through_tail_whose_last_entry_is_not_known_as_committed() {
+    let Outage { mut cluster, leader, follower, absent, .. } = start_with_standbys(force_snapshots);
+    cluster.put_values(SHARD, 30, 2);
+    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    cluster[absent].power_on();
+    cluster.run_for(3 * SECOND);
+    cluster[follower].power_off();
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.sum_statistic(&[absent], |statistics| statistics.tail_count) > 0);
+    cluster.put_values(SHARD, 15, 3);
+    // The standbys release the tail's last entry, whose commit the voter never learns.
+    cluster.run_for(5 * MILLISECOND);
+    cluster[absent].power_off();
+    cluster.put_values(SHARD, 15, 4);
+    cluster.run_for(2 * SECOND);
+    damage_rows(&cluster, leader);
+    cluster.network.remove_all_rules();
+    [follower, absent].into_iter().for_each(|node_id| cluster[node_id].power_on());
+    cluster.wait_until("the rows are repaired", |cluster| is_repaired(cluster, leader));
+    assert_recovery_without_standbys(&mut cluster);
+}

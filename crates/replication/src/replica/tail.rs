@@ -109,6 +109,9 @@ impl Replica {
                 self.raft.commit_known_entry(committed);
                 self.share_tail(context)
             }
+            TailMessage::Entries(entries) if self.header.is_installing => {
+                self.learn_tail_commit(context, from, entries)
+            }
             TailMessage::Entries(entries) => self.handle_tail_entries(context, from, entries),
             TailMessage::Request { last_entry, matched_index } => {
                 self.handle_tail_request(context, from, last_entry, matched_index)

@@ -160,6 +160,26 @@ impl Replica {
         }
     }
 
+    /// A standby releases what this incomplete replica has acknowledged, which can be more than it knows as committed
+    /// and would pass on. The standby's answer starts at a committed entry that closes that gap.
+    pub(super) fn learn_tail_commit(
+        &mut self,
+        context: &mut ReplicaContext,
+        from: ReplicaId,
+        tail: TailEntries,
+    ) {
+        if !from.is_standby() || tail.term != self.raft.get_term() {
+            return;
+        }
+        if tail.previous.index <= tail.commit_index {
+            self.raft.commit_known_entry(tail.previous);
+        }
+        let commit_index = self.raft.get_commit_index();
+        if tail.entries.is_empty() && commit_index < self.raft.get_last_index().min(tail.commit_index) {
+            self.request_tail(context, from, commit_index);
+        }
+    }
+
     fn request_tail(&self, context: &mut ReplicaContext, to: ReplicaId, matched_index: u64) {
         let (term, index) = self.raft.get_log_end();
         self.send_tail_message(
