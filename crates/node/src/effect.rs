@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use zonemeta_liveness::{LivenessView, WorkerReport};
-use zonemeta_protocol::{Error, MonotonicTime, NodeId, Operation, Output, Request, Response, ShardId};
+use zonemeta_protocol::{Error, Flow, MonotonicTime, NodeId, Operation, Output, Request, Response, ShardId};
 use zonemeta_replication::{ChildReplica, JobOutput, ReadOutput, ReplicaId};
 use zonemeta_storage::{DiskSpace, Engine, LogPosition, StorageError, StorageResult};
 
 use crate::PeerFrame;
 use crate::admission::ReadPermit;
+use crate::read_job::RequestJob;
 
 /// Chosen by the host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -73,6 +74,7 @@ type JobFunction = dyn FnOnce(&dyn Engine) -> StorageResult<JobResult> + Send;
 /// Work that may block on the disk.
 pub struct Job {
     is_foreground: bool,
+    is_long_read: bool,
     function: Box<JobFunction>,
 }
 
@@ -81,7 +83,18 @@ impl Job {
         is_foreground: bool,
         function: impl FnOnce(&dyn Engine) -> StorageResult<JobResult> + Send + 'static,
     ) -> Job {
-        Job { is_foreground, function: Box::new(function) }
+        Job { is_foreground, is_long_read: false, function: Box::new(function) }
+    }
+
+    pub(crate) fn from_long_read(
+        function: impl FnOnce(&dyn Engine) -> StorageResult<JobResult> + Send + 'static,
+    ) -> Job {
+        Job { is_long_read: true, ..Job::new(true, function) }
+    }
+
+    /// Whether this foreground job may run for seconds, so that no other may be batched with it.
+    pub fn is_long_read(&self) -> bool {
+        self.is_long_read
     }
 
     /// Whether a request waits for the job. Other jobs may block for seconds, and need their own threads.
@@ -107,11 +120,22 @@ pub(crate) fn catch_damage<T>(result: StorageResult<T>) -> StorageResult<Option<
 /// An `output` is from [`catch_damage`].
 pub(crate) enum JobResult {
     Read { shard_id: ShardId, service_id: u64, output: Option<ReadOutput>, permit: Option<ReadPermit> },
+    WorkLimitExceeded { job: Box<RequestJob>, permit: Option<ReadPermit> },
+    LongRead(Flow, Box<JobResult>),
     Replica { shard_id: ShardId, replica_id: ReplicaId, output: Option<JobOutput> },
     CheckpointFlushed,
     RecoveryFlushed(Vec<ChildReplica>),
     DiskSpace(DiskSpace),
     Done,
+}
+
+impl JobResult {
+    pub fn find_permit_mut(&mut self) -> Option<&mut Option<ReadPermit>> {
+        match self {
+            JobResult::Read { permit, .. } | JobResult::WorkLimitExceeded { permit, .. } => Some(permit),
+            _ => None,
+        }
+    }
 }
 
 impl fmt::Debug for Job {

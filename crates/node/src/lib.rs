@@ -14,6 +14,7 @@ mod load;
 mod log_writer;
 mod open;
 mod peer_frame;
+mod read_job;
 mod redirect;
 mod service;
 mod settings;

@@ -23,10 +23,14 @@ const FAILOVER_SILENCES: Range<Duration> = Duration::from_millis(150)..Duration:
 /// A held request is rejected this long before its timeout, so that its client knows that it was not executed. It
 /// covers a tick and the round trip.
 const REJECTION_MARGIN: Duration = Duration::from_millis(75);
+/// Bounds the work for a caller that has a long timeout and has left.
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(10);
 
 pub(crate) struct AdmittedRequest {
     pub caller: Caller,
     pub request: ShardRequest,
+    /// Ends a wait for a key or for a read thread. It leaves a quarter of the timeout for the commit.
+    pub queue_deadline: MonotonicTime,
     hold_until: MonotonicTime,
     failover_hold_until: MonotonicTime,
 }
@@ -35,7 +39,9 @@ impl AdmittedRequest {
     pub fn new(caller: Caller, Arrival { request, received_at, timeout, .. }: Arrival) -> AdmittedRequest {
         let failover_hold_until = received_at + timeout.saturating_sub(REJECTION_MARGIN);
         let hold_until = failover_hold_until.min(received_at + MAX_HOLD_TIME);
-        AdmittedRequest { caller, request, hold_until, failover_hold_until }
+        let queue_time = (timeout - timeout / 4).saturating_sub(REJECTION_MARGIN);
+        let queue_deadline = received_at + queue_time.min(MAX_QUEUE_TIME);
+        AdmittedRequest { caller, request, queue_deadline, hold_until, failover_hold_until }
     }
 
     /// Returns whether the request may wait for a leader, after extending `hold_until` if one has just failed.
@@ -101,8 +107,8 @@ impl Shard {
         }
     }
 
-    /// Drops the service if it is `service_id`, because its state machine has lost a read to a damaged block. The next
-    /// one starts once all its proposals are applied.
+    /// Drops the service if it is `service_id`, because its state machine has lost a read that every request
+    /// needs to a damaged block. The next one starts once all its proposals are applied.
     pub fn restart_service(&mut self, effect_buffer: &mut EffectBuffer, service_id: u64) {
         if let Some(mut service) = self.service.take_if(|service| service.id == service_id) {
             service.reject_callers(effect_buffer);
@@ -146,16 +152,8 @@ impl Shard {
             && (is_confirmed || self.replica.is_quorum_responsive(context))
         {
             if is_confirmed || matches!(admitted.request, ShardRequest::Write(_)) {
-                let AdmittedRequest { caller, request, .. } = admitted;
                 let replica = &mut self.replica;
-                return service.handle_request(
-                    context,
-                    replica,
-                    effect_buffer,
-                    caller,
-                    request,
-                    is_confirmed,
-                );
+                return service.handle_request(context, replica, effect_buffer, admitted, is_confirmed);
             }
             self.unconfirmed.push_back((self.replica.request_round(), admitted));
             return Ok(());
@@ -221,6 +219,7 @@ impl Shard {
         if !self.replica.has_lease(context) && !self.replica.probe_quorum(context) {
             service.reject_callers(effect_buffer);
         }
+        service.reject_expired_requests(context, &self.replica, effect_buffer);
         true
     }
 

@@ -11,7 +11,7 @@ use zonemeta_protocol::{
 use zonemeta_replication::{MachineContext, ReplyId};
 use zonemeta_storage::{RowReader, ScanStep, StorageResult, WriteBatchBuilder};
 
-use crate::machine::{ObjectMachine, ReadResult, start_read};
+use crate::machine::{ObjectMachine, ReadResult, start_request_read};
 use crate::pipeline::{Sequenced, Waiter};
 use crate::reconciliation::ReconciledState;
 use crate::rows::{
@@ -160,7 +160,7 @@ impl ObjectMachine {
             context.effects.responses.push((reply_id, Ok(self.build_bucket_reply(layout, status, false))));
         } else {
             let range = self.range.clone();
-            start_read(context, move |reader| {
+            start_request_read(context, reply_id, move |reader| {
                 let is_empty = is_bucket_empty(reader, layout, &range)?;
                 Ok(ReadResult::Emptiness(EmptinessCheck { reply_id, layout, status, is_empty }))
             });
@@ -182,10 +182,10 @@ impl ObjectMachine {
                 state,
                 is_empty,
                 version_counter: 0,
-                shard_end: range.end,
+                shard_end: range.end.clone(),
             })
         });
-        start_read(context, job);
+        start_request_read(context, reply_id, job);
     }
 
     pub(crate) fn handle_emptiness(&mut self, context: &mut MachineContext<'_>, check: EmptinessCheck) {

@@ -65,7 +65,7 @@ impl ObjectMachine {
     ) {
         let filter = self.build_age_filter(context).with_min_age(min_age_ms);
         let (shard_end, memory) = (self.range.end.clone(), self.memory.clone());
-        start_snapshot_read(context, move |reader| {
+        start_snapshot_read(context, reply_id, move |reader| {
             let (response, empty_rows) = scan_garbage(reader, &scan, &shard_end, filter)?;
             Ok(ReadResult::Garbage(GarbageScan {
                 reply_id,
@@ -113,9 +113,9 @@ impl ObjectMachine {
         let is_deleted = self.is_deletion_applied(get_bucket_id(&scan.range.start));
         let (time, end) = (self.clock.time, scan.range.end.min(self.range.end.clone()));
         let (horizon_ms, used_end_ms) = (time.horizon_ms, time.find_used_end_ms());
-        start_snapshot_read(context, move |reader| {
+        start_snapshot_read(context, reply_id, move |reader| {
             // The catalog stores one bound, so only this shard can expire purged IDs above `horizon_ms`.
-            let (mut has_rows, mut reached) = (!is_deleted || time.has_purged_above_horizon(), end);
+            let (mut has_rows, mut reached) = (!is_deleted || time.has_purged_above_horizon(), end.clone());
             for family in [GARBAGE_FAMILY, OUTCOME_FAMILY] {
                 let [start, end] =
                     [&scan.range.start, &reached].map(|bound| rows::encode_position_key(family, bound));

@@ -7,21 +7,26 @@
 //!
 //! History, upload and part rows are not tracked while in flight. A write that reads them waits for the
 //! earlier proposals to be applied instead, so each key commits at most one such write per round trip.
+//! The requests that wait for a key are limited in number, and the node rejects each before its timeout.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use zonemeta_protocol::{Condition, Mutation, Position, Rejection, Uuid};
-use zonemeta_replication::{MachineContext, ReplyId};
-use zonemeta_storage::{CachedRead, StorageResult};
+use zonemeta_replication::{MachineContext, ReplyId, RequestRead, RequestReadFunction};
+use zonemeta_storage::{CachedRead, RowReader, StorageResult};
 
 use crate::digest::{RequestDigest, hash_write};
-use crate::machine::{ObjectMachine, ReadResult, start_read};
+use crate::machine::{ObjectMachine, ReadResult};
 use crate::memory::{RequestMemory, Reservation};
 use crate::pipeline::{Sequence, Sequenced, Waiter};
 use crate::record_row::{RecordRow, StoredDigest};
 use crate::related_rows::RelatedRows;
 use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY, RECORD_FAMILY, StoredOutcome};
+
+/// Two full batches. Small requests then hold about a seventh of a worker's budget for writes.
+const MAX_KEY_QUEUE_LENGTH: usize = 2048;
+pub(crate) const QUEUE_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 100 };
 
 /// A request that may change a key's rows.
 pub(crate) struct KeyRequest {
@@ -140,20 +145,33 @@ impl Lookup {
         Ok(true)
     }
 
-    pub fn start_job(mut self, context: &mut MachineContext<'_>, memory: RequestMemory) {
-        start_read(context, move |reader| {
-            self.read_rows(|key| reader.get(key).map(CachedRead::Ready))?;
-            if let Some(write) = self.request.find_related_write() {
-                let has_record = self.rows.record.value.is_some();
-                let related = RelatedRows::read_rows(reader, &self.request.position, write, has_record)?;
-                self.rows.related = Some(Box::new(related));
+    /// Can be repeated after an error.
+    fn read_all_rows(&mut self, reader: &dyn RowReader, memory: &RequestMemory) -> StorageResult<()> {
+        self.read_rows(|key| reader.get(key).map(CachedRead::Ready))?;
+        if let Some(write) = self.request.find_related_write() {
+            let has_record = self.rows.record.value.is_some();
+            let related = RelatedRows::read_rows(reader, &self.request.position, write, has_record)?;
+            self.rows.related = Some(Box::new(related));
+        }
+        self.reservation = memory.read_results.reserve_bytes(self.rows.estimate_size_bytes());
+        if self.reservation.is_err() {
+            self.rows = KeyRows::EMPTY;
+        }
+        Ok(())
+    }
+
+    pub fn start_job(self, context: &mut MachineContext<'_>, memory: RequestMemory) {
+        let (reply_id, blocked_key) = (self.request.reply_id, Some(self.request.position.clone()));
+        let mut unfinished = Some(self);
+        let function: RequestReadFunction = Box::new(move |reader| {
+            let mut lookup = unfinished.take().expect("only a failed read is repeated");
+            if let Err(error) = lookup.read_all_rows(reader, &memory) {
+                unfinished = Some(lookup);
+                return Err(error);
             }
-            self.reservation = memory.read_results.reserve_bytes(self.rows.estimate_size_bytes());
-            if self.reservation.is_err() {
-                self.rows = KeyRows::EMPTY;
-            }
-            Ok(ReadResult::Lookup(self))
+            Ok(Box::new(ReadResult::Lookup(lookup)))
         });
+        context.effects.request_reads.push(RequestRead { reply_id, snapshot: None, blocked_key, function });
     }
 }
 
@@ -164,7 +182,11 @@ impl ObjectMachine {
         request: KeyRequest,
     ) -> StorageResult<()> {
         if let Some(queue) = self.blocked_keys.get_mut(&request.position) {
-            queue.push_back(request);
+            if queue.len() < MAX_KEY_QUEUE_LENGTH {
+                queue.push_back(request);
+            } else {
+                context.effects.responses.push((request.reply_id, Err(QUEUE_REJECTION)));
+            }
         } else if let Some(position) = self.start_lookup(context, request)? {
             self.blocked_keys.insert(position, VecDeque::new());
         }
@@ -176,8 +198,17 @@ impl ObjectMachine {
         context: &mut MachineContext<'_>,
         lookup: Lookup,
     ) -> StorageResult<()> {
-        let mut queue = self.blocked_keys.remove(&lookup.request.position).expect("a lookup blocks its key");
         self.finish_lookup(context, &lookup)?;
+        self.unblock_key(context, &lookup.request.position)
+    }
+
+    /// Serves the requests that wait for the key at `position`, until one needs a read job.
+    pub(crate) fn unblock_key(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        position: &Position,
+    ) -> StorageResult<()> {
+        let mut queue = self.blocked_keys.remove(position).expect("a lookup blocks its key");
         while let Some(request) = queue.pop_front() {
             if let Some(position) = self.start_lookup(context, request)? {
                 self.blocked_keys.insert(position, queue);

@@ -10,7 +10,10 @@ use zonemeta_protocol::{
     BucketState, KeyQuery, PROBE_ATTEMPT, Position, PositionRange, Rejection, Reply, ScanKind, ScanRequest,
     ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid, WriteRequest,
 };
-use zonemeta_replication::{MachineContext, Proposal, ReadOutput, ReplyId, StateMachine};
+use zonemeta_replication::{
+    MachineContext, MachineEffects, Proposal, ReadOutput, ReplyId, RequestRead, RequestReadFunction,
+    StateMachine,
+};
 use zonemeta_storage::{CachedRead, RowReader, StorageResult};
 
 use crate::buckets::{BucketStatus, BucketTable, EmptinessCheck};
@@ -18,7 +21,7 @@ use crate::directory_cache::DirectoryCache;
 use crate::empty_ranges::{EmptyRanges, WatchId};
 use crate::garbage::GarbageScan;
 use crate::in_flight::InFlightRows;
-use crate::lookup::{KeyAction, KeyRequest, KeyWrite, Lookup};
+use crate::lookup::{KeyAction, KeyRequest, KeyWrite, Lookup, QUEUE_REJECTION};
 use crate::machine_state::MachineState;
 use crate::memory::{RequestMemory, Reservation};
 use crate::outcome_filter::OutcomeFilter;
@@ -63,16 +66,17 @@ impl RequestMemory {
     }
 
     /// Returns a read job that answers `reply_id` with the result of `read_reply`.
-    pub(crate) fn build_reply_job<F: FnOnce(&dyn RowReader) -> StorageResult<Reply>>(
+    pub(crate) fn build_reply_job<F: FnMut(&dyn RowReader) -> StorageResult<Reply>>(
         &self,
         reply_id: ReplyId,
-        read_reply: F,
-    ) -> impl FnOnce(&dyn RowReader) -> StorageResult<ReadResult> + use<F> {
+        mut read_reply: F,
+    ) -> impl FnMut(&dyn RowReader) -> StorageResult<ReadResult> + use<F> {
         let memory = self.clone();
         move |reader| Ok(ReadResult::Reply(reply_id, memory.reserve_reply(read_reply(reader)?)))
     }
 }
 
+/// For a read that belongs to no request. If it meets a damaged block, the node replaces the machine.
 pub(crate) fn start_read(
     context: &mut MachineContext<'_>,
     job: impl FnOnce(&dyn RowReader) -> StorageResult<ReadResult> + Send + 'static,
@@ -80,13 +84,31 @@ pub(crate) fn start_read(
     context.effects.reads.push(Box::new(|reader| Ok(Box::new(job(reader)?))));
 }
 
-/// Like [`start_read`], for a job that needs all its reads to be of one instant.
+fn build_request_read(
+    reply_id: ReplyId,
+    mut job: impl FnMut(&dyn RowReader) -> StorageResult<ReadResult> + Send + 'static,
+) -> RequestRead {
+    let function: RequestReadFunction = Box::new(move |reader| Ok(Box::new(job(reader)?)));
+    RequestRead { reply_id, snapshot: None, blocked_key: None, function }
+}
+
+/// `job` may be called again after it has returned an error.
+pub(crate) fn start_request_read(
+    context: &mut MachineContext<'_>,
+    reply_id: ReplyId,
+    job: impl FnMut(&dyn RowReader) -> StorageResult<ReadResult> + Send + 'static,
+) {
+    context.effects.request_reads.push(build_request_read(reply_id, job));
+}
+
+/// Like [`start_request_read`], for a job that needs all its reads to be of one instant.
 pub(crate) fn start_snapshot_read(
     context: &mut MachineContext<'_>,
-    job: impl FnOnce(&dyn RowReader) -> StorageResult<ReadResult> + Send + 'static,
+    reply_id: ReplyId,
+    job: impl FnMut(&dyn RowReader) -> StorageResult<ReadResult> + Send + 'static,
 ) {
-    let snapshot = Arc::clone(context.engine).create_snapshot();
-    start_read(context, move |_| job(&*snapshot));
+    let snapshot = Some(Arc::clone(context.engine).create_snapshot());
+    context.effects.request_reads.push(RequestRead { snapshot, ..build_request_read(reply_id, job) });
 }
 
 /// The progress of loading the bucket table, which every request needs.
@@ -290,8 +312,9 @@ fn serve_get(
     match context.engine.get_cached(&key)? {
         CachedRead::Ready(value) => context.effects.responses.push((reply_id, Ok(build_reply(value)?))),
         CachedRead::WouldBlock => {
-            start_read(
+            start_request_read(
                 context,
+                reply_id,
                 memory.build_reply_job(reply_id, move |reader| build_reply(reader.get(&key)?)),
             );
         }
@@ -338,6 +361,34 @@ impl StateMachine for ObjectMachine {
             ReadResult::Garbage(scan) => self.handle_garbage_scan(context, scan),
         }
         Ok(())
+    }
+
+    fn handle_failed_read(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        read: RequestRead,
+        rejection: Rejection,
+    ) -> StorageResult<()> {
+        context.effects.responses.push((read.reply_id, Err(rejection)));
+        read.blocked_key.map_or(Ok(()), |position| self.unblock_key(context, &position))
+    }
+
+    fn reject_expired_requests(
+        &mut self,
+        effects: &mut MachineEffects,
+        is_expired: &dyn Fn(ReplyId) -> bool,
+    ) {
+        let mut keep_request = |reply_id| {
+            let is_rejected = is_expired(reply_id);
+            effects.responses.extend(is_rejected.then_some((reply_id, Err(QUEUE_REJECTION))));
+            !is_rejected
+        };
+        for queue in self.blocked_keys.values_mut() {
+            queue.retain(|request| keep_request(request.reply_id));
+        }
+        if let LoadState::Loading(requests) = &mut self.load_state {
+            requests.retain(|&(reply_id, _)| keep_request(reply_id));
+        }
     }
 
     fn take_proposal(&mut self, _context: &mut MachineContext<'_>) -> Option<Proposal> {

@@ -13,7 +13,7 @@ use zonemeta_storage::{Engine, RowReader, RowVisitor, ScanEnd, ScanStep, Storage
 
 use crate::empty_ranges::find_empty_end;
 use crate::garbage::find_excluded_bytes;
-use crate::machine::{ObjectMachine, ReadResult, start_read, start_snapshot_read};
+use crate::machine::{ObjectMachine, ReadResult, start_request_read, start_snapshot_read};
 use crate::record_row::RecordRow;
 use crate::rows::{RECORD_FAMILY, encode_position_key};
 use crate::upload_reads::{read_parts, scan_uploads};
@@ -54,8 +54,9 @@ impl ObjectMachine {
         match scan.kind {
             ScanKind::Objects => self.start_object_scan(context, reply_id, scan),
             ScanKind::Uploads => {
-                start_read(
+                start_request_read(
                     context,
+                    reply_id,
                     self.memory.build_reply_job(reply_id, move |reader| {
                         scan_uploads(reader, &scan, &shard_end).map(Reply::Scan)
                     }),
@@ -63,6 +64,7 @@ impl ObjectMachine {
             }
             ScanKind::Versions { include_content } => start_snapshot_read(
                 context,
+                reply_id,
                 self.memory.build_reply_job(reply_id, move |reader| {
                     scan_versions(reader, &scan, &shard_end, include_content).map(Reply::Scan)
                 }),
@@ -93,9 +95,9 @@ impl ObjectMachine {
         let watch_id =
             self.empty_ranges.start_watch(&start, &scan.range.end, self.in_flight_records.iter_keys());
         let memory = self.memory.clone();
-        start_read(context, move |reader| {
+        start_request_read(context, reply_id, move |reader| {
             let response = scan_objects(reader, &scan, &shard_end)?;
-            let empty_end = find_empty_end(&response).min(shard_end);
+            let empty_end = find_empty_end(&response).min(shard_end.clone());
             Ok(ReadResult::ObjectScan(
                 reply_id,
                 memory.reserve_reply(Reply::Scan(response)),
@@ -110,11 +112,12 @@ impl ObjectMachine {
         context: &mut MachineContext<'_>,
         reply_id: ReplyId,
         position: Position,
-        query: KeyQuery,
+        mut query: KeyQuery,
     ) {
         let age_filter = self.build_age_filter(context);
         start_snapshot_read(
             context,
+            reply_id,
             self.memory.build_reply_job(reply_id, move |reader| {
                 Ok(match query {
                     KeyQuery::Version(version) => Reply::Record(read_version(reader, &position, version)?),
@@ -127,14 +130,14 @@ impl ObjectMachine {
                             max_parts as usize,
                         )?)
                     }
-                    KeyQuery::FilterGarbage { mut locations, min_age_ms } => {
+                    KeyQuery::FilterGarbage { ref mut locations, min_age_ms } => {
                         let (candidates, filter) =
                             (locations.iter().collect(), age_filter.with_min_age(min_age_ms));
                         find_excluded_bytes(reader, &position, &candidates, filter)?.map_or(
                             Reply::Done,
                             |excluded| {
-                                excluded.subtract_from(&mut locations);
-                                Reply::Locations(locations)
+                                excluded.subtract_from(locations);
+                                Reply::Locations(std::mem::take(locations))
                             },
                         )
                     }

@@ -5,7 +5,7 @@
 
 use zonemeta_protocol::{Position, PositionRange, STRIPE_PREFIX_BYTES, get_uuid_time_ms};
 use zonemeta_replication::MachineContext;
-use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageResult};
+use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageError, StorageResult};
 
 use crate::machine::{ObjectMachine, ReadResult, start_read};
 use crate::pipeline::Sequence;
@@ -74,7 +74,14 @@ impl Pass {
             self.row_budget -= row_limit;
             let end = self.end.clone();
             start_read(context, move |reader| {
-                find_expired_rows(reader, &start, &end, horizon_ms, row_limit).map(ReadResult::Sweep)
+                match find_expired_rows(reader, &start, &end, horizon_ms, row_limit) {
+                    // The step is repeated as the row budget allows, until the block is repaired.
+                    Err(StorageError::DamagedRows(_)) => {
+                        Ok(SweepStep { horizon_ms, cursor: Some(start), ..SweepStep::default() })
+                    }
+                    result => result,
+                }
+                .map(ReadResult::Sweep)
             });
         }
     }

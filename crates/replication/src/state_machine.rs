@@ -19,6 +19,19 @@ pub type ReadOutput = Box<dyn Any + Send>;
 /// Runs on the read pool, at any later time, against the rows applied by then.
 pub type ReadJob = Box<dyn FnOnce(&dyn RowReader) -> StorageResult<ReadOutput> + Send>;
 
+pub type RequestReadFunction = Box<dyn FnMut(&dyn RowReader) -> StorageResult<ReadOutput> + Send>;
+
+/// A [`ReadJob`] that serves one request, and whose failure affects no other.
+pub struct RequestRead {
+    pub reply_id: ReplyId,
+    /// What `function` reads instead of the latest rows.
+    pub snapshot: Option<Arc<dyn RowReader>>,
+    /// The key whose later requests wait for this read.
+    pub blocked_key: Option<Position>,
+    /// May be called again after it has returned an error.
+    pub function: RequestReadFunction,
+}
+
 /// The content of one log entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Proposal {
@@ -44,6 +57,8 @@ pub struct MachineEffects {
     pub responses: Vec<(ReplyId, Result<Reply, Rejection>)>,
     /// Each output is passed to [`StateMachine::handle_read_output`], in any order.
     pub reads: Vec<ReadJob>,
+    /// Like `reads`, except for those that are passed to [`StateMachine::handle_failed_read`].
+    pub request_reads: Vec<RequestRead>,
     /// Operations for the node's own client. Their results are discarded.
     pub operations: Vec<Operation>,
 }
@@ -84,6 +99,25 @@ pub trait StateMachine: Send {
         context: &mut MachineContext<'_>,
         output: ReadOutput,
     ) -> StorageResult<()>;
+
+    /// `read` has met a damaged block, or the node has no capacity for it.
+    fn handle_failed_read(
+        &mut self,
+        context: &mut MachineContext<'_>,
+        read: RequestRead,
+        rejection: Rejection,
+    ) -> StorageResult<()> {
+        context.effects.responses.push((read.reply_id, Err(rejection)));
+        Ok(())
+    }
+
+    /// Rejects the requests that wait for their evaluation, and that `is_expired` selects.
+    fn reject_expired_requests(
+        &mut self,
+        _effects: &mut MachineEffects,
+        _is_expired: &dyn Fn(ReplyId) -> bool,
+    ) {
+    }
 
     /// Returns the changes evaluated since the last call, if any. Called until it returns `None`, after each
     /// group of other calls. Proposals commit in order; if one is lost, the machine is dropped.

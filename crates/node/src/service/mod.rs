@@ -1,5 +1,6 @@
 //! A leader's state machine for one term and one range, with the requests that it has not answered yet.
 
+mod reads;
 mod split;
 mod unconfirmed;
 
@@ -20,12 +21,13 @@ use zonemeta_storage::StorageResult;
 
 use self::split::{ProposedSplit, SplitRequest};
 use self::unconfirmed::{PendingRequest, UnconfirmedAnswer};
-use crate::admission::{Caller, EffectBuffer, Sample};
-use crate::effect::{JobResult, catch_damage};
+use crate::Effect;
+use crate::admission::{EffectBuffer, Sample};
 use crate::load::LoadMeter;
+use crate::read_job::FailedRead;
+use crate::shard::AdmittedRequest;
 use crate::shared_map::SharedMap;
 use crate::worker::NodeContext;
-use crate::{Effect, Job};
 
 /// Takes the log index that the request has waited for.
 type BuildReply = fn(&Replica, u64) -> Reply;
@@ -50,6 +52,8 @@ pub(crate) struct Service {
     pub proposal_samples: VecDeque<Sample>,
     /// The flow of the request that the machine is evaluating, which pays for the reads that it starts.
     current_flow: Option<Flow>,
+    /// See [`crate::read_job::RequestJob::long_read_tokens`].
+    long_read_tokens: Arc<()>,
     /// The requests that the replica serves without the machine, each with the log index that it waits for.
     replica_requests: Vec<(u64, ReplyId, BuildReply)>,
     split_requests: VecDeque<SplitRequest>,
@@ -95,6 +99,7 @@ impl Service {
             next_reply_id: 0,
             proposal_samples: VecDeque::new(),
             current_flow: None,
+            long_read_tokens: Arc::default(),
             replica_requests: Vec::new(),
             split_requests: VecDeque::new(),
             proposed_split: None,
@@ -117,8 +122,7 @@ impl Service {
         context: &ReplicaContext,
         replica: &mut Replica,
         effect_buffer: &mut EffectBuffer,
-        caller: Caller,
-        request: ShardRequest,
+        AdmittedRequest { caller, request, queue_deadline, .. }: AdmittedRequest,
         is_confirmed: bool,
     ) -> StorageResult<()> {
         let reply_id = ReplyId(self.next_reply_id);
@@ -126,7 +130,7 @@ impl Service {
         let flow = caller.charge.flow;
         let (_, last_index) = replica.get_last_entry();
         let confirming_index = if is_confirmed { 0 } else { last_index + 1 };
-        self.callers.insert(reply_id, PendingRequest { caller, confirming_index });
+        self.callers.insert(reply_id, PendingRequest { caller, queue_deadline, confirming_index });
         let (log_index, build_reply): (_, BuildReply) = match request {
             ShardRequest::StartVerification => (Ok(replica.propose_verification()), |replica, log_index| {
                 // A recovery can start from the extra copy.
@@ -150,7 +154,12 @@ impl Service {
                 self.load.record_request(context.now.monotonic, &request);
                 self.current_flow = Some(flow);
                 return self.call_machine(context, replica, effect_buffer, |machine, machine_context| {
-                    machine.handle_request(machine_context, reply_id, request)
+                    machine.handle_request(machine_context, reply_id, request)?;
+                    // The next tick may be after the timeout.
+                    if queue_deadline <= context.now.monotonic {
+                        machine.reject_expired_requests(machine_context.effects, &|id| id == reply_id);
+                    }
+                    Ok(())
                 });
             }
         };
@@ -174,11 +183,28 @@ impl Service {
             Ok(request) => self.split_requests.push_back(*request),
             Err(output) => {
                 self.call_machine(context, replica, effect_buffer, |machine, machine_context| {
-                    machine.handle_read_output(machine_context, output)
+                    match output.downcast::<FailedRead>() {
+                        Ok(failed) => machine.handle_failed_read(machine_context, failed.0, failed.1),
+                        Err(output) => machine.handle_read_output(machine_context, output),
+                    }
                 })?
             }
         }
         Ok(())
+    }
+
+    /// Also drops the waiting requests whose callers were rejected.
+    pub fn reject_expired_requests(
+        &mut self,
+        context: &ReplicaContext,
+        replica: &Replica,
+        effect_buffer: &mut EffectBuffer,
+    ) {
+        let is_expired = |reply_id| {
+            self.callers.get(&reply_id).is_none_or(|pending| pending.queue_deadline <= context.now.monotonic)
+        };
+        self.machine.reject_expired_requests(&mut self.machine_effects, &is_expired);
+        self.call_machine(context, replica, effect_buffer, |_, _| ());
     }
 
     /// Proposes what has been requested or evaluated, and passes on the answers that are due.
@@ -241,17 +267,8 @@ impl Service {
             self.answer_request(replica, effect_buffer, reply_id, response);
         }
         self.machine_effects.responses = responses;
-        let MachineEffects { reads, operations, .. } = &mut self.machine_effects;
-        let (shard_id, service_id) = (replica.get_descriptor().id, self.id);
-        let flow = self.current_flow.take();
-        for read in reads.drain(..) {
-            let permit = flow.map(|flow| effect_buffer.start_read_job(context.now.monotonic, flow));
-            let job = Job::new(true, move |engine| {
-                Ok(JobResult::Read { shard_id, service_id, output: catch_damage(read(engine))?, permit })
-            });
-            effect_buffer.read_batch.add_job(job);
-        }
-        effect_buffer.effects.extend(operations.drain(..).map(Effect::RunOperation));
+        self.start_reads(context.now.monotonic, replica.get_descriptor().id, effect_buffer);
+        effect_buffer.effects.extend(self.machine_effects.operations.drain(..).map(Effect::RunOperation));
         result
     }
 

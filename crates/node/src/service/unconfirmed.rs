@@ -3,7 +3,7 @@
 //! A write is evaluated at once, and its commit confirms the leader, so it takes one round trip. Not every answer
 //! follows a commit: a repeated request ID is answered from stored state. Such an answer waits for a round.
 
-use zonemeta_protocol::{Rejection, Reply};
+use zonemeta_protocol::{MonotonicTime, Rejection, Reply};
 use zonemeta_replication::{ConfirmationRound, Replica, ReplicaContext, ReplyId, RoundStatus};
 
 use super::Service;
@@ -11,6 +11,7 @@ use crate::admission::{Caller, EffectBuffer};
 
 pub(super) struct PendingRequest {
     pub caller: Caller,
+    pub queue_deadline: MonotonicTime,
     /// Once this index is applied, a quorum was in the leader's term after the request arrived. Zero if a round has
     /// shown that.
     pub confirming_index: u64,

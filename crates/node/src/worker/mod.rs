@@ -7,6 +7,7 @@ mod control;
 mod damage;
 mod discovery;
 mod leader_hints;
+mod long_reads;
 mod maintenance;
 mod membership;
 mod migration;
@@ -83,6 +84,7 @@ pub struct Worker {
     context: ReplicaContext,
     requests: RequestQueue,
     effect_buffer: EffectBuffer,
+    long_reads: long_reads::LongReads,
     relay: Relay,
     shards: FxHashMap<ShardId, Shard>,
     standbys: Standbys,
@@ -137,6 +139,7 @@ impl Worker {
             batching: Batching::new(node.settings.worker_count),
             pacing: Pacing::default(),
             discovery: Discovery::default(),
+            long_reads: Default::default(),
             relay: Relay::default(),
             damage: DamageState::default(),
             suspension_log: SuspensionLog::default(),
@@ -195,6 +198,7 @@ impl Worker {
             if is_tick_due {
                 self.handle_tick()?;
                 self.expire_relayed_requests();
+                self.reject_expired_long_reads()?;
                 self.advance_shards()?;
             }
             self.drive_checkpoint();
@@ -267,9 +271,7 @@ impl Worker {
     }
 
     fn handle_job_result(&mut self, mut result: JobResult) -> StorageResult<()> {
-        if let JobResult::Read { permit, .. } = &mut result
-            && let Some(permit) = permit.take()
-        {
+        if let Some(permit) = result.find_permit_mut().and_then(Option::take) {
             self.effect_buffer.finish_read_job(self.context.now.monotonic, permit);
         }
         let Some(result) = self.forward_job_result(result) else { return Ok(()) };
@@ -282,6 +284,11 @@ impl Worker {
                     shard.handle_read_output(context, effect_buffer, service_id, output)
                 })
                 .transpose()?;
+            }
+            JobResult::WorkLimitExceeded { job, .. } => self.queue_long_read(*job)?,
+            JobResult::LongRead(flow, result) => {
+                self.finish_long_read(flow);
+                self.handle_job_result(*result)?;
             }
             JobResult::Replica { shard_id, output: None, .. } => self.handle_damaged_read(shard_id, None)?,
             JobResult::Replica { shard_id, replica_id, output: Some(output) } => {

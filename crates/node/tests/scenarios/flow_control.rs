@@ -1,5 +1,7 @@
 //! A follower whose engine is behind slows its leader, but cannot stop it. A congested path gets fewer frames.
 
+mod queues;
+
 use zonemeta_protocol::{
     Location, Mutation, NodeId, ObjectContent, Rejection, ShardId, ShardRequest, WriteRequest,
 };

@@ -95,6 +95,9 @@ impl Shard {
         };
         let result = call(&mut self.machine, &mut context);
         self.read_jobs.extend(effects.reads);
+        for RequestRead { snapshot, mut function, .. } in effects.request_reads {
+            self.read_jobs.push(Box::new(move |reader| function(snapshot.as_deref().unwrap_or(reader))));
+        }
         self.operations.extend(effects.operations);
         for (reply_id, answer) in effects.responses {
             assert!(self.responses.insert(reply_id, answer).is_none(), "{reply_id:?} was answered twice");

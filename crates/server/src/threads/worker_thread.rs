@@ -115,6 +115,7 @@ impl WorkerDriver {
                 send_to_log(LogCommand::Append { worker_index, number, record })
             }
             Effect::ReleaseLog { sequence } => send_to_log(LogCommand::Release { worker_index, sequence }),
+            Effect::Run(job) if job.is_long_read() => services.read_pool.submit_jobs(worker_index, [job]),
             Effect::Run(job) if job.is_foreground() => self.read_jobs.push(job),
             Effect::Run(job) => services.background_pool.submit_jobs(worker_index, [job]),
             Effect::Forward { worker_index, input } => {

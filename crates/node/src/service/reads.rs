@@ -1,0 +1,50 @@
+//! Turns the state machine's reads into jobs for the read pool.
+
+use std::sync::Arc;
+
+use zonemeta_protocol::{BucketId, Flow, MonotonicTime, ShardId};
+
+use super::Service;
+use crate::Job;
+use crate::admission::EffectBuffer;
+use crate::effect::{JobResult, catch_damage};
+use crate::read_job::RequestJob;
+
+impl Service {
+    pub(super) fn start_reads(
+        &mut self,
+        now: MonotonicTime,
+        shard_id: ShardId,
+        effect_buffer: &mut EffectBuffer,
+    ) {
+        let (service_id, current_flow) = (self.id, self.current_flow.take());
+        for read in self.machine_effects.reads.drain(..) {
+            let permit = current_flow.map(|flow| effect_buffer.start_read_job(now, flow));
+            effect_buffer.read_batch.add_job(Job::new(true, move |engine| {
+                Ok(JobResult::Read { shard_id, service_id, output: catch_damage(read(engine))?, permit })
+            }));
+        }
+        for read in self.machine_effects.request_reads.drain(..) {
+            // The caller is gone if it was rejected while no quorum answered.
+            let (flow, queue_deadline) = match self.callers.get(&read.reply_id) {
+                Some(pending) => (pending.caller.charge.flow, pending.queue_deadline),
+                None => (Flow { shard_id, bucket_id: BucketId(0) }, now),
+            };
+            let long_read_tokens = Arc::downgrade(&self.long_read_tokens);
+            let job = RequestJob {
+                read,
+                flow,
+                service_id,
+                queue_deadline,
+                long_read_tokens,
+                long_read_token: None,
+            };
+            let permit = effect_buffer.start_read_job(now, flow);
+            effect_buffer.read_batch.add_job(Job::new(true, move |engine| {
+                let mut result = job.run_with_limit(engine)?;
+                *result.find_permit_mut().expect("the result of a read has a permit") = Some(permit);
+                Ok(result)
+            }));
+        }
+    }
+}
