@@ -98,6 +98,7 @@ impl WorkerAssignment {
             | RequestBody::Relay(shard_id, _)
             | RequestBody::InspectReplica { shard_id } => self.find_shard_worker(*shard_id),
             RequestBody::RecoverReplica(order) => self.find_shard_worker(order.shard_id),
+            RequestBody::RecoverOldRows(order) => self.find_shard_worker(order.descriptor.id),
             RequestBody::GetReplicas { worker_index } => *worker_index as usize % self.worker_count,
             RequestBody::Execute(_)
             | RequestBody::Ping

@@ -71,7 +71,9 @@ impl RequestBody {
             | RequestBody::ListCachedBuckets { .. }
             | RequestBody::GetReplicas { .. } => Access::Read,
             RequestBody::InspectReplica { .. } => Access::Inspect,
-            RequestBody::RecoverReplica(_) | RequestBody::WaiveNode { .. } => Access::Administer,
+            RequestBody::RecoverReplica(_)
+            | RequestBody::RecoverOldRows(_)
+            | RequestBody::WaiveNode { .. } => Access::Administer,
             RequestBody::ExchangeRegistry(_) => Access::Coordinate,
             RequestBody::Shard(_, request) => request.get_access(),
             RequestBody::Relay(_, request) => request.get_access(),

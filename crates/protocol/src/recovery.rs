@@ -81,6 +81,16 @@ pub struct RecoveryOrder {
     pub missed_splits: Vec<MissedSplit>,
 }
 
+/// Like [`RecoveryOrder`] for a shard without a complete replica. It starts from the rows that the node had before it
+/// began to catch up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OldRowsOrder {
+    /// The latest that is known.
+    pub descriptor: ShardDescriptor,
+    /// `None` only asks whether the node has such rows.
+    pub other_voters: Option<Vec<(NodeId, Option<DiskId>)>>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MissedSplit {
     pub child_id: ShardId,

@@ -67,6 +67,8 @@ pub enum RequestBody {
     },
     /// For a proxy. Returns `Executed`, or the node's `Record` for `GetObject`.
     Execute(crate::EncodedOperation),
+    /// Returns `RecoveryStarted`, or `Done` without `other_voters`. Since version 6.
+    RecoverOldRows(Box<crate::OldRowsOrder>),
 }
 
 /// The most positions in a [`RequestBody::GetShards`].

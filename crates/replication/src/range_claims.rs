@@ -5,33 +5,50 @@
 //! replica's header, and the header is written while the claims are locked, so any prefix of the engine's writes
 //! has disjoint ranges too.
 
+mod old_rows;
+
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
 use zonemeta_protocol::{Position, PositionRange, ShardId};
 use zonemeta_storage::{Engine, StorageError, StorageResult};
 
+pub(crate) use self::old_rows::OldRows;
 use crate::replica_rows::load_replicas;
 
 /// Shared by the workers of a node. No request takes the lock.
 #[derive(Default)]
-pub struct RangeClaims(Mutex<BTreeMap<ShardId, PositionRange>>);
+pub struct RangeClaims {
+    ranges: Mutex<BTreeMap<ShardId, PositionRange>>,
+    /// Locked after `ranges`.
+    old_rows: Mutex<OldRows>,
+}
 
 impl RangeClaims {
     /// Blocks. Damage to the replicas' own rows is corruption here, because no peer has them.
     pub fn load(engine: &dyn Engine) -> StorageResult<RangeClaims> {
-        let replicas = load_replicas(engine).map_err(|error| match error {
+        let load_rows = || Ok((load_replicas(engine)?, OldRows::load_row(engine)?));
+        let (replicas, old_rows) = load_rows().map_err(|error| match error {
             StorageError::DamagedRows(block) => {
                 StorageError::Corruption(format!("{block} holds replica headers"))
             }
             error => error,
-        });
-        let descriptors = replicas?.into_iter().map(|(header, _)| header.descriptor);
-        Ok(RangeClaims(Mutex::new(descriptors.map(|descriptor| (descriptor.id, descriptor.range)).collect())))
+        })?;
+        let descriptors = replicas.into_iter().map(|(header, _)| header.descriptor);
+        let ranges = descriptors.map(|descriptor| (descriptor.id, descriptor.range)).collect();
+        Ok(RangeClaims { ranges: Mutex::new(ranges), old_rows: Mutex::new(old_rows) })
     }
 
     pub(crate) fn lock_ranges(&self) -> MutexGuard<'_, BTreeMap<ShardId, PositionRange>> {
-        self.0.lock().expect("a panic aborts the process")
+        self.ranges.lock().expect("a panic aborts the process")
+    }
+
+    pub(crate) fn lock_old_rows(&self) -> MutexGuard<'_, OldRows> {
+        self.old_rows.lock().expect("a panic aborts the process")
+    }
+
+    pub fn has_old_rows(&self) -> bool {
+        !self.lock_old_rows().is_empty()
     }
 
     pub fn list_starts(&self) -> Vec<(ShardId, Position)> {
@@ -45,10 +62,5 @@ impl RangeClaims {
 
     pub fn is_claimed(&self, position: &Position) -> bool {
         self.lock_ranges().values().any(|range| range.contains(position))
-    }
-
-    /// Call after the engine write that erases the shard's rows and its header.
-    pub(crate) fn release_range(&self, shard_id: ShardId) {
-        self.lock_ranges().remove(&shard_id);
     }
 }

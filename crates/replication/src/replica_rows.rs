@@ -9,12 +9,16 @@ use crate::ReplicaId;
 use crate::change_history::ChangeHistory;
 use crate::log_record::EntryId;
 use crate::membership::{Membership, Role};
+use crate::range_claims::OldRows;
 use crate::row_keys::REPLICA_FAMILY;
 
 const HEADER_SUFFIX: u8 = 0;
 const APPLIED_SUFFIX: u8 = 1;
 const TOMBSTONE_SUFFIX: u8 = 2;
 const HISTORY_SUFFIX: u8 = 3;
+const OLD_ROWS_SUFFIX: u8 = 4;
+/// Owns the rows that describe the whole node. No shard has this ID.
+const NODE_SHARD_ID: ShardId = ShardId(u64::MAX);
 /// Initial voters and the children of splits start after this entry. A replica at index 0 has never had rows.
 pub(crate) const INITIAL_ENTRY: EntryId = EntryId { index: 1, term: 1 };
 
@@ -60,6 +64,17 @@ impl AppliedState {
 impl ChangeHistory {
     pub fn put_row(&self, shard_id: ShardId, builder: &mut WriteBatchBuilder) {
         builder.put_row(&encode_row_key(shard_id, HISTORY_SUFFIX), &codec::encode_stored(self));
+    }
+}
+
+impl OldRows {
+    pub fn put_row(&self, builder: &mut WriteBatchBuilder) {
+        builder.put_row(&encode_row_key(NODE_SHARD_ID, OLD_ROWS_SUFFIX), &codec::encode_stored(self));
+    }
+
+    pub fn load_row(engine: &dyn Engine) -> StorageResult<OldRows> {
+        let value = engine.get(&encode_row_key(NODE_SHARD_ID, OLD_ROWS_SUFFIX))?;
+        Ok(value.map(|value| codec::decode(&value)).transpose()?.unwrap_or_default())
     }
 }
 

@@ -60,6 +60,8 @@ impl World {
         if self.damage.is_repaired()
             && !self.has_latent_damage()
             && self.operator.is_finished()
+            && !(0..self.machines.len())
+                .any(|node| self.iter_workers(node).any(|worker| worker.has_old_rows()))
             && self.iter_shards(replicas).all(|(shard, replicas)| has_three_voters(shard, replicas))
             && self.iter_unready_nodes().next().is_none()
         {

@@ -2,12 +2,13 @@
 
 mod survey;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::{StreamExt, future, stream};
 use zonemeta_protocol::{
     BucketId, BucketLayout, BucketState, ClusterMap, ControlRequest, Error, ErrorCode, MissedSplit, NodeId,
-    Operation, Position, RecoveryOrder, ReplicaStatus, Reply, RequestBody, ShardId, ShardRequest,
+    OldRowsOrder, Operation, Position, RecoveryOrder, ReplicaStatus, Reply, RequestBody, ShardDescriptor,
+    ShardId, ShardRequest,
 };
 
 use self::survey::{Survey, list_missed_children};
@@ -18,7 +19,7 @@ const MAX_CONCURRENT_NODE_COUNT: usize = 16;
 pub enum RecoveryDecision {
     HasQuorum,
     NoSurvivor,
-    Recover(RecoveryPlan),
+    Recover(Box<RecoveryPlan>),
 }
 
 pub struct RecoveryPlan {
@@ -26,6 +27,8 @@ pub struct RecoveryPlan {
     pub start: Position,
     pub order: RecoveryOrder,
     lost_ids: Vec<NodeId>,
+    /// Set if `survivor` has only old rows of this shard. `order` then has no replica and no entry.
+    old_rows_descriptor: Option<ShardDescriptor>,
 }
 
 impl RecoveryPlan {
@@ -40,7 +43,14 @@ impl RecoveryPlan {
             requests
                 .extend(self.lost_ids.iter().map(|&node_id| (voter_id, RequestBody::WaiveNode { node_id })));
         }
-        requests.push((self.survivor, RequestBody::RecoverReplica(Box::new(self.order.clone()))));
+        let other_voters = Some(self.order.other_voters.clone());
+        let body = match self.old_rows_descriptor.clone() {
+            Some(descriptor) => {
+                RequestBody::RecoverOldRows(Box::new(OldRowsOrder { descriptor, other_voters }))
+            }
+            None => RequestBody::RecoverReplica(Box::new(self.order.clone())),
+        };
+        requests.push((self.survivor, body));
         requests
     }
 }
@@ -55,6 +65,8 @@ pub struct RecoveryPlanner<C> {
     map: ClusterMap,
     /// Each with its era.
     served_shards: BTreeSet<(ShardId, u64)>,
+    /// The highest end that any replica of each shard has.
+    max_ends: BTreeMap<ShardId, Position>,
 }
 
 /// What one node knows.
@@ -115,6 +127,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             node_ids,
             map: ClusterMap::default(),
             served_shards: BTreeSet::new(),
+            max_ends: BTreeMap::new(),
         };
         planner.node_ids = planner.inspect_nodes(ShardId::CONTROLLER).await?.0.into_keys().collect();
         Ok(planner)
@@ -134,6 +147,8 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             self.map.merge_descriptors(map.shards);
             for ReplicaStatus { descriptor, is_serving, .. } in replicas {
                 self.served_shards.extend(is_serving.then_some((descriptor.id, descriptor.get_era())));
+                let max_end = self.max_ends.entry(descriptor.id).or_default();
+                *max_end = descriptor.range.end.clone().max(max_end.clone());
                 self.map.merge_descriptor(descriptor);
             }
             live_ids.extend(live_peer_ids);
@@ -155,7 +170,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             return Ok(RecoveryDecision::HasQuorum);
         }
         let Some((survivor, replica)) = survey.find_survivor() else {
-            return Ok(RecoveryDecision::NoSurvivor);
+            return self.plan_old_rows(shard_id, &survey).await;
         };
         let start = replica.descriptor.range.start.clone();
         let mapped = self.map.get_group_at(shard_id, &start);
@@ -164,15 +179,9 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
                 "shard {shard_id} has just changed, or another shard's recovery has superseded it"
             ));
         }
-        let mut order = RecoveryOrder {
-            shard_id,
-            replica_id: replica.replica_id,
-            last_entry: replica.last_entry,
-            inspected_nodes: self.node_ids.clone(),
-            other_voters: survey.choose_other_voters(&self.map, survivor, mapped)?,
-            generation: mapped.generation,
-            missed_splits: Vec::new(),
-        };
+        let mut plan = self.build_plan(&survey, survivor, mapped)?;
+        let order = &mut plan.order;
+        (order.replica_id, order.last_entry) = (replica.replica_id, replica.last_entry);
         // Up to here, the survivor of a child has newer rows, also for the splits that it has missed itself.
         let mut covered_end = start.clone();
         for child in list_missed_children(&self.map, &replica.descriptor) {
@@ -187,9 +196,55 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             });
             order.generation = order.generation.max(child.generation);
         }
+        Ok(RecoveryDecision::Recover(plan))
+    }
+
+    /// Plans a shard that has no complete replica, unless the survivor of an ancestor has its rows.
+    async fn plan_old_rows(&self, shard_id: ShardId, survey: &Survey) -> Result<RecoveryDecision, String> {
+        let mut shards = self.map.shards.iter().rev().skip_while(|shard| shard.id != shard_id);
+        let Some(mut descriptor) = shards.next().cloned() else { return Ok(RecoveryDecision::NoSurvivor) };
+        for lower in shards {
+            // A shard that is known only as the `next_id` of another has that one's era.
+            if descriptor.generation == 0 {
+                descriptor.generation = lower.generation;
+            }
+            if self.max_ends.get(&lower.id) > Some(&descriptor.range.start)
+                && let Some((_, replica)) = self.survey_shard(lower.id).await?.find_survivor()
+                && replica.descriptor.range.contains(&descriptor.range.start)
+            {
+                return Ok(RecoveryDecision::NoSurvivor);
+            }
+        }
+        let query = Box::new(OldRowsOrder { descriptor: descriptor.clone(), other_voters: None });
+        let calls =
+            self.node_ids.iter().map(|&id| (self.call_node)(id, RequestBody::RecoverOldRows(query.clone())));
+        let Some(index) = future::join_all(calls).await.iter().position(Result::is_ok) else {
+            return Ok(RecoveryDecision::NoSurvivor);
+        };
+        let mut plan = self.build_plan(survey, self.node_ids[index], &descriptor)?;
+        plan.old_rows_descriptor = Some(descriptor);
+        Ok(RecoveryDecision::Recover(plan))
+    }
+
+    fn build_plan(
+        &self,
+        survey: &Survey,
+        survivor: NodeId,
+        mapped: &ShardDescriptor,
+    ) -> Result<Box<RecoveryPlan>, String> {
+        let order = RecoveryOrder {
+            shard_id: mapped.id,
+            replica_id: 0,
+            last_entry: (0, 0),
+            inspected_nodes: self.node_ids.clone(),
+            other_voters: survey.choose_other_voters(&self.map, survivor, mapped)?,
+            generation: mapped.generation,
+            missed_splits: Vec::new(),
+        };
         let lost_ids =
             self.map.nodes.iter().map(|node| node.id).filter(|id| !survey.0.contains_key(id)).collect();
-        Ok(RecoveryDecision::Recover(RecoveryPlan { survivor, start, order, lost_ids }))
+        let start = mapped.range.start.clone();
+        Ok(Box::new(RecoveryPlan { survivor, start, order, lost_ids, old_rows_descriptor: None }))
     }
 
     /// Every node is asked, because the map may not know where the shard's replicas are.

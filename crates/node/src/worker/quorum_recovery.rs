@@ -1,12 +1,14 @@
 //! Executes an operator's order to recover a shard from this node's replica.
 
-use zonemeta_protocol::{RecoveryOrder, Rejection, Reply, ShardId};
-use zonemeta_replication::{Replica, ReplicaContext};
+use zonemeta_protocol::{OldRowsOrder, Position, RecoveryOrder, Rejection, Reply, ShardId};
+use zonemeta_replication::{ChildReplica, Replica, ReplicaContext};
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::Worker;
 use crate::effect::{JobResult, catch_damage};
 use crate::{Effect, Job};
+
+const RETRY_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 100 };
 
 /// Returns the rows that the children of `order.missed_splits` inherit besides those of their ranges.
 fn build_child_rows(
@@ -23,10 +25,18 @@ fn build_child_rows(
 }
 
 impl Worker {
-    pub(super) fn inspect_replica(&self, shard_id: ShardId) -> Reply {
+    pub(super) fn inspect_replica(&self, shard_id: ShardId) -> Result<Reply, Rejection> {
         let replica = self.shards.get(&shard_id).map(|shard| &shard.replica);
+        // The node has the replica, but a split, a migration or a recovery has yet to start it.
+        if replica.is_none() && self.context.claims.has_claim(shard_id) {
+            return Err(RETRY_REJECTION);
+        }
         let standby = self.find_node_standby(shard_id);
-        Reply::Inspection(Box::new(Replica::inspect_node(&self.context, shard_id, replica, standby)))
+        Ok(Reply::Inspection(Box::new(Replica::inspect_node(&self.context, shard_id, replica, standby))))
+    }
+
+    pub fn has_old_rows(&self) -> bool {
+        self.context.claims.has_old_rows()
     }
 
     /// The shard's claim stays, so no message creates a replica until the recovered one starts.
@@ -58,10 +68,62 @@ impl Worker {
         let replicas =
             replica.write_recovered_replicas(&self.context, order, machine_state.into(), child_rows)?;
         shard.close(&mut self.effect_buffer);
+        Ok(Ok(self.start_recovered_replicas(replicas)))
+    }
+
+    pub(super) fn recover_old_rows(
+        &mut self,
+        order: &OldRowsOrder,
+    ) -> StorageResult<Result<Reply, Rejection>> {
+        let (context, descriptor) = (&self.context, &order.descriptor);
+        let local = self.shards.get(&descriptor.id).map(|shard| &shard.replica);
+        if !context.view.is_started {
+            return Ok(Err(RETRY_REJECTION));
+        }
+        let message = format!("shard_id is {}; this node has no old rows of it", descriptor.id);
+        let refusal = Ok(Err(Rejection::InvalidArgument(message)));
+        let Some(machine_state) = Replica::find_old_rows(context, local, descriptor) else { return refusal };
+        let Some(other_voters) = &order.other_voters else { return Ok(Ok(Reply::Done)) };
+        if let Err(reason) = Replica::check_recovery_zones(context, descriptor, other_voters) {
+            return Ok(Err(Rejection::InvalidArgument(reason)));
+        }
+        // The era of the rows is unknown.
+        let machine_state =
+            zonemeta_objects::skip_lost_values(&machine_state, descriptor.get_era() + 1)?.into();
+        let mut builder = WriteBatchBuilder::default();
+        // Rows from before the split lack those that it adds for the child.
+        if local.is_none_or(|replica| replica.get_applied_index() == 0) {
+            let (engine, start) = (&*context.engine, &descriptor.range.start);
+            let result =
+                zonemeta_objects::copy_stripe_rows(engine, &Position::default(), start, &mut builder);
+            if catch_damage(result)?.is_none() {
+                return Ok(Err(RETRY_REJECTION));
+            }
+        }
+        let replica = Replica::write_replica_of_old_rows(
+            context,
+            local,
+            descriptor,
+            other_voters,
+            machine_state,
+            builder,
+        )?;
+        let Some(replica) = replica else { return refusal };
+        tracing::warn!(
+            shard_id = descriptor.id.0,
+            "recovering a shard from the rows of an incomplete replica"
+        );
+        if let Some(shard) = self.take_shard(descriptor.id) {
+            shard.close(&mut self.effect_buffer);
+        }
+        Ok(Ok(self.start_recovered_replicas(vec![replica])))
+    }
+
+    fn start_recovered_replicas(&mut self, replicas: Vec<ChildReplica>) -> Reply {
         let job =
             Job::new(false, move |engine| engine.flush().map(|()| JobResult::RecoveryFlushed(replicas)));
         self.effect_buffer.effects.push(Effect::Run(job));
-        Ok(Ok(Reply::RecoveryStarted))
+        Reply::RecoveryStarted
     }
 
     fn check_recovery(&self, order: &RecoveryOrder) -> Result<(), Rejection> {
@@ -71,7 +133,7 @@ impl Worker {
         };
         // A node that has just started does not know yet which peers are live.
         if !self.context.view.is_started || shard.replica.has_unsynced_writes() {
-            return Err(Rejection::Overloaded { retry_after_ms: 100 });
+            return Err(RETRY_REJECTION);
         }
         shard.replica.check_recovery(&self.context, order).map_err(Rejection::InvalidArgument)
     }

@@ -263,6 +263,9 @@ impl Worker {
             self.context.rollback.fenced_shards.extend(waits.filter(|(_, node_ids)| !node_ids.is_empty()));
         }
         drop(fence);
+        if self.index == 0 {
+            self.context.erase_unneeded_old_rows()?;
+        }
         for shard_id in superseded_ids {
             tracing::warn!(shard_id = shard_id.0, "erasing a replica that a recovery has superseded");
             self.remove_shard(shard_id)?;

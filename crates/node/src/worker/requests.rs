@@ -34,6 +34,7 @@ impl Worker {
         let inspected_id = match &request.body {
             RequestBody::InspectReplica { shard_id } => Some(*shard_id),
             RequestBody::RecoverReplica(order) => Some(order.shard_id),
+            RequestBody::RecoverOldRows(order) => Some(order.descriptor.id),
             _ => None,
         };
         if let Some(worker_index) = inspected_id.and_then(|shard_id| self.find_other_owner(shard_id)) {
@@ -85,9 +86,10 @@ impl Worker {
                 "the endpoint is a node; expected only proxies or only nodes".into(),
             )),
             RequestBody::RecoverReplica(order) => self.recover_replica(&order)?,
+            RequestBody::RecoverOldRows(order) => self.recover_old_rows(&order)?,
             RequestBody::ExchangeRegistry(registry) => self.exchange_registry(registry),
             RequestBody::WaiveNode { node_id } => self.waive_node(node_id),
-            RequestBody::InspectReplica { shard_id } => Ok(self.inspect_replica(shard_id)),
+            RequestBody::InspectReplica { shard_id } => self.inspect_replica(shard_id),
             RequestBody::Ping => Ok(Reply::Pong),
             RequestBody::GetMap { start, max_shard_count } => {
                 Ok(Reply::Map(Arc::new(build_map_page(&self.context.map, &start, max_shard_count))))

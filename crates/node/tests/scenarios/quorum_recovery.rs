@@ -2,8 +2,8 @@
 
 use zonemeta_protocol::{
     BucketId, ClusterMap, ControlRequest, MIN_RECOVERY_SILENCE, MissedSplit, NodeId, NodeInfo,
-    NodeInspection, RecoveryOrder, Rejection, Reply, RequestBody, ShardChange, ShardId, ShardRequest,
-    WriteOutcome,
+    NodeInspection, OldRowsOrder, RecoveryOrder, Rejection, ReplicaMove, Reply, RequestBody, ShardChange,
+    ShardDescriptor, ShardId, ShardRequest, WriteOutcome,
 };
 
 use crate::harness::*;
@@ -394,6 +394,80 @@ fn recover_or_erase_child_of_split_that_survivor_missed() {
             cluster.assert_shard_recovery(CHILD);
         }
     }
+}
+
+/// Lets the third voter miss a split, and catch up with the parent while the child's other voters are unreachable.
+/// Returns the child's descriptor and that voter.
+fn catch_up_without_child(is_split_forgotten: bool) -> (Cluster, ShardDescriptor, NodeId) {
+    let (mut cluster, [leader, _, third]) = Cluster::start_with(0, force_snapshots);
+    let added = cluster.add_node(leader);
+    cluster.put_values_on_both_sides(1);
+    // A restart applies only the entries whose commit a later one has logged.
+    cluster.put_value(SHARD, LOWER_KEY, 2);
+    cluster.run_for(SECOND);
+    cluster[third].power_off();
+    cluster.split_shard();
+    let child = cluster.read_descriptor(CHILD);
+    if is_split_forgotten {
+        // The new leader starts from a snapshot, so its offers name no child.
+        cluster.reconfigure_shard(SHARD, ShardChange::StartMove(ReplicaMove { from: leader, to: added }));
+        cluster.wait_until("the target leads", |cluster| cluster.find_leader(SHARD) == Some(added));
+    }
+    cluster.put_values(SHARD, 5, 1);
+    cluster.run_for(SECOND);
+    cluster.network.isolate_replica(CHILD, third);
+    cluster[third].power_on();
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.find_replica(third, SHARD).unwrap().descriptor.range.end, child.range.start);
+    let replica = inspect_node(&mut cluster, third, CHILD).replica;
+    assert_eq!(replica.map(|replica| replica.is_complete), (!is_split_forgotten).then_some(false));
+    (cluster, child, third)
+}
+
+#[test]
+fn recover_child_from_voter_that_caught_up_with_its_parent_only() {
+    for is_split_forgotten in [false, true] {
+        let (mut cluster, descriptor, survivor) = catch_up_without_child(is_split_forgotten);
+        let lost_version = put_version(&mut cluster, CHILD, "zz");
+        cluster[survivor].cycle_power();
+        let mut other_voters = Vec::new();
+        for node_id in descriptor.nodes.iter().copied().filter(|&node_id| node_id != survivor) {
+            cluster.network.isolate_replica(CHILD, node_id);
+            cluster.run_for(2 * SECOND);
+            cluster[node_id].wipe_disk();
+            cluster.run_for(3 * SECOND);
+            other_voters.push((node_id, Some(inspect_node(&mut cluster, node_id, CHILD).disk_id)));
+        }
+        cluster.network.remove_all_rules();
+        let order = Box::new(OldRowsOrder { descriptor, other_voters: Some(other_voters) });
+        let reply = cluster.call_worker(survivor, RequestBody::RecoverOldRows(order));
+        assert_eq!(reply, Ok(Reply::RecoveryStarted));
+        assert!(put_version(&mut cluster, CHILD, "zz") > lost_version);
+        cluster.assert_shard_recovery(CHILD);
+    }
+}
+
+#[test]
+fn erase_old_rows_once_their_shard_has_left_the_node() {
+    let (mut cluster, _, third) = catch_up_without_child(true);
+    let added = cluster.add_node(third);
+    assert!(cluster.has_record(third, UPPER_KEY));
+    cluster.reconfigure_shard(CHILD, ShardChange::StartMove(ReplicaMove { from: third, to: added }));
+    cluster.run_for(3 * SECOND);
+    cluster.publish_descriptor(CHILD);
+    cluster.wait_until("the rows are erased", |cluster| !cluster.has_record(third, UPPER_KEY));
+    assert!(cluster.has_record(third, LOWER_KEY));
+}
+
+#[test]
+fn report_no_missing_replica_while_its_recovery_is_flushed() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    [leader, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    let order = build_order(&mut cluster, SHARD, [third, leader, successor]);
+    cluster[third].conditions.background_latency = SECOND;
+    assert_eq!(send_order(&mut cluster, third, order), Ok(Reply::RecoveryStarted));
+    let reply = cluster.call_worker(third, RequestBody::InspectReplica { shard_id: SHARD });
+    assert!(matches!(reply, Err(Rejection::Overloaded { .. })), "got {reply:?}");
 }
 
 #[test]

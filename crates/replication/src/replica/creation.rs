@@ -143,6 +143,7 @@ pub(super) fn claim_empty_range(
     header.put_row(&mut builder);
     applied.put_row(shard_id, &mut builder);
     ChangeHistory::new(header.replica_id, None).put_row(shard_id, &mut builder);
+    context.claims.lock_old_rows().remove_range(range, &mut builder);
     for (start, end) in row_keys::list_spans(&erased) {
         builder.delete_range(&start, &end);
     }

@@ -15,6 +15,13 @@ impl Replica {
         }
     }
 
+    /// Returns a machine state that is at least as new as the replica's rows, if it has any.
+    pub(super) fn find_row_machine_state(&self) -> Option<bytes::Bytes> {
+        let machine_state = &self.applied.machine_state;
+        (self.find_row_state().is_some() && !machine_state.is_empty() && !self.is_installation_running())
+            .then(|| machine_state.clone())
+    }
+
     /// Requires that all applied entries are written. Returns whether any is new since the previous mark.
     pub(super) fn mark_applied_entry(&mut self, context: &ReplicaContext) -> bool {
         let state = RowState { shard_id: self.get_shard_id(), entry: self.applied.entry };

@@ -8,15 +8,15 @@
 use bytes::Bytes;
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_range};
 use zonemeta_protocol::{
-    ERA_SHIFT, MissedSplit, NodeInspection, RecoveryOrder, ReplicaInspection, ShardDescriptor, ShardId,
-    StandbyInspection, VoterIdentity,
+    DiskId, ERA_SHIFT, MissedSplit, NodeId, NodeInspection, PositionRange, RecoveryOrder, ReplicaInspection,
+    ShardDescriptor, ShardId, StandbyInspection, VoterIdentity,
 };
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::{ChildReplica, Replica};
 use crate::log_record::EntryId;
 use crate::membership::{Member, Membership, Role};
-use crate::replica_rows::{AppliedState, ReplicaHeader};
+use crate::replica_rows::{AppliedState, INITIAL_ENTRY, ReplicaHeader};
 use crate::{ReplicaContext, row_keys};
 
 /// A replica number has 48 bits.
@@ -88,7 +88,7 @@ impl Replica {
         let generation = order.generation.max(local.descriptor.generation);
         validate_range("generation", generation, 0, (MAX_ERA << ERA_SHIFT) - 1)
             .map_err(|error| error.message)?;
-        self.check_recovery_zones(context, order)?;
+        Self::check_recovery_zones(context, &self.header.descriptor, &order.other_voters)?;
         self.check_missed_splits(context, &order.missed_splits)
     }
 
@@ -100,13 +100,17 @@ impl Replica {
             })
     }
 
-    fn check_recovery_zones(&self, context: &ReplicaContext, order: &RecoveryOrder) -> Result<(), String> {
-        let node_ids = order.other_voters.iter().map(|&(node_id, _)| node_id).chain([context.node_id]);
+    pub fn check_recovery_zones(
+        context: &ReplicaContext,
+        descriptor: &ShardDescriptor,
+        other_voters: &[(NodeId, Option<DiskId>)],
+    ) -> Result<(), String> {
+        let node_ids = other_voters.iter().map(|&(node_id, _)| node_id).chain([context.node_id]);
         let mut zones: Vec<_> = node_ids.filter_map(|id| Some(&context.map.find_node(id)?.zone)).collect();
         zones.sort_unstable();
         zones.dedup();
-        let expected_count = self.header.descriptor.nodes.len() - 1;
-        if (order.other_voters.len(), zones.len()) != (expected_count, expected_count + 1) {
+        let expected_count = descriptor.nodes.len() - 1;
+        if (other_voters.len(), zones.len()) != (expected_count, expected_count + 1) {
             return Err(format!(
                 "other_voters must be {expected_count} registered nodes, one in each other zone"
             ));
@@ -153,10 +157,8 @@ impl Replica {
         mut builder: WriteBatchBuilder,
     ) -> StorageResult<Vec<ChildReplica>> {
         let era = (self.header.descriptor.generation >> ERA_SHIFT) + self.count_skipped_eras(order);
-        // Of two concurrent recoveries on different nodes, one supersedes the other.
-        let era_start = era << ERA_SHIFT | u64::from(context.node_id.0) << 8;
-        self.replace_membership(context, order, era_start);
-        let entry = EntryId { index: self.applied.entry.index + 1, term: era_start };
+        self.header = build_recovered_header(context, &self.header.descriptor, &order.other_voters, era);
+        let entry = EntryId { index: self.applied.entry.index + 1, term: self.header.descriptor.generation };
         let applied = AppliedState { entry, machine_state };
         let mut headers = Vec::new();
         for split in order.missed_splits.iter().rev() {
@@ -184,26 +186,91 @@ impl Replica {
             .collect())
     }
 
-    fn replace_membership(&mut self, context: &ReplicaContext, order: &RecoveryOrder, era_start: u64) {
-        let mut membership = Membership::start_after(era_start);
-        let replica_id = membership.add_member(context.node_id, context.disk_id, Role::Voter);
-        for &(node_id, disk_id) in &order.other_voters {
-            // When a node that was down returns, its disk looks replaced.
-            membership.add_member(node_id, disk_id.unwrap_or_default(), Role::Voter);
+    /// Returns the machine state for a recovery of `descriptor` from rows that belong to no complete replica. `local` is
+    /// the worker's replica of the shard. `descriptor` is untrusted input.
+    pub fn find_old_rows(
+        context: &ReplicaContext,
+        local: Option<&Replica>,
+        descriptor: &ShardDescriptor,
+    ) -> Option<Bytes> {
+        let ShardDescriptor { id, generation, range, next_id, nodes, .. } = descriptor;
+        let is_valid = (1..=MAX_INTEGER).contains(&id.0)
+            && *generation < MAX_ERA << ERA_SHIFT
+            && nodes.len() == context.map.controller.nodes.len()
+            && range.start < range.end
+            && range.start.is_valid_boundary()
+            && (range.end.is_valid_boundary() || next_id.is_none());
+        match local {
+            _ if !is_valid => None,
+            Some(replica) => {
+                let own_range = &replica.header.descriptor.range;
+                let is_usable = replica.header.is_installing
+                    && replica.header.descriptor.generation <= *generation
+                    && own_range.start == range.start
+                    && own_range.end >= range.end
+                    && !replica.has_leader_with_quorum(context);
+                replica.find_row_machine_state().filter(|_| is_usable)
+            }
+            None if context.claims.has_claim(*id) => None,
+            None => context.claims.lock_old_rows().find_machine_state(range),
         }
-        let descriptor = ShardDescriptor {
-            generation: era_start,
-            nodes: membership.members.iter().map(|member| member.id.get_node_id()).collect(),
-            pending_move: None,
-            extra_copy: None,
-            ..self.header.descriptor.clone()
-        };
-        self.header = ReplicaHeader {
-            replica_id,
-            descriptor,
-            membership,
-            split_entries: Vec::new(),
-            is_installing: false,
-        };
     }
+
+    /// Like [`Replica::write_recovered_replicas`], for the rows of [`Replica::find_old_rows`]. Returns `None` and changes
+    /// nothing if another worker has erased them since.
+    pub fn write_replica_of_old_rows(
+        context: &ReplicaContext,
+        local: Option<&Replica>,
+        descriptor: &ShardDescriptor,
+        other_voters: &[(NodeId, Option<DiskId>)],
+        machine_state: Bytes,
+        mut builder: WriteBatchBuilder,
+    ) -> StorageResult<Option<ChildReplica>> {
+        let (shard_id, range) = (descriptor.id, &descriptor.range);
+        let mut ranges = context.claims.lock_ranges();
+        if let Some(replica) = local {
+            context.engine.discard_staging(shard_id.0);
+            let remainder =
+                PositionRange { start: range.end.clone(), end: replica.header.descriptor.range.end.clone() };
+            context.release_rows(remainder, replica.find_row_machine_state(), &mut builder);
+        } else {
+            let mut old_rows = context.claims.lock_old_rows();
+            if old_rows.find_machine_state(range).is_none() || ranges.contains_key(&shard_id) {
+                return Ok(None);
+            }
+            old_rows.remove_range(range, &mut builder);
+        }
+        let header = build_recovered_header(context, descriptor, other_voters, descriptor.get_era() + 1);
+        let entry = EntryId { index: INITIAL_ENTRY.index, term: header.descriptor.generation };
+        let applied = AppliedState { entry, machine_state };
+        header.put_row(&mut builder);
+        applied.put_row(shard_id, &mut builder);
+        ranges.insert(shard_id, range.clone());
+        context.engine.write(&[builder.take_batch()])?;
+        Ok(Some(ChildReplica::new(header, applied, shard_id)))
+    }
+}
+
+fn build_recovered_header(
+    context: &ReplicaContext,
+    previous: &ShardDescriptor,
+    other_voters: &[(NodeId, Option<DiskId>)],
+    era: u64,
+) -> ReplicaHeader {
+    // Of two concurrent recoveries on different nodes, one supersedes the other.
+    let era_start = era << ERA_SHIFT | u64::from(context.node_id.0) << 8;
+    let mut membership = Membership::start_after(era_start);
+    let replica_id = membership.add_member(context.node_id, context.disk_id, Role::Voter);
+    for &(node_id, disk_id) in other_voters {
+        // When a node that was down returns, its disk looks replaced.
+        membership.add_member(node_id, disk_id.unwrap_or_default(), Role::Voter);
+    }
+    let descriptor = ShardDescriptor {
+        generation: era_start,
+        nodes: membership.members.iter().map(|member| member.id.get_node_id()).collect(),
+        pending_move: None,
+        extra_copy: None,
+        ..previous.clone()
+    };
+    ReplicaHeader { replica_id, descriptor, membership, split_entries: Vec::new(), is_installing: false }
 }

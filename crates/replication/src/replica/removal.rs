@@ -4,7 +4,7 @@
 //! it in answer to any message from the removed one. An idle replica sends nothing, so it asks once its own
 //! membership or the node's copy of the map no longer lists it.
 
-use zonemeta_protocol::{NodeId, ShardDescriptor};
+use zonemeta_protocol::{NodeId, PositionRange, ShardDescriptor};
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::Replica;
@@ -106,13 +106,23 @@ impl Replica {
         tracing::debug!(shard_id = shard_id.0, ?replica_id, "erasing a removed replica");
         context.engine.discard_staging(shard_id.0);
         let mut builder = WriteBatchBuilder::default();
-        for (start, end) in row_keys::list_spans(&self.header.descriptor) {
+        let (mut erased, claims) = (self.header.descriptor.clone(), context.claims.clone());
+        let mut ranges = claims.lock_ranges();
+        // The node may still be a voter of the children of splits that this replica has missed.
+        if let Some(mapped) = context.map.find_current_descriptor(&erased)
+            && mapped.range.end < erased.range.end
+        {
+            let start = mapped.range.end.clone();
+            let end = std::mem::replace(&mut erased.range.end, start.clone());
+            context.release_rows(PositionRange { start, end }, self.find_row_machine_state(), &mut builder);
+        }
+        for (start, end) in row_keys::list_spans(&erased) {
             builder.delete_range(&start, &end);
         }
         replica_rows::put_tombstone(shard_id, replica_id, &mut builder);
         context.engine.write(&[builder.take_batch()])?;
         context.tombstones.record_removal(shard_id, replica_id);
-        context.claims.release_range(shard_id);
+        ranges.remove(&shard_id);
         Ok(())
     }
 }

@@ -119,6 +119,9 @@ impl ReplicaContext {
         });
         let mut builder = WriteBatchBuilder::default();
         let parts = subtract_spans(damaged_spans, claimed_spans.collect());
+        if !parts.is_empty() {
+            self.claims.lock_old_rows().erase_all_ranges(&mut builder);
+        }
         for span in &parts {
             builder.delete_range(&span.0, &span.1);
             for (shard_id, replica_id) in self.tombstones.list_removed_ids() {

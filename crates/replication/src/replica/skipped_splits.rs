@@ -1,7 +1,8 @@
 //! Gives a replica the smaller range of a snapshot that follows splits which it has missed.
 //!
 //! The rows that it gives up go to the children that the offer names, so that each needs only the rows that have
-//! changed. Like any replica that a message creates, such a child has no entry, and votes once it is flushed.
+//! changed. Like any replica that a message creates, such a child has no entry, and votes once it is flushed. The
+//! other rows become [old rows](crate::range_claims::OldRows).
 
 use zonemeta_protocol::PositionRange;
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
@@ -9,7 +10,7 @@ use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 use super::{ChildReplica, Replica};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
 use crate::snapshot::SnapshotOffer;
-use crate::{LogRecord, ReplicaContext, row_keys};
+use crate::{LogRecord, ReplicaContext};
 
 impl Replica {
     pub(super) fn skip_splits(
@@ -28,6 +29,7 @@ impl Replica {
         let mut builder = WriteBatchBuilder::default();
         self.history.put_row(shard_id, &mut builder);
 
+        let machine_state = self.find_row_machine_state();
         let claims = context.claims.clone();
         let mut ranges = claims.lock_ranges();
         ranges.insert(shard_id, self.header.descriptor.range.clone());
@@ -43,9 +45,14 @@ impl Replica {
                 continue;
             }
             let end = std::mem::replace(&mut unassigned.end, range.start.clone());
-            row_keys::erase_position_rows(&PositionRange { start: range.end.clone(), end }, &mut builder);
-            let (header, applied) =
-                (ReplicaHeader { replica_id, is_installing: true, ..child.clone() }, AppliedState::default());
+            context.release_rows(
+                PositionRange { start: range.end.clone(), end },
+                machine_state.clone(),
+                &mut builder,
+            );
+            let header = ReplicaHeader { replica_id, is_installing: true, ..child.clone() };
+            let applied =
+                AppliedState { machine_state: self.applied.machine_state.clone(), ..Default::default() };
             header.put_row(&mut builder);
             applied.put_row(child_id, &mut builder);
             self.history.put_row(child_id, &mut builder);
@@ -54,7 +61,7 @@ impl Replica {
                 .children
                 .push_back(ChildReplica::new(header, applied, shard_id).with_history(self.history.clone()));
         }
-        row_keys::erase_position_rows(&unassigned, &mut builder);
+        context.release_rows(unassigned, machine_state, &mut builder);
         // The worker starts children after a log sync.
         context.append_log_record(&LogRecord::Probe);
         let header_batch = self.publish_header(context);

@@ -95,6 +95,7 @@ impl World {
                 return Ok(());
             }
         }
+        self.activity.add_count("recoveries_from_old_rows", (plan.order.replica_id == 0).into());
         let is_controller = plan.order.shard_id == ShardId::CONTROLLER;
         self.activity.add_count(if is_controller { "controller_recoveries" } else { "shard_recoveries" }, 1);
         Ok(())

@@ -1,0 +1,99 @@
+//! Keeps the rows that a replica gives up when it learns of splits that it has missed.
+//!
+//! The node is still a voter of those children, and has their last copy if their other voters are lost. The rows stay
+//! until a replica claims their range, or until the map shows that none will. Only a recovery from a lost quorum reads
+//! them. They overlap no [claim](crate::RangeClaims), and change only while the claims are locked.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{DiskFullness, PositionRange, VERSION_6};
+use zonemeta_storage::{StorageResult, WriteBatchBuilder};
+
+use crate::{ReplicaContext, row_keys};
+
+/// Disjoint ranges, each with the machine state of the replica that had it.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct OldRows(Vec<(PositionRange, Bytes)>);
+
+impl OldRows {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Returns `None` unless the node has all rows of `range`.
+    pub fn find_machine_state(&self, range: &PositionRange) -> Option<Bytes> {
+        let (_, machine_state) =
+            self.0.iter().find(|(kept, _)| kept.intersect(range).as_ref() == Some(range))?;
+        Some(machine_state.clone())
+    }
+
+    /// The caller erases or claims the rows of `range` with the same `builder`.
+    pub fn remove_range(&mut self, range: &PositionRange, builder: &mut WriteBatchBuilder) {
+        let overlapping = Vec::from_iter(self.0.extract_if(.., |(kept, _)| kept.intersect(range).is_some()));
+        if overlapping.is_empty() {
+            return;
+        }
+        for (PositionRange { start, end }, machine_state) in overlapping {
+            let parts = [
+                PositionRange { start, end: range.start.clone() },
+                PositionRange { start: range.end.clone(), end },
+            ];
+            let parts = parts.into_iter().filter(|part| part.start < part.end);
+            self.0.extend(parts.map(|part| (part, machine_state.clone())));
+        }
+        self.put_row(builder);
+    }
+
+    pub fn erase_all_ranges(&mut self, builder: &mut WriteBatchBuilder) {
+        if !self.is_empty() {
+            self.0.drain(..).for_each(|(range, _)| row_keys::erase_position_rows(&range, builder));
+            self.put_row(builder);
+        }
+    }
+}
+
+impl ReplicaContext {
+    /// Keeps the rows of `range` if `machine_state` says that there are any, and erases them otherwise. The caller
+    /// holds the lock of the claims until it has written `builder`, and ends its claim of `range` meanwhile.
+    pub(crate) fn release_rows(
+        &self,
+        range: PositionRange,
+        machine_state: Option<Bytes>,
+        builder: &mut WriteBatchBuilder,
+    ) {
+        // 0.2.0 would claim the range without removing it from the list.
+        match machine_state.filter(|_| range.start < range.end && self.cluster_version >= VERSION_6) {
+            Some(machine_state) => {
+                let mut old_rows = self.claims.lock_old_rows();
+                old_rows.0.push((range, machine_state));
+                old_rows.put_row(builder);
+            }
+            None => row_keys::erase_position_rows(&range, builder),
+        }
+    }
+
+    /// Erases the old rows of the shards that have no replica on this node, and all of them if the disk is filling up.
+    /// Call periodically.
+    pub fn erase_unneeded_old_rows(&self) -> StorageResult<()> {
+        let (_claims, mut old_rows) = (self.claims.lock_ranges(), self.claims.lock_old_rows());
+        let has_space = self.view.disk.fullness == DiskFullness::Available;
+        let mut unneeded_ranges = Vec::new();
+        for (range, _) in &old_rows.0 {
+            for shard in &self.map.shards[self.map.find_shard_index(&range.start)..] {
+                let Some(part) = shard.range.intersect(range) else { break };
+                // The nodes of a shard of generation 0 are unknown.
+                let is_needed = has_space && (shard.generation == 0 || shard.has_replica_on(self.node_id));
+                unneeded_ranges.extend((!is_needed).then_some(part));
+            }
+        }
+        if unneeded_ranges.is_empty() {
+            return Ok(());
+        }
+        let mut builder = WriteBatchBuilder::default();
+        for range in &unneeded_ranges {
+            row_keys::erase_position_rows(range, &mut builder);
+            old_rows.remove_range(range, &mut builder);
+        }
+        self.engine.write(&[builder.take_batch()])
+    }
+}
