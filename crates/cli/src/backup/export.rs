@@ -54,7 +54,9 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
     for bucket in &arguments.buckets {
         client.get_bucket(bucket).await?;
     }
-    let buckets = client.list_buckets().await?;
+    let mut buckets = client.list_buckets().await?;
+    let version_offset = crate::recover::fetch_version_offset(session).await?;
+    buckets.iter_mut().for_each(|bucket| bucket.version_floor += version_offset);
     let (sender, receiver) = mpsc::channel(QUEUED_PAGE_COUNT);
     let (file, header, start) = if arguments.resume {
         let (file, header, start) = reopen_file(&arguments.file, &buckets)

@@ -7,9 +7,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, future, stream};
 use zonemeta_client::Options;
-use zonemeta_client::recovery::{RecoveryDecision, RecoveryPlanner, build_reconciliation_probe};
+use zonemeta_client::recovery::{
+    RecoveryDecision, RecoveryPlanner, build_reconciliation_probe, fetch_whole_map,
+};
 use zonemeta_protocol::{
-    Error, MIN_RECOVERY_SILENCE, NodeId, Operation, Output, Reply, RequestBody, ShardId,
+    Error, ErrorCode, MIN_RECOVERY_SILENCE, NodeId, Operation, Output, Reply, RequestBody, ShardDescriptor,
+    ShardId, compute_version_offset,
 };
 
 use self::report::{Outcome, ShardReport};
@@ -78,6 +81,22 @@ async fn call_node(session: &Session, node_id: NodeId, body: RequestBody) -> Res
         Output::Reply(reply) => Ok(*reply),
         output => unreachable!("CallNode returned {output:?}"),
     }
+}
+
+/// Returns the most that recoveries have added to the versions of any shard.
+pub async fn fetch_version_offset(session: &Session) -> Result<u64> {
+    let call_node = async |node_id, body| call_node(session, node_id, body).await;
+    let nodes = session.client.get_status().await?.nodes;
+    let mut result = Err("no node answers".to_owned());
+    for node in nodes.iter().filter(|node| node.is_live) {
+        result = fetch_whole_map(&call_node, node.id).await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    let map = result.map_err(|message| Error::new(ErrorCode::RetryLater, message))?;
+    let shard_era = map.shards.iter().map(ShardDescriptor::get_era).fold(0, u64::max);
+    Ok(compute_version_offset(shard_era, map.controller.get_era()))
 }
 
 /// Plans `shard_id`, or else every shard without a leader.

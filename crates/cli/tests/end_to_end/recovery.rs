@@ -39,12 +39,18 @@ fn recover_every_shard_and_controller_after_loss_of_two_zones() {
 
     let report = run_recover(&cluster, &["--accept-data-loss", "--json"]).expect_json();
     assert!(get_array(&report["shards"]).iter().all(|shard| shard["survivor"] == json!(1)), "{report}");
+    assert!(get_array(&report["shards"]).iter().all(|shard| shard["result"] == "recovered"), "{report}");
     cluster.wait_until_replicated();
     cluster.kill_node(0);
     let client = cluster.connect_http(1);
     model.check_keys(&client);
     model.overwrite_keys(&client);
     client.create_bucket();
+
+    let export = cluster.run_cli(&["export", "-"]);
+    let lines = export.stdout.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    let min_floor = lines.filter_map(|line| line["bucket"]["version_floor"].as_u64()).min();
+    assert_eq!(min_floor, Some((1 << 45) + (2 << 44)), "{}", export.stderr);
 }
 
 #[test]

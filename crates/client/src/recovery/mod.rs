@@ -83,10 +83,10 @@ fn describe_failure(node_id: NodeId, result: Result<Reply, Error>) -> String {
     }
 }
 
-async fn fetch_node_state(
+pub async fn fetch_whole_map(
     call_node: &impl AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>,
     node_id: NodeId,
-) -> Result<NodeState, String> {
+) -> Result<ClusterMap, String> {
     let fetch_page = async |start| match call_node(
         node_id,
         RequestBody::GetMap { start, max_shard_count: u32::MAX },
@@ -101,6 +101,14 @@ async fn fetch_node_state(
         let page = fetch_page(last.range.end.clone()).await?;
         map.shards.extend(page.shards);
     }
+    Ok(map)
+}
+
+async fn fetch_node_state(
+    call_node: &impl AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>,
+    node_id: NodeId,
+) -> Result<NodeState, String> {
+    let map = fetch_whole_map(call_node, node_id).await?;
     let mut state = NodeState { map, replicas: Vec::new(), live_peer_ids: BTreeSet::new() };
     for worker_index in 0.. {
         match call_node(node_id, RequestBody::GetReplicas { worker_index }).await {

@@ -92,7 +92,7 @@ fn start_with_lagging_node() -> (Cluster, [NodeId; 3]) {
 }
 
 #[test]
-fn erase_the_child_range_when_a_snapshot_skips_a_forgotten_split() {
+fn keep_rows_of_a_forgotten_split_until_its_child_replaces_them() {
     let (mut cluster, [leader, _, third]) = start_with_lagging_node();
     cluster.split_shard();
     // A nearly full disk makes the leader release its history.
@@ -105,9 +105,10 @@ fn erase_the_child_range_when_a_snapshot_skips_a_forgotten_split() {
     cluster[third].power_on();
     cluster.wait_for_message(SHARD, Kind::SnapshotEnd);
     cluster.run_for(SECOND);
-    assert!(cluster.has_record(third, LOWER_KEY) && !cluster.has_record(third, UPPER_KEY));
+    assert!(cluster.has_record(third, LOWER_KEY) && cluster.has_record(third, UPPER_KEY));
     assert!(cluster.find_replica(third, CHILD).is_none());
     cluster.assert_recovery();
+    assert!(!cluster[third].get_workers()[0].has_old_rows());
 }
 
 /// The successor acknowledges the split and loses power before it learns of the commit. The third node then skips
