@@ -9,6 +9,7 @@ The probe is a fence of attempt 0, which 0.2.0 ignores, so it needs no cluster v
 
 **Open.** A bucket that was empty at the probe stays fenced if a shard or the controller loses its quorum just afterwards, until that returns. The controller
 cannot abort such an attempt after a timeout, because clients report every abort as `bucket_not_empty`.
+`known_issue_keep_an_empty_bucket_fenced_while_a_shard_is_unavailable` shows it.
 
 **Cost.** One more round trip to each shard per deletion.
 

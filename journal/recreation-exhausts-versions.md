@@ -10,6 +10,7 @@ rejected, since one put in each bucket would bring the bug back.
 **Open.** A recreation still adds the shard's count of writes, and any import from before `admin upgrade`. After a year at 10,000 writes per
 second in one shard, a name lasts for about 28,000 recreations; after one `admin recover`, for 131,072. Counting from each stripe's first write would end that, but a
 shard cannot tell a new bucket from one whose keys 0.2.0 has written and deleted, whose versions would then go backward.
+`known_issue_report_the_whole_shard_counter_at_a_deletion` shows it.
 
 **Cost.** One lookup in memory per write, and one more row for each import that raises the offset.
 

@@ -256,16 +256,3 @@ pub fn collect_page<'a>(entries: impl Iterator<Item = &'a CatalogEntry>) -> Vec<
 fn find_current(entry: &mut CatalogEntry, bucket_id: BucketId) -> Option<&mut BucketInfo> {
     entry.current.as_mut().filter(|bucket| bucket.layout.bucket_id == bucket_id)
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn find_an_existing_bucket_whose_name_is_no_longer_valid() {
-        let (mut catalog, name) = (Catalog::default(), "photos-.old");
-        let current = Some(BucketInfo::new(BucketLayout::new(BucketId(1), 1), Timestamp(0), 1));
-        catalog.insert_entry(CatalogEntry { name: name.into(), current, ..CatalogEntry::default() });
-        assert_eq!(catalog.create_bucket(name, 1, 2, BucketOptions::default(), Timestamp(0)), Ok(None));
-    }
-}

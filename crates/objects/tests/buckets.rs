@@ -177,3 +177,15 @@ fn probe_for_objects_without_fencing() {
         shard.put_object("key", &[]);
     }
 }
+
+/// Each recreation of the name adds the reported counter to its versions.
+#[test]
+#[should_panic(expected = "the counter includes writes to other buckets")]
+fn known_issue_report_the_whole_shard_counter_at_a_deletion() {
+    let mut shard = Shard::new();
+    shard.put_object("key", &[]);
+    let (position, layout) = (Position::from_slot(0), BucketLayout::new(BucketId(8), 1));
+    let answer =
+        shard.execute_request(ShardRequest::SetBucketState { position, layout, attempt: 1, state: Fenced });
+    assert_eq!(answer, build_report(1, Fenced, true, 0), "the counter includes writes to other buckets");
+}

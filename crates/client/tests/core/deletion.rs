@@ -269,3 +269,22 @@ fn resume_unfinished_attempt_and_never_begin_one() {
         harness.assert_idle();
     }
 }
+
+#[test]
+#[should_panic(expected = "the other shards stay fenced")]
+fn known_issue_keep_an_empty_bucket_fenced_while_a_shard_is_unavailable() {
+    let mut harness = Harness::new();
+    harness.submit(Operation::ResumeBucketDeletion { bucket: BUCKET.into(), bucket_id: BUCKET_ID });
+    harness.answer_get_bucket(build_attempt_entry(1, Some(Fencing)));
+    harness.answer_shard(1, Fenced, true, 1, Position::from_slot(SLOT_COUNT / 2));
+    let is_decision = |sent: Sent| {
+        matches!(
+            sent.request.body,
+            RequestBody::Shard(_, ShardRequest::Control(ControlRequest::DecideDeletion { .. }))
+        )
+    };
+    assert!(
+        std::iter::from_fn(|| harness.wait_for_request()).any(is_decision),
+        "the other shards stay fenced"
+    );
+}

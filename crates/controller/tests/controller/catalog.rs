@@ -6,6 +6,7 @@ use zonemeta_controller::{CatalogCache, MAX_DELETED_BUCKETS_PER_NAME};
 use zonemeta_protocol::ControlRequest::*;
 use zonemeta_protocol::*;
 use zonemeta_replication::*;
+use zonemeta_storage::{ScanStep, WriteBatchBuilder};
 
 use crate::harness::*;
 
@@ -362,4 +363,27 @@ fn refuse_to_create_bucket_whose_label_starts_or_ends_with_hyphen() {
         assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "{name}: {result:?}");
     }
     controller.create_bucket("a-b.c", 1);
+}
+
+#[test]
+fn find_an_existing_bucket_whose_name_is_no_longer_valid() {
+    let (mut controller, mut builder) = (Controller::new(3), WriteBatchBuilder::default());
+    let bucket_id = controller.create_bucket("photos--old", 1);
+    // Gives the bucket a name that 0.1.0 accepted.
+    let rename_bucket = |bytes: &[u8]| {
+        let index = bytes.windows(5).position(|window| window == b"--old")?;
+        Some([&bytes[..index], b"-.", &bytes[index + 2..]].concat())
+    };
+    let mut rewrite_row = |key: &[u8], value: &[u8]| {
+        if let Some((new_key, new_value)) = rename_bucket(key).zip(rename_bucket(value)) {
+            builder.delete_row(key);
+            builder.put_row(&new_key, &new_value);
+        }
+        ScanStep::Continue
+    };
+    controller.engine.scan_fully(&[0], &[u8::MAX], &mut rewrite_row).unwrap();
+    controller.engine.write(&[builder.take_batch()]).unwrap();
+    controller.change_leader(3);
+    let entry = controller.fetch_entry(build_create("photos-.old", 2));
+    assert_eq!(entry.current.unwrap().layout.bucket_id, bucket_id);
 }
