@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::MonotonicTime;
 
-use crate::PeerView;
+use crate::{HEARTBEAT_INTERVAL, PeerView};
 
 /// A link is lossy from this many gaps in 3.2 s of heartbeats. A loss of 20% reaches it in about a second, and a loss
 /// of 1% rarely.
@@ -18,6 +18,8 @@ const LOSS_RECOVERY_TIME: Duration = Duration::from_secs(5);
 const CONGESTED_DELAY: Duration = Duration::from_millis(50);
 const CONGESTED_DELAY_FACTOR: u32 = 4;
 const MIN_CONGESTION_DURATION: Duration = Duration::from_millis(200);
+/// With the interval between reads of the socket, it stays below the 150 ms after which a follower suspects its leader.
+const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(120);
 
 #[derive(Default)]
 pub(crate) struct NetworkHealth {
@@ -50,6 +52,13 @@ impl NetworkHealth {
         }
     }
 
+    /// Heartbeats yield packets to requests while every link of this node and of all its live peers queues.
+    pub fn compute_heartbeat_interval(&self, peers: &[PeerView]) -> Duration {
+        let peer_delays = peers.iter().filter(|peer| peer.is_live).map(|peer| peer.local_delay);
+        (2 * peer_delays.fold(self.local_delay, Duration::min))
+            .clamp(HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL)
+    }
+
     pub fn update_congestion(&mut self, now: MonotonicTime, peers: &[PeerView]) {
         let live_peers = || peers.iter().filter(|peer| peer.is_live);
         self.local_delay = live_peers().map(|peer| peer.queueing_delay).min().unwrap_or_default();
@@ -66,6 +75,23 @@ impl NetworkHealth {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn space_heartbeats_only_while_every_live_node_queues() {
+        for (local_ms, peer_ms, expected_ms) in [(0, 100, 50), (100, 0, 50), (40, 100, 80), (900, 900, 120)] {
+            let health =
+                NetworkHealth { local_delay: Duration::from_millis(local_ms), ..NetworkHealth::default() };
+            let peer = PeerView {
+                is_live: true,
+                local_delay: Duration::from_millis(peer_ms),
+                ..PeerView::default()
+            };
+            assert_eq!(
+                health.compute_heartbeat_interval(&[peer, PeerView::default()]).as_millis(),
+                expected_ms
+            );
+        }
+    }
 
     #[test]
     fn take_only_delay_of_every_live_path_for_local() {

@@ -165,10 +165,10 @@ impl Liveness {
         self.detect_shared_outage(now.monotonic);
         self.peers.values_mut().for_each(|peer| peer.check_deadlines(now.monotonic));
         if now.monotonic >= self.next_round_at {
-            self.next_round_at = now.monotonic + HEARTBEAT_INTERVAL;
             self.round_count += 1;
             self.update_peers(now.monotonic);
             self.update_network_health(now.monotonic);
+            self.next_round_at = now.monotonic + self.network.compute_heartbeat_interval(&self.view.peers);
             self.detect_stall(now.monotonic);
             self.shedding
                 .record_round(self.workers.iter().any(|worker| worker.is_overloaded), &self.view.peers);
