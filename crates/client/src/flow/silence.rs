@@ -11,7 +11,7 @@ use zonemeta_protocol::MonotonicTime;
 use super::delay::TARGET_DELAY;
 
 const BACKOFF_FACTOR: u32 = 3;
-pub(super) const MAX_BACKOFF: Duration = Duration::from_secs(2);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct SilenceBackoff {

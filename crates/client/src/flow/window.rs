@@ -9,7 +9,7 @@ use zonemeta_protocol::MonotonicTime;
 
 use super::delay::{DelayEstimator, Delays, EMPTY_QUEUE_DELAY, MAX_ROUND_TRIP, TARGET_DELAY};
 use super::distance::is_steady;
-use super::silence::{MAX_BACKOFF, SilenceBackoff};
+use super::silence::SilenceBackoff;
 
 const INITIAL_SIZE: f64 = 16.0;
 /// The window stays this far ahead of its use. Before a surge shows as delay, it is all that limits the surge.
@@ -20,6 +20,8 @@ const ADDITIVE_INCREASE: f64 = 1.0 / 32.0;
 const RISE_GAIN: u32 = 3;
 /// How long the window remembers congestion, deficit and earlier use.
 const MEMORY_TIME: Duration = Duration::from_secs(1);
+/// The first answers to a surge that bypasses the window take up to three round trips of over a second.
+const MIN_ENTRY_ZONE_SILENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -113,7 +115,7 @@ impl Window {
         let min_silence = 8 * self.estimator.shared_delay;
         match self.entry_zone_index {
             // Coalesced packets overtake each other, and suspicion would put the other zones' connections into use.
-            Some(_) => silent_since + min_silence.max(MAX_BACKOFF),
+            Some(_) => silent_since + min_silence.max(MIN_ENTRY_ZONE_SILENCE),
             None => self.silence.get_escalation_time(silent_since, min_silence),
         }
     }
