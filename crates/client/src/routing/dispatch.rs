@@ -223,14 +223,15 @@ impl Router {
         self.calls[key].copies.iter().map(|&copy_key| self.copies[copy_key]).rfind(|copy| copy.peer == peer)
     }
 
-    /// A connection delivers in order, so a second copy helps only if the peer has answered a later request.
+    /// A node answers every request for a shard, so a second copy on one connection would only repeat slow work.
+    /// A connection delivers in order, so other requests are repeated only if the peer has answered a later one.
     fn needs_copy(&self, key: CallKey, peer: PeerIndex) -> bool {
         let call = &self.calls[key];
         self.find_latest_copy(key, peer).is_none_or(|copy| {
             copy.attempt_index < call.attempts.get_total()
                 && (call.options.retry == RetryPolicy::Immediate
-                    || (self.peers[peer].answered_sent_at > copy.sent_at
-                        && self.get_time() >= copy.held_until))
+                    || (!matches!(call.route_key, RouteKey::Shard(_))
+                        && self.peers[peer].answered_sent_at > copy.sent_at))
         })
     }
 
@@ -242,7 +243,14 @@ impl Router {
         let is_relayed = is_for_follower && (is_leader_congested || self.needs_relay(key, peer));
         let (now, call) = (self.core_context.now.monotonic, &mut self.calls[key]);
         // A follower can then hold one copy through an election, instead of rejecting one for each attempt.
-        let deadline = if is_for_follower { call.get_last_attempt_deadline() } else { call.attempt_deadline };
+        // A leader gets no second copy either, so the first may wait in its queues for as long as the call lasts.
+        let is_only_copy =
+            matches!(route_key, RouteKey::Shard(_)) && call.options.retry == RetryPolicy::Backoff;
+        let deadline = if is_for_follower || is_only_copy {
+            call.get_last_attempt_deadline()
+        } else {
+            call.attempt_deadline
+        };
         let held_until =
             if is_for_follower { deadline.min(now + MAX_HOLD_TIME) } else { MonotonicTime::default() };
         self.peers[peer].held_until = self.peers[peer].held_until.max(held_until);

@@ -194,3 +194,20 @@ fn reject_invalid_input_before_sending() {
         harness.assert_idle();
     }
 }
+
+#[test]
+fn wait_for_a_slow_answer_of_a_responsive_leader_without_repeating_the_request() {
+    let mut harness = Harness::new();
+    harness.submit_with_options(build_get(), Options::with_timeout(std::time::Duration::from_secs(60)));
+    let slow = harness.take_request(1);
+    for _ in 0..300 {
+        harness.submit(build_get());
+        harness.answer_next(1, Ok(Reply::Record(None)));
+        assert_eq!(std::mem::take(&mut harness.results).len(), 1);
+        harness.advance_time(50);
+        assert!(harness.requests.iter().all(|sent| sent.request.body != slow.request.body));
+    }
+    assert_eq!(slow.request.timeout_ms, 60_000);
+    harness.answer(&slow, Ok(Reply::Record(None)));
+    assert_eq!(harness.results.len(), 1);
+}
