@@ -254,3 +254,24 @@ fn keep_accepting_puts_when_a_zone_is_lost_and_its_repair_does_not_fit() {
     // The copies give their space back.
     (4300..5400).for_each(|index| _ = wait_until(|| put_key(index).check_success()));
 }
+
+#[test]
+fn keep_descriptors_for_the_log_while_handshakes_stall() {
+    let mut cluster = start_small_nodes();
+    cluster.kill_node(0);
+    cluster.nodes[0].command.splice(..0, ["prlimit", "--nofile=256"].map(String::from));
+    cluster.restart_node(0);
+    wait_until_ready(&cluster);
+    let client = cluster.connect_http(1);
+    client.call_operation("create_bucket", json!({ "bucket": "photos" })).expect_success();
+    // Each round fills a write buffer, whose flush opens a file.
+    for round in 0..3 {
+        let connect = |_| std::net::TcpStream::connect(&cluster.nodes[0].address);
+        let _sockets: Vec<_> = (0..300).map(connect).collect::<Result<_, _>>().expect("the node has stopped");
+        for index in 0..200 {
+            client.put_object("photos", &format!("key-{round}-{index}"), generate_content()).expect_version();
+        }
+    }
+    assert!(!cluster.read_node_log(0).contains("Too many open files"));
+    wait_until_ready(&cluster);
+}

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use prometheus_client::metrics::gauge::Gauge;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Runtime;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use zonemeta_protocol::{NodeId, NodeInfo};
 use zonemeta_transport::{
     DialOptions, FrameSocket, Role, TransportError, accept_frame_socket, dial_frame_socket,
@@ -26,18 +27,23 @@ pub(crate) enum NewConnection {
 }
 
 /// Counts one client connection until it is dropped.
-pub(crate) struct ClientPermit(Gauge);
+pub(crate) struct ClientPermit {
+    connection_count: Gauge,
+    _share: Option<OwnedSemaphorePermit>,
+}
 
 impl ClientPermit {
-    pub fn new(connection_count: &Gauge) -> ClientPermit {
+    /// Returns `None` if `limit` is exhausted. Nodes take no share of it: each of their threads has a client.
+    fn acquire_permit(connection_count: &Gauge, limit: &Arc<Semaphore>, role: Role) -> Option<ClientPermit> {
+        let share = (role != Role::Node).then(|| limit.clone().try_acquire_owned()).transpose().ok()?;
         connection_count.inc();
-        ClientPermit(connection_count.clone())
+        Some(ClientPermit { connection_count: connection_count.clone(), _share: share })
     }
 }
 
 impl Drop for ClientPermit {
     fn drop(&mut self) {
-        self.0.dec();
+        self.connection_count.dec();
     }
 }
 
@@ -52,7 +58,8 @@ pub(crate) fn start_handshake_thread() -> std::io::Result<Runtime> {
 
 /// Returns only if `listener` cannot be registered.
 pub(crate) async fn accept_connections(host: Arc<Host>, listener: TcpListener) -> anyhow::Result<()> {
-    let acceptor = Arc::new(Acceptor { host, connection_counts: Mutex::default() });
+    let client_limit = Arc::new(Semaphore::new(host.process.max_client_count));
+    let acceptor = Arc::new(Acceptor { host, client_limit, connection_counts: Mutex::default() });
     accept_sockets(&listener, |socket| {
         let (acceptor, remote_address) = (acceptor.clone(), socket.remote_address);
         tokio::spawn(async move {
@@ -66,6 +73,7 @@ pub(crate) async fn accept_connections(host: Arc<Host>, listener: TcpListener) -
 
 struct Acceptor {
     host: Arc<Host>,
+    client_limit: Arc<Semaphore>,
     /// The connections accepted from each peer, and from all clients. Each origin gets the workers in turn.
     connection_counts: Mutex<FxHashMap<Option<NodeId>, usize>>,
 }
@@ -104,21 +112,22 @@ impl Acceptor {
         Ok(NewConnection::AcceptedPeer(peer_id, socket))
     }
 
-    /// Nodes are exempt from the connection limit: their own clients follow the catalog.
     fn admit_client(&self, mut socket: FrameSocket) -> Result<NewConnection, TransportError> {
         let process = &self.host.process;
         let (connection_count, max_count) = (&process.metrics.client_connections, process.max_client_count);
-        if connection_count.get() as usize >= max_count && socket.remote_role != Role::Node {
+        let Some(permit) =
+            ClientPermit::acquire_permit(connection_count, &self.client_limit, socket.remote_role)
+        else {
             process
                 .log_limiter
                 .log_warning(format!("closed a client connection at the limit of {max_count}"));
             return Err(TransportError::Closed);
-        }
+        };
         // Without TLS a node's own client, which reports to the controller, looks like any other local process.
         if process.tls.is_none() {
             socket.remote_role = Role::Node;
         }
-        Ok(NewConnection::Client(socket, ClientPermit::new(connection_count)))
+        Ok(NewConnection::Client(socket, permit))
     }
 }
 
@@ -140,4 +149,21 @@ pub(crate) async fn dial_peer(host: Arc<Host>, worker_index: usize, peer: NodeIn
         host.process.log_limiter.log_connection_error(remote, &error);
         NewConnection::FailedDial(peer.id)
     }));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn leave_the_whole_limit_to_clients_however_many_nodes_are_connected() {
+        let (connection_count, limit) = (Gauge::default(), Arc::new(Semaphore::new(2)));
+        let connect = |role| ClientPermit::acquire_permit(&connection_count, &limit, role);
+        let node_permits = [Role::Node; 3].map(connect);
+        let client_permits = [Role::Administrator; 3].map(connect);
+        assert!(node_permits.iter().all(Option::is_some));
+        assert_eq!(connection_count.get(), 5);
+        assert_eq!(client_permits.map(|permit| permit.is_some()), [true, true, false]);
+        assert!(connect(Role::Administrator).is_some());
+    }
 }

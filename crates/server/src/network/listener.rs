@@ -7,14 +7,22 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with, sockopt};
+use rustix::process::{Resource, getrlimit};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 use zonemeta_transport::TransportError;
 
+use crate::monitoring::log_limiter::LogLimiter;
+
 const LISTEN_BACKLOG: i32 = 4096;
 /// Per listener. Beyond it the oldest handshake is cancelled, so stalled ones cannot lock out a peer.
-pub(crate) const MAX_HANDSHAKE_COUNT: usize = 512;
+const MAX_HANDSHAKE_COUNT: u32 = 512;
+/// The handshakes of a listener take at most this fraction of `RLIMIT_NOFILE`.
+const HANDSHAKE_DESCRIPTOR_DIVISOR: u32 = 16;
+/// No accepted socket keeps one of this last fraction of the descriptors. They are for the log and the engine.
+const RESERVED_DESCRIPTOR_DIVISOR: u32 = 8;
 /// A younger handshake is not cancelled. New connections wait in the kernel's backlog, which takes at most 8 s to pass.
+/// With fewer than [`MAX_HANDSHAKE_COUNT`] handshakes, the time is shorter in proportion, down to a quarter.
 const MIN_HANDSHAKE_TIME: Duration = Duration::from_secs(1);
 /// Gives other tasks time to release descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -95,17 +103,30 @@ pub(crate) async fn accept_sockets(
 ) -> anyhow::Result<()> {
     let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
     let mut handshakes = VecDeque::<(Instant, oneshot::Sender<()>)>::new();
+    let descriptor_limit =
+        getrlimit(Resource::Nofile).current.and_then(|limit| limit.try_into().ok()).unwrap_or(u32::MAX);
+    let first_reserved_descriptor = descriptor_limit - descriptor_limit / RESERVED_DESCRIPTOR_DIVISOR;
+    let max_handshake_count = (descriptor_limit / HANDSHAKE_DESCRIPTOR_DIVISOR).clamp(1, MAX_HANDSHAKE_COUNT);
+    let min_handshake_time =
+        (MIN_HANDSHAKE_TIME * max_handshake_count / MAX_HANDSHAKE_COUNT).max(MIN_HANDSHAKE_TIME / 4);
+    let log_limiter = LogLimiter::default();
     loop {
         // Handshakes in progress advance before another starts, so that a burst completes in order of arrival.
         tokio::task::yield_now().await;
         let accepted = listener.accept().await;
         match accepted.and_then(|(socket, remote_address)| Ok((socket.into_std()?, remote_address))) {
+            // The kernel assigns the lowest free descriptor, so all lower ones are in use.
+            Ok((socket, _)) if socket.as_raw_fd().cast_unsigned() >= first_reserved_descriptor => {
+                log_limiter.log_warning(format_args!(
+                    "closed a connection near the RLIMIT_NOFILE of {descriptor_limit}"
+                ));
+            }
             Ok((socket, remote_address)) => {
                 handshakes.retain(|(_, handshake)| !handshake.is_closed());
-                if handshakes.len() == MAX_HANDSHAKE_COUNT
+                if handshakes.len() == max_handshake_count as usize
                     && let Some((started_at, mut oldest)) = handshakes.pop_front()
                 {
-                    _ = timeout_at(started_at + MIN_HANDSHAKE_TIME, oldest.closed()).await;
+                    _ = timeout_at(started_at + min_handshake_time, oldest.closed()).await;
                 }
                 let (handshake, cancellation) = oneshot::channel();
                 handshakes.push_back((Instant::now(), handshake));
