@@ -176,6 +176,12 @@ impl Store {
         })
     }
 
+    /// Makes a merge thread save the manifest, which frees the tables that only the saved one lists.
+    pub fn request_manifest_save(&self) {
+        self.coordinator.merges.lock().unsaved_count += 1;
+        self.coordinator.wake_threads();
+    }
+
     fn reserve_merge(&self, mut space: SpaceBudget) -> Option<Merge> {
         let mut state = self.coordinator.merges.lock();
         // A merge publishes its layout before it releases its range, so this layout has every finished merge.

@@ -17,6 +17,8 @@ pub struct SpaceBudget {
     pub spare_bytes: u64,
     /// Whether free space is below the node's target, so that it matters more than write amplification.
     pub is_low: bool,
+    /// Whether it is below four fifths of that target. The node refuses puts below two thirds.
+    pub is_nearly_full: bool,
     /// Whether it is below half of that target. The rest belongs to the writes that the node has admitted.
     pub is_critical: bool,
 }
@@ -33,6 +35,7 @@ impl Store {
             spare_bytes: available_bytes
                 .saturating_sub((self.options.buffer_bytes / LOG_RESERVE_DIVISOR) as u64),
             is_low: available_bytes < target_bytes,
+            is_nearly_full: available_bytes < target_bytes / 5 * 4,
             is_critical: available_bytes < target_bytes / 2,
         })
     }

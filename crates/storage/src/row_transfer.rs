@@ -45,6 +45,10 @@ pub trait RowStaging: Send {
     /// Returns false if `chunk` is malformed, starts below the end of the previous one, or would fill the disk. The
     /// staging must then be dropped.
     fn add_chunk(&mut self, chunk: &TableChunk) -> StorageResult<bool>;
+    /// If the latest chunk found the disk close to refusing puts, returns how many bytes could still be staged.
+    fn find_last_spare_bytes(&self) -> Option<u64> {
+        None
+    }
     /// Makes the chunks so far durable, atomically with `progress` and after all earlier writes to the spans.
     fn commit_chunks(&mut self, engine: &dyn Engine, progress: Bytes) -> StorageResult<()>;
     /// Applies all chunks in order and then the puts of `batch`, atomically and durably. The spans must get no

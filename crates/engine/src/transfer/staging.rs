@@ -64,6 +64,7 @@ impl Store {
         handle_numbers.remove(&id);
         if self.get_layout().stagings.contains_key(&id) {
             self.edit_layout(None, false, |layout| _ = layout.stagings.remove(&id));
+            self.request_manifest_save();
         }
     }
 
@@ -82,6 +83,7 @@ pub struct StagingHandle {
     pass: Pass,
     writer: TableWriter<Arc<Store>>,
     end_key: Vec<u8>,
+    last_spare_bytes: Option<u64>,
 }
 
 impl StagingHandle {
@@ -97,6 +99,7 @@ impl StagingHandle {
             pass: Pass { replaced_spans: Vec::new(), tables: Vec::new(), garbage: BTreeMap::new() },
             writer: TableWriter::new(store.clone()),
             end_key: Vec::new(),
+            last_spare_bytes: None,
             store,
         }
     }
@@ -171,10 +174,11 @@ impl RowStaging for StagingHandle {
         if chunk.start < self.end_key || chunk.end <= chunk.start || !self.spans.iter().any(is_inside) {
             return Ok(false);
         }
+        let space = self.store.measure_space()?;
         // The unreleased log and its flushes must still fit.
-        if self.store.measure_space()?.spare_bytes
-            < (4 * self.store.options.buffer_bytes + chunk.blocks.len()) as u64
-        {
+        let spare_bytes = space.spare_bytes.saturating_sub(4 * self.store.options.buffer_bytes as u64);
+        self.last_spare_bytes = space.is_nearly_full.then_some(spare_bytes);
+        if spare_bytes <= chunk.blocks.len() as u64 {
             return Ok(false);
         }
         self.end_key.clone_from(&chunk.end);
@@ -197,6 +201,10 @@ impl RowStaging for StagingHandle {
                 }
             }
         })
+    }
+
+    fn find_last_spare_bytes(&self) -> Option<u64> {
+        self.last_spare_bytes
     }
 
     fn commit_chunks(&mut self, engine: &dyn Engine, progress: Bytes) -> StorageResult<()> {

@@ -5,7 +5,7 @@ use rand::rngs::SmallRng;
 use zonemeta_engine::TieredEngine;
 use zonemeta_protocol::codec;
 use zonemeta_storage::memory::MemoryFileSystem;
-use zonemeta_storage::{Engine, ExportSpan, KeySpan, RowTransfer, TableChunk, WriteBatch};
+use zonemeta_storage::{Engine, ExportSpan, FileSystem, KeySpan, RowTransfer, TableChunk, WriteBatch};
 
 use crate::support::*;
 
@@ -148,4 +148,28 @@ fn reject_malformed_chunks_and_ignore_a_discarded_staging() {
     staging.install_rows(&receiver, WriteBatch::default()).unwrap();
     finish_background_work(&receiver).unwrap();
     assert_eq!((list_rows(&receiver).unwrap(), fs.list_files()), (Rows::new(), files));
+}
+
+#[test]
+fn report_a_nearly_full_disk_and_free_a_discarded_staging_without_a_flush() {
+    let file_systems = [(); 2].map(|()| MemoryFileSystem::default());
+    let [sender, receiver] = file_systems.each_ref().map(|fs| open_engine(fs).unwrap());
+    for index in 0..2000u64 {
+        let value = index.wrapping_mul(0x9E37_79B9_7F4A_7C15).to_be_bytes();
+        write_rows(&sender, |builder| builder.put_row(&value, &value));
+    }
+    let measure_free_bytes = || file_systems[1].get_space(DIRECTORY.as_ref()).unwrap().available_bytes;
+    let free_bytes = measure_free_bytes();
+    receiver.set_free_space_target((free_bytes - 8000) / 4 * 5);
+    let mut staging = receiver.open_staging(STAGING_ID, vec![get_all_keys()]);
+    for (index, chunk) in export_chunks(&sender, &vec![(get_all_keys().1, None)]).iter().enumerate() {
+        assert!(staging.add_chunk(chunk).unwrap());
+        assert!(index > 0 || staging.find_last_spare_bytes().is_none());
+        staging.commit_chunks(&receiver, Default::default()).unwrap();
+    }
+    assert!(staging.find_last_spare_bytes().is_some());
+    drop(staging);
+    receiver.discard_staging(STAGING_ID);
+    finish_background_work(&receiver).unwrap();
+    assert_eq!(file_systems[1].list_files().len(), 1, "only the manifest remains");
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zonemeta_protocol::{Mutation, NodeId, ShardRequest, WriteRequest};
-use zonemeta_storage::memory::EngineFaults;
+use zonemeta_storage::memory::{EngineFaults, StagingSpace};
 
 use crate::harness::*;
 
@@ -210,4 +210,53 @@ fn return_no_leader_to_a_node_that_is_catching_up() {
     cluster[third].power_on();
     cluster.assert_throughout(6 * SECOND, "the node leads no shard", |c| c.count_leaders(third) == 0);
     cluster.wait_until("a leader returns", |c| c.count_leaders(third) > 0);
+}
+
+/// The third node returns, and has missed about 20 KB of changes.
+fn restart_with_staging_space(staging_space: StagingSpace) -> (Cluster, [NodeId; 3]) {
+    let (mut cluster, nodes @ [.., third]) = Cluster::start_with(0, force_snapshots);
+    cluster.put_value(SHARD, "unchanged", 1);
+    cluster.run_for(2 * SECOND);
+    cluster[third].power_off();
+    cluster.put_values(SHARD, 400, 2);
+    cluster.run_for(SECOND);
+    cluster[third]
+        .disk
+        .set_engine_faults(EngineFaults { staging_space: Some(staging_space), ..Default::default() });
+    cluster[third].power_on();
+    cluster.wait_for_message(SHARD, Kind::SnapshotChunk);
+    (cluster, nodes)
+}
+
+#[test]
+fn erase_the_old_rows_for_changes_that_would_take_the_space_of_puts() {
+    let (mut cluster, [.., third]) =
+        restart_with_staging_space(StagingSpace { nearly_full_bytes: 4 << 10, max_bytes: 1 << 20 });
+    cluster.wait_until("the old rows are erased", |cluster| !cluster.has_record(third, "unchanged"));
+    cluster.assert_recovery();
+}
+
+#[test]
+fn keep_the_old_rows_beside_changes_while_only_the_sender_is_live() {
+    let (mut cluster, [_, second, third]) =
+        restart_with_staging_space(StagingSpace { nearly_full_bytes: 12 << 10, max_bytes: 1 << 20 });
+    let rule = cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    cluster[second].power_off();
+    cluster.run_for(SECOND);
+    cluster.network.remove_rule(rule);
+    cluster.assert_throughout(5 * SECOND, "the rows exist", |cluster| cluster.has_record(third, "unchanged"));
+    assert!(cluster.has_record(third, "key-399"));
+}
+
+#[test]
+fn back_off_while_a_snapshot_does_not_fit() {
+    let (mut cluster, [.., third]) =
+        restart_with_staging_space(StagingSpace { nearly_full_bytes: 4 << 10, max_bytes: 12 << 10 });
+    let rule = cluster.network.copy_packets(|header| header.kind == Kind::SnapshotChunk);
+    cluster.run_for(20 * SECOND);
+    let size_bytes: usize = cluster.network.get_packets(rule).iter().map(|packet| packet.bytes.len()).sum();
+    assert!(size_bytes < 200 << 10, "the chunks have {size_bytes} bytes");
+    cluster[third].disk.set_engine_faults(EngineFaults::default());
+    cluster.wait_until("the node has caught up", |cluster| cluster.has_record(third, "key-399"));
+    cluster.assert_recovery();
 }

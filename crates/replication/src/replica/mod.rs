@@ -25,6 +25,7 @@ mod row_repair;
 mod skipped_splits;
 mod snapshot_receiver;
 mod snapshot_sender;
+mod snapshot_space;
 mod snapshot_staging;
 mod split;
 mod standby_membership;
@@ -89,6 +90,7 @@ pub struct Replica {
     /// Present exactly while `raft` has the leader role.
     leadership: Option<Leadership>,
     snapshot_receiver: Option<SnapshotReceiver>,
+    snapshot_failures: snapshot_space::SnapshotFailures,
     /// While the leader paces this replica, the size of the entries that it has not acknowledged yet.
     catch_up_bytes: Option<usize>,
     /// Every replica has the entries up to this index, so none will ask for them.
@@ -119,6 +121,7 @@ impl Replica {
             election: Election::default(),
             leadership: None,
             snapshot_receiver: None,
+            snapshot_failures: Default::default(),
             catch_up_bytes: None,
             replicated_index: 0,
             verification: None,

@@ -5,10 +5,9 @@
 //! one atomic change of the engine replaces them.
 
 use rand::RngExt;
-use zonemeta_protocol::{DiskFullness, codec};
+use zonemeta_protocol::codec;
 use zonemeta_storage::{RowStaging, StorageResult, WriteBatchBuilder};
 
-use super::creation::claim_empty_range;
 use super::snapshot_staging::{SnapshotReceiver, StagingProgress};
 use super::{JobOutput, JobResult, Replica};
 use crate::change_history::ChangeHistory;
@@ -43,6 +42,7 @@ impl Replica {
         let staged_entry = self.find_staged_entry(context);
         if self.commit_offered_entries(&offer)
             || offer.header.descriptor.range.end > self.header.descriptor.range.end
+            || self.is_snapshot_postponed(context, &offer)
             || staged_entry.is_some_and(|entry| entry.index > offer.applied.entry.index)
         {
             let committed_entries = self.header.split_entries.iter().copied().chain(staged_entry).collect();
@@ -56,7 +56,7 @@ impl Replica {
         Ok(())
     }
 
-    fn needs_snapshot(&self, offer: &SnapshotOffer) -> bool {
+    pub(super) fn needs_snapshot(&self, offer: &SnapshotOffer) -> bool {
         if self.header.is_installing {
             // The log on disk no longer has the entries that would follow an older snapshot.
             return offer.applied.entry.index >= self.get_stored_applied_state().entry.index;
@@ -120,35 +120,11 @@ impl Replica {
         leader: ReplicaId,
         chunk: SnapshotChunk,
     ) -> StorageResult<()> {
-        self.free_space_for_snapshot(context)?;
+        self.check_snapshot_space(context)?;
         context.repair.received_bytes += chunk.table.blocks.len() as u64;
         match self.snapshot_receiver.as_mut().filter(|receiver| receiver.session_id == chunk.session_id) {
             Some(receiver) => receiver.handle_chunk(context, chunk),
             None => self.send_body(context, leader, Body::SnapshotEnd { snapshot_id: chunk.snapshot_id }),
-        }
-        Ok(())
-    }
-
-    /// Ends a full copy that fills the disk, and erases the old rows to make room for the next attempt.
-    fn free_space_for_snapshot(&mut self, context: &ReplicaContext) -> StorageResult<()> {
-        let receiver = self.snapshot_receiver.as_ref().filter(|receiver| !receiver.is_installing);
-        let (Some(receiver), fullness) = (receiver, context.view.disk.fullness) else { return Ok(()) };
-        if fullness >= DiskFullness::Full
-            && receiver.is_full_copy == Some(true)
-            && receiver.offer.are_others_complete
-            && self.find_row_state().is_some()
-            && self.needs_snapshot(&receiver.offer)
-        {
-            let offer = self.snapshot_receiver.take().expect("the receiver was just found").offer;
-            if !self.commit_offered_entries(&offer) {
-                tracing::warn!(
-                    shard_id = self.get_shard_id().0,
-                    "erasing outdated rows to make room for a full copy"
-                );
-                (self.header.is_installing, self.history) =
-                    (true, ChangeHistory::new(self.header.replica_id, None));
-                claim_empty_range(context, &self.header, self.get_stored_applied_state(), false)?;
-            }
         }
         Ok(())
     }
@@ -163,8 +139,7 @@ impl Replica {
         let receiver = self.snapshot_receiver.take_if(|receiver| receiver.session_id == session_id);
         let Some(mut receiver) = receiver else { return };
         if staging.is_none() {
-            // Flushes may need the space.
-            context.engine.discard_staging(self.get_shard_id().0);
+            self.handle_rejected_chunk(context);
         }
         // Another leader may have sent entries since the offer.
         let is_usable = self.needs_snapshot(&receiver.offer) && !self.commit_offered_entries(&receiver.offer);

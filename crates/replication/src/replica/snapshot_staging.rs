@@ -44,6 +44,8 @@ pub(super) struct SnapshotReceiver {
     pub is_installing: bool,
     /// Whether no chunk so far builds on earlier rows. `None` before the first.
     pub is_full_copy: Option<bool>,
+    /// From [`RowStaging::find_last_spare_bytes`].
+    pub last_spare_bytes: Option<u64>,
     replica_id: ReplicaId,
     staged_bases: Vec<RangeBase>,
     row_state: Option<RowState>,
@@ -53,7 +55,7 @@ pub(super) struct SnapshotReceiver {
     next_number: u64,
     staged_count: u64,
     /// The size of the chunks that were passed to jobs, of those that are staged, and of those that are committed.
-    received_bytes: u64,
+    pub received_bytes: u64,
     staged_bytes: u64,
     committed_bytes: u64,
     /// Absent before the first chunk.
@@ -76,6 +78,7 @@ impl SnapshotReceiver {
             staging: Some(staging),
             is_installing: false,
             is_full_copy: None,
+            last_spare_bytes: None,
             replica_id: progress.replica_id,
             staged_bases: progress.bases,
             row_state,
@@ -130,6 +133,7 @@ impl SnapshotReceiver {
 
     pub fn handle_chunks_staged(&mut self, context: &mut ReplicaContext, staging: Box<dyn RowStaging>) {
         let size_bytes = self.received_bytes - std::mem::replace(&mut self.staged_bytes, self.received_bytes);
+        self.last_spare_bytes = staging.find_last_spare_bytes();
         (self.staging, self.staged_count) = (Some(staging), self.next_number);
         self.queue_acknowledgement(context, size_bytes as usize);
         self.start_job(context);

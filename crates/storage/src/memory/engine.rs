@@ -33,6 +33,14 @@ pub struct EngineFaults {
     pub incomplete_probability: f64,
     pub write_pressure: f64,
     pub failure: Option<EngineFailure>,
+    pub staging_space: Option<StagingSpace>,
+}
+
+/// The sizes of one staging at which the disk is close to refusing puts, and at which it rejects a chunk.
+#[derive(Clone, Copy, Debug)]
+pub struct StagingSpace {
+    pub nearly_full_bytes: u64,
+    pub max_bytes: u64,
 }
 
 impl EngineFaults {

@@ -6,5 +6,5 @@ mod inode;
 mod names;
 mod row_transfer;
 
-pub use engine::{EngineFailure, EngineFaults, MemoryEngine};
+pub use engine::{EngineFailure, EngineFaults, MemoryEngine, StagingSpace};
 pub use file_system::MemoryFileSystem;

@@ -126,6 +126,10 @@ struct MemoryStaging {
 }
 
 impl MemoryStaging {
+    fn sum_staged_bytes(&self) -> u64 {
+        self.batches.iter().map(|batch| batch.0.len() as u64).sum()
+    }
+
     fn is_valid(&self) -> bool {
         self.engine.lock_state().transfer.handle_numbers[&self.id] == self.handle_number
     }
@@ -139,7 +143,12 @@ impl RowStaging for MemoryStaging {
         }
         let is_well_formed = batch.iter_changes().all(|change| change.is_ok());
         self.batches.extend([builder.take_batch(), batch]);
-        Ok(is_well_formed)
+        Ok(is_well_formed && self.find_last_spare_bytes() != Some(0))
+    }
+
+    fn find_last_spare_bytes(&self) -> Option<u64> {
+        let (space, staged_bytes) = (self.engine.get_faults().staging_space?, self.sum_staged_bytes());
+        (staged_bytes >= space.nearly_full_bytes).then_some(space.max_bytes.saturating_sub(staged_bytes))
     }
 
     fn commit_chunks(&mut self, engine: &dyn Engine, progress: Bytes) -> StorageResult<()> {

@@ -1,0 +1,125 @@
+//! Keeps a snapshot from taking the disk space that puts need.
+//!
+//! Staged chunks exist beside the rows that they replace. Just before the disk would refuse puts, the receiver erases
+//! those rows if the other voters have intact ones, and takes a full copy. Otherwise the shard needs the space, so the
+//! snapshot continues. If it then does not fit, later attempts back off, and stop before puts are refused.
+
+use std::time::Duration;
+
+use zonemeta_liveness::PeerView;
+use zonemeta_protocol::{DiskFullness, MonotonicTime};
+use zonemeta_storage::StorageResult;
+
+use super::Replica;
+use super::creation::claim_empty_range;
+use super::snapshot_staging::SnapshotReceiver;
+use crate::ReplicaContext;
+use crate::change_history::ChangeHistory;
+use crate::snapshot::SnapshotOffer;
+
+/// Doubles with each failure, while two other voters are live.
+const MIN_BACKOFF: Duration = Duration::from_secs(2);
+const MAX_BACKOFF_EXPONENT: u32 = 6;
+/// The size of a snapshot is only an upper estimate, so one attempt per interval tries all the space.
+const EXHAUSTION_INTERVAL: Duration = Duration::from_secs(3600);
+
+/// The attempts that have lacked space since the replica's latest installation.
+#[derive(Default)]
+pub(super) struct SnapshotFailures {
+    count: u32,
+    failed_at: MonotonicTime,
+    /// When the engine last rejected a chunk.
+    exhausted_at: Option<MonotonicTime>,
+}
+
+/// Iterates over the live voters other than the receiver of `offer`.
+fn iter_other_voters<'a>(
+    context: &'a ReplicaContext,
+    offer: &SnapshotOffer,
+) -> impl Iterator<Item = &'a PeerView> {
+    offer.header.membership.iter_voters().filter_map(|voter| Replica::find_live_member(context, voter))
+}
+
+fn is_receiver_needed(context: &ReplicaContext, offer: &SnapshotOffer) -> bool {
+    !offer.are_others_complete || iter_other_voters(context, offer).count() < 2
+}
+
+impl Replica {
+    pub(super) fn is_snapshot_postponed(&self, context: &ReplicaContext, offer: &SnapshotOffer) -> bool {
+        let SnapshotFailures { count, failed_at, .. } = self.snapshot_failures;
+        let max_exponent = if is_receiver_needed(context, offer) { 0 } else { MAX_BACKOFF_EXPONENT };
+        count > 0 && context.now.monotonic < failed_at + MIN_BACKOFF * (1 << (count - 1).min(max_exponent))
+    }
+
+    pub(super) fn handle_rejected_chunk(&mut self, context: &ReplicaContext) {
+        self.snapshot_failures.exhausted_at = Some(context.now.monotonic);
+        self.postpone_snapshot(context);
+    }
+
+    fn postpone_snapshot(&mut self, context: &ReplicaContext) {
+        let (shard_id, failures) = (self.get_shard_id().0, &mut self.snapshot_failures);
+        (failures.count, failures.failed_at) = (failures.count + 1, context.now.monotonic);
+        tracing::warn!(
+            shard_id,
+            failure_count = failures.count,
+            "a snapshot does not fit on the disk; postponing it"
+        );
+        self.snapshot_receiver = None;
+        context.engine.discard_staging(shard_id);
+    }
+
+    /// Call before each chunk. It may end the snapshot.
+    pub(super) fn check_snapshot_space(&mut self, context: &ReplicaContext) -> StorageResult<()> {
+        let receiver = self.snapshot_receiver.as_ref().filter(|receiver| receiver.is_full_copy.is_some());
+        let Some(
+            receiver @ &SnapshotReceiver { remaining_bytes: Some(remaining_bytes), last_spare_bytes, .. },
+        ) = receiver
+        else {
+            return Ok(());
+        };
+        if last_spare_bytes.is_none() && context.view.disk.fullness == DiskFullness::Available {
+            return Ok(());
+        }
+        if self.may_erase_rows(context, receiver) {
+            let offer = self.snapshot_receiver.take().expect("the receiver was just found").offer;
+            if !self.commit_offered_entries(&offer) {
+                tracing::warn!(
+                    shard_id = self.get_shard_id().0,
+                    "erasing outdated rows to make room for a full copy"
+                );
+                (self.header.is_installing, self.history) =
+                    (true, ChangeHistory::new(self.header.replica_id, None));
+                claim_empty_range(context, &self.header, self.get_stored_applied_state(), false)?;
+            }
+        } else if self
+            .snapshot_failures
+            .exhausted_at
+            .is_some_and(|time| context.now.monotonic - time < EXHAUSTION_INTERVAL)
+            && last_spare_bytes.is_some_and(|spare_bytes| spare_bytes < remaining_bytes)
+            && !is_receiver_needed(context, &receiver.offer)
+        {
+            self.postpone_snapshot(context);
+        }
+        Ok(())
+    }
+
+    fn may_erase_rows(&self, context: &ReplicaContext, receiver: &SnapshotReceiver) -> bool {
+        let offer = &receiver.offer;
+        // A node with damaged rows reports that it is repairing.
+        let intact_count = iter_other_voters(context, offer).filter(|peer| !peer.disk.is_repairing).count();
+        let is_replaceable = match receiver.is_full_copy {
+            Some(true) => intact_count >= 1,
+            // These chunks build on the rows, which may include some that a sender can no longer read. A few changes,
+            // or the writes during an earlier round, are not worth a full copy.
+            _ => {
+                intact_count >= 2
+                    && offer.round_count == 0
+                    && receiver.received_bytes >= context.settings.snapshot_commit_bytes
+            }
+        };
+        is_replaceable
+            && offer.are_others_complete
+            && self.find_row_state().is_some()
+            && self.needs_snapshot(offer)
+    }
+}
