@@ -52,7 +52,7 @@ impl AgeFilter {
 impl ObjectMachine {
     /// Returns the filter of the grace period.
     pub(crate) fn build_age_filter(&mut self, context: &MachineContext<'_>) -> AgeFilter {
-        self.clock.advance_time(context.now.monotonic, context.median_clock);
+        self.advance_clock(context);
         AgeFilter { time: self.clock.time, min_age_ms: self.garbage_grace_period_ms }
     }
 
@@ -109,7 +109,7 @@ impl ObjectMachine {
         reply_id: ReplyId,
         scan: ScanRequest,
     ) {
-        self.clock.advance_time(context.now.monotonic, context.median_clock);
+        self.advance_clock(context);
         let is_deleted = self.is_deletion_applied(get_bucket_id(&scan.range.start));
         let (time, end) = (self.clock.time, scan.range.end.min(self.range.end.clone()));
         let (horizon_ms, used_end_ms) = (time.horizon_ms, time.find_used_end_ms());

@@ -185,6 +185,11 @@ impl ObjectMachine {
         }
     }
 
+    pub(crate) fn advance_clock(&mut self, context: &MachineContext<'_>) {
+        let unapplied_since_ms = self.pipeline.record_open_times(self.clock.time.now_ms);
+        self.clock.advance_time(context.now.monotonic, context.median_clock, unapplied_since_ms);
+    }
+
     fn seal_proposal(&mut self) {
         self.pipeline.seal_proposal(&MachineState {
             version_counter: self.version_counter,
@@ -399,6 +404,7 @@ impl StateMachine for ObjectMachine {
     }
 
     fn handle_applied(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
+        self.advance_clock(context);
         for waiter in self.pipeline.advance_applied() {
             match waiter {
                 Waiter::Response(reply_id, result) => context.effects.responses.push((reply_id, result)),
@@ -425,7 +431,7 @@ impl StateMachine for ObjectMachine {
     }
 
     fn handle_tick(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
-        self.clock.advance_time(context.now.monotonic, context.median_clock);
+        self.advance_clock(context);
         let is_idle = self.pipeline.get_last_sequence() == self.pipeline.get_applied_sequence();
         let unreplicated_ms = self.clock.time.now_ms - self.pipeline.get_applied_time().now_ms;
         self.advance_sweep(context);

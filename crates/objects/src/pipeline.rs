@@ -51,6 +51,8 @@ pub(crate) enum Waiter {
 
 #[derive(Default)]
 struct Unapplied {
+    /// The shard time of its first change. Set before that time next advances.
+    opened_at_ms: Option<u64>,
     /// Set when the proposal is sealed.
     time: ShardTime,
     waiters: Vec<Waiter>,
@@ -95,6 +97,16 @@ impl Pipeline {
             self.unapplied.push_back(Unapplied::default());
         }
         (self.get_last_sequence(), self.open_batch.get_or_insert_default())
+    }
+
+    /// Call before the shard time advances from `now_ms`. Returns the time of the oldest unapplied change.
+    pub fn record_open_times(&mut self, now_ms: u64) -> Option<u64> {
+        for unapplied in
+            self.unapplied.iter_mut().rev().take_while(|unapplied| unapplied.opened_at_ms.is_none())
+        {
+            unapplied.opened_at_ms = Some(now_ms);
+        }
+        self.unapplied.front()?.opened_at_ms
     }
 
     pub fn has_open_proposal(&self) -> bool {

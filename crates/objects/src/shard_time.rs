@@ -15,6 +15,9 @@ use zonemeta_replication::MedianClock;
 const MAX_START_UNCERTAINTY_MS: u64 = 10_000;
 /// A smaller lag behind the median clock is not corrected.
 const MIN_LAG_MS: u64 = 1000;
+/// The time stops this long after an unapplied change. Readers still get the locations that the change releases, so
+/// its wait for a quorum must not use up their grace period.
+const MAX_COMMIT_TIME_MS: u64 = 1000;
 
 /// Milliseconds.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -117,14 +120,21 @@ impl ShardClock {
         self.retention_ms
     }
 
-    pub fn advance_time(&mut self, now: MonotonicTime, median_clock: MedianClock) {
+    /// `unapplied_since_ms` is the time of the oldest unapplied change.
+    pub fn advance_time(
+        &mut self,
+        now: MonotonicTime,
+        median_clock: MedianClock,
+        unapplied_since_ms: Option<u64>,
+    ) {
         let advanced_until = self.advanced_until.unwrap_or(now);
         let elapsed_ms = (now - advanced_until).as_millis() as u64;
         self.advanced_until = Some(advanced_until + Duration::from_millis(elapsed_ms));
         let time = &mut self.time;
         let MedianClock { earliest_ms, latest_ms } = median_clock;
         if time.now_ms > 0 {
-            time.now_ms += elapsed_ms;
+            let limit_ms = unapplied_since_ms.map_or(u64::MAX, |since_ms| since_ms + MAX_COMMIT_TIME_MS);
+            time.now_ms += elapsed_ms.min(limit_ms.saturating_sub(time.now_ms));
             time.correct_offset(median_clock, self.retention_ms);
         } else if latest_ms.saturating_sub(earliest_ms) <= MAX_START_UNCERTAINTY_MS {
             (time.now_ms, time.start_ms) = (earliest_ms, earliest_ms);

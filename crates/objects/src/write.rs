@@ -36,7 +36,7 @@ impl ObjectMachine {
         request: &KeyRequest,
         rows: &KeyRows,
     ) -> StorageResult<()> {
-        self.clock.advance_time(context.now.monotonic, context.median_clock);
+        self.advance_clock(context);
         let answer = if let KeyAction::AcknowledgeGarbage = request.action {
             self.acknowledge_garbage(context, request, rows)?.map(Ok)
         } else {

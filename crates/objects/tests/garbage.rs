@@ -187,3 +187,29 @@ fn rule_11_delays_the_purge_until_the_horizon_covers_every_purged_outcome() {
     shard.advance_time(9 * RETENTION_MS);
     assert!(find_purge_bound_ms(&mut shard).unwrap() > get_uuid_time_ms(uuid));
 }
+
+#[test]
+fn exclude_the_wait_for_a_quorum_from_the_grace_period() {
+    for (is_proposed, tick_count) in [(true, 0), (true, 4), (false, 4)] {
+        let mut shard = Shard::new();
+        put_volumes(&mut shard, &[1]);
+        let uuid = shard.generate_uuid();
+        let reply_id = shard.submit_request(build_delete(KEY, uuid));
+        shard.finish_reads();
+        if is_proposed {
+            shard.take_proposals();
+        }
+        shard.advance_time(GRACE_PERIOD_MS);
+        for _ in 0..tick_count {
+            shard.send_tick();
+            shard.advance_time(1000);
+        }
+        // Readers get the location until the delete is applied.
+        shard.run_until_idle();
+        shard.take_answer(reply_id).unwrap();
+        assert_eq!(list_volume_ids(&mut shard, None), []);
+        assert_eq!(list_volume_ids(&mut shard, Some(1001)), []);
+        shard.advance_time(GRACE_PERIOD_MS);
+        assert_eq!(list_volume_ids(&mut shard, None), [1]);
+    }
+}
