@@ -33,7 +33,7 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 /// The longest promise of support, and the shortest failure timeout. Up to two heartbeat intervals pass before the
 /// holder learns of an extension, so after the drift margin a lease needs a round trip below about 300 ms.
 pub const SUPPORT_DURATION: Duration = Duration::from_millis(500);
-/// The holder shortens support by this fraction. Leases are safe while monotonic clock rates differ by less.
+/// The holder shortens support by this fraction. No leases overlap while monotonic clock rates differ by less.
 /// A time daemon can slew `CLOCK_BOOTTIME` by 10% in either direction, and chrony's default limit is 8.3%.
 pub const DRIFT_MARGIN: f64 = 0.2;
 /// A worker that is silent for this long, or a log write that takes this long, is hung. A write can queue

@@ -12,7 +12,7 @@ pub struct ReplicaStatus {
     pub term: u64,
     /// Whether the replica leads, with the support of a quorum.
     pub is_serving: bool,
-    /// Whether it answers reads without a round trip to a follower.
+    /// Whether a quorum has promised to elect no other replica, by this node's clock.
     pub has_lease: bool,
     pub applied_index: u64,
     /// Excludes a voter whose disk is known to be replaced.
