@@ -19,7 +19,12 @@ After the node was stopped, no key was readable.
 | A node that failed just before the command | The controller counts it as live for 4 s, so checking the blockers once is not enough. The drain must now be complete in six statuses, a second apart |
 | A shard with a voter that the registry lacks, after a recovery of the controller | The planner omits such shards, so they had no blocker. They have one now |
 | A drained node that holds a standby | Drained voters, and those that report but that the leader counts as down, were among the two that make a standby unnecessary. Fixed |
-| `admin decommission` | Harmless, by reading. It finishes when the node has left the registry, which takes 5 s without a voter, learner or standby on it, and a report from every shard |
+| `admin decommission` | Harmless. It finishes when the node has left the registry, which takes 5 s without a voter, learner or standby on it, and a report from every shard |
+
+On nine real processes, with a node of another zone killed or wiped just before, a node was stopped as soon as its drain or its
+decommission succeeded. All 500 keys that were read were readable in each of the four cases, in one run each.
+
+A drain does not know of damaged rows on the other voters, because no report has them. `/health` on those nodes shows them.
 
 **Cost.** A drain takes 5 s longer. A leader reports only whether all voters are caught up, so a drain also waits while the drained node
 itself is live and behind. No format changed.
