@@ -22,19 +22,46 @@ const MIN_SLOW_DURATION: Duration = Duration::from_secs(2);
 const ENGINE_STALL_TIMEOUT: Duration = STALL_TIMEOUT.saturating_mul(2);
 /// The disk stays slow for this long after its pressure has fallen below [`PACING_PERCENT`].
 const PRESSURE_PENALTY: Duration = Duration::from_secs(10);
+/// A follower reads nothing, so only the return of its leaders shows whether reads are fast again. Each failed return
+/// doubles the penalty.
+const MIN_READ_PENALTY: Duration = Duration::from_secs(60);
+const MAX_READ_PENALTY: Duration = Duration::from_secs(960);
 
 #[derive(Default)]
 pub(crate) struct DiskHealth {
     /// Whether the engine accepts no write, and neither flushes nor merges.
     pub is_stalled: bool,
-    /// Whether leaders should avoid the node.
-    pub is_slow: bool,
+    is_behind: bool,
+    are_reads_slow: bool,
     rejecting_since: Option<MonotonicTime>,
     behind_since: Option<MonotonicTime>,
     behind_until: MonotonicTime,
+    read_penalty: Duration,
+    read_penalty_until: MonotonicTime,
 }
 
 impl DiskHealth {
+    /// Whether leaders should avoid the node.
+    pub fn is_slow(&self) -> bool {
+        self.is_behind || self.are_reads_slow
+    }
+
+    pub fn update_reads(&mut self, now: MonotonicTime, are_slow: bool, peers: &[PeerView]) {
+        let live_peers = peers.iter().filter(|peer| peer.is_live);
+        if 2 * live_peers.clone().filter(|peer| peer.disk.is_slow).count() >= live_peers.count() {
+            // The reads overload the peers too, which need this disk's share back.
+            self.read_penalty_until = self.read_penalty_until.min(now);
+        } else if are_slow {
+            if now >= self.read_penalty_until {
+                let is_repeated = now - self.read_penalty_until < MAX_READ_PENALTY;
+                self.read_penalty = (2 * u32::from(is_repeated) * self.read_penalty)
+                    .clamp(MIN_READ_PENALTY, MAX_READ_PENALTY);
+            }
+            self.read_penalty_until = now + self.read_penalty;
+        }
+        self.are_reads_slow = are_slow || now < self.read_penalty_until;
+    }
+
     pub fn update_pressure(
         &mut self,
         now: MonotonicTime,
@@ -60,7 +87,7 @@ impl DiskHealth {
         {
             self.behind_until = now + PRESSURE_PENALTY;
         }
-        self.is_slow = now < self.behind_until;
+        self.is_behind = now < self.behind_until;
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{ClusterId, DiskFullness, MonotonicTime, NodeId};
 
-use crate::{ProcessorCondition, Witness, WitnessList};
+use crate::{ProbeReport, ProcessorCondition, Witness, WitnessList};
 
 /// One datagram. It may be lost, duplicated, reordered or delayed without limit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +23,7 @@ pub struct Heartbeat {
     /// On the sender's clock. The receiver only echoes it.
     pub(crate) sent_at: MonotonicTime,
     pub(crate) wall_ms: u64,
-    /// Whether the sender's workers and log make progress, and the receiver's frames reach it.
+    /// Whether the sender's workers and log make progress, and frames pass in both directions.
     pub(crate) is_healthy: bool,
     pub(crate) is_draining: bool,
     /// See [`crate::LivenessView::is_lossy`].
@@ -82,6 +82,17 @@ impl DiskCondition {
     }
 }
 
+/// The state of a worker's read jobs, over the last seconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ReadState {
+    #[default]
+    Fast,
+    /// Many are outstanding, and all that finish are slow.
+    Delayed,
+    /// Some are outstanding, and none finishes.
+    Stalled,
+}
+
 /// Sent by each worker every [`crate::HEARTBEAT_INTERVAL`]. Its arrival shows that the worker runs.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WorkerReport {
@@ -92,10 +103,14 @@ pub struct WorkerReport {
     pub disk: DiskCondition,
     /// The time since a flush or a merge last asked to write.
     pub engine_idle_time: Duration,
+    pub reads: ReadState,
+    /// Whether a recent read has waited long for the device. Delayed jobs may otherwise lack processor time.
+    pub has_slow_device_reads: bool,
     /// Whether requests wait so long for the worker that it limits them.
     pub is_overloaded: bool,
     /// The senders of the frames received since the previous report.
     pub senders: Vec<(NodeId, Witness)>,
+    pub probes: Vec<ProbeReport>,
     /// The nodes that the worker's replicas need, or `None` if they are as last reported.
     pub peers: Option<BTreeSet<NodeId>>,
 }

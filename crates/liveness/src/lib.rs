@@ -15,6 +15,7 @@ mod heartbeat;
 mod leader_shedding;
 mod network_health;
 mod peer;
+mod probe;
 mod suspension;
 mod tracker;
 mod view;
@@ -24,6 +25,7 @@ use std::time::Duration;
 
 pub use heartbeat::*;
 pub use leader_shedding::ProcessorCondition;
+pub use probe::*;
 pub use suspension::*;
 pub use tracker::*;
 pub use view::*;

@@ -12,7 +12,7 @@ use crate::network_health::NetworkHealth;
 use crate::peer::{Grantor, Peer};
 use crate::{
     DATA_TIMEOUT, DiskCondition, DiskHistory, HEARTBEAT_INTERVAL, Heartbeat, LivenessView, MAX_PEER_COUNT,
-    STALL_TIMEOUT, SUPPORT_DURATION, Witness, WitnessList, WorkerReport,
+    ReadState, STALL_TIMEOUT, SUPPORT_DURATION, Witness, WitnessList, WorkerReport,
 };
 
 /// A node starts after this many heartbeat intervals, which exceeds [`SUPPORT_DURATION`] by more than the
@@ -36,6 +36,7 @@ struct WorkerHealth {
     /// The latest time at which both the worker and its log writes were making progress.
     progressed_at: Option<MonotonicTime>,
     disk: DiskCondition,
+    are_reads_slow: bool,
     is_overloaded: bool,
 }
 
@@ -139,11 +140,17 @@ impl Liveness {
         self.workers[report.worker_index] = WorkerHealth {
             progressed_at: report.unsynced_since.or(Some(now.monotonic)),
             disk: report.disk,
+            are_reads_slow: report.reads == ReadState::Stalled
+                || report.reads == ReadState::Delayed && report.has_slow_device_reads,
             is_overloaded: report.is_overloaded,
         };
         self.engine_idle_time = report.engine_idle_time;
         if report.peers.is_some() {
             self.needed_peers[report.worker_index] = report.peers;
+        }
+        for (node_id, peer) in &mut self.peers {
+            let probe = report.probes.iter().find(|probe| probe.peer_id == *node_id);
+            peer.handle_probe_report(now.monotonic, report.worker_index, probe);
         }
         for (node_id, sender) in report.senders {
             if let Some(peer) = self.peers.get_mut(&node_id) {
@@ -169,7 +176,7 @@ impl Liveness {
             self.update_peers(now.monotonic);
             self.update_network_health(now.monotonic);
             self.next_round_at = now.monotonic + self.network.compute_heartbeat_interval(&self.view.peers);
-            self.detect_stall(now.monotonic);
+            self.update_local_health(now.monotonic);
             self.shedding
                 .record_round(self.workers.iter().any(|worker| worker.is_overloaded), &self.view.peers);
             output.heartbeats = self.build_heartbeats(now);
@@ -216,9 +223,14 @@ impl Liveness {
         self.network.update_congestion(now, &self.view.peers);
     }
 
-    fn detect_stall(&mut self, now: MonotonicTime) {
+    fn update_local_health(&mut self, now: MonotonicTime) {
         let pressure_percent = self.get_disk_condition().write_pressure_percent;
         self.disk.update_pressure(now, pressure_percent, self.engine_idle_time, &self.view.peers);
+        self.disk.update_reads(
+            now,
+            self.workers.iter().any(|worker| worker.are_reads_slow),
+            &self.view.peers,
+        );
         let is_hung =
             |worker: &WorkerHealth| worker.progressed_at.is_none_or(|time| now - time >= STALL_TIMEOUT);
         self.is_stalled = self.disk.is_stalled || self.workers.iter().any(is_hung);
@@ -241,7 +253,7 @@ impl Liveness {
 
     fn get_disk_condition(&self) -> DiskCondition {
         self.workers.iter().map(|worker| worker.disk).fold(
-            DiskCondition { is_slow: self.disk.is_slow, ..DiskCondition::default() },
+            DiskCondition { is_slow: self.disk.is_slow(), ..DiskCondition::default() },
             DiskCondition::merge_worst,
         )
     }
@@ -273,7 +285,7 @@ impl Liveness {
             round: self.round_count,
             sent_at: now.monotonic,
             wall_ms: now.wall_ms,
-            is_healthy: is_healthy && peer.is_receiving_frames(now.monotonic),
+            is_healthy: is_healthy && peer.is_exchanging_frames(now.monotonic),
             is_draining: self.is_draining,
             is_lossy: self.network.is_lossy,
             is_congested: self.network.is_congested,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::{MonotonicTime, NodeId};
 
-use crate::{DiskCondition, Incarnation, ProcessorCondition, WitnessList};
+use crate::{DiskCondition, Incarnation, ProcessorCondition, SUPPORT_DURATION, WitnessList};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Support {
@@ -40,6 +40,8 @@ pub struct PeerView {
     pub received_support: Option<Support>,
     /// When the latest heartbeat that showed the peer to be live arrived.
     pub heard_at: MonotonicTime,
+    /// When the latest heartbeat with a new echo arrived, healthy or not.
+    pub echoed_at: MonotonicTime,
     /// The peer's wall clock minus the local monotonic clock.
     pub wall_offset_ms: i64,
     /// Whether a second process sends heartbeats under the peer's ID. They are ignored.
@@ -57,6 +59,11 @@ pub struct PeerView {
 }
 
 impl PeerView {
+    /// Whether heartbeats pass in both directions.
+    pub fn is_echoing(&self, now: MonotonicTime) -> bool {
+        now - self.echoed_at < SUPPORT_DURATION
+    }
+
     /// Whether the peer cannot take part in commits with this node, although its frames may arrive.
     pub fn is_down(&self, now: MonotonicTime) -> bool {
         !self.is_live && now >= self.starting_until
@@ -74,7 +81,7 @@ pub struct LivenessView {
     pub is_stalled: bool,
     /// Whether this node is about to stop.
     pub is_draining: bool,
-    /// Whether nearly all of this node's links lose packets, so that the fault is its own.
+    /// Whether nearly all of this node's links lose packets or delay frames, so that the fault is its own.
     pub is_lossy: bool,
     /// Whether packets queue much longer at this node than at its peers.
     pub is_congested: bool,

@@ -1,7 +1,7 @@
 //! The unit that one node sends to another. It batches the messages of all shards.
 
 use serde::{Deserialize, Serialize};
-use zonemeta_liveness::{ArbitrationMessage, Incarnation, Witness};
+use zonemeta_liveness::{ArbitrationMessage, Incarnation, Probe, Witness};
 use zonemeta_protocol::{MIN_WIRE_VERSION, VERSION_6};
 use zonemeta_replication::ShardMessage;
 
@@ -36,6 +36,8 @@ pub(crate) enum FrameBody {
         sender: Witness,
         messages: Vec<ShardMessage>,
     },
+    /// From version 6 on.
+    Probe(Probe),
 }
 
 impl PeerFrame {
@@ -100,6 +102,7 @@ impl PeerFrame {
                 };
                 messages.into_iter().map(build_part).collect()
             }
+            FrameBody::Probe(probe) => vec![(usize::from(probe.worker_index) % worker_count, self)],
             body => vec![(0, PeerFrame(body))],
         }
     }

@@ -456,7 +456,9 @@ fn report_no_slow_disk_for_stalls_of_background_work_whatever_the_period_of_a_th
 
 #[test]
 fn report_a_slow_disk_only_after_several_slow_syncs() {
-    let cases: [(&[u32], u64, bool); 7] = [
+    let cases: [(&[u32], u64, bool); 9] = [
+        (&[900, 1, 900, 1, 900, 1, 900, 1, 900], 4096, true),
+        (&[900, 1, 900, 1, 900, 1, 900, 140, 140, 140, 140, 500], 4096, false),
         (&[5000, 1, 5000, 1], 4096, false),
         (&[300, 300], 4096, false),
         (&[300, 300, 300], 4096, true),

@@ -5,6 +5,7 @@ mod detector;
 mod duplicate;
 mod loss;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zonemeta_protocol::{MonotonicTime, NodeId};
@@ -16,9 +17,14 @@ use self::loss::LossWindow;
 use crate::heartbeat::Echo;
 use crate::tracker::STARTUP_ROUND_COUNT;
 use crate::{
-    DATA_TIMEOUT, DRIFT_MARGIN, Heartbeat, Incarnation, PEER_RETENTION, PeerView, SUPPORT_DURATION, Support,
-    Witness, WitnessList,
+    DATA_TIMEOUT, DRIFT_MARGIN, Heartbeat, Incarnation, PEER_RETENTION, PeerView, ProbeReport,
+    SUPPORT_DURATION, Support, Witness, WitnessList,
 };
+
+/// Each multiple of this in a probe's delay counts as a gap in the heartbeats, so a link is lossy from 1.5 s.
+const PROBE_DELAY_PER_GAP: Duration = Duration::from_millis(375);
+/// As long as a gap in the heartbeats counts.
+const PROBE_DELAY_RETENTION: Duration = Duration::from_millis(3200);
 
 /// The heartbeat that the next outgoing one echoes.
 #[derive(Clone, Copy)]
@@ -64,6 +70,10 @@ pub(crate) struct Peer {
     /// The latest time at which a replica on either side needed the other node.
     needed_at: MonotonicTime,
     frame_received_at: MonotonicTime,
+    /// The local workers whose frames do not reach the peer.
+    disconnected_workers: BTreeSet<usize>,
+    /// The gap count of the longest recent delay of a probe, and when it expires.
+    probe_gaps: (u8, MonotonicTime),
 }
 
 impl Peer {
@@ -82,6 +92,8 @@ impl Peer {
             added_at: now,
             needed_at: now,
             frame_received_at: MonotonicTime::default(),
+            disconnected_workers: BTreeSet::new(),
+            probe_gaps: Default::default(),
         }
     }
 
@@ -115,17 +127,19 @@ impl Peer {
         self.detector.get_deadline().filter(|_| is_renewable).max(Some(grant.support.expires_at))
     }
 
-    /// Counts the gaps in the recent heartbeats of both directions. Returns `None` if the peer has been silent for
-    /// longer than loss explains.
+    /// Counts the gaps in the recent heartbeats of both directions, or in the probes. Returns `None` if the peer has been
+    /// silent for longer than loss explains.
     pub fn count_gaps(&self, now: MonotonicTime) -> Option<u8> {
         let arrival = self.arrival?;
-        (now - arrival.received_at < DATA_TIMEOUT)
-            .then(|| self.inbound_loss.count_gaps().saturating_add(self.outbound_gap_count))
+        (now - arrival.received_at < DATA_TIMEOUT).then(|| {
+            self.inbound_loss.count_gaps().saturating_add(self.outbound_gap_count).max(self.probe_gaps.0)
+        })
     }
 
     /// A new connection delivers its first frame after four round trips.
-    pub fn is_receiving_frames(&self, now: MonotonicTime) -> bool {
-        now - self.frame_received_at < DATA_TIMEOUT + 4 * self.delay.get_round_trip()
+    pub fn is_exchanging_frames(&self, now: MonotonicTime) -> bool {
+        self.disconnected_workers.is_empty()
+            && now - self.frame_received_at < DATA_TIMEOUT + 4 * self.delay.get_round_trip()
     }
 
     /// The local process did not run for `duration`.
@@ -153,6 +167,9 @@ impl Peer {
 
     pub fn check_deadlines(&mut self, now: MonotonicTime) {
         self.detector.check_deadline(now);
+        if self.probe_gaps.1 <= now {
+            self.probe_gaps.0 = 0;
+        }
         self.view.is_duplicated = self.duplicates.is_duplicated(now);
         if self.find_epoch_end().is_some_and(|end| end <= now) {
             self.grant = None;
@@ -162,6 +179,22 @@ impl Peer {
     pub fn handle_frame_sender(&mut self, now: MonotonicTime, sender: Witness) {
         self.view.witnesses.record_witness(sender);
         self.frame_received_at = now;
+    }
+
+    /// `report` is `None` if the worker has no unanswered probe.
+    pub fn handle_probe_report(
+        &mut self,
+        now: MonotonicTime,
+        worker_index: usize,
+        report: Option<&ProbeReport>,
+    ) {
+        if report.is_some_and(|report| report.is_unreachable) {
+            self.disconnected_workers.insert(worker_index);
+        } else {
+            self.disconnected_workers.remove(&worker_index);
+        }
+        let gap_count = report.map_or(0, |report| report.delay.div_duration_f64(PROBE_DELAY_PER_GAP) as u8);
+        self.probe_gaps = self.probe_gaps.max((gap_count, now + PROBE_DELAY_RETENTION));
     }
 
     /// The caller has checked the witnesses in `heartbeat`. `nonce` is the local incarnation's. `grantor` is
@@ -191,7 +224,7 @@ impl Peer {
             self.frame_received_at = now;
         }
         if echo.sent_at > self.echoed_time {
-            self.echoed_time = echo.sent_at;
+            (self.echoed_time, self.view.echoed_at) = (echo.sent_at, now);
             let host_delay = echo.hold_time.saturating_add(heartbeat.socket_delay);
             self.delay.record_round_trip(now, (now - echo.sent_at).saturating_sub(host_delay));
         }
@@ -201,7 +234,7 @@ impl Peer {
         }
         if let Some(grantor) = grantor
             && heartbeat.is_healthy
-            && self.is_receiving_frames(now)
+            && self.is_exchanging_frames(now)
         {
             let is_impaired = heartbeat.is_lossy || heartbeat.is_congested;
             self.detector.record_echo(now, echo.sent_at, self.delay.get_round_trip(), is_impaired);

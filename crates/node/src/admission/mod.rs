@@ -7,6 +7,7 @@ mod budget;
 mod fair_queue;
 mod filter;
 mod read_batch;
+mod read_progress;
 mod request_queue;
 mod window;
 
@@ -24,6 +25,7 @@ use zonemeta_storage::PACING_PRESSURE;
 use self::budget::{Budget, Charge};
 pub use self::filter::AdmissionFilter;
 use self::read_batch::ReadBatch;
+use self::read_progress::ReadProgress;
 pub(crate) use self::request_queue::{QueueDecision, RequestQueue, estimate_cost};
 pub(crate) use self::window::Sample;
 use self::window::Window;
@@ -104,6 +106,7 @@ pub(crate) struct ReadPermit(Charge, Sample);
 pub(crate) struct EffectBuffer {
     pub effects: Vec<Effect>,
     pub read_batch: ReadBatch,
+    pub read_progress: ReadProgress,
     /// The time of the worker's current input.
     pub now: MonotonicTime,
     /// For [`Response::request_interval_ms`].
@@ -137,6 +140,7 @@ impl EffectBuffer {
         EffectBuffer {
             effects: Vec::new(),
             read_batch: ReadBatch::default(),
+            read_progress: ReadProgress::default(),
             now: MonotonicTime::default(),
             request_interval_ms: 0,
             traffic: Traffic::default(),
@@ -162,11 +166,13 @@ impl EffectBuffer {
     pub fn start_read_job(&mut self, now: MonotonicTime, flow: Flow) -> ReadPermit {
         let charge = Charge { flow, amount: 1 };
         self.read_jobs.budget.add_charge(charge);
+        self.read_progress.start_job(now);
         ReadPermit(charge, self.read_jobs.start_sample(now))
     }
 
     pub fn finish_read_job(&mut self, now: MonotonicTime, ReadPermit(charge, sample): ReadPermit) {
         self.read_jobs.budget.release_charge(charge);
+        self.read_progress.finish_job(now, now - sample.started_at);
         self.read_jobs.finish_sample(sample, now - sample.started_at);
     }
 

@@ -204,6 +204,9 @@ impl Service {
             self.callers.get(&reply_id).is_none_or(|pending| pending.queue_deadline <= context.now.monotonic)
         };
         self.machine.reject_expired_requests(&mut self.machine_effects, &is_expired);
+        if !self.machine_effects.responses.is_empty() {
+            effect_buffer.read_progress.record_expired_request();
+        }
         self.call_machine(context, replica, effect_buffer, |_, _| ());
     }
 

@@ -18,8 +18,9 @@ impl Service {
         effect_buffer: &mut EffectBuffer,
     ) {
         let (service_id, current_flow) = (self.id, self.current_flow.take());
+        let shard_flow = Flow { shard_id, bucket_id: BucketId(0) };
         for read in self.machine_effects.reads.drain(..) {
-            let permit = current_flow.map(|flow| effect_buffer.start_read_job(now, flow));
+            let permit = Some(effect_buffer.start_read_job(now, current_flow.unwrap_or(shard_flow)));
             effect_buffer.read_batch.add_job(Job::new(true, move |engine| {
                 Ok(JobResult::Read { shard_id, service_id, output: catch_damage(read(engine))?, permit })
             }));
@@ -28,7 +29,7 @@ impl Service {
             // The caller is gone if it was rejected while no quorum answered.
             let (flow, queue_deadline) = match self.callers.get(&read.reply_id) {
                 Some(pending) => (pending.caller.charge.flow, pending.queue_deadline),
-                None => (Flow { shard_id, bucket_id: BucketId(0) }, now),
+                None => (shard_flow, now),
             };
             let long_read_tokens = Arc::downgrade(&self.long_read_tokens);
             let job = RequestJob {

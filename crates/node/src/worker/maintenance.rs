@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zonemeta_liveness::{DiskCondition, HEARTBEAT_INTERVAL, WorkerReport};
+use zonemeta_liveness::{DiskCondition, HEARTBEAT_INTERVAL, Prober, WorkerReport};
 use zonemeta_protocol::{MonotonicTime, ShardId};
 use zonemeta_replication::LogRecord;
 use zonemeta_storage::StorageResult;
@@ -21,6 +21,7 @@ pub(super) struct Maintenance {
     witnesses_written_at: MonotonicTime,
     /// From the I/O scheduler.
     pub flush_pressure: f64,
+    pub prober: Prober,
 }
 
 impl Worker {
@@ -113,6 +114,8 @@ impl Worker {
     fn send_report(&mut self) {
         let now = self.context.now.monotonic;
         let peers = self.take_peer_update();
+        let probes = self.maintenance.prober.handle_tick(now, &self.context.view);
+        probes.iter().for_each(|probe| self.send_due_probe(probe.peer_id));
         self.effect_buffer.effects.push(Effect::Report(WorkerReport {
             worker_index: self.index,
             log_sequence: self.log.get_sequence(),
@@ -126,8 +129,11 @@ impl Worker {
                 ..DiskCondition::default()
             },
             engine_idle_time: Duration::ZERO,
+            reads: self.effect_buffer.read_progress.get_state(now),
+            has_slow_device_reads: false,
             is_overloaded: self.requests.get_admission_filter().is_some(),
             senders: std::mem::take(&mut self.senders),
+            probes,
             peers,
         }));
     }

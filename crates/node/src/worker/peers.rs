@@ -1,7 +1,7 @@
 //! Receives and sends peer frames.
 
 use zonemeta_liveness::{KEEPALIVE_INTERVAL, Witness};
-use zonemeta_protocol::NodeId;
+use zonemeta_protocol::{NodeId, VERSION_6};
 use zonemeta_replication::{Replica, ShardMessage};
 use zonemeta_storage::StorageResult;
 
@@ -46,6 +46,15 @@ impl Worker {
             FrameBody::Relay(messages) => messages
                 .into_iter()
                 .try_for_each(|(id, message)| self.handle_relay_message(from, id, message))?,
+            FrameBody::Probe(probe) => {
+                if let Some(response) =
+                    self.maintenance.prober.handle_probe(from, probe, self.node.incarnation.nonce)
+                {
+                    self.effect_buffer
+                        .effects
+                        .push(Effect::Send { to: from, frame: PeerFrame(FrameBody::Probe(response)) });
+                }
+            }
             FrameBody::Arbitration(message) => self.handle_arbitration_message(from, message),
         }
         Ok(())
@@ -115,10 +124,22 @@ impl Worker {
             }
             if self.context.rollback.suspensions.find_link(to).is_none() {
                 self.send_frame(to, batch);
+                self.send_due_probe(to);
             }
         }
         drop(pending);
         self.context.messages = messages;
+    }
+
+    pub(super) fn send_due_probe(&mut self, to: NodeId) {
+        if self.context.cluster_version >= VERSION_6
+            && let Some(peer) =
+                self.context.view.find_peer(to).filter(|peer| peer.is_echoing(self.context.now.monotonic))
+            && let Some(probe) =
+                self.maintenance.prober.take_due_probe(peer, self.index as u16, self.node.incarnation.nonce)
+        {
+            self.effect_buffer.effects.push(Effect::Send { to, frame: PeerFrame(FrameBody::Probe(probe)) });
+        }
     }
 
     pub(super) fn send_keepalives(&mut self) {

@@ -13,6 +13,7 @@ impl Worker {
     pub fn add_disk_estimates(report: &mut WorkerReport, scheduler: &IoScheduler, now: MonotonicTime) {
         report.disk.base_latency = scheduler.get_estimator().estimate_base_latency(now);
         report.disk.is_slow = scheduler.get_estimator().is_disk_slow(now);
+        report.has_slow_device_reads = scheduler.get_estimator().has_slow_reads(now);
         report.engine_idle_time = scheduler.get_engine_idle_time(now);
     }
 

@@ -120,6 +120,83 @@ fn move_leaders_only_from_node_that_alone_has_write_pressure() {
     cluster.wait_until("the leader returns", |cluster| cluster.find_leader(SHARD) == Some(leader));
 }
 
+/// Selects what a worker's own connections carry. Keepalives may use those of another worker.
+fn is_worker_frame(header: &Header) -> bool {
+    !matches!(header.kind, Kind::NodeHeartbeat | Kind::Keepalive)
+}
+
+#[test]
+fn count_node_as_down_while_only_its_heartbeats_and_keepalives_pass() {
+    let (mut cluster, [leader, ..]) = Cluster::start_with(0, |settings| settings.worker_count = 2);
+    let rule = cluster.network.hold_packets(move |header| header.from == leader && is_worker_frame(header));
+    cluster.submit_put(leader, SHARD, "pending", 1);
+    let failover_time = cluster.wait_for_failover(SHARD, leader);
+    assert!(failover_time < 3 * SECOND, "the failover took {failover_time:?}");
+    cluster.run_for(4 * SECOND);
+    cluster.assert_throughout(10 * SECOND, "the node is down", |c| {
+        !c.is_ready(leader) && is_reported_unreachable(c, leader)
+    });
+    cluster.put_value(SHARD, "key", 1);
+    cluster.network.remove_rule(rule);
+    cluster.assert_recovery();
+}
+
+/// Delivers the frames for `node_ids` once per `interval`, while every shard takes writes.
+fn delay_frames(cluster: &mut Cluster, node_ids: &[NodeId], interval: Duration) {
+    let node_ids = node_ids.to_vec();
+    let rule =
+        cluster.network.hold_packets(move |header| node_ids.contains(&header.to) && is_worker_frame(header));
+    for value in 0..4 {
+        for shard in &cluster.get_map().shards {
+            cluster.submit_put(shard.nodes[0], shard.id, "pending", value);
+        }
+        cluster.run_for(interval);
+        cluster.network.release_packets(rule);
+    }
+}
+
+#[test]
+fn move_leaders_from_node_whose_frames_are_delayed() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    delay_frames(&mut cluster, &[leader], 2500 * MILLISECOND);
+    assert!(cluster.find_leader(SHARD).is_some_and(|node_id| node_id != leader));
+    cluster.put_value(SHARD, "key", 1);
+}
+
+#[test]
+fn move_no_leader_while_all_frames_are_delayed() {
+    let (mut cluster, nodes @ [leader, ..]) = Cluster::start();
+    let terms = cluster.list_served_terms();
+    delay_frames(&mut cluster, &nodes, 1250 * MILLISECOND);
+    cluster.network.remove_all_rules();
+    cluster.run_for(2 * SECOND);
+    assert_eq!((cluster.find_leader(SHARD), cluster.list_served_terms()), (Some(leader), terms));
+}
+
+#[test]
+fn move_leaders_from_node_whose_reads_hang() {
+    for (is_loaded, read_count) in [(true, 20), (false, 2)] {
+        let (mut cluster, [leader, ..]) = Cluster::start();
+        if is_loaded {
+            cluster.put_value(SHARD, "key", 1);
+        }
+        cluster[leader]
+            .disk
+            .set_engine_faults(EngineFaults { would_block_probability: 1.0, ..Default::default() });
+        cluster[leader].conditions.read_latency = Duration::MAX;
+        cluster.submit_put(leader, SHARD, "pending", 1);
+        for index in 0..read_count {
+            cluster.submit_request(leader, SHARD, cluster.build_get(SHARD, &format!("key-{index}")));
+        }
+        assert!(cluster.wait_for_failover(SHARD, leader) < 5 * SECOND);
+        cluster.run_for(SECOND);
+        cluster.assert_throughout(15 * SECOND, "the node follows", |c| c.count_leaders(leader) == 0);
+        cluster[leader].conditions.read_latency = STEP;
+        cluster.run_for(55 * SECOND);
+        cluster.wait_until("the leader returns", |cluster| cluster.find_leader(SHARD) == Some(leader));
+    }
+}
+
 #[test]
 fn serve_reads_while_every_quorum_has_hung_flushes() {
     let stop_node: fn(&mut Cluster, NodeId) = |cluster, node_id| cluster[node_id].power_off();

@@ -18,6 +18,7 @@ use crate::host::ProcessState;
 use crate::lifecycle::process::spawn_thread;
 use crate::liveness::heartbeat_codec::HeartbeatCodec;
 use crate::liveness::peer_sender::PeerSender;
+use crate::liveness::receive_wait::ReceiveWait;
 use crate::network::listener::bind_socket;
 
 const MAX_DATAGRAM_BYTES: usize = 1 << 16;
@@ -52,6 +53,7 @@ pub(crate) struct HeartbeatSocket {
     delayed: VecDeque<(MonotonicTime, NodeId, Vec<u8>)>,
     buffer: Vec<u8>,
     has_unread_datagrams: bool,
+    wait: ReceiveWait,
 }
 
 pub(crate) fn bind_heartbeat_socket(address: SocketAddr) -> anyhow::Result<UdpSocket> {
@@ -82,6 +84,7 @@ impl HeartbeatSocket {
             delayed: VecDeque::new(),
             buffer: vec![0; MAX_DATAGRAM_BYTES],
             has_unread_datagrams: false,
+            wait: ReceiveWait::default(),
         })
     }
 
@@ -118,6 +121,7 @@ impl HeartbeatSocket {
                     handle_heartbeat(heartbeat)
                 }
                 None => {
+                    self.wait.record_refusal(read_monotonic_clock());
                     if (self.process.metrics.refused_heartbeats.inc() + 1).is_power_of_two() {
                         _ = self.warnings.try_send(
                             "refused a heartbeat; expected the same tls.heartbeat_key on every node".into(),
@@ -158,7 +162,8 @@ impl HeartbeatSocket {
     pub fn wait_for_round(&self, deadline: MonotonicTime) {
         let deadline = self.delayed.front().map_or(deadline, |&(send_at, ..)| send_at.min(deadline));
         if !self.has_unread_datagrams {
-            std::thread::sleep(RECEIVE_INTERVAL.min(deadline - read_monotonic_clock()));
+            let now = read_monotonic_clock();
+            self.wait.wait_for_datagrams(now, &self.socket, RECEIVE_INTERVAL.min(deadline - now));
         }
     }
 }

@@ -4,3 +4,4 @@ pub(crate) mod heartbeat_codec;
 pub(crate) mod heartbeat_socket;
 pub(crate) mod liveness_thread;
 mod peer_sender;
+mod receive_wait;

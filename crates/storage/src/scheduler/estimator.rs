@@ -18,6 +18,8 @@ use super::budget::{MIN_BYTES_PER_SECOND, Throughput};
 const MAX_COMMIT_LATENCY: Duration = Duration::from_millis(450);
 /// A disk stays slow for this long afterwards, so that an intermittent fault moves its leaders once.
 const SLOW_DISK_PENALTY: Duration = Duration::from_secs(10);
+/// This many syncs above [`MAX_COMMIT_LATENCY`] make a disk slow despite fast ones in between, if they take most of the time.
+const SLOW_STALL_COUNT: u32 = 4;
 /// The latency of a batch does not depend on the disk's bandwidth while each worker adds at most this much.
 const SMALL_BATCH_BYTES: u64 = 96 << 10;
 /// A sync has stalled above 1.5 times the baseline plus this.
@@ -81,7 +83,11 @@ pub struct DiskEstimator {
     latest_latency: Duration,
     /// The total latency of the consecutive slow syncs after the first.
     slow_time: Option<Duration>,
+    /// The number of syncs above [`MAX_COMMIT_LATENCY`] in a row that each took longer than the gap before it.
+    stall_count: u32,
+    stall_ended_at: MonotonicTime,
     slow_until: MonotonicTime,
+    slow_reads_until: MonotonicTime,
     /// The latencies that background I/O does not explain.
     baseline: LatencyRange,
     interval_latencies: Option<LatencyRange>,
@@ -107,6 +113,11 @@ impl DiskEstimator {
         now < self.slow_until
     }
 
+    /// Returns whether a recent read took as long as a slow sync.
+    pub fn has_slow_reads(&self, now: MonotonicTime) -> bool {
+        now < self.slow_reads_until
+    }
+
     /// Returns whether the log has had to wait in this interval, or `None` if no sync has ended in it.
     pub(super) fn is_log_delayed(&self) -> Option<bool> {
         self.interval_latencies.map(|latencies| latencies.max > REJECTING_STALL_MARGIN / 2)
@@ -116,14 +127,21 @@ impl DiskEstimator {
         self.small_sync_started_at = (bytes_per_worker <= SMALL_BATCH_BYTES).then_some(now);
     }
 
-    pub(super) fn finish_sync(&mut self, now: MonotonicTime, latency: Duration) {
+    pub(super) fn finish_sync(&mut self, now: MonotonicTime, latency: Duration, engine_idle_time: Duration) {
         if self.small_sync_started_at.take().is_some() || latency < self.small_batch_latency {
             self.small_batch_latency = latency;
         }
         self.latest_latency = latency;
         let is_slow = latency.max(3 * self.estimate_base_latency(now)) > MAX_COMMIT_LATENCY;
         self.slow_time = is_slow.then(|| self.slow_time.map_or(Duration::ZERO, |total| total + latency));
-        if self.slow_time > Some(MAX_COMMIT_LATENCY) {
+        let is_stall = latency > MAX_COMMIT_LATENCY;
+        if is_stall {
+            let is_repeated = now - std::mem::replace(&mut self.stall_ended_at, now) < 2 * latency;
+            // The budget handles the stalls that a flush or a merge may have caused.
+            let is_counted = engine_idle_time >= 2 * latency;
+            self.stall_count = (u32::from(is_repeated) * self.stall_count).saturating_add(is_counted.into());
+        }
+        if self.slow_time > Some(MAX_COMMIT_LATENCY) || is_stall && self.stall_count >= SLOW_STALL_COUNT {
             self.slow_until = now + SLOW_DISK_PENALTY;
         }
         // A delay that every sync had has ended, and no longer hides stalls.
@@ -136,7 +154,10 @@ impl DiskEstimator {
         self.interval_latencies = Some(self.interval_latencies.unwrap_or(range).join_range(range));
     }
 
-    pub(super) fn record_read(&mut self, latency: Duration) {
+    pub(super) fn record_read(&mut self, now: MonotonicTime, latency: Duration) {
+        if latency > MAX_COMMIT_LATENCY / 3 {
+            self.slow_reads_until = now + SLOW_DISK_PENALTY;
+        }
         self.max_read_latency = self.max_read_latency.max(latency);
     }
 

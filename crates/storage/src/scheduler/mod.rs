@@ -183,7 +183,7 @@ impl IoScheduler {
     /// Returns the time since [`IoScheduler::start_log_sync`].
     pub fn finish_log_sync(&mut self, now: MonotonicTime) -> Duration {
         let (started_at, size_bytes) = self.log_sync;
-        self.estimator.finish_sync(now, now - started_at);
+        self.estimator.finish_sync(now, now - started_at, self.get_engine_idle_time(now));
         self.flush_backlog.record_log_write(now, size_bytes);
         self.interval_log_bytes += size_bytes;
         self.advance_interval(now);
@@ -192,7 +192,7 @@ impl IoScheduler {
 
     /// Records a read that a request waited for and that reached the disk.
     pub fn record_read(&mut self, now: MonotonicTime, latency: Duration) {
-        self.estimator.record_read(latency);
+        self.estimator.record_read(now, latency);
         self.advance_interval(now);
     }
 

@@ -101,6 +101,13 @@ impl Replica {
 
     fn expire_transfer(&mut self, context: &mut ReplicaContext) {
         let now = context.now.monotonic;
+        if let TransferPhase::Draining { deadline, .. } = self.get_transfer_phase()
+            && deadline <= now
+            && context.view.disk.is_slow
+        {
+            // Mutations that wait for a read may never finish.
+            self.order_transfer(context);
+        }
         match self.get_transfer_phase() {
             TransferPhase::Draining { deadline, .. } if deadline <= now => {
                 self.enter_transfer_phase(TransferPhase::Inactive)

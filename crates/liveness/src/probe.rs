@@ -1,0 +1,109 @@
+//! Checks that one worker's frames reach its peers in time.
+//!
+//! Heartbeats and keepalives are small, and do not use that worker's connections. A *probe* follows its messages on the
+//! same connection, and the response queues behind the peer's. Time is counted in the worker's ticks, so its own pause
+//! is no evidence against a peer.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zonemeta_protocol::{MonotonicTime, NodeId};
+
+use crate::{HEARTBEAT_INTERVAL, Incarnation, LivenessView, PeerView};
+
+const TICKS_PER_PROBE: u64 = 10;
+/// Allows for a connection that times out, and for the dial that replaces it.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    /// Of the worker that sent the request.
+    pub worker_index: u16,
+    /// Of its incarnation.
+    nonce: u64,
+    tick: u64,
+    is_response: bool,
+}
+
+/// One worker's unanswered probes to one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProbeReport {
+    pub peer_id: NodeId,
+    /// The age of the oldest, beyond what the round trip of heartbeats explains.
+    pub delay: Duration,
+    /// Whether no response at all arrives, so that the peer counts as down.
+    pub is_unreachable: bool,
+}
+
+struct ProbedPeer {
+    incarnation: Option<Incarnation>,
+    sent_tick: u64,
+    /// Of the oldest probe after the latest that has a response.
+    unanswered_tick: Option<u64>,
+    response_tick: u64,
+}
+
+#[derive(Default)]
+pub struct Prober {
+    tick: u64,
+    peers: BTreeMap<NodeId, ProbedPeer>,
+}
+
+impl Prober {
+    /// Call after each frame of messages to `peer`, and at each tick for the peers in its reports.
+    pub fn take_due_probe(&mut self, peer: &PeerView, worker_index: u16, nonce: u64) -> Option<Probe> {
+        let (tick, previous) = (self.tick, self.peers.get(&peer.node_id));
+        if previous.is_some_and(|previous| tick < previous.sent_tick + TICKS_PER_PROBE) {
+            return None;
+        }
+        let probed = ProbedPeer {
+            incarnation: peer.incarnation,
+            sent_tick: tick,
+            unanswered_tick: previous.and_then(|previous| previous.unanswered_tick).or(Some(tick)),
+            response_tick: previous.map_or(tick, |previous| previous.response_tick),
+        };
+        self.peers.insert(peer.node_id, probed);
+        Some(Probe { worker_index, nonce, tick, is_response: false })
+    }
+
+    /// Returns the response, if `probe` is a request. `nonce` is the local incarnation's.
+    pub fn handle_probe(&mut self, from: NodeId, probe: Probe, nonce: u64) -> Option<Probe> {
+        if !probe.is_response {
+            return Some(Probe { is_response: true, ..probe });
+        }
+        if let Some(peer) = self.peers.get_mut(&from).filter(|_| probe.nonce == nonce)
+            && peer.unanswered_tick.is_some_and(|tick| tick <= probe.tick)
+        {
+            peer.response_tick = self.tick;
+            peer.unanswered_tick = (probe.tick < peer.sent_tick).then(|| probe.tick + TICKS_PER_PROBE);
+        }
+        None
+    }
+
+    /// Call once per [`HEARTBEAT_INTERVAL`]. An outage that heartbeats show too is forgotten, so that it delays no
+    /// peer's return.
+    pub fn handle_tick(&mut self, now: MonotonicTime, view: &LivenessView) -> Vec<ProbeReport> {
+        self.tick += 1;
+        let is_heard = |peer: &&PeerView| peer.is_echoing(now);
+        // The only remaining peer is in every quorum, so the other workers' shards would stop too.
+        let has_alternative = view.peers.iter().filter(is_heard).count() > 1;
+        let mut reports = Vec::new();
+        self.peers.retain(|&peer_id, probed| {
+            let peer = view.find_peer(peer_id).filter(is_heard);
+            let Some(peer) = peer.filter(|peer| peer.incarnation == probed.incarnation) else { return false };
+            let measure_delay = |tick: u64| {
+                (HEARTBEAT_INTERVAL * self.tick.saturating_sub(tick) as u32)
+                    .saturating_sub(4 * peer.round_trip)
+            };
+            reports.extend(probed.unanswered_tick.map(|tick| ProbeReport {
+                peer_id,
+                delay: measure_delay(tick),
+                is_unreachable: has_alternative
+                    && measure_delay(tick.max(probed.response_tick)) >= RESPONSE_TIMEOUT,
+            }));
+            true
+        });
+        reports
+    }
+}

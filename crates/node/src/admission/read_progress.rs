@@ -1,0 +1,63 @@
+//! Tells whether a worker's read jobs make progress.
+
+use std::time::Duration;
+
+use zonemeta_liveness::ReadState;
+use zonemeta_protocol::MonotonicTime;
+
+/// Fewer slow jobs may be long scans.
+const MIN_JOB_COUNT: usize = 16;
+const SLOW_LATENCY: Duration = Duration::from_millis(500);
+const MIN_SLOW_DURATION: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct ReadProgress {
+    job_count: usize,
+    /// The latest time with fewer than [`MIN_JOB_COUNT`] jobs.
+    backlog_started_at: MonotonicTime,
+    /// The latest time at which a job finished, or none was outstanding.
+    progressed_at: MonotonicTime,
+    fast_job_finished_at: MonotonicTime,
+    /// Whether a request has expired in a state machine's queue since `progressed_at`.
+    has_blocked_request: bool,
+}
+
+impl ReadProgress {
+    pub fn start_job(&mut self, now: MonotonicTime) {
+        if self.job_count == 0 {
+            self.progressed_at = now;
+        }
+        self.job_count += 1;
+        if self.job_count == MIN_JOB_COUNT {
+            self.backlog_started_at = now;
+        }
+    }
+
+    pub fn finish_job(&mut self, now: MonotonicTime, latency: Duration) {
+        self.job_count -= 1;
+        self.has_blocked_request = false;
+        self.progressed_at = now;
+        if latency < SLOW_LATENCY {
+            self.fast_job_finished_at = now;
+        }
+    }
+
+    pub fn record_expired_request(&mut self) {
+        self.has_blocked_request = self.job_count > 0;
+    }
+
+    pub fn get_state(&self, now: MonotonicTime) -> ReadState {
+        // All requests of a shard wait for the one job that loads its buckets.
+        let is_blocking = self.has_blocked_request && now - self.progressed_at >= MIN_SLOW_DURATION;
+        let is_overdue = |time: MonotonicTime| {
+            self.job_count >= MIN_JOB_COUNT && now - time.max(self.backlog_started_at) >= MIN_SLOW_DURATION
+        };
+        if is_overdue(self.progressed_at) || is_blocking {
+            ReadState::Stalled
+        } else if is_overdue(self.fast_job_finished_at) {
+            ReadState::Delayed
+        } else {
+            ReadState::Fast
+        }
+    }
+}
