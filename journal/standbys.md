@@ -49,8 +49,7 @@ coincided with the rule, because there the other member of a quorum is the leade
 
 ## Left open
 
-- Standbys hold their entries in memory, and each checkpoint restates them. A rebuild of 29 GB must end before they fill.
-  Reading them back from the log would lift that limit.
+- Standbys held their entries in memory, and each checkpoint restated them. That was [fixed later](standby-checkpoint-stalls-log.md).
 - A shard with standbys does not split. A split that commits on one voter would leave the child's rows in one zone.
 
 ## Runs

@@ -7,7 +7,7 @@
 //! would cause checkpoints without end, and followers would keep dropping the appends that commit it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use zonemeta_protocol::ShardId;
 use zonemeta_storage::LogPosition;
@@ -21,6 +21,8 @@ pub(crate) struct CheckpointCounters {
     restated_bytes: AtomicU64,
     /// The highest `checkpoint_count` of any worker.
     checkpoint_count: AtomicU64,
+    /// Whether the entries that standbys keep out of checkpoints take as much of the disk as they may.
+    pub are_archives_full: AtomicBool,
 }
 
 struct Checkpoint {

@@ -102,6 +102,8 @@ pub struct ReplicaContext {
     pub tail_count: u64,
     /// Whether incomplete replicas and standbys hold as many entries as memory allows.
     pub are_tails_full: bool,
+    /// Whether the archives of standbys take as much of the disk as they may.
+    pub are_archives_full: bool,
 
     pub(crate) rng: SmallRng,
     pub(crate) flush: SharedFlush,
@@ -148,6 +150,7 @@ impl ReplicaContext {
             transfer_count: 0,
             tail_count: 0,
             are_tails_full: false,
+            are_archives_full: false,
             rng: SmallRng::seed_from_u64(seed),
             flush: SharedFlush::default(),
             transfer_pacer: Pacer::default(),

@@ -10,6 +10,7 @@
 //! - Snapshots are streamed outside raft-rs, which only learns that one has ended.
 //! - Messages and entries have their own encoding, so protobuf never parses network input.
 
+mod archive;
 mod change_history;
 mod command;
 mod consensus;

@@ -60,4 +60,9 @@ pub enum LogRecord {
     Coverage(SuspensionKey, Vec<((ShardId, ReplicaId), PositionRange)>),
     /// Replaces the previous record of this kind for its shard. The standby's log is in `Replica` records.
     Standby(crate::standby::StandbyHeader),
+    /// Follows a replica's checkpoint at an archived entry with this index. The header has the membership as of that entry.
+    ArchivedMembership(u64, ArchivedHeader),
 }
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchivedHeader(pub(crate) crate::replica_rows::ReplicaHeader);

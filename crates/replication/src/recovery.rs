@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use zonemeta_liveness::{StoredSuspensions, WitnessList};
 use zonemeta_protocol::{NodeId, ShardId, codec};
-use zonemeta_storage::{Engine, StorageError, StorageResult};
+use zonemeta_storage::{Engine, StorageError, StorageResult, WriteBatchBuilder};
 
-use crate::change_history::ChangeHistory;
+use crate::archive::{self, EntryArchive};
+use crate::change_history::{ChangeHistory, RowState};
 use crate::command::Command;
-use crate::log_record::{LogChange, LogRecord, ReplicaRecord, VoteState};
+use crate::log_record::{ArchivedHeader, EntryId, LogChange, LogRecord, ReplicaRecord, VoteState};
 use crate::log_store::LogStore;
+use crate::membership::Membership;
 use crate::replica_rows::{self, AppliedState, ReplicaHeader};
 use crate::standby::{Standby, StandbyHeader};
 use crate::{CoveredReplicas, RangeClaims, Replica, ReplicaContext, ReplicaId, Tombstones};
@@ -24,6 +26,7 @@ pub struct RecoveredReplica {
     pub(crate) history: ChangeHistory,
     pub(crate) vote_state: VoteState,
     pub(crate) log: LogStore,
+    pub(crate) archive: EntryArchive,
     /// Whether a replay of the shared log yields `log`. Restating it would then only write the replay again.
     pub(crate) is_in_shared_log: bool,
 }
@@ -44,7 +47,15 @@ impl RecoveredReplica {
         }
         vote_state.commit_index = vote_state.commit_index.clamp(applied.entry.index, log.get_last_index());
         let history = ChangeHistory::new(header.replica_id, None);
-        RecoveredReplica { header, applied, history, vote_state, log, is_in_shared_log: false }
+        RecoveredReplica {
+            header,
+            applied,
+            history,
+            vote_state,
+            log,
+            archive: EntryArchive::default(),
+            is_in_shared_log: false,
+        }
     }
 
     fn load_history(mut self, engine: &dyn Engine) -> StorageResult<RecoveredReplica> {
@@ -66,11 +77,33 @@ impl RecoveredReplica {
     }
 }
 
+/// Lets a replica whose archive is damaged continue with the tail after `entry`. It keeps its rows, its vote and its last
+/// entry, so it breaks no promise. It only needs a later snapshot.
+fn restart_tail(
+    engine: &dyn Engine,
+    header: ReplicaHeader,
+    applied: AppliedState,
+    entry: EntryId,
+) -> StorageResult<()> {
+    let (shard_id, mut builder) = (header.descriptor.id, WriteBatchBuilder::default());
+    tracing::warn!(shard_id = shard_id.0, log_index = entry.index, "skipping damaged archived entries");
+    if !header.is_installing {
+        let state = RowState { shard_id, entry: applied.entry };
+        ChangeHistory::new(header.replica_id, Some(state)).put_row(shard_id, &mut builder);
+    }
+    ReplicaHeader { is_installing: true, ..header }.put_row(&mut builder);
+    AppliedState { entry, ..applied }.put_row(shard_id, &mut builder);
+    engine.write(&[builder.take_batch()])
+}
+
 /// Accumulates the retained writes of the shared log, in order.
 #[derive(Default)]
 pub struct LogReplay {
     replicas: BTreeMap<(ShardId, ReplicaId), (VoteState, LogStore)>,
     standbys: BTreeMap<ShardId, StandbyHeader>,
+    archives: BTreeMap<(ShardId, ReplicaId), EntryArchive>,
+    /// By replica and log index.
+    archived_memberships: BTreeMap<((ShardId, ReplicaId), u64), Membership>,
     witnesses: BTreeMap<NodeId, WitnessList>,
     pub suspensions: StoredSuspensions,
     pub coverage: CoveredReplicas,
@@ -85,6 +118,10 @@ impl LogReplay {
                 LogRecord::Replica(record) => self.replay_record(record)?,
                 LogRecord::Witnesses(witnesses) => self.witnesses = witnesses.into_iter().collect(),
                 LogRecord::Standby(header) => _ = self.standbys.insert(header.shard_id, header),
+                LogRecord::ArchivedMembership(index, ArchivedHeader(header)) => {
+                    let key = (header.descriptor.id, header.replica_id);
+                    self.archived_memberships.insert((key, index), header.membership);
+                }
                 LogRecord::Probe => {}
                 LogRecord::Suspensions(suspensions) => self.suspensions = suspensions,
                 LogRecord::Coverage(key, replicas) => self.coverage.entry(key).or_default().extend(replicas),
@@ -98,7 +135,10 @@ impl LogReplay {
         let mut logs: BTreeMap<_, _> = self.replicas.extract_if(.., |(_, id), _| id.is_standby()).collect();
         let recover_standby = |header: StandbyHeader| match logs.remove(&(header.shard_id, header.replica_id))
         {
-            Some((vote_state, log)) => Ok(Standby::new(header, vote_state, log)),
+            Some((vote_state, log)) => {
+                let archive = self.archives.remove(&(header.shard_id, header.replica_id)).unwrap_or_default();
+                Ok(Standby::new(header, vote_state, log, archive))
+            }
             None => {
                 Err(StorageError::Corruption(format!("the standby of shard {} has no log", header.shard_id)))
             }
@@ -145,9 +185,60 @@ impl LogReplay {
         Ok(())
     }
 
+    /// Finds the entries before each log in the engine, and loads those of tails. Blocks.
+    fn restore_archives(&mut self, engine: &dyn Engine) -> StorageResult<()> {
+        for (header, applied) in replica_rows::load_replicas(engine)? {
+            let key = (header.descriptor.id, header.replica_id);
+            let Some((_, log)) = self.replicas.get_mut(&key) else { continue };
+            let archive = EntryArchive { base_index: applied.entry.index, last_index: log.get_base().index };
+            if archive.is_empty() {
+                continue;
+            }
+            match archive.read_entries(engine, key, usize::MAX) {
+                Ok(Some(mut restored)) if restored.contains_entry(log.get_base()) => {
+                    restored.append_entries(
+                        archive.last_index + 1,
+                        log.iter_entries_after(archive.last_index).cloned(),
+                    );
+                    *log = restored;
+                    self.archives.insert(key, archive);
+                }
+                Err(StorageError::DamagedRows(_)) => {
+                    if let Some(membership) = self.archived_memberships.remove(&(key, archive.last_index)) {
+                        restart_tail(
+                            engine,
+                            ReplicaHeader { membership, ..header },
+                            applied,
+                            log.get_base(),
+                        )?;
+                    }
+                }
+                // `recover_replicas` reports that the engine has lost flushed writes.
+                Ok(_) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        for header in self.standbys.values().filter(|header| !header.is_removed) {
+            let key = (header.shard_id, header.replica_id);
+            let last_index = self.replicas.get(&key).map_or(0, |(_, log)| log.get_base().index);
+            let base_index = match (EntryArchive { base_index: 0, last_index }).read_entries(engine, key, 0) {
+                Err(StorageError::DamagedRows(_)) => 0,
+                first => first?.map_or(last_index, |first| first.get_base().index),
+            };
+            self.archives.insert(key, EntryArchive { base_index, last_index });
+        }
+        archive::delete_other_archives(
+            engine,
+            self.archives.iter().map(|(&key, archive)| archive.build_span(key)).collect(),
+        )
+    }
+
+    /// Call first after the last write.
+    ///
     /// Applies the committed splits that the engine has lost, because their children may already have voted and
-    /// acknowledged entries. Only the engine is changed; the effects in `context` are discarded. Blocks.
-    pub fn replay_splits(&self, mut context: ReplicaContext) -> StorageResult<()> {
+    /// acknowledged entries. The effects in `context` are discarded. Blocks.
+    pub fn replay_splits(&mut self, mut context: ReplicaContext) -> StorageResult<()> {
+        self.restore_archives(&*context.engine)?;
         context.claims = Arc::new(RangeClaims::load(&*context.engine)?);
         context.tombstones = Arc::new(Tombstones::load(&*context.engine)?);
         loop {
@@ -190,6 +281,7 @@ impl LogReplay {
             }
             replicas.push(RecoveredReplica {
                 is_in_shared_log,
+                archive: self.archives.remove(&(shard_id, header.replica_id)).unwrap_or_default(),
                 ..RecoveredReplica::new(header, applied, vote_state, log).load_history(engine)?
             });
         }

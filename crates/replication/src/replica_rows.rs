@@ -6,6 +6,7 @@ use zonemeta_protocol::{DiskId, NodeId, ShardDescriptor, ShardId, codec};
 use zonemeta_storage::{Engine, KeySpan, ScanStep, StorageError, StorageResult, WriteBatchBuilder};
 
 use crate::ReplicaId;
+use crate::archive::EntryArchive;
 use crate::change_history::ChangeHistory;
 use crate::log_record::EntryId;
 use crate::membership::{Membership, Role};
@@ -91,6 +92,8 @@ pub(crate) fn get_own_span(shard_id: ShardId) -> KeySpan {
 /// Replaces the replica's own rows by the record that it is removed.
 pub(crate) fn put_tombstone(shard_id: ShardId, replica_id: ReplicaId, builder: &mut WriteBatchBuilder) {
     builder.delete_row(&encode_row_key(shard_id, HEADER_SUFFIX));
+    let (start, end) = EntryArchive::ALL.build_span((shard_id, replica_id));
+    builder.delete_range(&start, &end);
     builder.delete_row(&encode_row_key(shard_id, APPLIED_SUFFIX));
     builder.delete_row(&encode_row_key(shard_id, HISTORY_SUFFIX));
     builder

@@ -13,13 +13,17 @@ pub const SHARD_FAMILY: u8 = 1;
 /// Replicated rows that belong to an object key, keyed by its position and optionally `0x00` and a suffix.
 /// They contain no shard ID, so a split moves no row.
 pub const POSITION_FAMILIES: RangeInclusive<u8> = 2..=8;
+/// The archived entries of standbys and of tails, keyed by shard ID, replica ID and index. They are not
+/// replicated.
+pub const STANDBY_ARCHIVE_FAMILY: u8 = 64;
+pub const TAIL_ARCHIVE_FAMILY: u8 = 65;
 
 /// Returns the key of a row in [`SHARD_FAMILY`].
 pub fn encode_shard_key(shard_id: ShardId, suffix: &[u8]) -> Vec<u8> {
     [&[SHARD_FAMILY][..], &shard_id.0.to_be_bytes(), suffix].concat()
 }
 
-/// Returns the keys of a shard in [`REPLICA_FAMILY`] or [`SHARD_FAMILY`].
+/// Returns the keys of a shard in a family that is keyed by shard ID.
 pub(crate) fn build_shard_span(family: u8, shard_id: ShardId) -> zonemeta_storage::KeySpan {
     [shard_id.0, shard_id.0 + 1].map(|id| [&[family][..], &id.to_be_bytes()].concat()).into()
 }

@@ -5,6 +5,7 @@
 //! replaced: the third replica may be waiting for a snapshot.
 
 use zonemeta_engine::BlockLocation;
+use zonemeta_replication::row_keys::{STANDBY_ARCHIVE_FAMILY, TAIL_ARCHIVE_FAMILY};
 use zonemeta_storage::{BLOCK_BYTES, intersect_spans};
 
 use crate::process::StopKind;
@@ -25,8 +26,12 @@ impl World {
     fn damage_random_block(&mut self) -> bool {
         let node = self.random.draw_index(self.machines.len());
         let other_zones = (0..self.machines.len()).filter(|&other| get_zone(other) != get_zone(node));
-        let damaged: Vec<_> =
-            other_zones.flat_map(|other| self.machines[other].disk.list_latent_damage()).collect();
+        // An archived entry can be the only other copy of any key.
+        let archive_span = (vec![STANDBY_ARCHIVE_FAMILY], vec![TAIL_ARCHIVE_FAMILY + 1]);
+        let damaged: Vec<_> = other_zones
+            .flat_map(|other| self.machines[other].disk.list_latent_damage())
+            .chain([archive_span])
+            .collect();
         let is_allowed =
             |block: &BlockLocation| damaged.iter().all(|span| intersect_spans(span, &block.span).is_none());
         let disk = &self.machines[node].disk;

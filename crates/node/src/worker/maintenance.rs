@@ -53,7 +53,7 @@ impl Worker {
         if self.context.view.is_started {
             self.tick_damage()?;
             self.tick_shards()?;
-            self.standbys.handle_tick(&mut self.context);
+            self.standbys.handle_tick(&mut self.context)?;
             self.tick_control();
         }
         self.limit_retained_log();

@@ -290,6 +290,9 @@ impl Worker {
                 self.finish_long_read(flow);
                 self.handle_job_result(*result)?;
             }
+            JobResult::Replica { replica_id, output, .. } if replica_id.is_standby() => {
+                output.into_iter().for_each(|output| output.send_standby_answer(&mut self.context))
+            }
             JobResult::Replica { shard_id, output: None, .. } => self.handle_damaged_read(shard_id, None)?,
             JobResult::Replica { shard_id, replica_id, output: Some(output) } => {
                 self.update_shard(shard_id, |shard, context, _| {

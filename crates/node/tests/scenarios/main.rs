@@ -1,6 +1,7 @@
 //! Scripted failure scenarios on virtual time. docs/safety-rules.md maps each safety rule to its tests.
 
 mod arbiters;
+mod archives;
 mod bad_requests;
 mod bootstrap;
 mod candidates;

@@ -9,7 +9,7 @@ use crate::ReplicaContext;
 
 /// A node admits no writes from a pressure of 1, but other leaders do. From this pressure it drops their
 /// entries, which bounds its write buffers and its replay. It catches up later.
-pub(super) const MAX_FOLLOWER_WRITE_PRESSURE: f64 = 1.25;
+pub(crate) const MAX_FOLLOWER_WRITE_PRESSURE: f64 = 1.25;
 /// A follower slows its leader no further than this, so one whose flushes hang cannot stop a shard's writes.
 const MAX_FLOW_CONTROL_PRESSURE: f64 = 0.75;
 
@@ -33,8 +33,10 @@ impl Replica {
         if self.are_standbys_full(context) {
             return MAX_FOLLOWER_WRITE_PRESSURE;
         }
+        let standbys = self.header.membership.standbys.iter().filter(|_| self.is_using_standbys(context));
         self.iter_live_voters(context)
             .filter(|peer| !peer.disk.is_repairing)
+            .chain(standbys.filter_map(|standby| Self::find_live_member(context, standby)))
             .map(|peer| f64::from(peer.disk.write_pressure_percent) / 100.0)
             .filter(|&pressure| pressure < MAX_FOLLOWER_WRITE_PRESSURE)
             .map(|pressure| pressure.min(MAX_FLOW_CONTROL_PRESSURE))

@@ -46,7 +46,7 @@ pub use self::confirmation::{ConfirmationRound, RoundStatus};
 use self::creation::HeaderState;
 use self::election::Election;
 pub(crate) use self::election::{Binding, find_granted_epoch};
-use self::flow_control::MAX_FOLLOWER_WRITE_PRESSURE;
+pub(crate) use self::flow_control::MAX_FOLLOWER_WRITE_PRESSURE;
 use self::leadership::Leadership;
 use self::persistence::UnsyncedReady;
 use self::row_repair::RowRepair;
@@ -57,8 +57,9 @@ pub use self::split::ChildReplica;
 pub use self::status::LeaderHint;
 use self::tail::Tail;
 pub(crate) use self::tail::{RETRANSMISSION_INTERVAL as TAIL_RETRANSMISSION_INTERVAL, TailMessage};
-pub(crate) use self::tail_handoff::TailSource;
+pub(crate) use self::tail_handoff::{MAX_HANDOFF_BYTES, TailSource};
 use self::verification::DigestScan;
+use crate::archive::EntryArchive;
 use crate::change_history::ChangeHistory;
 use crate::command::Command;
 use crate::consensus::{RaftNode, RaftRole};
@@ -69,7 +70,21 @@ use crate::{Proposal, RecoveredReplica, ReplicaContext, ReplicaId, ShardMessage}
 /// The result of a [`crate::ReplicaJob`].
 pub struct JobOutput(JobResult);
 
+impl JobOutput {
+    pub(crate) fn from_standby_answer(answer: Option<ShardMessage>) -> JobOutput {
+        JobOutput(JobResult::StandbyAnswer(answer.map(Box::new)))
+    }
+
+    /// Completes the job of a standby, on any worker.
+    pub fn send_standby_answer(self, context: &mut ReplicaContext) {
+        if let JobResult::StandbyAnswer(Some(answer)) = self.0 {
+            context.send_message(*answer);
+        }
+    }
+}
+
 enum JobResult {
+    StandbyAnswer(Option<Box<ShardMessage>>),
     ChunksRead(ChunksRead),
     ChunksStaged { session_id: u64, staging: Option<Box<dyn RowStaging>> },
     Installed,
@@ -85,6 +100,8 @@ pub struct Replica {
     applied: AppliedState,
     history: ChangeHistory,
     raft: RaftNode,
+    /// Committed entries that wait for a snapshot. `raft` has them too.
+    archive: EntryArchive,
     unsynced: VecDeque<UnsyncedReady>,
     election: Election,
     /// Present exactly while `raft` has the leader role.
@@ -106,7 +123,8 @@ pub struct Replica {
 
 impl Replica {
     pub fn new(context: &mut ReplicaContext, recovered: RecoveredReplica) -> Replica {
-        let RecoveredReplica { header, applied, history, vote_state, log, is_in_shared_log } = recovered;
+        let RecoveredReplica { header, applied, history, vote_state, log, archive, is_in_shared_log } =
+            recovered;
         context.rollback.register_replica(&header.descriptor, header.replica_id);
         header.membership.assert_invariants();
         let raft = RaftNode::new(header.replica_id, &header.membership, applied.entry.index, vote_state, log);
@@ -117,6 +135,7 @@ impl Replica {
             history,
             recovered_log_end: raft.get_log_end(),
             raft,
+            archive,
             unsynced: VecDeque::new(),
             election: Election::default(),
             leadership: None,
@@ -340,6 +359,7 @@ impl Replica {
 
     pub fn handle_job_output(&mut self, context: &mut ReplicaContext, output: JobOutput) {
         match output.0 {
+            JobResult::StandbyAnswer(_) => unreachable!("JobOutput::send_standby_answer takes these"),
             JobResult::ChunksRead(read) => self.handle_chunks_read(context, read),
             JobResult::ChunksStaged { session_id, staging } => {
                 self.handle_chunks_staged(context, session_id, staging)

@@ -4,8 +4,9 @@ use zonemeta_storage::StorageResult;
 
 use super::Replica;
 use crate::consensus::OutgoingMessage;
-use crate::log_record::{LogChange, ReplicaRecord};
+use crate::log_record::{ArchivedHeader, EntryId, LogChange, ReplicaRecord};
 use crate::message::Kind;
+use crate::replica_rows::ReplicaHeader;
 use crate::{LogRecord, ReplicaContext};
 
 /// Output of raft-rs that takes effect once log write `write_number` is synced.
@@ -44,6 +45,16 @@ impl Replica {
                 self.finish_ready(context, ready_number, messages);
             }
             proposal_count += self.apply_entries(context, ready.committed_entries)?;
+        }
+        if self.header.is_installing || !self.archive.is_empty() {
+            let (key, log) = (self.get_key(), self.raft.get_stored_log());
+            self.archive.update_rows(
+                context,
+                key,
+                log,
+                self.applied.entry.index,
+                self.raft.get_commit_index(),
+            )?;
         }
         self.replicate_to_standbys(context);
         self.advance_row_repair(context)?;
@@ -130,9 +141,21 @@ impl Replica {
 
     /// Restates the replica in the log. Call only directly after [`Replica::advance`].
     pub fn write_checkpoint(&self, context: &mut ReplicaContext) {
-        let applied = self.applied.entry;
-        let entries = self.raft.get_stored_log().iter_entries_after(applied.index).cloned().collect();
+        let (log, index) =
+            (self.raft.get_stored_log(), self.applied.entry.index.max(self.archive.last_index));
+        let applied = EntryId {
+            index,
+            term: log.find_term(index).expect("the log retains the applied entry and all after it"),
+        };
+        let entries = log.iter_entries_after(index).cloned().collect();
         self.write_log_record(context, LogChange::Checkpoint { applied, entries });
+        if index > self.applied.entry.index {
+            let header = ReplicaHeader {
+                membership: self.build_configuration_at(index).membership,
+                ..self.header.clone()
+            };
+            context.append_log_record(&LogRecord::ArchivedMembership(index, ArchivedHeader(header)));
+        }
     }
 
     pub(super) fn write_vote_state(&self, context: &mut ReplicaContext) {

@@ -104,7 +104,11 @@ impl Replica {
     }
 
     pub(crate) fn build_configuration(&self) -> Configuration {
-        let (applied_index, commit_index) = (self.applied.entry.index, self.raft.get_commit_index());
+        self.build_configuration_at(self.raft.get_commit_index())
+    }
+
+    pub(super) fn build_configuration_at(&self, commit_index: u64) -> Configuration {
+        let applied_index = self.applied.entry.index;
         let mut membership = self.header.membership.clone();
         let mut unsplit_range = self.header.descriptor.range.clone();
         for (entry, index) in

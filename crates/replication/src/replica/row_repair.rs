@@ -113,7 +113,7 @@ impl ReplicaContext {
     pub fn erase_unclaimed_spans(&self, damaged_spans: Vec<KeySpan>) -> StorageResult<usize> {
         let ranges = self.claims.lock_ranges();
         let claimed_spans = ranges.iter().flat_map(|(&shard_id, range)| {
-            let families = [row_keys::REPLICA_FAMILY, row_keys::SHARD_FAMILY];
+            let families = [row_keys::REPLICA_FAMILY, row_keys::SHARD_FAMILY, row_keys::TAIL_ARCHIVE_FAMILY];
             let own_spans = families.map(|family| row_keys::build_shard_span(family, shard_id));
             own_spans.into_iter().chain(row_keys::iter_position_spans(range))
         });
@@ -164,7 +164,7 @@ impl Replica {
             Some(span) => self.fetch_rows(context, span),
             None => (self.row_repair.fetch, self.row_repair.timeout_count) = (None, 0),
         }
-        Ok(own_part_count + parts.len())
+        Ok(own_part_count + parts.len() + self.repair_archive(context, damaged_spans)?)
     }
 
     /// Returns how many parts of [`Replica::repair_rows`] every other voter lacks too.
@@ -178,6 +178,20 @@ impl Replica {
                 .all(|&node_id| lacking_ids().any(|id| id.get_node_id() == node_id))
         };
         self.row_repair.refusals.values().filter(is_lost).count()
+    }
+
+    /// Rewrites the damaged parts of the archive from memory. Returns their number.
+    fn repair_archive(&self, context: &ReplicaContext, damaged_spans: &[KeySpan]) -> StorageResult<usize> {
+        let span = row_keys::build_shard_span(row_keys::TAIL_ARCHIVE_FAMILY, self.get_shard_id());
+        let parts: Vec<_> =
+            damaged_spans.iter().filter_map(|damaged| intersect_spans(damaged, &span)).collect();
+        for part in &parts {
+            let mut builder = WriteBatchBuilder::default();
+            builder.delete_range(&part.0, &part.1);
+            self.archive.put_rows(self.get_key(), self.raft.get_stored_log(), part, &mut builder);
+            context.engine.write(&[builder.take_batch()])?;
+        }
+        Ok(parts.len())
     }
 
     /// Adds every row that the shard has in [`row_keys::REPLICA_FAMILY`].

@@ -193,7 +193,10 @@ impl Replica {
         tracing::debug!(shard_id, log_index = offer.applied.entry.index, "installed a snapshot");
         let header = build_header(self.header.replica_id, &offer);
         let (vote_state, log) = self.raft.take_stored_state();
-        let recovered = RecoveredReplica::new(header, offer.applied, vote_state, log);
+        let recovered = RecoveredReplica {
+            archive: self.archive,
+            ..RecoveredReplica::new(header, offer.applied, vote_state, log)
+        };
         let election = std::mem::take(&mut self.election);
         *self = Replica { tail: self.end_tail(), election, ..Replica::new(context, recovered) };
         context.send_message(end_message);

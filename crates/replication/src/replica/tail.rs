@@ -284,6 +284,7 @@ impl Replica {
         let recovered = RecoveredReplica::new(self.header.clone(), applied, vote_state, LogStore::default());
         *self = Replica {
             history: self.history.clone(),
+            archive: self.archive,
             election: std::mem::take(&mut self.election),
             snapshot_receiver: self.snapshot_receiver.take(),
             tail: Tail { accepted_term: Some(term), ..Tail::default() },

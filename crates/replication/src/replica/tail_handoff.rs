@@ -17,7 +17,7 @@ use crate::message::Body;
 use crate::rollback::LogEnd;
 use crate::{ReplicaContext, ReplicaId};
 
-const MAX_HANDOFF_BYTES: usize = 256 << 10;
+pub(crate) const MAX_HANDOFF_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TailEntries {
@@ -37,17 +37,25 @@ pub(crate) struct TailSource<'a> {
 
 impl TailSource<'_> {
     pub fn build_announcement(&self) -> Body {
-        self.build_entries(self.log.get_last_index())
+        self.build_entries(self.log.get_last_index(), self.log.get_end())
     }
 
     pub fn answer_request(&self, last_entry: EntryId, matched_index: u64) -> Option<Body> {
         let (base_index, is_prefix) = (self.log.get_base().index, self.log.contains_entry(last_entry));
         let index = if is_prefix { last_entry.index } else { matched_index.max(base_index) };
         ((base_index..self.log.get_last_index()).contains(&index) && index <= last_entry.index)
-            .then(|| self.build_entries(index))
+            .then(|| self.build_entries(index, self.log.get_end()))
     }
 
-    fn build_entries(&self, previous_index: u64) -> Body {
+    /// Returns a function that answers with `archived`, which are entries from before this log.
+    pub fn prepare_archive_answer(&self) -> impl FnOnce(&LogStore) -> Body + use<> {
+        let (vote_state, log_end) = (self.vote_state, self.log.get_end());
+        move |archived| {
+            TailSource { log: archived, vote_state }.build_entries(archived.get_base().index, log_end)
+        }
+    }
+
+    fn build_entries(&self, previous_index: u64, log_end: LogEnd) -> Body {
         let mut size_bytes = 0;
         let entries = self.log.iter_entries_after(previous_index).take_while(|entry| {
             size_bytes += entry.data.len();
@@ -55,7 +63,7 @@ impl TailSource<'_> {
         });
         Body::Tail(Box::new(TailMessage::Entries(TailEntries {
             term: self.vote_state.term,
-            log_end: self.log.get_end(),
+            log_end,
             commit_index: self.vote_state.commit_index,
             previous: EntryId {
                 index: previous_index,
@@ -139,7 +147,15 @@ impl Replica {
         from: ReplicaId,
         tail: TailEntries,
     ) {
-        if self.leadership.is_some() || self.header.is_installing || tail.log_end <= self.raft.get_log_end() {
+        // Each announcement starts a sequence of requests. All but one end at their first duplicate answer.
+        let is_duplicate = !tail.entries.is_empty()
+            && tail.previous.index + tail.entries.len() as u64 <= self.raft.get_commit_index();
+        if self.leadership.is_some()
+            || self.header.is_installing
+            || tail.log_end <= self.raft.get_log_end()
+            || is_duplicate
+            || context.write_pressure >= MAX_FOLLOWER_WRITE_PRESSURE
+        {
             return;
         }
         if self.election.get_bound_leader().is_some() {
@@ -191,7 +207,7 @@ impl Replica {
 
     /// What is known as committed in the current term is in its leader's log.
     fn copy_committed_entries(&mut self, context: &mut ReplicaContext, from: ReplicaId, tail: TailEntries) {
-        if tail.term != self.raft.get_term() || context.write_pressure >= MAX_FOLLOWER_WRITE_PRESSURE {
+        if tail.term != self.raft.get_term() {
             return;
         }
         let committed_count = tail.commit_index.saturating_sub(tail.previous.index) as usize;
@@ -199,7 +215,6 @@ impl Replica {
         let previous_commit_index = self.raft.get_commit_index();
         self.raft.copy_entries(tail.previous, entries, tail.commit_index);
         let commit_index = self.raft.get_commit_index();
-        // Each announcement starts a sequence of requests. All but one end at their first duplicate answer.
         if commit_index < tail.commit_index
             && (commit_index > previous_commit_index || tail.entries.is_empty())
         {

@@ -5,7 +5,7 @@
 //! standbys receive no entry until one of those fails too. They then hold the log from that point, until two voters
 //! have it again. A standby never leads, and hands its entries to a voter that can.
 //!
-//! Its whole state is in the shared log. docs/standbys.md has the argument.
+//! Its state is in the shared log, apart from [archived](crate::archive) entries. docs/standbys.md has the argument.
 
 mod messages;
 mod voter;
@@ -13,6 +13,7 @@ mod voter;
 use std::collections::{BTreeMap, VecDeque};
 
 use zonemeta_protocol::{ClusterMap, NodeId, Position, ShardId, StandbyInspection};
+use zonemeta_storage::StorageResult;
 
 pub(crate) use self::messages::{StandbyAppend, StandbyResponse};
 pub use self::voter::{Standby, StandbyHeader};
@@ -24,6 +25,8 @@ use crate::{ReplicaContext, ReplicaId, ShardMessage};
 #[derive(Default)]
 pub struct Standbys {
     by_shard: BTreeMap<ShardId, Standby>,
+    /// Until the next tick. One that has missed its removal may still have an archive.
+    replaced: Vec<Standby>,
     /// Votes and acknowledgements, each with the log write that must be synced first.
     unsynced_replies: VecDeque<(u64, ShardMessage)>,
     /// The latest log write with a record of a standby, unless it is synced.
@@ -65,7 +68,9 @@ impl Standbys {
                     ..Default::default()
                 }));
             };
-            self.by_shard.insert(shard_id, Standby::create(context, shard_id, to, configuration)?);
+            self.replaced.extend(
+                self.by_shard.insert(shard_id, Standby::create(context, shard_id, to, configuration)?),
+            );
         }
         let standby = self.by_shard.get_mut(&shard_id);
         let remaining = context.handle_survey_message(standby.as_deref(), message);
@@ -88,8 +93,12 @@ impl Standbys {
         }
     }
 
-    pub fn handle_tick(&mut self, context: &mut ReplicaContext) {
-        self.by_shard.values_mut().for_each(|standby| standby.handle_tick(context));
+    pub fn handle_tick(&mut self, context: &mut ReplicaContext) -> StorageResult<()> {
+        self.replaced.drain(..).try_for_each(|standby| standby.delete_archive(context))?;
+        self.by_shard.values_mut().try_for_each(|standby| {
+            standby.handle_tick(context);
+            standby.update_archive(context)
+        })
     }
 
     /// `find_era` returns the era of the latest recovery of the shard that starts at a position, or 0.

@@ -6,14 +6,19 @@ use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
     ClusterMap, DiskFullness, ERA_SHIFT, MonotonicTime, NodeId, Position, ShardId, StandbyInspection,
 };
+use zonemeta_storage::StorageResult;
 
 use super::{StandbyAppend, StandbyResponse};
+use crate::archive::EntryArchive;
 use crate::log_record::{EntryId, LogChange, ReplicaRecord, VoteState};
 use crate::log_store::LogStore;
 use crate::message::{Body, Kind, RaftMessage};
-use crate::replica::{Binding, TAIL_RETRANSMISSION_INTERVAL, TailMessage, TailSource, find_granted_epoch};
+use crate::replica::{
+    Binding, MAX_FOLLOWER_WRITE_PRESSURE, MAX_HANDOFF_BYTES, TAIL_RETRANSMISSION_INTERVAL, TailMessage,
+    TailSource, find_granted_epoch,
+};
 use crate::rollback::{Bound, Configuration, LocalVoter, ReplicaKey, VoterState};
-use crate::{LogRecord, ReplicaContext, ReplicaId, ShardMessage};
+use crate::{JobOutput, LogRecord, ReplicaContext, ReplicaId, ReplicaJob, ShardMessage};
 
 /// A standby with entries or a survey asks whether it is removed once no leader has contacted it for this long.
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -24,13 +29,15 @@ pub struct StandbyHeader {
     pub(crate) replica_id: ReplicaId,
     /// The latest that a leader has sent.
     configuration: Configuration,
-    is_removed: bool,
+    pub(crate) is_removed: bool,
 }
 
 pub struct Standby {
     header: StandbyHeader,
     vote_state: VoteState,
-    /// Two voters have its base entry.
+    /// Two voters have this entry. The later ones are in `archive`, and then in `log`.
+    base_index: u64,
+    archive: EntryArchive,
     log: LogStore,
     /// It lasts only as long as its epoch.
     binding: Option<Binding>,
@@ -54,13 +61,28 @@ impl LocalVoter for Standby {
 }
 
 impl Standby {
-    pub(crate) fn new(header: StandbyHeader, vote_state: VoteState, mut log: LogStore) -> Standby {
+    pub(crate) fn new(
+        header: StandbyHeader,
+        vote_state: VoteState,
+        mut log: LogStore,
+        archive: EntryArchive,
+    ) -> Standby {
         // A replay keeps the entries before a checkpoint.
         if header.is_removed {
             log.truncate_prefix(log.get_last_index());
         }
         let (announce_at, check_membership_at) = Default::default();
-        Standby { header, vote_state, log, binding: None, announce_at, check_membership_at }
+        let base_index = if archive.is_empty() { log.get_base().index } else { archive.base_index };
+        Standby {
+            header,
+            vote_state,
+            base_index,
+            archive,
+            log,
+            binding: None,
+            announce_at,
+            check_membership_at,
+        }
     }
 
     /// Returns `None` unless `configuration` has the standby on this disk.
@@ -74,7 +96,8 @@ impl Standby {
         members.find(|member| (member.id, member.disk_id) == (replica_id, context.disk_id))?;
         let header =
             StandbyHeader { shard_id, replica_id, configuration: configuration.clone(), is_removed: false };
-        let standby = Standby::new(header, VoteState::default(), LogStore::default());
+        let standby =
+            Standby::new(header, VoteState::default(), LogStore::default(), EntryArchive::default());
         standby.write_checkpoint(context);
         Some(standby)
     }
@@ -96,7 +119,7 @@ impl Standby {
     }
 
     fn has_entries(&self) -> bool {
-        self.log.get_last_index() > self.log.get_base().index
+        self.log.get_last_index() > self.base_index
     }
 
     fn find_binding(&self, context: &ReplicaContext) -> Option<Binding> {
@@ -118,6 +141,7 @@ impl Standby {
             }
             Body::Tail(message) => match *message {
                 TailMessage::Request { last_entry, matched_index } => {
+                    self.answer_from_archive(context, from, last_entry, matched_index);
                     let entries = self.get_tail_source().answer_request(last_entry, matched_index)?;
                     self.send_body(context, from, entries);
                 }
@@ -146,6 +170,45 @@ impl Standby {
             _ => {}
         }
         None
+    }
+
+    /// Starts a job for the archived entries that the requester may lack.
+    fn answer_from_archive(
+        &self,
+        context: &mut ReplicaContext,
+        to: ReplicaId,
+        last_entry: EntryId,
+        matched_index: u64,
+    ) {
+        let missing = EntryArchive { base_index: self.base_index.max(matched_index), ..self.archive };
+        if missing.is_empty() || last_entry.index < missing.base_index || self.log.contains_entry(last_entry)
+        {
+            return;
+        }
+        let (key @ (shard_id, from), build_answer) =
+            (self.get_key(), self.get_tail_source().prepare_archive_answer());
+        let job: ReplicaJob = Box::new(move |engine| {
+            let entries = missing.read_entries(engine, key, MAX_HANDOFF_BYTES)?;
+            let body = entries
+                .as_ref()
+                .filter(|entries| entries.get_base().index <= last_entry.index)
+                .map(build_answer);
+            Ok(JobOutput::from_standby_answer(body.map(|body| ShardMessage { shard_id, from, to, body })))
+        });
+        context.jobs.push((shard_id, from, job));
+    }
+
+    pub(super) fn update_archive(&mut self, context: &ReplicaContext) -> StorageResult<()> {
+        let key = self.get_key();
+        self.archive.update_rows(context, key, &self.log, self.base_index, self.vote_state.commit_index)?;
+        self.log.truncate_prefix(self.archive.last_index);
+        Ok(())
+    }
+
+    /// Call once a later standby of the shard has replaced this one.
+    pub(super) fn delete_archive(mut self, context: &ReplicaContext) -> StorageResult<()> {
+        self.base_index = self.log.get_last_index();
+        self.update_archive(context)
     }
 
     /// Returns `None` until the survey is complete. The first message after a start begins it, so a standby that
@@ -197,11 +260,14 @@ impl Standby {
         StandbyResponse {
             term: self.vote_state.term,
             matched_index,
-            base_index: self.log.get_base().index,
+            base_index: self.base_index,
             configuration_index: self.header.configuration.commit_index,
             bound_epoch: self.binding.filter(|_| term == self.vote_state.term).map(|binding| binding.epoch),
             is_idle: !self.has_entries() && self.log.get_end() >= bound.log_end,
-            is_full: context.are_tails_full || context.view.disk.fullness != DiskFullness::Available,
+            is_full: context.are_tails_full
+                || context.view.disk.fullness != DiskFullness::Available
+                || !self.archive.is_empty()
+                    && (context.are_archives_full || context.write_pressure >= MAX_FOLLOWER_WRITE_PRESSURE),
         }
     }
 
@@ -216,6 +282,7 @@ impl Standby {
             }
             // Every quorum without this standby has two voters, so they have the entry and all before it.
             (self.log, self.vote_state.commit_index) = (LogStore::new(previous), previous.index);
+            self.base_index = previous.index;
             self.write_record(context, LogChange::Checkpoint { applied: previous, entries: Vec::new() });
         }
         let matched_index = previous.index + entries.len() as u64;
@@ -233,7 +300,8 @@ impl Standby {
             self.log.append_entries(first_index, entries.iter().cloned());
             self.write_record(context, LogChange::Append { first_index, entries });
         }
-        self.log.truncate_prefix(released_index.min(self.vote_state.commit_index));
+        self.base_index = self.base_index.max(released_index.min(self.vote_state.commit_index));
+        self.log.truncate_prefix(self.base_index);
         Some(matched_index)
     }
 
@@ -335,7 +403,8 @@ impl Standby {
     fn remove(&mut self, context: &mut ReplicaContext) {
         tracing::debug!(shard_id = self.header.shard_id.0, "removing a standby");
         self.header.is_removed = true;
-        self.log.truncate_prefix(self.log.get_last_index());
+        self.base_index = self.log.get_last_index();
+        self.log.truncate_prefix(self.base_index);
         self.write_checkpoint(context);
     }
 
@@ -343,7 +412,7 @@ impl Standby {
         StandbyInspection {
             shard_id: self.header.shard_id,
             replica_id: self.header.replica_id.0,
-            log_base_index: self.log.get_base().index,
+            log_base_index: self.base_index,
             last_entry: self.log.get_end(),
         }
     }

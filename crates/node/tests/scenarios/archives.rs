@@ -1,0 +1,113 @@
+//! Standbys and tails that hold more entries than a checkpoint should restate.
+
+use zonemeta_node::NodeSettings;
+use zonemeta_protocol::{Mutation, NodeId, ShardRequest};
+use zonemeta_replication::row_keys::{STANDBY_ARCHIVE_FAMILY, TAIL_ARCHIVE_FAMILY};
+
+use crate::catch_up::restart_after_missed_writes;
+use crate::harness::*;
+use crate::standbys::*;
+
+const CHECKPOINT_BYTES: u64 = 256 << 10;
+
+fn force_checkpoints(settings: &mut NodeSettings) {
+    settings.retained_log_bytes = 0;
+    (settings.checkpoint_bytes, settings.log.segment_bytes) = (CHECKPOINT_BYTES, CHECKPOINT_BYTES / 4);
+}
+
+/// Commits `write_count` records of 8,000 bytes to one key, and a small record to a new key after every 50.
+#[track_caller]
+fn write_large_records(cluster: &mut Cluster, write_count: usize) {
+    for index in 0..write_count {
+        if index % 50 == 0 {
+            cluster.put_value(SHARD, &format!("small-{index}"), 5);
+        }
+        let mut write = cluster.build_put(SHARD, "large", 1);
+        let Mutation::Put(content) = &mut write.mutation else { unreachable!() };
+        content.metadata.insert("padding".into(), "x".repeat(8000));
+        let request_id =
+            cluster.submit_request(cluster.find_leader(SHARD).unwrap(), SHARD, ShardRequest::Write(write));
+        cluster.wait_for_commit(request_id);
+    }
+}
+
+#[track_caller]
+fn assert_small_log_writes(cluster: &Cluster, node_id: NodeId) {
+    let max_bytes = cluster[node_id].log_records.iter().map(|record| record.len() as u64).max().unwrap();
+    assert!(max_bytes < CHECKPOINT_BYTES, "node {node_id} logged {max_bytes} bytes in one write");
+}
+
+fn sum_archive_bytes(cluster: &Cluster) -> u64 {
+    let nodes = cluster.list_node_ids().into_iter().filter_map(|node_id| cluster[node_id].get_node());
+    nodes
+        .map(|node| node.engine.estimate_size_bytes(&[STANDBY_ARCHIVE_FAMILY], &[TAIL_ARCHIVE_FAMILY + 1]))
+        .sum()
+}
+
+fn damage_archives(cluster: &Cluster, node_id: NodeId) {
+    for engine in cluster[node_id].disk.engines.borrow().values() {
+        engine.damage_span((vec![STANDBY_ARCHIVE_FAMILY], vec![TAIL_ARCHIVE_FAMILY + 1]));
+    }
+}
+
+#[test]
+fn commit_more_on_standbys_than_their_memory_holds() {
+    let Outage { mut cluster, follower, .. } = start_with_standbys(force_checkpoints);
+    cluster[follower].power_off();
+    write_large_records(&mut cluster, 2500);
+    assert_recovery_without_standbys(&mut cluster);
+    assert_eq!(sum_archive_bytes(&cluster), 0);
+}
+
+#[test]
+fn hand_archived_entries_to_returning_voter_after_power_loss() {
+    let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys(force_checkpoints);
+    cluster[follower].power_off();
+    write_large_records(&mut cluster, 300);
+    assert_small_log_writes(&cluster, standbys[1]);
+    damage_archives(&cluster, standbys[0]);
+    cluster[standbys[1]].cycle_power();
+    cluster[leader].wipe_disk();
+    assert_recovery_without_standbys(&mut cluster);
+    assert_eq!(sum_archive_bytes(&cluster), 0);
+}
+
+#[test]
+fn archive_nothing_before_version_6() {
+    let Outage { mut cluster, follower, .. } =
+        start_with_standbys(|settings| settings.initial_cluster_version = 5);
+    cluster[follower].power_off();
+    write_large_records(&mut cluster, 100);
+    assert_eq!(sum_archive_bytes(&cluster), 0);
+}
+
+#[test]
+fn keep_archived_tail_through_damage_power_loss_and_installation() {
+    for delay_ms in (0..10).map(|step| step * 60) {
+        let (mut cluster, [_, successor, third]) = Cluster::start_with(0, force_checkpoints);
+        cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+        restart_after_missed_writes(&mut cluster, third);
+        cluster.run_for(2 * SECOND);
+        cluster[successor].power_off();
+        cluster.is_waiving_nodes = true;
+        write_large_records(&mut cluster, 200);
+        damage_archives(&cluster, third);
+        cluster.run_for(SECOND);
+        write_large_records(&mut cluster, 100);
+        // In every other run, the start finds further damage.
+        if delay_ms % 120 == 0 {
+            damage_archives(&cluster, third);
+        }
+        cluster[third].cycle_power();
+        cluster.run_for(2 * SECOND);
+        cluster.put_value(SHARD, "tail", 1);
+        cluster.network.remove_all_rules();
+        cluster.run_for(delay_ms * MILLISECOND);
+        cluster[third].cycle_power();
+        cluster[successor].power_on();
+        cluster.assert_recovery();
+        cluster.assert_disk_counts(None);
+        assert_small_log_writes(&cluster, third);
+        assert_eq!(sum_archive_bytes(&cluster), 0);
+    }
+}
