@@ -247,10 +247,20 @@ pub fn collect_page<'a>(entries: impl Iterator<Item = &'a CatalogEntry>) -> Vec<
     let mut item_count = 0;
     let page = entries.take(MAX_PAGE_ENTRIES as usize).take_while(|entry| {
         let has_capacity = item_count < MAX_ITEMS_PER_PAGE;
-        item_count += entry.deleted.len() + entry.fences.get_uuid_count();
+        item_count += count_items(entry);
         has_capacity
     });
     page.cloned().collect()
+}
+
+/// Whether more entries may follow this result of [`collect_page`].
+pub fn is_page_full(page: &[CatalogEntry]) -> bool {
+    page.len() >= MAX_PAGE_ENTRIES as usize
+        || page.iter().map(count_items).sum::<usize>() >= MAX_ITEMS_PER_PAGE
+}
+
+fn count_items(entry: &CatalogEntry) -> usize {
+    entry.deleted.len() + entry.fences.get_uuid_count()
 }
 
 fn find_current(entry: &mut CatalogEntry, bucket_id: BucketId) -> Option<&mut BucketInfo> {

@@ -13,7 +13,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use zonemeta_liveness::{DiskHistory, Incarnation};
 use zonemeta_protocol::{
-    ClusterMap, DiskId, MIN_WIRE_VERSION, NodeId, SUPPORTED_VERSIONS, codec, declare_stored_types,
+    CatalogEntry, ClusterId, ClusterMap, DiskId, MIN_WIRE_VERSION, NodeId, SUPPORTED_VERSIONS, codec,
+    declare_stored_types,
 };
 use zonemeta_storage::{DiskSpace, FileSystem, StorageError, StorageResult};
 
@@ -23,6 +24,7 @@ const FORMAT_VERSION: u32 = 5;
 const MIN_FORMAT_VERSION: u32 = 4;
 const IDENTITY_FILE_NAME: &str = "identity";
 const MAP_FILE_NAME: &str = "map";
+const CATALOG_FILE_NAME: &str = "catalog";
 const VERSION_FILE_NAME: &str = "cluster-version";
 const REBUILD_MARKER_NAME: &str = "rebuilding";
 const DISK_DIRECTORY_PREFIX: &str = "disk-";
@@ -144,6 +146,27 @@ impl Disk {
             Err(error) => return Err(error),
         }
         Ok(initial_cluster.map.clone())
+    }
+
+    /// Returns the version and the entries of the stored catalog, if there is a readable one of `cluster_id`.
+    pub(crate) fn read_catalog(&self, cluster_id: ClusterId) -> Option<(u64, Vec<CatalogEntry>)> {
+        match self.read_file::<(u64, _, _)>(CATALOG_FILE_NAME) {
+            Ok((stored_id, version, entries)) => {
+                return (stored_id == cluster_id.0).then_some((version, entries));
+            }
+            Err(StorageError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => tracing::error!(%error, "ignoring the stored catalog"),
+        }
+        None
+    }
+
+    pub(crate) fn write_catalog(
+        &self,
+        cluster_id: ClusterId,
+        version: u64,
+        entries: Vec<&CatalogEntry>,
+    ) -> StorageResult<()> {
+        self.write_file(CATALOG_FILE_NAME, &(cluster_id.0, version, entries))
     }
 
     pub(crate) fn write_map(&self, map: &ClusterMap) -> StorageResult<()> {

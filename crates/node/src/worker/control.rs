@@ -6,9 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use zonemeta_protocol::{
-    ClusterMap, ControlRequest, ControlResponse, Directives, Error, LoadReport, MonotonicTime, NodeId,
-    NodeReport, Output, PlacementRequest, PlacementResponse, Reply, Request, RequestBody, ShardRequest,
-    Traffic, WIRE_VERSION,
+    ClusterMap, ControlResponse, Directives, Error, LoadReport, MonotonicTime, NodeId, NodeReport, Output,
+    PlacementRequest, PlacementResponse, Reply, Request, RequestBody, ShardRequest, Traffic, WIRE_VERSION,
 };
 use zonemeta_storage::StorageResult;
 
@@ -20,8 +19,6 @@ use crate::shard::Shard;
 use crate::{ConnectionId, Effect, Job};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// A catalog request whose result is not recognized, such as an error, is repeated after this long.
-const CATALOG_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Changes to shards are stored at most this often, because the whole map is written. A restart fetches the rest.
 const MAP_WRITE_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -39,7 +36,6 @@ pub(super) struct ControlLink {
     /// Another page of map changes is due once the map has this version.
     next_page_after: Option<u64>,
     is_overloaded: bool,
-    catalog_request_at: MonotonicTime,
     map_write_at: MonotonicTime,
     is_updating_map: Arc<AtomicBool>,
 }
@@ -137,6 +133,10 @@ impl Worker {
         let Ok(Output::Reply(reply)) = result else { return Ok(()) };
         let response = match *reply {
             Reply::Control(response) => response,
+            Reply::CachedBuckets(entries) => {
+                self.handle_catalog_page(entries);
+                return Ok(());
+            }
             Reply::Map(registry) => {
                 self.merge_registry(registry);
                 return Ok(());
@@ -147,13 +147,7 @@ impl Worker {
             ControlResponse::Placement(PlacementResponse::Directives(directives)) => {
                 self.handle_directives(directives)?
             }
-            ControlResponse::Entries(changes) => {
-                self.control.catalog_request_at = self.context.now.monotonic;
-                if !changes.is_empty() {
-                    self.catalog.apply_changes(changes);
-                    self.request_catalog_changes();
-                }
-            }
+            ControlResponse::Entries(changes) => self.handle_catalog_changes(changes),
             _ => {}
         }
         Ok(())
@@ -169,12 +163,7 @@ impl Worker {
         self.adopt_cluster_version(directives.cluster_version);
         self.context.is_drained = directives.is_drained;
         self.limit_repair_rate(directives.max_repair_bytes_per_second);
-        if self.index == 0
-            && directives.catalog_version > self.catalog.get_version()
-            && now >= self.control.catalog_request_at
-        {
-            self.request_catalog_changes();
-        }
+        self.follow_catalog(directives.catalog_version);
         if directives.map_version <= self.context.map.version {
             self.end_recovery_check();
         }
@@ -193,12 +182,6 @@ impl Worker {
             self.handle_request(ConnectionId::LOCAL, request, 0, now)?;
         }
         Ok(())
-    }
-
-    fn request_catalog_changes(&mut self) {
-        self.control.catalog_request_at = self.context.now.monotonic + CATALOG_RETRY_INTERVAL;
-        let request = ControlRequest::ListChanges { after_version: self.catalog.get_version() };
-        self.effect_buffer.effects.push(Effect::RunOperation(request.into()));
     }
 
     /// Drops `update` while another is being applied. The next report or exchange repeats it.

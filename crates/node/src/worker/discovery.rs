@@ -33,10 +33,14 @@ impl Worker {
     /// Call on worker 0, about once a second.
     pub(super) fn tick_discovery(&mut self) {
         self.warn_of_duplicates();
+        self.store_catalog();
         let registry = self.build_registry();
         if let Some(node_id) = self.choose_exchange_target() {
             let body = Box::new(RequestBody::ExchangeRegistry(registry.clone()));
             self.effect_buffer.effects.push(Effect::RunOperation(Operation::CallNode { node_id, body }));
+            if self.is_controller_silent() {
+                self.request_catalog_page(node_id);
+            }
         }
         self.merge_registry(registry);
     }
@@ -53,12 +57,14 @@ impl Worker {
         }
     }
 
+    fn is_controller_silent(&self) -> bool {
+        self.context.now.monotonic - self.discovery.controller_silent_since >= CONTROLLER_TIMEOUT
+    }
+
     /// Returns any node while the controller is silent, and otherwise a silent peer, which may not know this node.
     fn choose_exchange_target(&mut self) -> Option<NodeId> {
         let (map, local_id) = (&self.context.map, self.context.node_id);
-        let is_controller_silent =
-            self.context.now.monotonic - self.discovery.controller_silent_since >= CONTROLLER_TIMEOUT;
-        let node_ids: Vec<NodeId> = if is_controller_silent {
+        let node_ids: Vec<NodeId> = if self.is_controller_silent() {
             map.nodes.iter().map(|node| node.id).filter(|&node_id| node_id != local_id).collect()
         } else {
             let silent_peers = self.context.view.peers.iter().filter(|peer| peer.granted_epoch.is_none());

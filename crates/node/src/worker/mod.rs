@@ -1,5 +1,6 @@
 //! A worker owns a set of shards and never blocks. This file holds its state and its two entry points.
 
+mod catalog;
 mod checkpoint;
 mod children;
 mod cluster_version;
@@ -31,12 +32,12 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 
 use rustc_hash::FxHashMap;
-use zonemeta_controller::CatalogCache;
 use zonemeta_liveness::{Incarnation, LivenessView, Suspensions, Witness};
 use zonemeta_protocol::{MonotonicTime, NodeId, Now, ReplicaStatus, ShardId};
 use zonemeta_replication::{RecoveredReplica, Replica, ReplicaContext, ShardMessage, Standbys};
 use zonemeta_storage::{LogPosition, StorageResult};
 
+use self::catalog::CatalogCopy;
 use self::control::ControlLink;
 use self::damage::DamageState;
 use self::discovery::Discovery;
@@ -107,7 +108,7 @@ pub struct Worker {
     senders: Vec<(NodeId, Witness)>,
     frame_sent_at: BTreeMap<NodeId, MonotonicTime>,
     /// Used by worker 0.
-    catalog: CatalogCache,
+    catalog: CatalogCopy,
     control: ControlLink,
     version_change: cluster_version::VersionChange,
     discovery: Discovery,
@@ -135,6 +136,7 @@ impl Worker {
             index,
             log: LogProgress::new(position, &node.settings, node.checkpoints.clone()),
             space: SpaceState::default(),
+            catalog: CatalogCopy::load_stored(&node, index),
             syncs: SyncMonitor::default(),
             batching: Batching::new(node.settings.worker_count),
             pacing: Pacing::default(),
@@ -159,7 +161,6 @@ impl Worker {
             early_votes: VecDeque::new(),
             senders: Vec::new(),
             frame_sent_at: BTreeMap::new(),
-            catalog: CatalogCache::default(),
             control: ControlLink::default(),
             version_change: Default::default(),
         };

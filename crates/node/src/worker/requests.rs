@@ -98,10 +98,10 @@ impl Worker {
                 Ok(Reply::Map(Arc::new(select_shards(&self.context.map, &positions))))
             }
             RequestBody::GetCachedBucket { name } => {
-                Ok(Reply::CachedBucket(self.catalog.get_entry(&name).cloned().map(Box::new)))
+                Ok(Reply::CachedBucket(self.catalog.cache.get_entry(&name).cloned().map(Box::new)))
             }
             RequestBody::ListCachedBuckets { start_after } => {
-                Ok(Reply::CachedBuckets(collect_page(self.catalog.iter_entries(&start_after))))
+                Ok(Reply::CachedBuckets(collect_page(self.catalog.cache.iter_entries(&start_after))))
             }
             RequestBody::GetReplicas { .. } => Ok(Reply::Replicas {
                 worker_count: self.node.settings.worker_count as u32,

@@ -5,6 +5,7 @@ mod archives;
 mod bad_requests;
 mod bootstrap;
 mod candidates;
+mod catalog_copies;
 mod catch_up;
 mod crashes;
 mod damaged_disks;

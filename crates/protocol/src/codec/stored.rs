@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use crate::{
-    BucketId, BucketInfo, ClusterMap, ClusterSettings, Condition, DeletionPhase, DiskId, Mutation, NodeId,
-    ObjectContent, Part, PurgedBuckets, RequestFences, ShardId, UsedTimes,
+    BucketId, BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, Condition, DeletionPhase, DiskId,
+    Mutation, NodeId, ObjectContent, Part, PurgedBuckets, RequestFences, ShardId, UsedTimes,
 };
 
 /// A type whose encoding outlives a release: on disk, or in a stored hash. Implement it only with
@@ -59,7 +59,8 @@ declare_stored_types!(
         PurgedBuckets,
         UsedTimes,
         RequestFences,
-        ShardId
+        ShardId,
+        CatalogEntry
     ],
     nested_enums = [DeletionPhase]
 );

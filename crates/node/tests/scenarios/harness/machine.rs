@@ -179,7 +179,7 @@ impl Machine {
         }
     }
 
-    pub(super) fn send_input(&mut self, worker_index: usize, input: Input) {
+    pub fn send_input(&mut self, worker_index: usize, input: Input) {
         if let Process::Member(member) = &mut self.process {
             member.inputs.push((worker_index, input));
         }

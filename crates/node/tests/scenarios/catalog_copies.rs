@@ -1,0 +1,62 @@
+//! The nodes' copies of the bucket catalog, while the controller is silent.
+
+use zonemeta_node::Input;
+use zonemeta_protocol::{CatalogEntry, ControlResponse, NodeId, Operation, Output, Reply, RequestBody};
+
+use crate::harness::*;
+
+/// Delivers `reply` as the node's own client would.
+fn deliver_reply(cluster: &mut Cluster, node_id: NodeId, reply: Reply) {
+    cluster[node_id].send_input(0, Input::OperationResult(Ok(Output::Reply(Box::new(reply)))));
+}
+
+fn start_with_cached_bucket() -> (Cluster, CatalogEntry) {
+    let (mut cluster, _) = Cluster::start();
+    let entry = cluster.create_bucket("photos");
+    for node_id in NODE_IDS {
+        deliver_reply(
+            &mut cluster,
+            node_id,
+            Reply::Control(ControlResponse::Entries(vec![entry.clone()]).into()),
+        );
+    }
+    cluster.is_controller_silent = true;
+    cluster.run_for(2 * SECOND);
+    (cluster, entry)
+}
+
+fn get_cached_entry(cluster: &mut Cluster, node_id: NodeId) -> Option<CatalogEntry> {
+    match cluster.call_worker(node_id, RequestBody::GetCachedBucket { name: "photos".into() }) {
+        Ok(Reply::CachedBucket(entry)) => entry.map(|entry| *entry),
+        result => panic!("node {node_id} answered {result:?}"),
+    }
+}
+
+#[test]
+fn keep_catalog_across_power_loss_of_all_nodes() {
+    let (mut cluster, entry) = start_with_cached_bucket();
+    NODE_IDS.into_iter().for_each(|node_id| cluster[node_id].cycle_power());
+    cluster.run_for(SECOND);
+    for node_id in NODE_IDS {
+        assert_eq!(get_cached_entry(&mut cluster, node_id).as_ref(), Some(&entry));
+    }
+}
+
+#[test]
+fn copy_catalog_from_another_node_after_wipe() {
+    let ((mut cluster, entry), wiped_id) = (start_with_cached_bucket(), NODE_IDS[2]);
+    cluster[wiped_id].wipe_disk();
+    cluster[wiped_id].operations.clear();
+    cluster.run_for(3 * SECOND);
+    assert_eq!(get_cached_entry(&mut cluster, wiped_id), None);
+    for operation in std::mem::take(&mut cluster[wiped_id].operations) {
+        if let Operation::CallNode { node_id, body } = operation {
+            let reply = cluster.call_worker(node_id, *body).unwrap();
+            deliver_reply(&mut cluster, wiped_id, reply);
+        }
+    }
+    cluster.run_for(2 * SECOND);
+    cluster[wiped_id].cycle_power();
+    cluster.run_for(SECOND);
+    assert_eq!(get_cached_entry(&mut cluster, wiped_id), Some(entry));
+}
