@@ -1,7 +1,7 @@
 //! Estimates the stored size of a range of positions, and finds the position that divides it.
 
 use zonemeta_protocol::{Position, PositionRange, STRIPE_PREFIX_BYTES};
-use zonemeta_storage::Engine;
+use zonemeta_storage::{Engine, RowReader, ScanStep};
 
 use crate::row_keys::iter_position_spans;
 
@@ -11,18 +11,41 @@ const BALANCED_PERCENT: u64 = 45;
 const STRIPE_BOUNDARY_PERCENT: u64 = 30;
 /// Below this percentage, one key holds most of the bytes and a split gains nothing.
 const MIN_PERCENT: u64 = 10;
+/// An estimate counts every block that a range touches, so it can be large for an empty range. Each side must
+/// therefore have this many bytes of actual rows, which is more than a split itself writes.
+const MIN_SIDE_BYTES: u64 = 4 << 10;
 
 pub fn estimate_range_bytes(engine: &dyn Engine, range: &PositionRange) -> u64 {
     iter_position_spans(range).map(|(start, end)| engine.estimate_size_bytes(&start, &end)).sum()
 }
 
+/// Returns false after a read error, which the engine has recorded.
+fn has_row_bytes(reader: &dyn RowReader, range: &PositionRange, min_bytes: u64) -> bool {
+    let mut size_bytes = 0;
+    let mut add_row = |key: &[u8], value: &[u8]| {
+        size_bytes += (key.len() + value.len()) as u64;
+        if size_bytes < min_bytes { ScanStep::Continue } else { ScanStep::Stop }
+    };
+    iter_position_spans(range).any(|(start, end)| matches!(reader.scan_fully(&start, &end, &mut add_row), Ok(false)))
+}
+
 /// Builds the median byte by byte, with eight estimates for each. Long common prefixes make that take
 /// milliseconds, so it does not run on a worker.
 pub fn find_size_median(engine: &dyn Engine, range: &PositionRange) -> Option<Position> {
-    let total_bytes = Some(estimate_range_bytes(engine, range)).filter(|&size_bytes| size_bytes > 0)?;
+    find_estimated_median(engine, range, |range| estimate_range_bytes(engine, range))
+}
+
+fn find_estimated_median(reader: &dyn RowReader, range: &PositionRange, estimate_bytes: impl Fn(&PositionRange) -> u64) -> Option<Position> {
+    let total_bytes = Some(estimate_bytes(range)).filter(|&size_bytes| size_bytes > 0)?;
+    let divides_rows = |boundary: &Position| {
+        [(&range.start, boundary), (boundary, &range.end)].into_iter().all(|(start, end)| {
+            let side = PositionRange { start: start.clone(), end: end.clone() };
+            has_row_bytes(reader, &side, MIN_SIDE_BYTES.min(total_bytes / 100))
+        })
+    };
     let compute_lower_percent = |bytes: &[u8]| {
         let end = Position(bytes.to_vec().into()).min(range.end.clone());
-        estimate_range_bytes(engine, &PositionRange { start: range.start.clone(), end }) * 100 / total_bytes
+        estimate_bytes(&PositionRange { start: range.start.clone(), end }) * 100 / total_bytes
     };
     let (mut prefix, mut best_percent, mut best) = (Vec::new(), MIN_PERCENT, None);
     while prefix.len() < Position::MAX_BOUNDARY_BYTES {
@@ -34,7 +57,7 @@ pub fn find_size_median(engine: &dyn Engine, range: &PositionRange) -> Option<Po
             let candidate = Position([&prefix[..], &[byte]].concat().into());
             let lower_percent = compute_lower_percent(&candidate.0).min(100);
             let percent = lower_percent.min(100 - lower_percent);
-            if percent > best_percent && candidate.is_valid_boundary() {
+            if percent > best_percent && candidate.is_valid_boundary() && divides_rows(&candidate) {
                 (best_percent, best) = (percent, Some(candidate));
             }
         }
@@ -79,6 +102,18 @@ mod tests {
         assert!(median.is_stripe_start() && (400..600).contains(&lower_count), "{median:?} {lower_count}");
         let (median, lower_count) = divide_keys(1, list_keys()).unwrap();
         assert!(!median.is_stripe_start() && (450..=550).contains(&lower_count), "{median:?} {lower_count}");
+    }
+
+    #[test]
+    fn split_no_empty_range_off_a_key_whose_blocks_it_touches() {
+        let [start, key, end] = ["a", "key", "z"].map(|key| BucketLayout::new(BucketId(1), 1).locate_key(key));
+        let (engine, mut builder) = (MemoryEngine::new(0), WriteBatchBuilder::default());
+        builder.put_row(&[&[2], &key.0[..]].concat(), &vec![0; 1 << 20]);
+        // A split stores the state of the bucket at the start of its child.
+        builder.put_row(&[&[5], &start.0[..]].concat(), &[0; 30]);
+        engine.write(&[builder.take_batch()]).unwrap();
+        let estimate_bytes = |range: &PositionRange| estimate_range_bytes(&engine, range) + u64::from(range.start < range.end) * 500_000;
+        assert_eq!(find_estimated_median(&engine, &PositionRange { start, end }, estimate_bytes), None);
     }
 
     #[test]
