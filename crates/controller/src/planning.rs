@@ -21,6 +21,10 @@ use crate::topology::MapChange;
 
 /// The next plan waits this long for the changes of the last. A change that has no effect is never confirmed.
 const DIRECTIVE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A shard whose split by size has had no effect for this long counts as indivisible, and leaves the plan.
+const INDIVISIBLE_SHARD_TIME: Duration = Duration::from_secs(10);
+/// Writes may make it divisible, so the split is still tried at this interval.
+const INDIVISIBLE_SHARD_INTERVAL: Duration = Duration::from_secs(60);
 /// A decommissioned node stays registered for this long without a replica, so that a move to it that was
 /// directed earlier is reported first.
 const REMOVAL_DELAY: Duration = Duration::from_secs(5);
@@ -45,9 +49,28 @@ pub(crate) struct Planning {
     ineffective_changes: BTreeSet<(ShardId, u64)>,
     /// The splits that clients wait for, with their expiry times. No plan waits for them either.
     requested_splits: BTreeMap<ShardId, (Reconfiguration, MonotonicTime)>,
+    /// By shard and generation, when each planned split by size was first and last directed.
+    size_split_times: BTreeMap<(ShardId, u64), (MonotonicTime, MonotonicTime)>,
     pub latest_plan: Vec<PlannedChange>,
     /// Since when each decommissioning node has been without a replica.
     empty_since: BTreeMap<NodeId, MonotonicTime>,
+}
+
+impl Planning {
+    fn omit_indivisible_shards(&mut self, now: MonotonicTime, plan: &mut Vec<PlannedChange>) {
+        let previous_times = std::mem::take(&mut self.size_split_times);
+        plan.retain(|change| {
+            if change.action != PlannedAction::Split(SplitPoint::MedianSize) {
+                return true;
+            }
+            let key = (change.shard_id, change.generation);
+            let (first_at, last_at) = previous_times.get(&key).copied().unwrap_or((now, now));
+            let is_due =
+                now - first_at < INDIVISIBLE_SHARD_TIME || now - last_at >= INDIVISIBLE_SHARD_INTERVAL;
+            self.size_split_times.insert(key, (first_at, if is_due { now } else { last_at }));
+            is_due
+        });
+    }
 }
 
 /// The planner's input before its loads are indexed, which a job does so that the worker only makes a flat copy.
@@ -213,11 +236,12 @@ impl ControlMachine {
         }
     }
 
-    pub(crate) fn handle_plan(&mut self, now: MonotonicTime, plan: Vec<PlannedChange>) {
+    pub(crate) fn handle_plan(&mut self, now: MonotonicTime, mut plan: Vec<PlannedChange>) {
         self.planning.is_running = false;
         if self.planning.is_superseded {
             return;
         }
+        self.planning.omit_indivisible_shards(now, &mut plan);
         for change in &plan {
             self.direct_change(now, change.shard_id, change.generation, change.action.clone());
         }

@@ -381,3 +381,28 @@ fn wait_only_once_for_planned_change_without_effect() {
     let plan_count = count_plans(Controller::new(3), PlacementRequest::ChangeCluster(change));
     assert_eq!(plan_count, 18);
 }
+
+#[test]
+fn end_the_plan_for_an_indivisible_shard_and_try_its_split_once_a_minute() {
+    let (mut controller, map) = (Controller::new(3), build_map(3));
+    let build_entry = |descriptor: &ShardDescriptor| {
+        let size_bytes = u64::from(descriptor.id == map.shards[0].id) << 40;
+        (
+            descriptor.clone(),
+            Some(ShardLoad { size_bytes, are_voters_caught_up: true, ..ShardLoad::default() }),
+        )
+    };
+    let is_split_directed = |_: &u32| {
+        controller.run_ticks(1);
+        (1..=3).for_each(|node_id| _ = controller.send_report(node_id, map.version, &[]));
+        let shards = map.iter_groups().map(build_entry).collect();
+        let report = LoadReport { node_id: NodeId(1), shards, ..LoadReport::default() };
+        let response = controller.execute_placement(PlacementRequest::Report(report));
+        let Ok(PlacementResponse::Directives(directives)) = response else { panic!("got {response:?}") };
+        directives.reconfigurations.iter().any(|(_, order)| matches!(order.change, ShardChange::Split { .. }))
+    };
+    let seconds: Vec<_> = (0..120).filter(is_split_directed).collect();
+    // Each directive is repeated for up to 3 s.
+    let late_count = seconds.iter().filter(|&&second| second >= 30).count();
+    assert!(seconds[0] < 20 && (1..=3).contains(&late_count), "{seconds:?}");
+}
