@@ -52,6 +52,24 @@ pub struct LoadReport {
     pub shards: Vec<(ShardDescriptor, Option<ShardLoad>)>,
 }
 
+impl LoadReport {
+    /// With two boundaries of the largest size each, these take about a quarter of a frame.
+    const MAX_SHARD_COUNT: usize = 512;
+
+    /// Returns reports that each fit in a frame. The controller takes the later ones for those of other workers.
+    pub fn divide_report(mut self) -> Vec<LoadReport> {
+        let remainder = self.shards.split_off(self.shards.len().min(LoadReport::MAX_SHARD_COUNT));
+        let LoadReport { node_id, is_unreachable, .. } = self;
+        let build_report = |shards: &[_]| LoadReport {
+            node_id,
+            is_unreachable,
+            shards: shards.to_vec(),
+            ..LoadReport::default()
+        };
+        std::iter::once(self).chain(remainder.chunks(LoadReport::MAX_SHARD_COUNT).map(build_report)).collect()
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeReport {
     pub map_version: u64,
@@ -84,4 +102,26 @@ pub struct Directives {
     pub max_repair_bytes_per_second: Option<u64>,
     /// Whether the operator has drained the node.
     pub is_drained: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Position, PositionRange, codec, limits};
+
+    #[test]
+    fn fit_each_part_of_a_report_in_a_frame() {
+        let boundary = Position(vec![1; Position::MAX_BOUNDARY_BYTES].into());
+        let range = PositionRange { start: boundary.clone(), end: boundary };
+        let build_entry =
+            |id| (ShardDescriptor { id: ShardId(id), range: range.clone(), ..Default::default() }, None);
+        for shard_count in [0, 512, 5000] {
+            let shards: Vec<_> = (0..shard_count).map(build_entry).collect();
+            let node = Some(NodeReport::default());
+            let parts = LoadReport { node, shards: shards.clone(), ..LoadReport::default() }.divide_report();
+            assert!(parts.iter().all(|part| codec::encode(part).len() < limits::MAX_REQUEST_BYTES / 2));
+            assert_eq!(parts.iter().filter(|part| part.node.is_some()).count(), 1);
+            assert!(parts.into_iter().flat_map(|part| part.shards).eq(shards));
+        }
+    }
 }

@@ -26,7 +26,8 @@ fn has_row_bytes(reader: &dyn RowReader, range: &PositionRange, min_bytes: u64) 
         size_bytes += (key.len() + value.len()) as u64;
         if size_bytes < min_bytes { ScanStep::Continue } else { ScanStep::Stop }
     };
-    iter_position_spans(range).any(|(start, end)| matches!(reader.scan_fully(&start, &end, &mut add_row), Ok(false)))
+    iter_position_spans(range)
+        .any(|(start, end)| matches!(reader.scan_fully(&start, &end, &mut add_row), Ok(false)))
 }
 
 /// Builds the median byte by byte, with eight estimates for each. Long common prefixes make that take
@@ -35,7 +36,11 @@ pub fn find_size_median(engine: &dyn Engine, range: &PositionRange) -> Option<Po
     find_estimated_median(engine, range, |range| estimate_range_bytes(engine, range))
 }
 
-fn find_estimated_median(reader: &dyn RowReader, range: &PositionRange, estimate_bytes: impl Fn(&PositionRange) -> u64) -> Option<Position> {
+fn find_estimated_median(
+    reader: &dyn RowReader,
+    range: &PositionRange,
+    estimate_bytes: impl Fn(&PositionRange) -> u64,
+) -> Option<Position> {
     let total_bytes = Some(estimate_bytes(range)).filter(|&size_bytes| size_bytes > 0)?;
     let divides_rows = |boundary: &Position| {
         [(&range.start, boundary), (boundary, &range.end)].into_iter().all(|(start, end)| {
@@ -106,13 +111,16 @@ mod tests {
 
     #[test]
     fn split_no_empty_range_off_a_key_whose_blocks_it_touches() {
-        let [start, key, end] = ["a", "key", "z"].map(|key| BucketLayout::new(BucketId(1), 1).locate_key(key));
+        let [start, key, end] =
+            ["a", "key", "z"].map(|key| BucketLayout::new(BucketId(1), 1).locate_key(key));
         let (engine, mut builder) = (MemoryEngine::new(0), WriteBatchBuilder::default());
         builder.put_row(&[&[2], &key.0[..]].concat(), &vec![0; 1 << 20]);
         // A split stores the state of the bucket at the start of its child.
         builder.put_row(&[&[5], &start.0[..]].concat(), &[0; 30]);
         engine.write(&[builder.take_batch()]).unwrap();
-        let estimate_bytes = |range: &PositionRange| estimate_range_bytes(&engine, range) + u64::from(range.start < range.end) * 500_000;
+        let estimate_bytes = |range: &PositionRange| {
+            estimate_range_bytes(&engine, range) + u64::from(range.start < range.end) * 500_000
+        };
         assert_eq!(find_estimated_median(&engine, &PositionRange { start, end }, estimate_bytes), None);
     }
 

@@ -92,8 +92,9 @@ impl Worker {
         }
         (control.reported_generations, control.next_page_after) = (generations, None);
         control.is_awaiting_directives = true;
-        let request = PlacementRequest::Report(self.build_load_report(is_measuring));
-        self.effect_buffer.effects.push(Effect::RunOperation(request.into()));
+        for report in self.build_load_report(is_measuring).divide_report() {
+            self.effect_buffer.effects.push(Effect::RunOperation(PlacementRequest::Report(report).into()));
+        }
     }
 
     fn build_load_report(&mut self, is_measuring: bool) -> LoadReport {
