@@ -54,7 +54,7 @@ fn damage_archives(cluster: &Cluster, node_id: NodeId) {
 fn commit_more_on_standbys_than_their_memory_holds() {
     let Outage { mut cluster, follower, .. } = start_with_standbys(force_checkpoints);
     cluster[follower].power_off();
-    write_large_records(&mut cluster, 2500);
+    write_large_records(&mut cluster, 3200);
     assert_recovery_without_standbys(&mut cluster);
     assert_eq!(sum_archive_bytes(&cluster), 0);
 }

@@ -341,3 +341,26 @@ fn start_rebuild_while_standby_has_no_room() {
     cluster.run_for(SECOND);
     assert_writable_within(&mut cluster, SECOND, 2);
 }
+
+#[test]
+fn give_no_vote_to_standby_on_node_that_is_leaving_or_full() {
+    for is_leaving in [true, false] {
+        let Outage { mut cluster, follower, standbys, .. } = start_outage(|settings| {
+            (settings.worker_count, settings.replication.standby_delay) = (1, 9 * SECOND)
+        });
+        // This shard prefers the second candidate.
+        let preferred = cluster.add_node(follower);
+        if is_leaving {
+            cluster.send_directives(
+                preferred,
+                zonemeta_protocol::Directives { is_drained: true, ..Default::default() },
+            );
+        } else {
+            cluster.wait_for_message(SHARD, Kind::StandbyAppend);
+            cluster[preferred].settings.min_free_bytes = Some(u64::MAX / 2);
+            cluster[preferred].cycle_power();
+        }
+        cluster.wait_until("the standbys vote", |cluster| !list_standbys(cluster).is_empty());
+        assert_eq!(list_standbys(&cluster), standbys);
+    }
+}

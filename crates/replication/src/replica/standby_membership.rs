@@ -36,6 +36,8 @@ pub(super) struct StandbyTimers {
     downtimes: BTreeMap<ReplicaId, Downtime>,
     /// Present while standbys are due and have no nodes yet, or one of them is down.
     search_started_at: Option<MonotonicTime>,
+    /// When each node last answered as full for a standby that did not vote yet. It is no candidate for `standby_delay`.
+    refused_at: BTreeMap<NodeId, MonotonicTime>,
 }
 
 impl Replica {
@@ -89,11 +91,25 @@ impl Replica {
             && !membership.find_leader_quorum_value(true, is_live)
     }
 
+    fn list_refusing_nodes(&self) -> Vec<NodeId> {
+        let is_preparing = self.header.membership.get_standby_phase() == Some(StandbyPhase::Preparing);
+        self.iter_full_standby_nodes().filter(|_| is_preparing).collect()
+    }
+
+    fn has_node_refused(&self, node_id: NodeId) -> bool {
+        self.leadership
+            .as_ref()
+            .is_some_and(|leadership| leadership.standby_timers.refused_at.contains_key(&node_id))
+    }
+
     /// Call at each tick of a leader.
     pub(super) fn update_standby_timers(&mut self, context: &mut ReplicaContext) {
         let (is_due, now) = (self.find_absent_voter(context).is_some(), context.now.monotonic);
+        let refusing_nodes = self.list_refusing_nodes();
         let Some(leadership) = &mut self.leadership else { return };
         let (timers, membership) = (&mut leadership.standby_timers, &self.header.membership);
+        timers.refused_at.retain(|_, &mut time| now - time < context.settings.standby_delay);
+        timers.refused_at.extend(refusing_nodes.into_iter().map(|node_id| (node_id, now)));
         let find_failure = |member: &Member| {
             let peer = context.view.find_peer(member.id.get_node_id()).filter(|peer| !peer.is_live)?;
             // A new peer or a new process of one has not been heard yet.
@@ -116,10 +132,9 @@ impl Replica {
         let (map, node_id) = (&context.map, voter.id.get_node_id());
         let zone = map.find_node(node_id).map(|node| &node.zone);
         let (lower, higher) = map.nodes.split_at(map.nodes.partition_point(|node| node.id < node_id));
-        let others = higher
-            .iter()
-            .chain(lower)
-            .filter(|node| Some(&node.zone) == zone && !self.is_voter_node(node.id));
+        let others = higher.iter().chain(lower).filter(|node| {
+            Some(&node.zone) == zone && !self.is_voter_node(node.id) && !self.has_node_refused(node.id)
+        });
         let mut candidates: Vec<NodeId> = others.map(|node| node.id).take(MAX_CANDIDATE_COUNT).collect();
         if let Some(preferred) = candidates.get_mut(..PREFERRED_CANDIDATE_COUNT) {
             // The IDs of a node's shards follow a pattern, which their lowest bit alone would keep.
@@ -195,7 +210,7 @@ impl Replica {
             !membership.find_member(absent).is_some_and(|voter| self.is_voter_current(context, voter))
                 && !membership.standbys.iter().any(|standby| self.is_standby_lost(context, standby));
         let next_phase = match phase {
-            StandbyPhase::Preparing if are_useful => {
+            StandbyPhase::Preparing if are_useful && self.list_refusing_nodes().is_empty() => {
                 self.are_standbys_idle(context).then_some(StandbyPhase::Joining)
             }
             StandbyPhase::Joining => Some(StandbyPhase::Voting),

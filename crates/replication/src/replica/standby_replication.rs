@@ -68,10 +68,14 @@ impl Replica {
         Some(standbys.map(|standby| standby.id.get_node_id()))
     }
 
+    pub(super) fn iter_full_standby_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let standbys = self.get_standby_progress().iter().filter(|standby| standby.response.is_full);
+        standbys.map(|standby| standby.member.id.get_node_id())
+    }
+
     /// Whether new writes must wait until a second voter has the entries that the standbys hold.
     pub(super) fn are_standbys_full(&self, context: &ReplicaContext) -> bool {
-        self.get_standby_progress().iter().any(|standby| standby.response.is_full)
-            && self.is_using_standbys(context)
+        self.iter_full_standby_nodes().next().is_some() && self.is_using_standbys(context)
     }
 
     /// Returns the last committed entry that two voters have acknowledged. A voter that is leaving does not count.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
     ClusterMap, DiskFullness, ERA_SHIFT, MonotonicTime, NodeId, Position, ShardId, StandbyInspection,
+    VERSION_6,
 };
 use zonemeta_storage::StorageResult;
 
@@ -264,11 +265,20 @@ impl Standby {
             configuration_index: self.header.configuration.commit_index,
             bound_epoch: self.binding.filter(|_| term == self.vote_state.term).map(|binding| binding.epoch),
             is_idle: !self.has_entries() && self.log.get_end() >= bound.log_end,
-            is_full: context.are_tails_full
+            is_full: self.is_refusing(context)
+                || context.are_tails_full
                 || context.view.disk.fullness != DiskFullness::Available
                 || !self.archive.is_empty()
                     && (context.are_archives_full || context.write_pressure >= MAX_FOLLOWER_WRITE_PRESSURE),
         }
+    }
+
+    /// Whether this standby does not vote yet, and its node may be switched off once the controller knows of no standby
+    /// on it. Before version 6, the leader may not choose another node.
+    fn is_refusing(&self, context: &ReplicaContext) -> bool {
+        context.is_drained
+            && context.cluster_version >= VERSION_6
+            && !self.header.configuration.membership.are_standbys_voting()
     }
 
     /// Returns the index up to which the log is the leader's.
