@@ -20,11 +20,12 @@ A map that vouches for `a` and `b` therefore proves that the recovered shard has
 
 **Cases 2 to 4** ended only when a peer returned, or when the controller sent its map. In case 4, with `c` down, no peer returns, and
 if `a` and `b` were also a quorum of the former controller, they served for good beside reachable informed nodes. Now a node with a
-peer that is down asks one other node every 100 ms, among its peers and two nodes of each zone. That needs no detected absence.
+peer that is down asks one other node every second, among its peers and two nodes of each zone. That needs no detected absence.
 In case 4 the former voters are erased within the failure timeout and one cycle of those questions. If `c` runs, it answers their first
 message with their removal, as before.
 
-The cost is ten small frames a second from each node that has a dead peer.
+The cost is one small exchange a second from each node that has a dead peer. The first version asked every 100 ms. In
+`keep_serving_when_machines_run_out_of_packets`, that lowered the share of successful operations from 90% to 85%.
 
 ## Why the rest cannot be fixed
 

@@ -29,6 +29,8 @@ const MAX_UNCHECKED_ABSENCE: Duration = MIN_RECOVERY_SILENCE.saturating_sub(Dura
 /// The wait for the nodes that no rule requires, from the first contact with any. It ends within the wait that every start has.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(400);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Every survivor of a zone outage polls, and its packets may be scarce then.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Asked besides the peers, which may all have been lost with this node.
 const EXTRA_TARGETS_PER_ZONE: usize = 2;
 /// A recovery needs running nodes in two zones, besides the two voters that it replaces.
@@ -144,7 +146,7 @@ impl RecoveryFence {
     /// Returns one node after another while a peer is down, because that peer may be the survivor of a recovery.
     fn choose_poll_target(&mut self, context: &ReplicaContext) -> Option<NodeId> {
         let now = context.now.monotonic;
-        if now - self.polled_at < RETRY_INTERVAL || context.view.peers.iter().all(|peer| peer.is_live) {
+        if now - self.polled_at < POLL_INTERVAL || context.view.peers.iter().all(|peer| peer.is_live) {
             return None;
         }
         (self.polled_at, self.poll_count) = (now, self.poll_count + 1);
