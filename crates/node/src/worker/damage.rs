@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use zonemeta_liveness::HEARTBEAT_INTERVAL;
 use zonemeta_protocol::{MonotonicTime, ShardId};
 use zonemeta_storage::StorageResult;
 
@@ -9,10 +10,18 @@ use super::Worker;
 
 /// How soon a worker notices damage that the scrubber, a merge or another worker has found.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// Per worker. Fetched rows pass through the write buffers, and the engine never stalls a write.
+const MAX_FETCH_BYTES_PER_SECOND: u64 = 32 << 20;
+/// The rate falls as the write pressure approaches this. It is zero where clients' writes stop too.
+const MAX_FETCH_PRESSURE: f64 = 0.3;
+const MIN_FETCH_SHARE: f64 = 1.0 / 16.0;
 
 #[derive(Default)]
 pub(super) struct DamageState {
     check_at: MonotonicTime,
+    /// What the replicas may request until the next tick. Negative after a request beyond that.
+    credit_bytes: i64,
+    first_shard_index: usize,
     /// Only those that this worker repairs. Another worker may never see them.
     pub span_count: usize,
     /// Those of them that no voter has.
@@ -23,6 +32,13 @@ pub(super) struct DamageState {
 
 impl Worker {
     pub(super) fn tick_damage(&mut self) -> StorageResult<()> {
+        let share = match self.context.write_pressure {
+            1.0.. => 0.0,
+            pressure => (1.0 - pressure / MAX_FETCH_PRESSURE).clamp(MIN_FETCH_SHARE, 1.0),
+        };
+        let bytes_per_second = MAX_FETCH_BYTES_PER_SECOND.min(self.context.repair.max_bytes_per_second);
+        let tick_bytes = (bytes_per_second as f64 * share * HEARTBEAT_INTERVAL.as_secs_f64()) as i64;
+        self.damage.credit_bytes = self.damage.credit_bytes.min(0) + tick_bytes;
         let is_due = self.damage.span_count > 0 || self.damage.check_at <= self.context.now.monotonic;
         if is_due { self.repair_damaged_spans() } else { Ok(()) }
     }
@@ -34,8 +50,16 @@ impl Worker {
             return Ok(());
         }
         let mut span_count = 0;
-        for shard in self.shards.values_mut() {
-            span_count += shard.replica.repair_rows(&mut self.context, &spans)?;
+        let mut shards = Vec::from_iter(&mut self.shards);
+        // The credit may not suffice for all, so they take turns at being first.
+        self.damage.first_shard_index = (self.damage.first_shard_index + 1) % shards.len().max(1);
+        shards.rotate_left(self.damage.first_shard_index);
+        for (&shard_id, shard) in shards {
+            let part_count =
+                shard.replica.repair_rows(&mut self.context, &spans, &mut self.damage.credit_bytes)?;
+            // An idle leader needs its tick to transfer the shard.
+            self.active_shards.extend((part_count > 0 && shard.is_leader()).then_some(shard_id));
+            span_count += part_count;
         }
         self.damage.lost_span_count =
             self.shards.values().map(|shard| shard.replica.count_lost_spans()).sum();

@@ -123,7 +123,9 @@ impl Worker {
             disk: DiskCondition {
                 sync_latency: self.syncs.measure_sync_latency(now),
                 write_pressure_percent: (self.context.write_pressure * 100.0) as u8,
-                is_repairing: self.context.repair.is_receiving(now) || self.context.engine.is_warming_cache(),
+                is_repairing: self.context.repair.is_receiving(now)
+                    || self.context.engine.is_warming_cache()
+                    || self.damage.span_count > self.damage.lost_span_count,
                 fullness: self.space.fullness,
                 // For `add_disk_estimates`.
                 ..DiskCondition::default()

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use zonemeta_protocol::NodeId;
+use zonemeta_replication::row_keys;
 use zonemeta_storage::memory::{EngineFailure, EngineFaults};
 use zonemeta_storage::{BLOCK_BYTES, FileSystem};
 
@@ -222,4 +223,41 @@ fn serve_no_read_from_corrupt_engine() {
     assert!(!cluster.has_response(read));
     cluster.assert_recovery();
     cluster.assert_disk_counts(Some(leader));
+}
+
+/// The leader has lost all rows of [`SHARD`], and needs about 15 s to fetch them.
+fn start_with_damaged_leader() -> (Cluster, NodeId) {
+    let (mut cluster, [leader, ..]) =
+        Cluster::start_with(0, |settings| settings.replication.snapshot_chunk_bytes = 1);
+    cluster.put_values(SHARD, 300, 1);
+    cluster.run_for(10 * SECOND);
+    for span in row_keys::iter_position_spans(&cluster.read_descriptor(SHARD).range) {
+        cluster[leader].disk.engines.borrow().values().for_each(|engine| engine.damage_span(span.clone()));
+    }
+    (cluster, leader)
+}
+
+fn list_damaged_spans(cluster: &Cluster, node_id: NodeId) -> Vec<zonemeta_storage::KeySpan> {
+    cluster[node_id].get_node().unwrap().engine.list_damaged_spans()
+}
+
+#[test]
+fn move_leadership_to_an_intact_replica_until_the_repair_ends() {
+    let (mut cluster, damaged) = start_with_damaged_leader();
+    assert!(cluster.wait_for_failover(SHARD, damaged) < 2 * SECOND);
+    cluster.assert_acknowledged_values();
+    cluster.wait_until("leadership has returned", |cluster| cluster.find_leader(SHARD) == Some(damaged));
+    assert_eq!(list_damaged_spans(&cluster, damaged), []);
+    cluster.assert_recovery();
+}
+
+#[test]
+fn fetch_no_rows_while_the_write_buffers_are_full() {
+    let (mut cluster, damaged) = start_with_damaged_leader();
+    let spans = list_damaged_spans(&cluster, damaged);
+    cluster[damaged].disk.set_engine_faults(EngineFaults { write_pressure: 1.0, ..Default::default() });
+    cluster.run_for(2 * SECOND);
+    assert_eq!(list_damaged_spans(&cluster, damaged), spans);
+    cluster[damaged].disk.set_engine_faults(EngineFaults::default());
+    cluster.assert_recovery();
 }

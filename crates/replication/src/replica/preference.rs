@@ -13,6 +13,8 @@ struct Rank {
     is_leaving: bool,
     is_lossy: bool,
     is_slow: bool,
+    /// Known only for this replica, and set only while it leads. A damaged peer reports that it is repairing.
+    is_damaged: bool,
     is_congested: bool,
     is_shedding: bool,
     /// The node's index in the shard descriptor.
@@ -32,13 +34,14 @@ impl Replica {
         let node_id = self.get_replaced_node(voter.id.get_node_id());
         let preference = self.header.descriptor.nodes.iter().position(|&id| id == node_id)?;
         let is_leaving = self.is_leaving(context, voter);
+        let is_leader = voter.id == self.header.replica_id && self.leadership.is_some();
         // Once its overload has ended, a node only declines further leaders. Otherwise the levels that survivors reach
         // during an outage would give most leaders to the zone that returns.
-        let keeps_leader =
-            voter.id == self.header.replica_id && self.leadership.is_some() && !processor.is_overloaded();
+        let keeps_leader = is_leader && !processor.is_overloaded();
         Some(Rank {
             is_draining,
             is_leaving,
+            is_damaged: is_leader && self.has_lasting_damage(context.now.monotonic),
             is_lossy,
             is_slow: disk.is_slow,
             is_congested,

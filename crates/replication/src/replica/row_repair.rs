@@ -1,7 +1,7 @@
 //! Replaces the rows of a damaged key span by those of a peer.
 //!
-//! The replica's log, term and vote are intact, and applying an entry reads no row. It therefore keeps voting,
-//! applying and leading. It asks any other member for the span as of an entry at or after its own applied one, and
+//! The replica's log, term and vote are intact, and applying an entry reads no row. It therefore keeps voting
+//! and applying. It asks any other member for the span as of an entry at or after its own applied one, and
 //! retains its log from there. Once it has applied that entry, the peer's rows and the changes of the later entries
 //! are exactly its own rows.
 //!
@@ -27,6 +27,8 @@ use crate::{ReplicaContext, ReplicaId, ReplicaJob, replica_rows, row_keys};
 /// Doubles with each request that gets no answer.
 const MIN_FETCH_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_BACKOFF_EXPONENT: u32 = 3;
+/// A leader whose repair has taken this long transfers its shard. A few blocks are repaired sooner.
+const MAX_DAMAGED_LEADER_TIME: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct RowRequest {
@@ -53,6 +55,8 @@ struct Fetch {
 #[derive(Default)]
 pub(super) struct RowRepair {
     fetch: Option<Fetch>,
+    /// Counts only rows that another voter may have.
+    damaged_since: Option<MonotonicTime>,
     timeout_count: u32,
     /// Advances after each failed request, so that every live member is asked.
     peer_index: usize,
@@ -138,11 +142,12 @@ impl ReplicaContext {
 
 impl Replica {
     /// Takes the next step for this replica's parts of `damaged_spans`. Call at each tick while there is one, and
-    /// once after that. Returns the number of parts.
+    /// once after that. Returns the number of parts. A request needs positive `credit_bytes`, and deducts a chunk.
     pub fn repair_rows(
         &mut self,
         context: &mut ReplicaContext,
         damaged_spans: &[KeySpan],
+        credit_bytes: &mut i64,
     ) -> StorageResult<usize> {
         let list_damaged_parts = |spans: &[KeySpan]| -> Vec<KeySpan> {
             let intersect =
@@ -159,12 +164,18 @@ impl Replica {
         }
         let parts = list_damaged_parts(&row_keys::list_spans(&self.header.descriptor));
         self.row_repair.refusals.retain(|span, _| parts.contains(span));
+        let damaged_since = self.row_repair.damaged_since.unwrap_or(context.now.monotonic);
+        self.row_repair.damaged_since = (parts.len() > self.count_lost_spans()).then_some(damaged_since);
         // A random choice keeps a span that no peer has from blocking the others.
         match parts.choose(&mut context.rng) {
-            Some(span) => self.fetch_rows(context, span),
+            Some(span) => self.fetch_rows(context, span, credit_bytes),
             None => (self.row_repair.fetch, self.row_repair.timeout_count) = (None, 0),
         }
         Ok(own_part_count + parts.len() + self.repair_archive(context, damaged_spans)?)
+    }
+
+    pub(super) fn has_lasting_damage(&self, now: MonotonicTime) -> bool {
+        self.row_repair.damaged_since.is_some_and(|since| now - since >= MAX_DAMAGED_LEADER_TIME)
     }
 
     /// Returns how many parts of [`Replica::repair_rows`] every other voter lacks too.
@@ -205,17 +216,19 @@ impl Replica {
     }
 
     /// Does nothing while an earlier request may still be answered.
-    fn fetch_rows(&mut self, context: &mut ReplicaContext, span: &KeySpan) {
+    fn fetch_rows(&mut self, context: &mut ReplicaContext, span: &KeySpan, credit_bytes: &mut i64) {
         let (repair, now) = (&mut self.row_repair, context.now.monotonic);
         let has_timed_out = |fetch: &mut Fetch| fetch.response.is_none() && fetch.deadline <= now;
         if repair.fetch.take_if(has_timed_out).is_some() {
             repair.timeout_count += 1;
             repair.peer_index += 1;
         }
-        let members = self.header.membership.members.iter().filter(|_| repair.fetch.is_none());
+        let members =
+            self.header.membership.members.iter().filter(|_| repair.fetch.is_none() && *credit_bytes > 0);
         let peers: Vec<_> =
             members.filter(|member| Self::find_live_member(context, member).is_some()).collect();
         let Some(peer) = peers.get(repair.peer_index % peers.len().max(1)) else { return };
+        *credit_bytes -= context.settings.snapshot_chunk_bytes as i64;
         let request = RowRequest { span: span.clone(), min_index: self.applied.entry.index };
         let deadline = now + MIN_FETCH_TIMEOUT * (1 << repair.timeout_count.min(MAX_BACKOFF_EXPONENT));
         repair.fetch = Some(Fetch { request: request.clone(), peer: peer.id, deadline, response: None });
@@ -281,7 +294,7 @@ impl Replica {
         context.jobs.push((self.get_shard_id(), self.header.replica_id, job));
     }
 
-    fn replace_rows(&mut self, context: &ReplicaContext, rows: SpanRows) -> StorageResult<()> {
+    fn replace_rows(&mut self, context: &mut ReplicaContext, rows: SpanRows) -> StorageResult<()> {
         let (SpanRows { span, entry, batch }, log) = (rows, self.raft.get_stored_log());
         if !self.has_complete_span(&span) || !log.contains_entry(entry) {
             return Ok(());
@@ -298,6 +311,7 @@ impl Replica {
         }
         tracing::debug!(shard_id = self.get_shard_id().0, ?span, log_index = entry.index, "repaired rows");
         self.row_repair.timeout_count = 0;
+        context.repair.received_bytes += batch.0.len() as u64;
         context.engine.write(&[builder.take_batch()])
     }
 
