@@ -30,4 +30,6 @@
 
 ## Tests
 
-In `archives.rs`: `commit_more_on_standbys_than_their_memory_holds`, `hand_archived_entries_to_returning_voter_after_power_loss`, `keep_archived_tail_through_damage_power_loss_and_installation` and `archive_nothing_before_version_6`.
+In `archives.rs`: `commit_more_on_standbys_than_their_memory_holds`, `hand_archived_entries_to_returning_voter_after_power_loss`, `keep_archived_tail_through_damage_power_loss_and_installation` and `archive_nothing_before_version_6`. Without archiving, the first gets `retry_later`, and the next two see log writes of 1.8 MB. The first passed at first without the fix, because packing had shrunk its records below the limit.
+
+On real processes and a busy machine, the case with standbys had no election, stall or failed write in one run. The case with a tail ran three times, with no log segment above 8 MiB. The first run had stalls of up to 2.6 s on three shards, whose cause was not found. The other two had none. The third, which also let a tail pace its leader, showed the hot shard waiting from 41 s on, which fits the tail's memory limit. That pacing was dropped, because nothing showed that it helped.

@@ -137,8 +137,18 @@ impl ControlMachine {
             reconfigurations,
             report_delay_ms: report_delay.as_millis() as u32,
             max_repair_bytes_per_second: self.settings.max_repair_mib_s.map(|rate| u64::from(rate) << 20),
-            is_drained: self.topology.get_mode(report.node_id) == NodeMode::Drained,
+            is_drained: self.is_drained(report.node_id),
         })
+    }
+
+    /// A decommissioning node without replicas must take no new standby, whose report might come after its removal.
+    fn is_drained(&self, node_id: NodeId) -> bool {
+        match self.topology.get_mode(node_id) {
+            NodeMode::Decommissioning => {
+                !self.topology.get_map().iter_groups().any(|group| group.has_replica_on(node_id))
+            }
+            mode => mode == NodeMode::Drained || self.topology.get_map().find_node(node_id).is_none(),
+        }
     }
 
     /// A process that its peers do not reach takes over the registration only while the node is down.

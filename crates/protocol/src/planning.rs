@@ -100,7 +100,7 @@ pub struct Directives {
     pub report_delay_ms: u32,
     /// For the whole node.
     pub max_repair_bytes_per_second: Option<u64>,
-    /// Whether the operator has drained the node.
+    /// Whether the operator has drained the node, or its decommission has moved all its replicas.
     pub is_drained: bool,
 }
 

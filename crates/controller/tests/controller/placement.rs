@@ -233,6 +233,7 @@ fn remove_only_decommissioned_nodes_without_replicas() {
     let change =
         ClusterChange::SetNodeMode { node_ids: vec![NodeId(1), NodeId(4)], mode: NodeMode::Decommissioning };
     controller.fetch_status(PlacementRequest::ChangeCluster(change));
+    assert_eq!([1, 4].map(|node_id| controller.send_report(node_id, 1, &[]).is_drained), [false, true]);
     let groups: Vec<_> = build_map(3).iter_groups().cloned().collect();
     controller.run_ticks(10);
     controller.send_report(2, 1, &groups[..groups.len() - 1]);
