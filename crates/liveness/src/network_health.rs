@@ -10,7 +10,7 @@ use crate::{HEARTBEAT_INTERVAL, PeerView};
 
 /// A link is lossy from this many gaps in 3.2 s of heartbeats. A loss of 20% reaches it in about a second, and a loss
 /// of 1% rarely.
-const LOSSY_GAP_COUNT: u8 = 4;
+pub(crate) const LOSSY_GAP_COUNT: u8 = 4;
 /// After it has shared a peer's loss, a node keeps supporting lossy peers for this long. Loss everywhere then causes no
 /// election when it ends.
 const LOSS_RECOVERY_TIME: Duration = Duration::from_secs(5);

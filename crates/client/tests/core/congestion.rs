@@ -40,3 +40,28 @@ fn keep_throughput_under_overload_and_recover_after_it() {
         );
     }
 }
+
+#[test]
+fn leave_node_that_answers_only_abandoned_requests() {
+    use crate::harness::*;
+
+    let mut harness = Harness::new();
+    harness.silent_nodes.insert(1);
+    harness.submit(build_put(None));
+    harness.answer_next(1, Ok(COMMITTED));
+    let abandoned = [(); 100].map(|()| {
+        harness.submit_with_options(build_get(), build_options(40, 1, RetryPolicy::Immediate));
+        harness.take_request(1)
+    });
+    let mut put_nodes = Vec::new();
+    for late in abandoned {
+        harness.advance_time(50);
+        harness.answer(&late, Ok(Reply::Record(None)));
+        harness.submit(build_put(None));
+        harness.submit(Operation::CallNode { node_id: NodeId(3), body: Box::new(RequestBody::Ping) });
+        while let Some(sent) = harness.requests.pop_front() {
+            put_nodes.push(sent.node);
+        }
+    }
+    assert!(put_nodes.contains(&2), "{put_nodes:?}");
+}

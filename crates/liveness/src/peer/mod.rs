@@ -15,6 +15,7 @@ use self::detector::{FailureDetector, MAX_FAILURE_TIMEOUT};
 use self::duplicate::DuplicateDetector;
 use self::loss::LossWindow;
 use crate::heartbeat::Echo;
+use crate::network_health::LOSSY_GAP_COUNT;
 use crate::tracker::STARTUP_ROUND_COUNT;
 use crate::{
     DATA_TIMEOUT, DRIFT_MARGIN, Heartbeat, Incarnation, PEER_RETENTION, PeerView, ProbeReport,
@@ -167,9 +168,6 @@ impl Peer {
 
     pub fn check_deadlines(&mut self, now: MonotonicTime) {
         self.detector.check_deadline(now);
-        if self.probe_gaps.1 <= now {
-            self.probe_gaps.0 = 0;
-        }
         self.view.is_duplicated = self.duplicates.is_duplicated(now);
         if self.find_epoch_end().is_some_and(|end| end <= now) {
             self.grant = None;
@@ -194,7 +192,11 @@ impl Peer {
             self.disconnected_workers.remove(&worker_index);
         }
         let gap_count = report.map_or(0, |report| report.delay.div_duration_f64(PROBE_DELAY_PER_GAP) as u8);
-        self.probe_gaps = self.probe_gaps.max((gap_count, now + PROBE_DELAY_RETENTION));
+        // Without the upper bound, a lasting delay would not renew a higher peak.
+        let gap_count = gap_count.min(LOSSY_GAP_COUNT);
+        if gap_count >= self.probe_gaps.0 || self.probe_gaps.1 <= now {
+            self.probe_gaps = (gap_count, now + PROBE_DELAY_RETENTION);
+        }
     }
 
     /// The caller has checked the witnesses in `heartbeat`. `nonce` is the local incarnation's. `grantor` is

@@ -158,7 +158,7 @@ fn delay_frames(cluster: &mut Cluster, node_ids: &[NodeId], interval: Duration) 
 #[test]
 fn move_leaders_from_node_whose_frames_are_delayed() {
     let (mut cluster, [leader, ..]) = Cluster::start();
-    delay_frames(&mut cluster, &[leader], 2500 * MILLISECOND);
+    delay_frames(&mut cluster, &[leader], 1800 * MILLISECOND);
     assert!(cluster.find_leader(SHARD).is_some_and(|node_id| node_id != leader));
     cluster.put_value(SHARD, "key", 1);
 }
