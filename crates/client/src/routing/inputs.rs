@@ -12,13 +12,15 @@ use super::peers::Escalation;
 use super::router::Router;
 use crate::effects::{ConnectionId, Disconnect, Effect};
 use crate::errors::build_retry_later;
-use crate::keys::{CallKey, CopyKey, PeerIndex, RouteKey};
+use crate::keys::{CallKey, CopyKey, PING_REQUEST_ID, PeerIndex, RouteKey};
 
 /// A node can reject for overload without being the leader, so a call then asks another replica.
 /// Asking after every rejection would add a redirect to every retry.
 const REJECTIONS_PER_PEER: u32 = 3;
 /// A node that served a shard this recently is presumed to lead it, however often it rejects or is late.
 const LEADER_CONFIRMATION_TIME: Duration = Duration::from_millis(500);
+/// A peer is far behind if others have answered requests that were sent this much later than any that it has.
+const MAX_ANSWER_LAG: Duration = Duration::from_secs(1);
 
 impl Router {
     pub fn handle_response(&mut self, connection: ConnectionId, response: Response) {
@@ -29,6 +31,9 @@ impl Router {
         let timed_request = self.peers[peer].timed_request.take_if(|(id, _)| *id == response.id);
         if let Some(sent_at) = copy.map(|copy| copy.sent_at).or(timed_request.map(|(_, sent_at)| sent_at)) {
             self.peers.measure_delays(&mut self.core_context, peer, sent_at, &response);
+        } else if response.id != PING_REQUEST_ID && self.is_far_behind(peer) {
+            // Answers to abandoned requests would otherwise keep the peer from becoming suspect.
+            return;
         }
         if copy.is_some() {
             self.remove_copy(copy_key, matches!(response.result, Err(Rejection::Indeterminate)));
@@ -55,6 +60,15 @@ impl Router {
             (None, _) => {}
         }
         self.resume_peer_waiters(peer);
+    }
+
+    fn is_far_behind(&self, peer: PeerIndex) -> bool {
+        self.peers[peer].established_at.is_some()
+            && self
+                .core_context
+                .window
+                .silence
+                .is_overtaken(self.peers[peer].answered_sent_at + MAX_ANSWER_LAG)
     }
 
     pub fn handle_disconnect(&mut self, connection: ConnectionId, disconnect: Disconnect) {

@@ -1,6 +1,7 @@
 //! A fleet of clients on a network that is short of packets.
 
 use crate::fleet::*;
+use crate::harness::*;
 
 /// With three packets for each, the network carries 2,666 operations/s.
 const SETTINGS: FleetSettings = FleetSettings {
@@ -43,8 +44,6 @@ fn keep_throughput_under_overload_and_recover_after_it() {
 
 #[test]
 fn leave_node_that_answers_only_abandoned_requests() {
-    use crate::harness::*;
-
     let mut harness = Harness::new();
     harness.silent_nodes.insert(1);
     harness.submit(build_put(None));
