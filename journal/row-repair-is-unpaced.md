@@ -9,6 +9,8 @@ nothing from 1. That also bounds the peers' reads. The bytes count in `zonemeta_
 
 **Rejected.** Delaying the responses in the sender's pacer. A request times out after 250 ms, so delayed ones would be repeated.
 
+**Result.** In one run, the peak was 54 MiB, and 625 MiB took 35 s under a limit of 20 MiB/s.
+
 **Cost.** Repairing a whole node takes longer. Its shards are [led elsewhere](damaged-replica-takes-leadership.md) meanwhile.
 
 **Test.** `fetch_no_rows_while_the_write_buffers_are_full`.

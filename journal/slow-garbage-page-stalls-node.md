@@ -16,7 +16,8 @@ The node ran every copy, on all its read threads, and batched short reads behind
 `FilterGarbage`, imports, emptiness checks and large listings alike. Cancelling a running read at its timeout was rejected too: released clients
 send 1 s as that timeout, and accept a later answer.
 
-**Result.** In one run on a busy machine, the page arrived and no listing of the other bucket failed.
+**Result.** In two runs on a busy machine, the page arrived and no listing of the other bucket failed. The call took 35 and 51 s, or 2.6 times as long
+as one scan; that factor was not traced.
 
 **Elsewhere.** Short reads have no deadline in the pool's queue. Each is now bounded, and admission keeps that queue near 50 ms.
 
