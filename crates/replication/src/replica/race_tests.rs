@@ -35,6 +35,12 @@ fn start_voter(node_id: u16, terms: &[u64]) -> (Replica, ReplicaContext) {
     (Replica::new(&mut context, recovered), context)
 }
 
+fn mark_first_node_live(context: &mut ReplicaContext) {
+    let incarnation = Some(Incarnation { disk_id: DiskId(1), number: 1, nonce: 0 });
+    let source = PeerView { node_id: NodeId(1), is_live: true, incarnation, ..PeerView::default() };
+    Arc::make_mut(&mut context.view).peers = vec![source];
+}
+
 fn build_entries(terms: &[u64]) -> Vec<StoredEntry> {
     terms
         .iter()
@@ -71,6 +77,7 @@ fn erase_no_rows_for_a_full_copy_while_another_voter_may_have_only_a_tail() {
     for is_third_complete in [false, true] {
         let (mut replica, mut context) = start_voter(2, &[]);
         Arc::make_mut(&mut context.view).disk.fullness = DiskFullness::Full;
+        mark_first_node_live(&mut context);
         let mut offer = build_offer(&replica, 10);
         offer.are_others_complete |= is_third_complete;
         let leader = offer.header.replica_id;
@@ -137,9 +144,7 @@ fn refuse_a_snapshot_older_than_the_last_checkpoint() {
 #[test]
 fn survey_again_when_a_leader_has_replaced_the_entry_that_set_the_bound() {
     let (mut replica, mut context) = start_voter(2, &[2]);
-    let incarnation = Some(Incarnation { disk_id: DiskId(1), number: 1, nonce: 0 });
-    let source = PeerView { node_id: NodeId(1), is_live: true, incarnation, ..PeerView::default() };
-    Arc::make_mut(&mut context.view).peers = vec![source];
+    mark_first_node_live(&mut context);
     let mut deliver_answer = |context: &mut ReplicaContext, node_id, terms: &[u64]| {
         let (voter, voter_context) = start_voter(node_id, terms);
         let state = voter.build_voter_state(&voter_context);
