@@ -159,6 +159,13 @@ impl ClientCore {
         self.router.get_map()
     }
 
+    /// Merges the whole map of another client of the same cluster.
+    pub fn merge_map(&mut self, now: Now, map: ClusterMap) {
+        self.router.set_time(now);
+        self.router.merge_page(map);
+        self.dispatch_results();
+    }
+
     /// A single operation is always admitted, whatever its size.
     fn admit_operation(&mut self, key: OperationKey) -> Result<(), Error> {
         let is_full = self.outstanding_bytes > self.max_outstanding_bytes && self.operations.len() > 1;

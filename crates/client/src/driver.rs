@@ -65,7 +65,7 @@ pub(crate) struct Submission {
 pub(crate) struct Driver {
     config: ClientConfig,
     cluster_id: Arc<OnceLock<ClusterId>>,
-    core: ClientCore,
+    pub core: ClientCore,
     pub connections: Connections,
     submissions: mpsc::UnboundedReceiver<Submission>,
     submission_batch: Vec<Submission>,
@@ -214,7 +214,7 @@ impl Driver {
         }
     }
 
-    fn apply_effects(&mut self, now: Now) {
+    pub fn apply_effects(&mut self, now: Now) {
         while let Some(effect) = self.core.poll_effect() {
             self.traffic.record_effect(&effect);
             self.apply_effect(now, effect);

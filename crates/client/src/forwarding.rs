@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use zonemeta_protocol::{Error, MonotonicTime, Now, Operation, Output, Reply};
+use zonemeta_protocol::{ClusterMap, Error, MonotonicTime, Now, Operation, Output, Rejection, Reply};
 
 use crate::client::Client;
 use crate::clock::read_clocks;
 use crate::driver::{Driver, Recipient};
 use crate::options::Options;
+
+/// Sends the caller to its next proxy. As the answer to a ping, it also applies to the operations in progress.
+pub const PROXY_REFUSAL: Rejection = Rejection::Overloaded { retry_after_ms: 1 };
 
 /// Receives the replies to `RequestBody::Execute`, in which the record of a lookup stays packed.
 pub trait ReplySink: Send + Sync {
@@ -61,6 +64,20 @@ impl Client {
         let (driver, now) = (&mut *driver.lock().unwrap(), read_clocks());
         driver.request_poll(now.monotonic);
         Some(forward(&mut Forwarder { driver, now }))
+    }
+
+    /// Returns `None` until a node has supplied the map.
+    pub fn get_map(&self) -> Option<Arc<ClusterMap>> {
+        let map = self.forward_operations(|forwarder| forwarder.driver.core.get_map().cloned())?;
+        map.filter(|map| !map.nodes.is_empty())
+    }
+
+    /// Takes the result of another client's [`Client::get_map`].
+    pub fn merge_map(&self, map: ClusterMap) {
+        self.forward_operations(|Forwarder { driver, now }| {
+            driver.core.merge_map(*now, map);
+            driver.apply_effects(*now);
+        });
     }
 
     /// Lets requests wait for each other as if every node had asked for at least `interval_ms`.

@@ -38,7 +38,7 @@ pub use client_core::ClientCore;
 pub use clock::set_wall_clock_error;
 pub use config::{ClientConfig, Completion};
 pub use effects::{ConnectionId, Disconnect, Effect, OperationId};
-pub use forwarding::{ForwardedRequest, Forwarder, ReplySink};
+pub use forwarding::{ForwardedRequest, Forwarder, PROXY_REFUSAL, ReplySink};
 pub use listing::ListingMerge;
 pub use options::{AttemptCounts, CoreSettings, Options, RetryPolicy};
 pub use traffic::{Traffic, TrafficCounter};

@@ -22,8 +22,11 @@ pub(crate) fn validate_operation(operation: &Operation, options: &Options) -> Re
         Operation::DeleteBucket { bucket }
         | Operation::GetBucket { bucket }
         | Operation::AcknowledgeGarbage { bucket, .. }
-        | Operation::PurgeBucket { bucket, .. }
         | Operation::ResumeBucketDeletion { bucket, .. } => validate_bucket_name(bucket),
+        Operation::PurgeBucket { bucket, deleted } => {
+            validate_bucket_name(bucket)?;
+            validate_range("stripe_count", deleted.layout.stripe_count, 1, limits::MAX_STRIPE_COUNT)
+        }
         Operation::PutObject(put) => {
             validate_write(&put.bucket, &put.key, put.condition, put.request_id.as_ref())?;
             put.content.validate()

@@ -101,7 +101,7 @@ pub enum Operation {
     CallShard { shard_id: ShardId, request: Box<ShardRequest> },
     /// Used by nodes and by operator commands: sends one request to one node. Returns `Reply`.
     CallNode { node_id: NodeId, body: Box<RequestBody> },
-    /// Returns `Reply` once any node has answered.
+    /// Returns `Reply` once the leader of any shard has answered a read. Also refreshes the map.
     Ping,
 }
 

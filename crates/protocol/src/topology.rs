@@ -129,12 +129,12 @@ impl ClusterMap {
             || self.iter_missing_nodes(other).next().is_some()
     }
 
-    /// A node that only an older map has may have been removed since.
+    /// Includes nodes whose address differs. A node that only an older map has may have been removed since.
     fn iter_missing_nodes<'a>(&self, other: &'a ClusterMap) -> impl Iterator<Item = &'a NodeInfo> {
         other
             .nodes
             .iter()
-            .filter(move |node| other.version > self.version && self.find_node(node.id).is_none())
+            .filter(move |node| other.version > self.version && self.find_node(node.id) != Some(node))
     }
 
     /// Takes the nodes and the controller from another copy. The version stays, so later deltas still apply.
@@ -144,7 +144,8 @@ impl ClusterMap {
         self.merge_descriptor(other.controller.clone());
     }
 
-    fn insert_nodes(&mut self, nodes: Vec<NodeInfo>) {
+    /// Replaces the nodes that have the same IDs.
+    pub fn insert_nodes(&mut self, nodes: Vec<NodeInfo>) {
         for node in nodes {
             match self.nodes.binary_search_by_key(&node.id, |node| node.id) {
                 Ok(index) => self.nodes[index] = node,

@@ -141,7 +141,9 @@ fn serve_http_through_hung_zone_and_become_unready_without_nodes() {
     send_signal(cluster.nodes[0].pid, Signal::STOP);
     model.overwrite_keys(&client);
     model.check_keys(&client);
-    (0..3).for_each(|index| cluster.kill_node(index));
+    (0..2).for_each(|index| cluster.kill_node(index));
+    proxy.wait_for_health(503);
+    cluster.kill_node(2);
     proxy.wait_for_health(503);
     assert_eq!(proxy.process.stop_with_signal(Signal::TERM).code(), Some(0));
 }

@@ -29,7 +29,11 @@ impl Router {
     pub fn start_call(&mut self, request: CallRequest, options: Options, owner: Owner) -> CallKey {
         let route_key = request.get_route_key(self.routes.map.as_deref(), &mut self.slot_index);
         let deadline = self.get_time() + options.timeout;
+        let is_shared = !matches!(owner, Owner::Operation { .. });
         let key = self.calls.insert(Call::new(request, route_key, owner, options, deadline));
+        if is_shared {
+            self.shared_calls.insert(key);
+        }
         self.start_attempt(key);
         key
     }
@@ -40,12 +44,10 @@ impl Router {
         self.start_call(request, SHARED_CALL_OPTIONS, owner)
     }
 
-    /// Ends every call with its current attempt.
+    /// Ends every call of the client's own with its current attempt.
     pub fn stop_retries(&mut self) {
-        if self.calls.is_empty() {
-            return;
-        }
-        for call in self.calls.values_mut() {
+        while let Some(key) = self.shared_calls.pop_first() {
+            let call = &mut self.calls[key];
             call.deadline = call.attempt_deadline;
         }
     }
@@ -59,6 +61,7 @@ impl Router {
         self.calls.contains_key(key).then(|| self.abandon_copies(key))?;
         self.leave_search(key);
         self.cancel_token_wait(key);
+        self.shared_calls.remove(&key);
         let call = self.calls.remove(key)?;
         self.core_context.timers.remove_timer(call.timer);
         Some(call)
@@ -179,6 +182,9 @@ impl Router {
         let route_key = self.calls[key].route_key;
         if self.peers[peer].established_at.is_some() && !is_suspect {
             return false;
+        }
+        if route_key == RouteKey::AnyNode {
+            return self.wait_for_endpoint(key, peer);
         }
         if !matches!(route_key, RouteKey::Shard(_)) {
             self.peers.allow_reconnect(&mut self.core_context, peer);

@@ -6,12 +6,13 @@ use slotmap::KeyData;
 use zonemeta_protocol::{Error, ErrorCode, Rejection, Reply, Response};
 
 use super::admission::LONG_TIMEOUT;
-use super::call::{Failure, Phase};
+use super::call::{Failure, Owner, Phase};
 use super::copies::RequestCopy;
 use super::peers::Escalation;
 use super::router::Router;
 use crate::effects::{ConnectionId, Disconnect, Effect};
 use crate::errors::build_retry_later;
+use crate::forwarding::PROXY_REFUSAL;
 use crate::keys::{CallKey, CopyKey, PING_REQUEST_ID, PeerIndex, RouteKey};
 
 /// A node can reject for overload without being the leader, so a call then asks another replica.
@@ -38,7 +39,11 @@ impl Router {
         if copy.is_some() {
             self.remove_copy(copy_key, matches!(response.result, Err(Rejection::Indeterminate)));
         }
+        let has_recovered = self.peers.is_suspect(peer) || self.peers[peer].established_at.is_none();
         self.peers.record_answer(&mut self.core_context, peer);
+        if has_recovered {
+            self.finish_search(RouteKey::AnyNode);
+        }
         // A follower names the leader whose reply it passes on.
         let is_from_leader = response.leader_hints.is_empty();
         // An answer that has outlived its call may name the leaders from before an outage.
@@ -57,6 +62,9 @@ impl Router {
             }
             (Some(copy), Ok(reply)) => self.handle_reply(copy, reply, is_from_leader),
             (Some(copy), Err(rejection)) => self.handle_rejection(copy, rejection),
+            (None, Err(_)) if response.id == PING_REQUEST_ID && self.is_proxied() => {
+                self.repeat_proxy_calls(peer)
+            }
             (None, _) => {}
         }
         self.resume_peer_waiters(peer);
@@ -98,6 +106,7 @@ impl Router {
         match self.peers.check_health(&mut self.core_context, peer) {
             None | Some(Escalation::Ping) => {}
             Some(Escalation::Suspect) => {
+                self.suspect_idle_endpoints(peer);
                 // The copies stay outstanding, because the node may only be paused.
                 self.copies.list_peer_copies(peer).into_iter().for_each(|(_, copy)| self.fail_over(copy));
                 self.resume_peer_waiters(peer);
@@ -134,9 +143,14 @@ impl Router {
         }
     }
 
-    fn fail_over(&mut self, copy: RequestCopy) {
+    pub(super) fn fail_over(&mut self, copy: RequestCopy) {
         if self.is_awaited(copy) {
-            self.start_search(copy.call, self.get_time());
+            // The operations at a proxy are for different shards, so none waits for the result of another.
+            if self.is_proxied() {
+                self.calls[copy.call].reserve_retry_token(&mut self.core_context.budget);
+            } else {
+                self.start_search(copy.call, self.get_time());
+            }
             self.start_hop(copy.call, None);
         }
     }
@@ -146,9 +160,7 @@ impl Router {
         match self.calls[copy.call].route_key {
             RouteKey::Node(_) => Some(build_retry_later(self.peers[copy.peer].describe_state(), None)),
             RouteKey::AnyNode => {
-                let members = &self.routes.find_route(RouteKey::AnyNode)?.members;
-                let have_all_refused = members.iter().all(|&peer| self.peers[peer].get_refusal().is_some());
-                self.peers[copy.peer].get_refusal().filter(|_| have_all_refused).cloned()
+                self.peers[copy.peer].get_refusal().filter(|_| self.have_all_endpoints_refused()).cloned()
             }
             RouteKey::Shard(_) => None,
         }
@@ -162,6 +174,7 @@ impl Router {
     }
 
     fn handle_reply(&mut self, copy: RequestCopy, reply: Reply, is_from_leader: bool) {
+        self.check_proxy_reply(copy, &reply);
         self.record_service(copy, is_from_leader);
         self.finish_call(copy.call, Ok(reply));
     }
@@ -169,12 +182,17 @@ impl Router {
     /// A leader has served `copy`.
     fn record_service(&mut self, copy: RequestCopy, is_from_leader: bool) {
         let route_key = self.calls[copy.call].route_key;
-        if let Some(route) = self.routes.find_route(route_key).filter(|_| is_from_leader) {
+        // A proxy that the client has left still answers earlier calls.
+        let selects_peer = is_from_leader && !self.is_proxied();
+        if let Some(route) = self.routes.find_route(route_key).filter(|_| selects_peer) {
             route.leader = copy.peer;
             route.last_success = Some((self.core_context.now.monotonic, copy.peer));
         }
         let call = &self.calls[copy.call];
-        self.core_context.budget.record_success(call.hop_count > 0 || call.attempts.rejected > 0);
+        let is_shared = !matches!(call.owner, Owner::Operation { .. });
+        self.core_context
+            .budget
+            .record_success(is_shared || call.hop_count > 0 || call.attempts.rejected > 0);
         self.finish_search(route_key);
     }
 
@@ -224,7 +242,9 @@ impl Router {
         let now = self.get_time();
         let mut call = &mut self.calls[copy.call];
         let hint = Duration::from_millis(retry_after_ms.into());
-        if call.can_fail_at_once() {
+        if self.peers.are_proxies && (Rejection::Overloaded { retry_after_ms }) == PROXY_REFUSAL {
+            call.reserve_retry_token(&mut self.core_context.budget);
+        } else if call.can_fail_at_once() {
             let has_time = now + hint < call.deadline;
             let has_token = has_time && self.withdraw_spare_token();
             call = &mut self.calls[copy.call];
@@ -233,7 +253,9 @@ impl Router {
                 call.options.max_attempts = 0;
             }
         }
-        if call.route_key == RouteKey::AnyNode
+        if self.peers.are_proxies {
+            self.leave_proxy(copy.peer);
+        } else if call.route_key == RouteKey::AnyNode
             || (call.attempts.rejected + 1).is_multiple_of(REJECTIONS_PER_PEER)
         {
             self.rotate_peer(copy.call, copy.peer);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use zonemeta_protocol::{Error, Position, Reply, RequestBody, ShardDescriptor};
+use zonemeta_protocol::{ClusterMap, Error, Position, Reply, RequestBody, ShardDescriptor};
 
 use super::call::{CallRequest, CallResult, Failure, Owner};
 use super::router::Router;
@@ -28,7 +28,7 @@ impl Router {
 
     /// Whether the endpoints are proxies. The map is then empty.
     pub fn is_proxied(&self) -> bool {
-        self.routes.map.as_ref().is_some_and(|map| map.nodes.is_empty())
+        self.peers.are_proxies
     }
 
     fn start_map_fetch(&mut self) {
@@ -69,14 +69,10 @@ impl Router {
         if now < *self.map_fetch.probe_at.get_or_insert(now + PROBE_DELAY) {
             return;
         }
-        let node = self.routes.find_route(RouteKey::AnyNode).map(|route| route.leader);
-        for peer in node.into_iter().chain(self.routes.draw_unregistered_seed(&mut self.core_context)) {
-            // The failures of other nodes say little about this one when every zone has them.
-            if self.peers[peer].suspect_since.is_none() {
-                self.peers.get_zone(peer).failure_count = 0;
-            }
-            self.peers.probe_peer(&mut self.core_context, peer);
+        if let Some(seed) = self.routes.draw_unregistered_seed(&mut self.core_context) {
+            self.peers.probe_endpoint(&mut self.core_context, seed);
         }
+        self.probe_suspect_endpoints();
     }
 
     /// Takes the result of the call of [`Owner::MapFetch`].
@@ -90,14 +86,19 @@ impl Router {
         let page = match result.reply.map_err(Failure::into_error)? {
             Reply::Map(page) => page,
             Reply::Proxy if self.routes.map.is_none() => {
-                self.routes.map = Some(Arc::default());
+                (self.routes.map, self.peers.are_proxies) = (Some(Arc::default()), true);
                 return Ok(());
             }
             _ => return Err(build_protocol_error("Map")),
         };
         let page = Arc::unwrap_or_clone(page);
         let page = if self.routes.map.is_some() { Some(page) } else { self.map_fetch.add_page(page)? };
-        let Some(page) = page else { return Ok(()) };
+        page.into_iter().for_each(|page| self.merge_page(page));
+        Ok(())
+    }
+
+    /// The first page must be a whole map.
+    pub fn merge_page(&mut self, page: ClusterMap) {
         let unreachable_routes: Vec<_> =
             self.searches.keys().copied().filter(|&key| !self.is_route_reachable(key)).collect();
         for peer in self.routes.merge_page(&mut self.core_context, &mut self.peers, page) {
@@ -108,7 +109,6 @@ impl Router {
                 self.resume_prober(route_key);
             }
         }
-        Ok(())
     }
 
     fn is_route_reachable(&self, route_key: RouteKey) -> bool {
@@ -121,6 +121,10 @@ impl Router {
     }
 
     pub fn request_refresh(&mut self) {
-        self.routes.request_refresh(Position::default());
+        self.request_refresh_at(Position::default());
+    }
+
+    pub fn request_refresh_at(&mut self, position: Position) {
+        self.routes.request_refresh(position);
     }
 }

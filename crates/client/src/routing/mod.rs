@@ -8,6 +8,7 @@ mod admission;
 pub(crate) mod call;
 mod copies;
 mod dispatch;
+mod endpoints;
 mod inputs;
 mod map_fetch;
 mod map_refresh;

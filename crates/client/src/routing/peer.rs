@@ -24,6 +24,8 @@ pub(super) struct Peer {
     pub established_at: Option<MonotonicTime>,
     /// Set from a disconnect or an unanswered ping until the next answer.
     pub suspect_since: Option<MonotonicTime>,
+    /// When the latest suspicion ended.
+    pub recovered_at: MonotonicTime,
     /// How the latest connection ended, until the peer answers again.
     pub disconnect: Option<Box<Disconnect>>,
     /// Until then, a call or a background probe waits for the peer.
@@ -36,6 +38,8 @@ pub(super) struct Peer {
     pub confirmed_until: MonotonicTime,
     pub next_dial_at: MonotonicTime,
     pub next_background_dial_at: MonotonicTime,
+    /// Orders the pings of suspect endpoints.
+    pub probed_at: MonotonicTime,
     pub outstanding_count: u32,
     /// Set while an answer is due: when the peer last answered, or when the wait began.
     pub silent_since: Option<MonotonicTime>,

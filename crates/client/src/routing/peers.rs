@@ -47,6 +47,7 @@ pub(super) struct Peers {
     zones: Vec<Zone>,
     /// Of the latest operation.
     pub attempt_timeout: Duration,
+    pub are_proxies: bool,
     dial_count: u64,
     ping_after: Duration,
     suspect_after: Duration,
@@ -73,6 +74,7 @@ impl Peers {
             peers: Vec::new(),
             zones: Vec::new(),
             attempt_timeout: Duration::ZERO,
+            are_proxies: false,
             dial_count: 0,
             ping_after: settings.ping_after.max(Duration::from_millis(1)),
             suspect_after: settings.suspect_after,
@@ -150,6 +152,17 @@ impl Peers {
         let earliest_time = self[index].next_dial_at.max(core_context.window.silence.get_send_time());
         if self[index].ping_sent_at.is_none() && core_context.now.monotonic >= earliest_time {
             self.send_ping(core_context, index);
+        }
+    }
+
+    /// Like [`Peers::probe_peer`], for a caller that limits the rate itself. The silence of other endpoints must not
+    /// delay the ping of one that would answer.
+    pub fn probe_endpoint(&mut self, core_context: &mut CoreContext, index: PeerIndex) {
+        self.allow_reconnect(core_context, index);
+        if self[index].ping_sent_at.is_none() && core_context.now.monotonic >= self[index].next_dial_at {
+            let silence = core_context.window.silence;
+            self.send_ping(core_context, index);
+            core_context.window.silence = silence;
         }
     }
 
@@ -240,7 +253,10 @@ impl Peers {
         let answer_gap = now - peer.round_trip.measured_at;
         peer.round_trip = RecentDelay { duration: round_trip, measured_at: now };
         let has_handshake = peer.established_at.is_none_or(|established_at| sent_at < established_at);
-        self.get_zone(index).distance.add_sample(now, round_trip, &core_context.window);
+        let has_outage = peer.suspect_since.is_some() || sent_at < peer.recovered_at;
+        if !has_outage || round_trip < TARGET_DELAY {
+            self.get_zone(index).distance.add_sample(now, round_trip, &core_context.window);
+        }
         let max_distance = self.attempt_timeout / TIMEOUT_PER_DISTANCE;
         let distance = self.get_zone(index).distance.get_distance(max_distance);
         // On a busy connection, the request and the response each wait about half of the node's interval.
@@ -275,7 +291,9 @@ impl Peers {
             peer.established_at = Some(now);
             zone.finish_dial(index);
         }
-        peer.suspect_since = None;
+        if peer.suspect_since.take().is_some() {
+            peer.recovered_at = now;
+        }
         (peer.disconnect, peer.ping_sent_at, peer.call_count) = (None, None, 0);
         if peer.outstanding_count == 0 {
             return self.end_silence(core_context, index);
@@ -300,7 +318,7 @@ impl Peers {
     }
 
     /// Returns since when the peer is suspect.
-    fn suspect_peer(&mut self, now: MonotonicTime, index: PeerIndex) -> MonotonicTime {
+    pub fn suspect_peer(&mut self, now: MonotonicTime, index: PeerIndex) -> MonotonicTime {
         if self[index].suspect_since.is_none() {
             self.get_zone(index).record_failure(now);
         }
@@ -362,7 +380,8 @@ impl Peers {
                 let time = (sent_at + ping_timeout).max(silent_since + self.suspect_after) + 2 * round_trip;
                 return Some((time, Escalation::Suspect));
             }
-            None if peer.outstanding_count >= MIN_REQUESTS_PER_PING => {
+            // A proxy is silent for as long as an operation takes.
+            None if self.are_proxies || peer.outstanding_count >= MIN_REQUESTS_PER_PING => {
                 (self.ping_after.saturating_add(2 * round_trip), Escalation::Ping)
             }
             None => (

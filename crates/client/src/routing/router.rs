@@ -1,6 +1,6 @@
 //! The state of all calls. The other files of this module add the router's behavior.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +25,8 @@ use crate::timer_wheel::TimerKey;
 pub(crate) struct Router {
     pub core_context: CoreContext,
     pub finished_calls: VecDeque<(Owner, CallResult)>,
+    /// The slot that `Operation::Ping` reads first, so that it needs few connections.
+    pub ping_slot: Option<u16>,
     pub(super) peers: Peers,
     pub(super) routes: Routes,
     pub(super) slot_index: SlotIndex,
@@ -36,6 +38,9 @@ pub(crate) struct Router {
     pub(super) resumed_calls: VecDeque<CallKey>,
     pub(super) window_waiters: WindowWaiters,
     pub(super) window_timer: TimerKey,
+    pub(super) next_endpoint_probe_at: MonotonicTime,
+    /// The client's own calls that may start another attempt.
+    pub(super) shared_calls: BTreeSet<CallKey>,
     /// For each route, when the window first rejected a call after it last admitted one.
     pub(super) rejection_times: FxHashMap<RouteKey, MonotonicTime>,
     /// By `Call::token_number`.
@@ -58,6 +63,9 @@ impl Router {
             resumed_calls: VecDeque::new(),
             window_waiters: WindowWaiters::default(),
             window_timer: TimerKey::default(),
+            next_endpoint_probe_at: MonotonicTime::default(),
+            shared_calls: BTreeSet::new(),
+            ping_slot: None,
             rejection_times: FxHashMap::default(),
             token_waiters: BTreeMap::new(),
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
-use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, Position, ShardDescriptor, ShardId};
+use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, NodeInfo, Position, ShardDescriptor, ShardId};
 
 use super::peers::Peers;
 use crate::effects::CoreContext;
@@ -84,7 +84,7 @@ impl Routes {
         self.routes.get(&RouteKey::Node(node_id)).map(|route| route.leader)
     }
 
-    /// Adopts the registry of `page` if it is newer, and merges its descriptors. The first page must be a whole
+    /// Merges the registry and the descriptors of `page` into the map. The first page must be a whole
     /// map. Returns the peers that no route names any longer.
     pub fn merge_page(
         &mut self,
@@ -92,19 +92,44 @@ impl Routes {
         peers: &mut Peers,
         page: ClusterMap,
     ) -> Vec<PeerIndex> {
-        let Some(map) = &mut self.map else {
+        let Some(map) = &self.map else {
             self.map = Some(Arc::new(page));
             return self.rebuild_routes(core_context, peers);
         };
-        let has_new_nodes = page.version > map.version && page.nodes != map.nodes && !page.nodes.is_empty();
+        let nodes = self.merge_nodes(core_context.now.monotonic, peers, map, &page);
+        let has_new_nodes = nodes != map.nodes && !nodes.is_empty();
+        let map = self.map.as_mut().expect("the map is known");
         if page.version > map.version {
             Arc::make_mut(map).version = page.version;
         }
         if has_new_nodes {
-            Arc::make_mut(map).nodes = page.nodes;
+            Arc::make_mut(map).nodes = nodes;
         }
         self.merge_descriptors(page.shards.into_iter().chain([page.controller]).collect());
         if has_new_nodes { self.rebuild_routes(core_context, peers) } else { Vec::new() }
+    }
+
+    /// Returns the nodes of the merged registry. A node keeps its map's version when it learns of nodes from a peer, so
+    /// a page that is not newer can still have the only way to the controller.
+    fn merge_nodes(
+        &self,
+        now: MonotonicTime,
+        peers: &Peers,
+        map: &ClusterMap,
+        page: &ClusterMap,
+    ) -> Vec<NodeInfo> {
+        if page.version > map.version {
+            return page.nodes.clone();
+        }
+        let controller = std::cmp::max_by_key(&page.controller, &map.controller, |shard| shard.generation);
+        let is_unreachable =
+            |node_id| self.find_node_peer(node_id).is_none_or(|peer| peers[peer].may_be_removed(now));
+        let is_adopted = |node: &&NodeInfo| {
+            is_unreachable(node.id) && (page.version == map.version || controller.nodes.contains(&node.id))
+        };
+        let mut registry = ClusterMap { nodes: map.nodes.clone(), ..ClusterMap::default() };
+        registry.insert_nodes(page.nodes.iter().filter(is_adopted).cloned().collect());
+        registry.nodes
     }
 
     /// Returns whether the map has changed.

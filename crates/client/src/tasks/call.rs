@@ -26,10 +26,6 @@ impl CallTask {
         CallTask { request: Some(Box::new(CallRequest::Node(node_id, body))) }
     }
 
-    pub fn new_ping() -> CallTask {
-        CallTask { request: Some(Box::new(CallRequest::AnyNode(RequestBody::Ping))) }
-    }
-
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
         if let Some(request) = self.request.take() {
             context.start_call(0, *request);

@@ -12,6 +12,7 @@ mod list;
 mod locate;
 pub(crate) mod object;
 mod outcome_search;
+mod ping;
 mod purge;
 pub(crate) mod replies;
 mod resolver;

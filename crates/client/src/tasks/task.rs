@@ -17,6 +17,7 @@ use super::garbage::{AcknowledgeTask, ListGarbageTask};
 use super::list::ListTask;
 use super::locate::LocateTask;
 use super::object::ObjectTask;
+use super::ping::PingTask;
 use super::purge::PurgeTask;
 use super::split::SplitTask;
 use super::status::StatusTask;
@@ -33,6 +34,7 @@ pub(crate) enum Task {
     Acknowledge(AcknowledgeTask),
     Purge(Box<PurgeTask>),
     Locate(LocateTask),
+    Ping(PingTask),
     Call(CallTask),
     Catalog(CatalogTask),
     Deletion(DeletionTask),
@@ -51,7 +53,7 @@ impl Task {
 
     fn new_direct(operation: Operation, core_context: &mut CoreContext) -> Task {
         match operation {
-            Operation::Ping => Task::Call(CallTask::new_ping()),
+            Operation::Ping => Task::Ping(PingTask::default()),
             Operation::GetObject { bucket, key } => Task::Object(ObjectTask::new_get(bucket, key)),
             Operation::PutObject(PutObject { bucket, key, content, condition, request_id }) => {
                 let mutation = Mutation::Put(content);
@@ -155,6 +157,7 @@ impl Task {
             Task::Acknowledge(task) => task.handle_event(context, event),
             Task::Purge(task) => task.handle_event(context, event),
             Task::Locate(task) => task.handle_event(context, event),
+            Task::Ping(task) => task.handle_event(context, event),
             Task::Call(task) => task.handle_event(context, event),
             Task::Catalog(task) => task.handle_event(context, event),
             Task::Deletion(task) => task.handle_event(context, event),

@@ -290,10 +290,10 @@ fn limit_dial_rate_while_cluster_is_down() {
 
 #[test]
 fn fetch_map_from_second_seed_when_first_is_silent() {
-    let mut harness = Harness::new_cold(build_settings());
-    harness.silent_nodes.insert(0);
+    let mut harness = Harness::new_cold(CoreSettings::new(vec!["endpoint:8".into(), "endpoint:9".into()]));
+    harness.silent_nodes.insert(8);
     harness.submit(Operation::ListBuckets);
-    let first = harness.take_request(0);
+    let first = harness.take_request(8);
     let second = harness.wait_for_request().unwrap();
     assert_ne!(first.connection, second.connection);
     harness.answer(&second, Ok(Reply::Map(Arc::new(build_map()))));

@@ -14,7 +14,7 @@ pub const OVERLOADED: Rejection = Rejection::Overloaded { retry_after_ms: 0 };
 
 #[derive(Debug)]
 pub struct Sent {
-    /// 0 for a seed endpoint.
+    /// `n` for the endpoint `endpoint:n`, and 0 for any other seed endpoint.
     pub node: u16,
     pub connection: ConnectionId,
     /// A `Relay` appears as the `Shard` request that it carries.
@@ -45,6 +45,8 @@ pub struct Harness {
     pub now_ms: u64,
     /// These nodes do not answer pings.
     pub silent_nodes: BTreeSet<u16>,
+    /// These reject pings.
+    pub cut_off_proxies: BTreeSet<u16>,
     /// Reported with every answer.
     pub congested_node: Option<NodeId>,
     pub requests: VecDeque<Sent>,
@@ -60,6 +62,7 @@ impl Harness {
             core: ClientCore::new(settings, 1),
             now_ms: 1000,
             silent_nodes: BTreeSet::new(),
+            cut_off_proxies: BTreeSet::new(),
             congested_node: None,
             requests: VecDeque::new(),
             results: VecDeque::new(),
@@ -146,6 +149,13 @@ impl Harness {
         self.drain_effects();
     }
 
+    /// Resets the connection to `node`, if there is one.
+    pub fn disconnect_node(&mut self, node: u16) {
+        if let Some((&connection, _)) = self.connections.iter().find(|(_, other)| **other == node) {
+            self.disconnect(connection, Disconnect::Lost);
+        }
+    }
+
     /// Runs timers only when `get_deadline` asks for it.
     pub fn advance_time(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms {
@@ -206,8 +216,10 @@ impl Harness {
     pub fn drain_effects(&mut self) {
         while let Some(effect) = self.core.poll_effect() {
             match effect {
-                Effect::Connect { connection, node, .. } => {
-                    self.connections.insert(connection, node.map_or(0, |node| node.id.0));
+                Effect::Connect { connection, node, address } => {
+                    let seed_number =
+                        address.strip_prefix("endpoint:").map_or(0, |port| port.parse().unwrap());
+                    self.connections.insert(connection, node.map_or(seed_number, |node| node.id.0));
                 }
                 Effect::Close { connection } => drop(self.connections.remove(&connection)),
                 Effect::Finished { result, attempts, .. } => self.results.push_back((result, attempts)),
@@ -226,7 +238,12 @@ impl Harness {
                             sent_at_ms: self.now_ms,
                         });
                     } else if !self.silent_nodes.contains(&node) {
-                        let response = Response::new(request.id, Ok(Reply::Pong));
+                        let result = if self.cut_off_proxies.contains(&node) {
+                            Err(PROXY_REFUSAL)
+                        } else {
+                            Ok(Reply::Pong)
+                        };
+                        let response = Response::new(request.id, result);
                         self.core.handle_response(self.get_now(), connection, response);
                     }
                 }

@@ -12,7 +12,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use zonemeta_client::{Client, ClientConfig, Options};
-use zonemeta_protocol::{ClusterId, Operation};
+use zonemeta_protocol::{ClusterId, NodeInfo, Operation};
 use zonemeta_transport::Identity;
 
 use crate::frontend::{Frontend, FrontendSettings, Monitored, load};
@@ -23,7 +23,7 @@ use crate::network::listener::{bind_listener, resolve_listen_address};
 use crate::system::resources::raise_descriptor_limit;
 
 const PING_INTERVAL: Duration = Duration::from_millis(500);
-/// Long enough to pass over the nodes of a hung zone.
+/// Long enough to pass over the nodes of a hung zone, and for an election.
 const PING_OPTIONS: Options = Options::with_timeout(Duration::from_secs(2));
 /// Longer than the interval at which the gRPC health service follows readiness.
 const DRAIN_TIME: Duration = Duration::from_secs(2);
@@ -42,6 +42,8 @@ struct Proxy {
     cluster_id: Arc<OnceLock<ClusterId>>,
     log_limiter: LogLimiter,
     is_cluster_reachable: AtomicBool,
+    /// Whether a shard has answered a native request since the latest ping began.
+    has_served_request: AtomicBool,
     is_draining: AtomicBool,
     native_requests: Counter,
     http_requests: Counter,
@@ -79,7 +81,10 @@ pub fn run_proxy(config: ProxyConfig) -> anyhow::Result<()> {
     })?;
     // The pings have their own thread and client, so that overload does not look like a lost cluster.
     let runtime = build_runtime()?;
-    let ping_client = runtime.block_on(async { Client::new(client.clone()) })?;
+    let mut ping_config = client.clone();
+    ping_config.core.has_retry_budget = false;
+    let ping_client = runtime.block_on(async { Client::new(ping_config) })?;
+    let mut shared_nodes = Vec::new();
     runtime.block_on(proxy.check_cluster(&client, &ping_client))?;
     proxy.frontend.serve_http(http_listener, proxy.clone())?;
     let native_proxy = proxy.clone();
@@ -87,6 +92,7 @@ pub fn run_proxy(config: ProxyConfig) -> anyhow::Result<()> {
         native_proxy.clone().serve_connection(socket, client)
     });
     loop {
+        proxy.share_registry(&ping_client, &mut shared_nodes);
         runtime.block_on(async { tokio::time::sleep(PING_INTERVAL).await });
         runtime.block_on(proxy.check_cluster(&client, &ping_client))?;
     }
@@ -112,6 +118,7 @@ impl Proxy {
             cluster_id,
             log_limiter: LogLimiter::default(),
             is_cluster_reachable,
+            has_served_request: false.into(),
             is_draining,
             native_requests,
             http_requests,
@@ -130,13 +137,26 @@ impl Proxy {
         Ok(())
     }
 
+    /// Passes the map to the threads if its nodes differ from `shared_nodes`. Every node that an idle thread knows may
+    /// be replaced before its next request.
+    fn share_registry(&self, ping_client: &Client, shared_nodes: &mut Vec<NodeInfo>) {
+        let Some(map) = ping_client.get_map().filter(|map| map.nodes != *shared_nodes) else { return };
+        shared_nodes.clone_from(&map.nodes);
+        for thread in &self.frontend.threads {
+            let (client, map) = (thread.client.clone(), map.clone());
+            thread.runtime.spawn(async move { client.merge_map(Arc::unwrap_or_clone(map)) });
+        }
+    }
+
     async fn ping_cluster(&self, client: &Client) {
-        let result = client.execute(Operation::Ping, PING_OPTIONS).await;
+        self.has_served_request.store(false, Ordering::Relaxed);
+        let result = client.execute(Operation::Ping, PING_OPTIONS).await.map(drop);
+        let result = if self.has_served_request.load(Ordering::Relaxed) { Ok(()) } else { result };
         match (self.is_cluster_reachable.swap(result.is_ok(), Ordering::Relaxed), result) {
             (true, Err(error)) => {
-                tracing::warn!(error = error.message, "no node answers; the proxy is not ready")
+                tracing::warn!(error = error.message, "no shard answers; the proxy is not ready")
             }
-            (false, Ok(_)) => tracing::info!("a node answers; the proxy is ready"),
+            (false, Ok(_)) => tracing::info!("a shard answers; the proxy is ready"),
             _ => {}
         }
     }

@@ -2,12 +2,13 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use zonemeta_client::{Client, ForwardedRequest, Forwarder, Options, ReplySink};
+use zonemeta_client::{Client, ForwardedRequest, Forwarder, Options, PROXY_REFUSAL, ReplySink};
 use zonemeta_http::MAX_TIMEOUT_MS;
 use zonemeta_protocol::{
-    EncodedOperation, Hello, MonotonicTime, Rejection, Reply, Request, RequestBody, Response,
+    EncodedOperation, Hello, MonotonicTime, Output, Rejection, Reply, Request, RequestBody, Response,
 };
 use zonemeta_transport::{FrameReader, FrameSender, Role, TransportError, accept, create_frame_queue};
 
@@ -20,8 +21,6 @@ use crate::network::listener::AcceptedSocket;
 const MAX_UNSENT_BYTES: usize = 4 << 20;
 /// An operation ends this long before its caller's timeout, so that the caller receives its error.
 const MAX_RESPONSE_MARGIN: Duration = Duration::from_millis(50);
-/// Sends the caller to its next proxy.
-const REFUSAL: Rejection = Rejection::Overloaded { retry_after_ms: 1 };
 
 struct CallerConnection {
     proxy: Arc<Proxy>,
@@ -31,7 +30,7 @@ struct CallerConnection {
     responses: Arc<ResponseQueue>,
 }
 
-struct ResponseQueue(FrameSender);
+struct ResponseQueue(FrameSender, Arc<Proxy>);
 
 impl Proxy {
     pub(super) async fn serve_connection(self: Arc<Self>, socket: AcceptedSocket, client: Client) {
@@ -44,10 +43,10 @@ impl Proxy {
         let Some((stream, _permit)) = admission.await else { return };
         let (responses, writer) = create_frame_queue(MAX_UNSENT_BYTES);
         let connection = CallerConnection {
-            proxy: self,
+            proxy: self.clone(),
             client,
             role: stream.remote_role,
-            responses: Arc::new(ResponseQueue(responses)),
+            responses: Arc::new(ResponseQueue(responses, self)),
         };
         let Err(error) = tokio::select! {
             biased;
@@ -84,9 +83,12 @@ impl CallerConnection {
 
     fn handle_request(&self, forwarder: &mut Forwarder, Request { id, timeout_ms, body }: Request) {
         let result = match body {
+            RequestBody::Ping if !self.proxy.is_cluster_reachable.load(Ordering::Relaxed) => {
+                Err(PROXY_REFUSAL)
+            }
             RequestBody::Ping => Ok(Reply::Pong),
             RequestBody::GetMap { .. } => Ok(Reply::Proxy),
-            RequestBody::Execute(_) if !self.proxy.is_ready() => Err(REFUSAL),
+            RequestBody::Execute(_) if !self.proxy.is_ready() => Err(PROXY_REFUSAL),
             RequestBody::Execute(_) if !load::admit_request(RequestWeight::Native) => Err(OVERLOADED),
             RequestBody::Execute(encoded) => {
                 match self.start_operation(forwarder, &encoded, id, timeout_ms) {
@@ -120,14 +122,25 @@ impl CallerConnection {
 
 impl ReplySink for ResponseQueue {
     fn send_reply(&self, now: MonotonicTime, request: ForwardedRequest, reply: Reply) {
+        // The load keeps the threads from writing to one cache line.
+        if !self.1.has_served_request.load(Ordering::Relaxed) && is_from_shard(&reply) {
+            self.1.has_served_request.store(true, Ordering::Relaxed);
+        }
         let mut response = build_response(request.id, Ok(reply));
         response.service_time_ms = (now - request.received_at).as_millis().try_into().unwrap_or(u16::MAX);
         if self.0.send_message(&response).is_err() {
             if request.is_read {
-                response.result = Err(REFUSAL);
+                response.result = Err(OVERLOADED);
             }
             _ = self.0.force_message(&response);
         }
+    }
+}
+
+fn is_from_shard(reply: &Reply) -> bool {
+    match reply {
+        Reply::Executed(result) => matches!(**result, Ok(Output::Written(_) | Output::Page(_))),
+        reply => matches!(reply, Reply::Record(_)),
     }
 }
 

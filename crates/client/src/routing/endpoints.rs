@@ -1,0 +1,112 @@
+//! Failover on [`RouteKey::AnyNode`], whose members are interchangeable: seeds, nodes or proxies.
+//!
+//! No redirect names a better member of this route, so the client pings suspect members whenever it needs another.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use zonemeta_protocol::{ErrorCode, MonotonicTime, Reply};
+
+use super::copies::RequestCopy;
+use super::router::Router;
+use crate::keys::{CallKey, PeerIndex, RouteKey};
+
+const PINGS_PER_ROUND: usize = 3;
+/// Rounds are spaced by half of the time since the latest suspicion began, within these limits.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(25);
+const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Router {
+    fn list_endpoints(&self) -> Vec<PeerIndex> {
+        self.routes.find_effective_route(RouteKey::AnyNode).map_or(Vec::new(), |route| route.members.clone())
+    }
+
+    /// Returns whether the call must wait, instead of sending its request to `peer`, which is suspect or not connected.
+    pub(super) fn wait_for_endpoint(&mut self, key: CallKey, peer: PeerIndex) -> bool {
+        // If all members have refused the handshake, the call's own dial returns that error.
+        if self.have_all_endpoints_refused() {
+            self.peers.allow_reconnect(&mut self.core_context, peer);
+            self.start_search(key, self.peers[peer].next_dial_at);
+        } else if self.peers.is_suspect(peer) {
+            self.probe_suspect_endpoints();
+            self.start_search(key, self.next_endpoint_probe_at);
+        } else if self.is_proxied() {
+            self.wait_for_answer(key, &[peer]);
+        }
+        self.wait_for_search(key)
+    }
+
+    pub(super) fn have_all_endpoints_refused(&self) -> bool {
+        let route = self.routes.find_effective_route(RouteKey::AnyNode);
+        route.is_some_and(|route| route.members.iter().all(|&peer| self.peers[peer].get_refusal().is_some()))
+    }
+
+    /// Starts a round of pings, if one is due. The order is random, because a zone's members tend to be adjacent.
+    pub(super) fn probe_suspect_endpoints(&mut self) {
+        let now = self.get_time();
+        if now < self.next_endpoint_probe_at {
+            return;
+        }
+        let mut suspects = self.list_endpoints();
+        suspects.retain(|&peer| self.peers.is_suspect(peer));
+        let since = suspects.iter().filter_map(|&peer| self.peers[peer].suspect_since).max().unwrap_or(now);
+        self.next_endpoint_probe_at = now + ((now - since) / 2).clamp(MIN_ROUND_INTERVAL, MAX_ROUND_INTERVAL);
+        suspects.sort_by_cached_key(|&peer| {
+            (self.peers[peer].probed_at.max(since), self.core_context.random.random::<u32>())
+        });
+        for peer in suspects.into_iter().take(PINGS_PER_ROUND) {
+            // The failures of other nodes say little about this one when every zone has them.
+            if self.peers[peer].suspect_since.is_none() {
+                self.peers.get_zone(peer).failure_count = 0;
+            }
+            self.peers[peer].probed_at = self.next_endpoint_probe_at;
+            self.peers.probe_endpoint(&mut self.core_context, peer);
+        }
+    }
+
+    /// Call when `peer` has become suspect through silence. The zones of seeds and proxies are unknown, so any number
+    /// of them may have failed with it, and each must answer a ping before it gets a request.
+    pub(super) fn suspect_idle_endpoints(&mut self, peer: PeerIndex) {
+        if self.get_map().is_some() && !self.is_proxied() {
+            return;
+        }
+        let (now, silent_since) = (self.get_time(), self.peers[peer].silent_since.unwrap_or_default());
+        for other in self.list_endpoints() {
+            if self.peers[other].silent_since.is_none()
+                && self.peers.get_zone_answer_time(other) < silent_since
+            {
+                self.peers.suspect_peer(now, other);
+            }
+        }
+        self.next_endpoint_probe_at = MonotonicTime::default();
+    }
+
+    /// Directs later calls to the proxy after `proxy`, if that is the current one.
+    pub(super) fn leave_proxy(&mut self, proxy: PeerIndex) {
+        let route = self.routes.find_route(RouteKey::AnyNode).expect("a proxy is a member of the route");
+        if route.find_responsive_peer(&self.peers) == Some(proxy) {
+            route.leader = route.select_next_peer(&self.peers, proxy);
+            self.probe_suspect_endpoints();
+        }
+    }
+
+    /// Call when `proxy` has rejected a ping, because it is cut off. Its calls are repeated at another proxy.
+    pub(super) fn repeat_proxy_calls(&mut self, proxy: PeerIndex) {
+        self.leave_proxy(proxy);
+        let route = self.routes.find_effective_route(RouteKey::AnyNode);
+        if route.and_then(|route| route.find_responsive_peer(&self.peers)) != Some(proxy) {
+            self.copies.list_peer_copies(proxy).into_iter().for_each(|(_, copy)| self.fail_over(copy));
+        }
+    }
+
+    /// Leaves a proxy at which an operation has timed out, because it may be cut off from that shard alone.
+    pub(super) fn check_proxy_reply(&mut self, copy: RequestCopy, reply: &Reply) {
+        if let Reply::Executed(result) = reply
+            && let Err(error) = &**result
+            && matches!(error.code, ErrorCode::RetryLater | ErrorCode::OutcomeUnknown)
+            && self.get_time() - copy.sent_at >= (self.calls[copy.call].deadline - copy.sent_at) / 2
+        {
+            self.leave_proxy(copy.peer);
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Failover between proxies. Proxy `n` appears as node `n`.
+
+use std::time::Duration;
+
+use crate::harness::*;
+
+/// Returns a client that is connected to proxy 1.
+fn connect_proxies(proxy_count: u16) -> Harness {
+    let endpoints = (1..=proxy_count).map(|number| format!("endpoint:{number}")).collect();
+    let mut harness = Harness::new_cold(CoreSettings::new(endpoints));
+    harness.submit(build_get());
+    harness.answer_next(1, Ok(Reply::Proxy));
+    serve_get(&mut harness, 1);
+    harness
+}
+
+/// Runs until the submitted get has its result from `proxy`. The other proxies refuse it, unless they are silent.
+#[track_caller]
+fn serve_get(harness: &mut Harness, proxy: u16) {
+    while let Some(sent) = harness.wait_for_request() {
+        if !harness.silent_nodes.contains(&sent.node) {
+            harness
+                .answer(&sent, if sent.node == proxy { Ok(Reply::Record(None)) } else { Err(PROXY_REFUSAL) });
+        }
+    }
+    let error = harness.take_error();
+    assert_eq!(error.code, ErrorCode::NoSuchKey, "{error:?}");
+}
+
+/// Restarts the current proxy, `proxy`, so that the client moves to `next_proxy`.
+fn restart_proxy(harness: &mut Harness, proxy: u16, next_proxy: u16) {
+    harness.disconnect_node(proxy);
+    harness.silent_nodes = (1..=3).filter(|&other| other != next_proxy).collect();
+    harness.submit(build_get());
+    serve_get(harness, next_proxy);
+    std::mem::take(&mut harness.silent_nodes).into_iter().for_each(|other| harness.disconnect_node(other));
+    harness.advance_time(5000);
+}
+
+#[test]
+fn return_to_restarted_proxy_when_other_one_refuses() {
+    let mut harness = connect_proxies(2);
+    restart_proxy(&mut harness, 1, 2);
+    harness.submit(build_get());
+    serve_get(&mut harness, 1);
+}
+
+#[test]
+fn pass_over_hung_proxies_after_all_have_restarted() {
+    for healthy_proxy in 1..=3 {
+        let mut harness = connect_proxies(3);
+        restart_proxy(&mut harness, 1, 2);
+        restart_proxy(&mut harness, 2, 3);
+        harness.disconnect_node(3);
+        harness.silent_nodes = (1..=3).filter(|&proxy| proxy != healthy_proxy).collect();
+        harness.submit(build_get());
+        serve_get(&mut harness, healthy_proxy);
+    }
+}
+
+#[test]
+fn pass_over_many_hung_proxies_within_one_timeout() {
+    let mut harness = connect_proxies(20);
+    harness.advance_time(1000);
+    harness.silent_nodes = (1..20).collect();
+    harness.submit(build_get());
+    serve_get(&mut harness, 20);
+}
+
+#[test]
+fn send_slow_call_once_and_serve_other_calls_meanwhile() {
+    for proxy_count in [1, 2] {
+        let mut harness = connect_proxies(proxy_count);
+        harness.submit(Operation::DeleteBucket { bucket: BUCKET.into() });
+        harness.take_request(1);
+        harness.advance_time(2000);
+        harness.assert_idle();
+        harness.submit(build_get());
+        harness.take_request(1);
+    }
+}
+
+#[test]
+fn repeat_all_calls_after_each_connection_reset() {
+    let mut harness = connect_proxies(1);
+    (0..10).for_each(|_| harness.submit(build_put(None)));
+    harness.advance_time(200);
+    for _ in 0..20 {
+        assert_eq!(std::mem::take(&mut harness.requests).len(), 10);
+        harness.disconnect_node(1);
+        harness.advance_time(100);
+    }
+}
+
+#[test]
+fn leave_proxy_at_which_operation_has_timed_out() {
+    let mut harness = connect_proxies(2);
+    (0..4).for_each(|_| harness.submit(build_get()));
+    harness.advance_time(4950);
+    let reply = Reply::Executed(Box::new(Err(Error::new(ErrorCode::RetryLater, "timed out"))));
+    harness.answer_in_rounds(|_| Ok(reply.clone()));
+    harness.submit(build_get());
+    harness.take_request(2);
+}
+
+#[test]
+fn repeat_calls_in_progress_when_proxy_reports_that_it_is_cut_off() {
+    let mut harness = connect_proxies(2);
+    for _ in 0..4 {
+        harness.submit_with_options(build_put(None), Options::with_timeout(Duration::from_secs(60)));
+    }
+    let first_copies = std::mem::take(&mut harness.requests);
+    harness.cut_off_proxies.insert(1);
+    harness.advance_time(1000);
+    assert_eq!(harness.requests.len(), 4);
+    for first in first_copies {
+        assert!(
+            harness.requests.iter().any(|sent| sent.node == 2 && sent.request.body == first.request.body)
+        );
+    }
+}

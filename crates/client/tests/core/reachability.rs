@@ -1,0 +1,107 @@
+//! Pings, and the requests for any node, after restarts, partitions and replaced nodes.
+
+use std::sync::Arc;
+
+use crate::harness::*;
+
+/// Answers requests until an operation finishes. `answer_read` returns `None` for no answer.
+fn run_operation(
+    harness: &mut Harness,
+    operation: Operation,
+    map: &ClusterMap,
+    answer_read: impl Fn(u16, ShardId) -> Option<Result<Reply, Rejection>>,
+) -> Result<Output, Error> {
+    harness.submit(operation);
+    while let Some(sent) = harness.wait_for_request() {
+        let result = match sent.request.body {
+            _ if harness.silent_nodes.contains(&sent.node) => None,
+            RequestBody::Shard(shard_id, _) => answer_read(sent.node, shard_id),
+            _ => Some(Ok(Reply::Map(Arc::new(map.clone())))),
+        };
+        result.into_iter().for_each(|result| harness.answer(&sent, result));
+    }
+    harness.results.pop_front().unwrap().0
+}
+
+#[test]
+fn fail_ping_unless_any_leader_answers() {
+    let run_ping = |results: [Result<Reply, Rejection>; 2]| {
+        let answer_read = |_, shard_id: ShardId| Some(results[shard_id.0 as usize - 1].clone());
+        run_operation(&mut Harness::new(), Operation::Ping, &build_map(), answer_read)
+    };
+    const NO_LEADER: Result<Reply, Rejection> = Err(Rejection::NotLeader { leader: None });
+    assert_eq!(run_ping([NO_LEADER; 2]).unwrap_err().code, ErrorCode::RetryLater);
+    run_ping([NO_LEADER, Ok(Reply::Record(None))]).unwrap();
+    run_ping([Ok(Reply::Record(None)), NO_LEADER]).unwrap();
+    run_ping([Err(OVERLOADED), Err(OVERLOADED)]).unwrap();
+}
+
+/// Nodes 4 and 5 have replaced nodes 2 and 3.
+fn build_map_after_replacement(version: u64) -> ClusterMap {
+    let mut map = ClusterMap { version, nodes: build_large_map(5).nodes, ..build_map() };
+    for shard in map.shards.iter_mut().chain([&mut map.controller]) {
+        (shard.nodes, shard.generation) = ([1, 4, 5].map(NodeId).into(), 2);
+    }
+    map
+}
+
+#[test]
+fn learn_of_replaced_followers_through_pings_and_pass_them_to_idle_client() {
+    let (mut harness, mut idle, map) = (Harness::new(), Harness::new(), build_map_after_replacement(2));
+    run_operation(&mut harness, Operation::Ping, &map, |_, _| Some(Ok(Reply::Record(None)))).unwrap();
+    idle.core.merge_map(idle.get_now(), ClusterMap::clone(harness.core.get_map().unwrap()));
+    for harness in [&mut harness, &mut idle] {
+        harness.silent_nodes = (0..=3).collect();
+        run_operation(harness, build_slot_read(0), &map, |_, _| Some(Ok(Reply::Record(None)))).unwrap();
+    }
+}
+
+#[test]
+fn adopt_voters_of_controller_from_page_that_is_not_newer() {
+    for version in [0, 1] {
+        let mut harness = Harness::new();
+        harness.silent_nodes = [0, 2, 3].into();
+        let answer_read = |node, _| Some(if node == 4 { Ok(Reply::Done) } else { build_redirect(4) });
+        let operation = ControlRequest::GetBucket { name: BUCKET.into() }.into();
+        run_operation(&mut harness, operation, &build_map_after_replacement(version), answer_read).unwrap();
+    }
+}
+
+#[test]
+fn look_up_bucket_while_zone_hangs_after_all_nodes_have_restarted() {
+    let mut map = build_large_map(30);
+    map.nodes.iter_mut().for_each(|node| node.zone = format!("zone-{}", (node.id.0 - 1) / 10));
+    for zone_index in 0..3 {
+        let mut harness = Harness::new_cold(build_settings());
+        for node in &map.nodes {
+            let ping = Operation::CallNode { node_id: node.id, body: Box::new(RequestBody::Ping) };
+            run_operation(&mut harness, ping, &map, |_, _| None).unwrap();
+        }
+        (1..=30).for_each(|node| harness.disconnect_node(node));
+        harness.advance_time(60_000);
+        harness.silent_nodes = (0..=30).filter(|&node| node == 0 || (node - 1) / 10 == zone_index).collect();
+        harness.submit(build_get());
+        let lookup = harness.wait_for_request().unwrap();
+        assert!(!harness.silent_nodes.contains(&lookup.node), "{lookup:?}");
+    }
+}
+
+#[test]
+fn suspect_leader_promptly_after_partition_has_delayed_its_only_answer() {
+    let mut harness = Harness::new_cold(build_settings());
+    harness.silent_nodes.insert(1);
+    harness.submit(build_slot_read(0));
+    harness.answer_next(0, Ok(Reply::Map(Arc::new(build_large_map(3)))));
+    let delayed = harness.take_request(1);
+    harness.advance_time(4000);
+    harness.answer(&delayed, Ok(Reply::Record(None)));
+    harness.take_output();
+    harness.requests.clear();
+    for _ in 0..10 {
+        harness.advance_time(200);
+        let ping = Operation::CallNode { node_id: NodeId(2), body: Box::new(RequestBody::Ping) };
+        run_operation(&mut harness, ping, &build_large_map(3), |_, _| None).unwrap();
+    }
+    let answer_read = |_, _| Some(Ok(Reply::Record(None)));
+    run_operation(&mut harness, build_slot_read(0), &build_large_map(3), answer_read).unwrap();
+}

@@ -1,0 +1,51 @@
+//! The cost of the client's own calls to its other operations.
+
+use crate::harness::*;
+
+#[test]
+fn keep_retry_budget_during_gets_of_missing_bucket() {
+    let mut harness = Harness::new();
+    for _ in 0..100 {
+        harness.submit(Operation::GetObject { bucket: "missing".into(), key: KEY.into() });
+        harness.answer_in_rounds(|sent| match sent.request.body {
+            RequestBody::GetCachedBucket { .. } => Ok(Reply::CachedBucket(None)),
+            _ => Ok(build_entry_reply(CatalogEntry::default())),
+        });
+        assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
+    }
+    harness.submit(build_put(None));
+    harness.answer_next(1, Err(OVERLOADED));
+    assert!(harness.wait_for_request().is_some(), "{:?}", harness.results);
+}
+
+#[test]
+fn reject_purge_with_invalid_stripe_count() {
+    for stripe_count in [0, u16::MAX] {
+        let mut harness = Harness::new();
+        let deleted = BucketInfo::new(BucketLayout::new(BucketId(1), stripe_count), Timestamp(0), 0).into();
+        harness.submit(Operation::PurgeBucket { bucket: BUCKET.into(), deleted });
+        assert_eq!(harness.take_error().code, ErrorCode::InvalidArgument);
+    }
+}
+
+/// Compares the fastest of many runs, which other processes do not slow. A scan of all slots gives a ratio above 100.
+#[test]
+fn handle_input_without_operations_in_time_independent_of_earlier_calls() {
+    let [small, large] = [1, 50_000].map(|call_count| {
+        let mut harness = Harness::new();
+        for _ in 0..call_count {
+            harness.submit_with_options(build_get(), build_options(10, 1, RetryPolicy::Immediate));
+        }
+        let get = Operation::GetObject { bucket: "uncached".into(), key: KEY.into() };
+        harness.submit_with_options(get, build_options(10, 1, RetryPolicy::Immediate));
+        harness.advance_time(20);
+        assert_eq!(harness.results.len(), call_count + 1);
+        let measure_inputs = |_| {
+            let start_time = std::time::Instant::now();
+            (0..10).for_each(|_| harness.core.handle_timers(harness.get_now()));
+            start_time.elapsed()
+        };
+        (0..200).map(measure_inputs).min().unwrap()
+    });
+    assert!(large < 30 * small, "{large:?} against {small:?}");
+}
