@@ -82,6 +82,11 @@ fn report_retry_later_for_read_and_lookup_that_time_out() {
     }
 }
 
+/// A redirect can also cause a request for the map.
+fn is_copy(sent: &Sent) -> bool {
+    matches!(sent.request.body, RequestBody::Shard(..))
+}
+
 proptest! {
     /// The model counts the copies that no node has rejected.
     #[test]
@@ -95,7 +100,7 @@ proptest! {
         harness.submit_with_options(build_put(None), build_options(500, max_attempts, retry));
         let (mut unanswered, mut lost_count, mut late_count) = (Vec::<Sent>::new(), 0, 0);
         for (action, index, duration_ms) in steps {
-            unanswered.extend(harness.requests.drain(..));
+            unanswered.extend(harness.requests.drain(..).filter(is_copy));
             if !harness.results.is_empty() {
                 break;
             }
@@ -123,7 +128,7 @@ proptest! {
         harness.advance_time(6000);
         prop_assert_eq!(harness.results.len(), 1);
         let code = harness.take_error().code;
-        if lost_count > 0 || !unanswered.is_empty() || !harness.requests.is_empty() {
+        if lost_count > 0 || !unanswered.is_empty() || harness.requests.iter().any(is_copy) {
             prop_assert_eq!(code, ErrorCode::OutcomeUnknown);
         } else if late_count == 0 {
             prop_assert_eq!(code, ErrorCode::RetryLater);
