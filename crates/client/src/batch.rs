@@ -1,6 +1,6 @@
 //! Batches: independent operations with one deadline and a result each.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use zonemeta_protocol::limits::{MAX_BATCH_ITEMS, validate_range};
@@ -15,6 +15,8 @@ use crate::options::Options;
 const MAX_OUTSTANDING_GET_COUNT: usize = 128;
 /// Applies while records are likely to exceed the limits below, so that few are fetched in vain.
 const MAX_OUTSTANDING_LARGE_GET_COUNT: usize = 2;
+/// A batch is stalled after its timeout divided by this without a result. Nine stalls let all of its gets start.
+const TIMEOUT_PER_STALL: u32 = 16;
 /// Once the records of a batch have this size, its remaining gets fail with `retry_later`.
 const MAX_RECORD_BYTES: usize = 16 << 20;
 /// Smaller records need no share of [`LARGE_RECORD_BYTES`].
@@ -36,16 +38,18 @@ impl Client {
             receiver,
             results: vec![None; operations.len()],
             outstanding_count: 0,
+            stalled_count: 0,
             record_bytes: 0,
             permits: Vec::new(),
         };
         let start_time = Instant::now();
-        for (index, operation) in operations.into_iter().enumerate() {
-            let is_get = matches!(operation, Operation::GetObject { .. } | Operation::GetVersion { .. });
-            while is_get
-                && batch.outstanding_count >= batch.compute_get_limit()
-                && batch.receive_result().await
-            {}
+        let mut operations: Vec<_> = operations.into_iter().enumerate().collect();
+        operations.sort_by_cached_key(|(_, operation)| is_get(operation));
+        for (index, operation) in operations {
+            let is_get = is_get(&operation);
+            if is_get {
+                batch.wait_for_get_capacity(options.get_request_timeout() / TIMEOUT_PER_STALL).await;
+            }
             if is_get && batch.record_bytes >= MAX_RECORD_BYTES {
                 batch.results[index] = Some(Err(build_size_error()));
                 continue;
@@ -66,6 +70,8 @@ struct Batch {
     receiver: mpsc::UnboundedReceiver<Completion>,
     results: Vec<Option<Result<Output, Error>>>,
     outstanding_count: usize,
+    /// The operations that are presumed to wait for unavailable shards, and do not count toward the limit of gets.
+    stalled_count: usize,
     record_bytes: usize,
     permits: Vec<SemaphorePermit<'static>>,
 }
@@ -77,7 +83,22 @@ fn build_size_error() -> Error {
     build_retry_later(message, None)
 }
 
+fn is_get(operation: &Operation) -> bool {
+    matches!(operation, Operation::GetObject { .. } | Operation::GetVersion { .. })
+}
+
 impl Batch {
+    async fn wait_for_get_capacity(&mut self, stall_timeout: Duration) {
+        while self.outstanding_count >= self.compute_get_limit() + self.stalled_count {
+            match tokio::time::timeout(stall_timeout, self.receive_result()).await {
+                Ok(true) => {}
+                Ok(false) => return,
+                // As many of the next gets may be for the same shards.
+                Err(_) => self.stalled_count += self.outstanding_count,
+            }
+        }
+    }
+
     fn compute_get_limit(&self) -> usize {
         let expects_large_records = self
             .permits

@@ -91,6 +91,20 @@ impl ClientCore {
         OperationId(key.data().as_ffi())
     }
 
+    /// Other kinds of operation continue: an interrupted `DeleteBucket`, for example, would leave its bucket fenced.
+    pub(crate) fn cancel_operation(&mut self, key: OperationKey) {
+        if let Some(
+            Task::Forward(_) | Task::Object(_) | Task::List(_) | Task::ListGarbage(_) | Task::Acknowledge(_),
+        ) = self.operations.get(key).map(|operation| &operation.task)
+        {
+            self.finish_operation(
+                key,
+                Err(Error::new(ErrorCode::OutcomeUnknown, "the operation was cancelled")),
+            );
+            self.dispatch_results();
+        }
+    }
+
     /// Reports how long an input waited for the host's processor. Such delay does not count as congestion, because
     /// rejecting operations would hardly shorten it.
     pub fn record_scheduling_delay(&mut self, delay: Duration) {

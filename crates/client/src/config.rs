@@ -17,6 +17,8 @@ pub struct ClientConfig {
     /// For the clients of a node or a proxy: the only cluster that they connect to. They open no connection until it
     /// is set. With `None`, a client keeps to the cluster of the first endpoint that answers.
     pub cluster_id: Option<Arc<OnceLock<ClusterId>>>,
+    /// For the clients of a node or a proxy: stops an operation on an object, or a listing, whose receiver is dropped.
+    pub cancels_abandoned_operations: bool,
     /// For benchmarks: the zone of this client.
     pub zone: Option<String>,
     /// For benchmarks: the delay added to requests for nodes outside `zone`.
@@ -31,6 +33,7 @@ impl ClientConfig {
             options: Options::default(),
             tls: None,
             cluster_id: None,
+            cancels_abandoned_operations: false,
             zone: None,
             zone_round_trip: Duration::ZERO,
         }

@@ -5,6 +5,7 @@
 
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use slotmap::{Key, KeyData};
 use tokio::sync::{mpsc, oneshot};
@@ -30,6 +31,7 @@ const MAX_BATCH_LENGTH: usize = 4096;
 const MAX_READ_COUNT: usize = 2048;
 /// A record grows up to 80 times when it is decoded, so its recipient runs before more than this is delivered.
 const MAX_DELIVERED_BYTES: usize = 8 << 20;
+const CANCELLATION_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) enum Recipient {
     Future(oneshot::Sender<Result<Output, Error>>),
@@ -38,6 +40,14 @@ pub(crate) enum Recipient {
 }
 
 impl Recipient {
+    fn is_closed(&self) -> bool {
+        match self {
+            Recipient::Future(sender) => sender.is_closed(),
+            Recipient::Channel { completions, .. } => completions.is_closed(),
+            Recipient::Caller(sink, _) => sink.is_closed(),
+        }
+    }
+
     /// A caller that has dropped its receiver does not need the result.
     pub fn deliver_result(self, now: MonotonicTime, result: Result<Output, Error>, attempts: AttemptCounts) {
         match self {
@@ -80,6 +90,7 @@ pub(crate) struct Driver {
     poll_requested_at: Option<MonotonicTime>,
     /// The estimated memory of the outputs of this iteration.
     delivered_bytes: usize,
+    next_cancellation_at: MonotonicTime,
 }
 
 impl Driver {
@@ -106,6 +117,7 @@ impl Driver {
             waker: Waker::noop().clone(),
             poll_requested_at: None,
             delivered_bytes: 0,
+            next_cancellation_at: MonotonicTime::default(),
         })
     }
 
@@ -121,6 +133,7 @@ impl Driver {
         // Responses that have arrived precede the timeouts of their requests.
         self.read_responses(now);
         self.core.handle_timers(now);
+        self.cancel_abandoned_operations(now);
         self.apply_effects(now);
         let mut batch = std::mem::take(&mut self.submission_batch);
         for Submission { operation, options, recipient, .. } in batch.drain(..) {
@@ -135,6 +148,16 @@ impl Driver {
         self.core_timer.request_wakeup(now.monotonic, self.core.get_deadline(), context);
         self.write_timer.request_wakeup(now.monotonic, self.connections.get_write_time(), context);
         Poll::Pending
+    }
+
+    fn cancel_abandoned_operations(&mut self, now: Now) {
+        if !self.config.cancels_abandoned_operations || now.monotonic < self.next_cancellation_at {
+            return;
+        }
+        self.next_cancellation_at = now.monotonic + CANCELLATION_INTERVAL;
+        for (key, _) in self.recipients.iter().filter(|(_, recipient)| recipient.is_closed()) {
+            self.core.cancel_operation(key);
+        }
     }
 
     /// Returns whether more may follow. If so, they wake `context`.

@@ -16,6 +16,9 @@ pub const PROXY_REFUSAL: Rejection = Rejection::Overloaded { retry_after_ms: 1 }
 pub trait ReplySink: Send + Sync {
     /// Must not call the client, which is locked.
     fn send_reply(&self, now: MonotonicTime, request: ForwardedRequest, reply: Reply);
+
+    /// Whether the connection to the caller has ended.
+    fn is_closed(&self) -> bool;
 }
 
 #[derive(Clone, Copy)]

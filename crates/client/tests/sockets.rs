@@ -11,6 +11,7 @@ use zonemeta_transport::{TransportError, accept, create_frame_queue};
 
 /// Generous, because the tests check results and not speed.
 const OPTIONS: Options = Options::with_timeout(Duration::from_secs(60));
+const UNANSWERED_KEY: &str = "unanswered";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Behavior {
@@ -65,6 +66,11 @@ async fn serve_connection(
             match (&request.body, behavior) {
                 (RequestBody::Shard(..), Behavior::Hang) => std::future::pending().await,
                 (RequestBody::Shard(..), Behavior::Close) => return Ok(()),
+                (RequestBody::Shard(_, ShardRequest::Get { position }), _)
+                    if *position == BucketLayout::new(BucketId(1), 1).locate_key(UNANSWERED_KEY) =>
+                {
+                    continue;
+                }
                 _ => sender
                     .send_message(&Response::new(request.id, Ok(build_reply(request.body, &map))))
                     .unwrap(),
@@ -114,6 +120,7 @@ fn build_reply(body: RequestBody, map: &Arc<ClusterMap>) -> Reply {
                 reached: scan.range.end,
             })
         }
+        RequestBody::Shard(_, ShardRequest::Get { .. }) => Reply::Record(None),
         body => panic!("unexpected {body:?}"),
     }
 }
@@ -193,5 +200,36 @@ async fn name_unreachable_endpoint_in_error() {
 async fn reject_malformed_endpoints() {
     for endpoints in [vec![], vec!["localhost".into()], vec!["http://localhost:7400".into()]] {
         assert_eq!(Client::new(ClientConfig::new(endpoints)).unwrap_err().code, ErrorCode::InvalidArgument);
+    }
+}
+
+fn build_get(key: &str) -> Operation {
+    Operation::GetObject { bucket: "photos".into(), key: key.into() }
+}
+
+#[tokio::test]
+async fn execute_operations_of_batch_behind_unanswered_gets() {
+    let client = Client::new(start_nodes(&[Behavior::Serve]).await).unwrap();
+    let mut operations = vec![build_get(UNANSWERED_KEY); 150];
+    operations.extend([build_get("absent"), Operation::PutObject(build_put(1))]);
+    let options = Options { retry: zonemeta_client::RetryPolicy::Immediate, ..Options::default() };
+    let results = client.execute_batch(operations, options).await.unwrap();
+    let codes = results[149..].iter().map(|result| result.as_ref().err().map(|error| error.code));
+    assert_eq!(Vec::from_iter(codes), [Some(ErrorCode::RetryLater), Some(ErrorCode::NoSuchKey), None]);
+}
+
+#[tokio::test]
+async fn release_memory_of_abandoned_operations() {
+    let mut config = start_nodes(&[Behavior::Serve]).await;
+    (config.cancels_abandoned_operations, config.core.max_outstanding_bytes) = (true, 1);
+    let client = Client::new(config).unwrap();
+    let unanswered =
+        client.start_operation(build_get(UNANSWERED_KEY), Options::with_timeout(10 * OPTIONS.timeout));
+    assert_eq!(client.put_object(build_put(1)).await.unwrap_err().code, ErrorCode::RetryLater);
+    drop(unanswered);
+    let start_time = Instant::now();
+    while let Err(error) = client.put_object(build_put(1)).await {
+        assert!(start_time.elapsed() < OPTIONS.timeout / 3, "{error:?}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
     }
 }

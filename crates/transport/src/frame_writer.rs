@@ -62,6 +62,10 @@ pub fn encode_frame<T: Serialize + ?Sized>(message: &T, buffer: &mut Vec<u8>) {
 pub struct FrameSender(Arc<Queue>);
 
 impl FrameSender {
+    pub fn is_closed(&self) -> bool {
+        self.0.state.lock().unwrap().is_closed
+    }
+
     /// Queues `message` and returns the size of its frame. Never blocks.
     pub fn send_message<T: Serialize + ?Sized>(&self, message: &T) -> Result<usize, SendError> {
         self.append_frame(message, self.0.capacity_bytes)

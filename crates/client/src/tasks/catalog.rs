@@ -10,7 +10,7 @@ use zonemeta_protocol::{
 use super::context::Context;
 use super::event::{Event, Step};
 use super::replies::{expect_control_response, expect_entry};
-use crate::errors::{build_no_such_bucket, build_outcome_unknown, build_protocol_error};
+use crate::errors::{build_outcome_unknown, build_protocol_error};
 use crate::routing::call::{CallRequest, CallResult};
 
 pub(crate) enum CatalogTask {
@@ -19,9 +19,6 @@ pub(crate) enum CatalogTask {
         stripe_count: Option<u16>,
         creation_token: u64,
         options: BucketOptions,
-    },
-    GetBucket {
-        bucket: String,
     },
     /// Holds the buckets of the pages so far.
     ListBuckets(Vec<BucketSummary>),
@@ -51,7 +48,6 @@ impl CatalogTask {
             CatalogTask::ListBuckets(buckets) => ControlRequest::ListBuckets {
                 start_after: buckets.last().map(|bucket| bucket.name.clone()).unwrap_or_default(),
             },
-            CatalogTask::GetBucket { bucket } => ControlRequest::GetBucket { name: bucket.clone() },
         }
     }
 
@@ -72,9 +68,6 @@ impl CatalogTask {
                 }
                 Output::Buckets(std::mem::take(buckets))
             }
-            CatalogTask::GetBucket { bucket } => Output::Bucket(
-                summarize_bucket(expect_entry(result.reply)?).ok_or_else(|| build_no_such_bucket(bucket))?,
-            ),
         };
         Ok(Some(output))
     }
@@ -100,7 +93,7 @@ fn expect_entries(result: CallResult) -> Result<Vec<CatalogEntry>, Error> {
     }
 }
 
-fn summarize_bucket(entry: CatalogEntry) -> Option<BucketSummary> {
+pub(super) fn summarize_bucket(entry: CatalogEntry) -> Option<BucketSummary> {
     let info = entry.current?;
     Some(BucketSummary {
         name: entry.name,

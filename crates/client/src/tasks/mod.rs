@@ -1,6 +1,7 @@
 //! One state machine per kind of operation. A task starts calls and catalog lookups, and consumes their
 //! results until it has an output.
 
+mod bucket_summary;
 mod call;
 mod catalog;
 pub(crate) mod context;

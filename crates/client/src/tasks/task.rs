@@ -7,6 +7,7 @@ use zonemeta_protocol::{
     ScanKind, WriteTarget,
 };
 
+use super::bucket_summary::BucketSummaryTask;
 use super::call::CallTask;
 use super::catalog::CatalogTask;
 use super::context::Context;
@@ -35,6 +36,7 @@ pub(crate) enum Task {
     Purge(Box<PurgeTask>),
     Locate(LocateTask),
     Ping(PingTask),
+    BucketSummary(BucketSummaryTask),
     Call(CallTask),
     Catalog(CatalogTask),
     Deletion(DeletionTask),
@@ -122,7 +124,7 @@ impl Task {
             Operation::PurgeBucket { bucket, deleted } => {
                 Task::Purge(Box::new(PurgeTask::new(bucket, *deleted)))
             }
-            Operation::GetBucket { bucket } => Task::Catalog(CatalogTask::GetBucket { bucket }),
+            Operation::GetBucket { bucket } => Task::BucketSummary(BucketSummaryTask::new(bucket)),
             Operation::CreateBucket { bucket, stripe_count, options } => {
                 let creation_token = core_context.random.random();
                 Task::Catalog(CatalogTask::CreateBucket { bucket, stripe_count, creation_token, options })
@@ -158,6 +160,7 @@ impl Task {
             Task::Purge(task) => task.handle_event(context, event),
             Task::Locate(task) => task.handle_event(context, event),
             Task::Ping(task) => task.handle_event(context, event),
+            Task::BucketSummary(task) => task.handle_event(context, event),
             Task::Call(task) => task.handle_event(context, event),
             Task::Catalog(task) => task.handle_event(context, event),
             Task::Deletion(task) => task.handle_event(context, event),

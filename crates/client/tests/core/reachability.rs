@@ -105,3 +105,27 @@ fn suspect_leader_promptly_after_partition_has_delayed_its_only_answer() {
     let answer_read = |_, _| Some(Ok(Reply::Record(None)));
     run_operation(&mut harness, build_slot_read(0), &build_large_map(3), answer_read).unwrap();
 }
+
+#[test]
+fn get_bucket_without_controller_only_if_shard_confirms_it() {
+    // The client has cached ID 1.
+    let get_bucket = |current_id| {
+        let mut harness = Harness::new();
+        let mut entry = build_entry(&[1], Some(2));
+        entry.current.as_mut().unwrap().is_versioned = true;
+        harness.submit(Operation::GetBucket { bucket: BUCKET.into() });
+        while let Some(sent) = harness.wait_for_request() {
+            let result = match sent.request.body {
+                RequestBody::Shard(ShardId(0 | 1), _) => Err(Rejection::NotLeader { leader: None }),
+                RequestBody::Shard(..) if sent.get_bucket_id() == current_id => Ok(Reply::Record(None)),
+                RequestBody::Shard(..) => Err(Rejection::BucketDeleted),
+                _ => Ok(Reply::CachedBucket(Some(Box::new(entry.clone())))),
+            };
+            harness.answer(&sent, result);
+        }
+        harness.results.pop_front().unwrap().0
+    };
+    assert!(matches!(get_bucket(1), Ok(Output::Bucket(bucket)) if !bucket.versioning));
+    assert!(matches!(get_bucket(2), Ok(Output::Bucket(bucket)) if bucket.versioning));
+    assert_eq!(get_bucket(3).unwrap_err().code, ErrorCode::RetryLater);
+}

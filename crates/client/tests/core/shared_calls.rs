@@ -5,17 +5,21 @@ use crate::harness::*;
 #[test]
 fn keep_retry_budget_during_gets_of_missing_bucket() {
     let mut harness = Harness::new();
-    for _ in 0..100 {
-        harness.submit(Operation::GetObject { bucket: "missing".into(), key: KEY.into() });
-        harness.answer_in_rounds(|sent| match sent.request.body {
-            RequestBody::GetCachedBucket { .. } => Ok(Reply::CachedBucket(None)),
-            _ => Ok(build_entry_reply(CatalogEntry::default())),
-        });
-        assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
+    for _ in 0..3 {
+        for _ in 0..100 {
+            harness.submit(Operation::GetObject { bucket: "missing".into(), key: KEY.into() });
+            harness.answer_in_rounds(|sent| match sent.request.body {
+                RequestBody::GetCachedBucket { .. } => Ok(Reply::CachedBucket(None)),
+                _ => Ok(build_entry_reply(CatalogEntry::default())),
+            });
+            assert_eq!(harness.take_error().code, ErrorCode::NoSuchBucket);
+        }
+        harness.submit(build_put(None));
+        harness.answer_next(1, Err(OVERLOADED));
+        let retry = harness.wait_for_request().expect("the put is retried");
+        harness.answer(&retry, Ok(COMMITTED));
+        harness.take_output();
     }
-    harness.submit(build_put(None));
-    harness.answer_next(1, Err(OVERLOADED));
-    assert!(harness.wait_for_request().is_some(), "{:?}", harness.results);
 }
 
 #[test]
@@ -40,9 +44,10 @@ fn handle_input_without_operations_in_time_independent_of_earlier_calls() {
         harness.submit_with_options(get, build_options(10, 1, RetryPolicy::Immediate));
         harness.advance_time(20);
         assert_eq!(harness.results.len(), call_count + 1);
+        let late = harness.take_request(1);
         let measure_inputs = |_| {
             let start_time = std::time::Instant::now();
-            (0..10).for_each(|_| harness.core.handle_timers(harness.get_now()));
+            (0..10).for_each(|_| harness.answer(&late, Ok(Reply::Record(None))));
             start_time.elapsed()
         };
         (0..200).map(measure_inputs).min().unwrap()

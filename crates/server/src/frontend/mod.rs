@@ -51,7 +51,8 @@ impl Frontend {
     pub fn start_threads(settings: FrontendSettings) -> anyhow::Result<Arc<Frontend>> {
         let start_thread = |index| {
             let runtime = build_runtime()?;
-            let client = runtime.block_on(async { Client::new(settings.client.clone()) })?;
+            let config = ClientConfig { cancels_abandoned_operations: true, ..settings.client.clone() };
+            let client = runtime.block_on(async { Client::new(config) })?;
             let (handle, thread_client) = (runtime.handle().clone(), client.clone());
             spawn_thread(format!("frontend-{index}"), move || {
                 let _cache = zonemeta_memory::ThreadCache::enable_cache();

@@ -13,7 +13,7 @@ use crate::system::resources::build_node_settings;
 /// Every node is a client of the controller. If it is slow, this limits their handshakes to 200 per second.
 const RECONNECT_DELAY_PER_NODE: Duration = Duration::from_millis(5);
 
-/// Starts one thread per worker, and returns the client of the first.
+/// Starts one thread per worker, and returns a client for the node's own requests, whose limits no caller can exhaust.
 pub(crate) fn start_node_frontend(
     process: Arc<ProcessState>,
     listener: TcpListener,
@@ -26,8 +26,9 @@ pub(crate) fn start_node_frontend(
         failed_handshakes: process.metrics.failed_handshakes.clone(),
     })?;
     frontend.threads[0].runtime.spawn(crate::monitoring::clock_error::log_clock_errors(process.clone()));
-    frontend.serve_http(listener, process)?;
-    Ok(frontend.threads[0].client.clone())
+    frontend.serve_http(listener, process.clone())?;
+    let _runtime = frontend.threads[0].runtime.enter();
+    Ok(Client::new(build_client_config(&process))?)
 }
 
 /// The node's own address comes first, so that a starting cluster does not converge on one seed.

@@ -121,6 +121,10 @@ impl CallerConnection {
 }
 
 impl ReplySink for ResponseQueue {
+    fn is_closed(&self) -> bool {
+        self.0.is_closed()
+    }
+
     fn send_reply(&self, now: MonotonicTime, request: ForwardedRequest, reply: Reply) {
         // The load keeps the threads from writing to one cache line.
         if !self.1.has_served_request.load(Ordering::Relaxed) && is_from_shard(&reply) {
