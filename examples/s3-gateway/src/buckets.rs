@@ -16,7 +16,7 @@ use crate::gateway::Gateway;
 const CACHE_LIFETIME: Duration = Duration::from_secs(5);
 const MAX_PAGE_BUCKETS: i32 = 10_000;
 
-/// Keeps object requests away from the controller, which serves `get_bucket`.
+/// Saves a `get_bucket` per object request.
 pub type VersioningCache = Mutex<HashMap<String, CachedVersioning>>;
 
 #[derive(Clone, Copy)]

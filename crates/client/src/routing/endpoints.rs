@@ -23,9 +23,9 @@ impl Router {
 
     /// Returns whether the call must wait, instead of sending its request to `peer`, which is suspect or not connected.
     pub(super) fn wait_for_endpoint(&mut self, key: CallKey, peer: PeerIndex) -> bool {
+        self.peers.allow_reconnect(&mut self.core_context, peer);
         // If all members have refused the handshake, the call's own dial returns that error.
         if self.have_all_endpoints_refused() {
-            self.peers.allow_reconnect(&mut self.core_context, peer);
             self.start_search(key, self.peers[peer].next_dial_at);
         } else if self.peers.is_suspect(peer) {
             self.probe_suspect_endpoints();
