@@ -1,0 +1,41 @@
+# Immediate retries behind a long queue
+
+Found by the project's own benchmark. In `congestion-immediate.toml`, throughput fell to zero and stayed there after the overload.
+**It now recovers by itself, but the first three or four seconds after the surge's first still have no success.**
+
+## Cause and fix
+
+Immediate retries may not wait, so only Nagle's algorithm limits their packets, and the queue is proportional to the connections
+in use. With 4,860 connections it held 36,000 packets, a round trip of 6 s. An operation needs two round trips within 2 s.
+
+Each zone has a replica of every shard. From late answers of two zones until a timely one, such a client now sends everything to
+one zone, whose followers relay it. No attempt is delayed or dropped. One run each, on a busy machine:
+
+| Attempt | Seconds without a success |
+|---|---|
+| Nagle's algorithm at the nodes too | 27 |
+| And one zone | 20. Suspicion spread the requests over all zones again |
+| And starting once the window is full, with fewer heartbeats and frames | 8 |
+| And no suspicion for 2 s | 3 |
+| And holding responses until the connection's next request | 3, and a fifth of the later throughput; removed |
+| Kept: a timely answer ends it, and suspicion waits 5 s | 4. The earlier attempts also relayed on a healthy network |
+
+## Result
+
+Three runs of `7ecefc1` on four cores of a quiet machine, without a violation. Of the header:
+
+| Expectation | Result |
+|---|---|
+| Normal within 5 s | Met. `a15339d` had no success 7 s after the overload |
+| Throughput above 80% of its best | **Missed.** 3 or 4 s of none, then rising to between 8,100 and 9,400 of 10,800 operations/s |
+| Under 1% time out | **Missed:** 64 to 66%, from 94% |
+
+The cost falls on clients with immediate retries: if the chosen zone fails meanwhile, they fail over after 5 s.
+Test: `send_immediate_calls_through_one_zone_until_an_answer_is_timely`.
+
+## What remains
+
+The round trip passes TCP's retransmission timeout within 0.3 s, and the needless copies and their acknowledgements take seconds to
+drain. The queue peaks at 9,000 packets, and settles at 3,100. Clients that always used one zone peaked at 5,100 and had no second
+without a success, but they would relay two thirds of all requests on a healthy network. One connection per client would need relays
+over two hops. Only the workload shows this: the client tests' network model has no Nagle's algorithm.

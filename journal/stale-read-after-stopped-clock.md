@@ -1,0 +1,65 @@
+# Stale reads after a pause that stopped the clocks
+
+Found by an independent model-run fault test. A leader was paused for a second with its clocks stopped, as hypervisors
+do. It then answered `no_such_key` for puts that its successor had acknowledged.
+
+## Cause and fix
+
+A lease alone confirmed an answer, and by the stopped clock the lease was still valid. The guarantees assumed that away,
+and the simulator's pauses never stopped a clock.
+
+Every answer now follows a round or a commit that began after its request arrived. The rounds existed for slow networks,
+where each write also had one. A write's own commit now confirms it, and only an answer without a commit waits for a round.
+Leases remain for what may be wrong at no risk: ignoring candidates, and `is_serving`.
+
+Tests: `refuse_every_object_request_after_pause_with_stopped_clocks`, `refuse_catalog_read_after_pause_with_stopped_clocks`
+and `reject_repeated_write_whose_round_fails_during_lease` failed before. The simulator now stops clocks, and finds the old
+rule (`read-under-lease`) in 31 seeds.
+
+## Other places
+
+These arguments come from reading the code. 2,000 seeds passed with 4,159 faults that stop clocks.
+
+| Place | Result |
+|---|---|
+| Joint configurations, tails | A round needs a quorum of each half, which meets every election's. A voter raises its term before it votes, with or without rows |
+| Standbys | They answer only after their survey. An absent candidate needs both, so one that was rolled back cannot hide its election |
+| Transfers, splits | An ordered transfer fails all rounds. The range and a proposed split are checked again after the round |
+| The read pool | A job starts after the round, and its result is dropped with the term |
+| Support, the wait at a start | They now only prevent needless elections |
+| Suspensions, surveys | Timers decide when to ask and to suspend. The proofs are nonces and durable verdicts |
+| Outcome expiry | A stopped clock retains outcomes longer. An expiry is committed before it is reported |
+| Client caches | None expires by time. `no_such_bucket` needs a confirmed read of the catalog |
+| Garbage's grace period | A stopped clock lengthens it. A running one [could use it up](grace-period-during-outage.md) |
+| The fence after `admin recover` | It measured absence with this clock. Rounds do not help, because two former voters confirm each other |
+
+## Cost
+
+A lookup takes a round trip between zones. An outcome lookup that fences, a garbage acknowledgement and a bucket's change take two.
+No format changed. Three alternating runs of `a15339d` and `7ecefc1`, which has other fixes too, on 32 AMD EPYC cores, with three
+workloads at a time on separate cores. The host starved the first run of `a15339d`, which is left out. No history had a violation.
+
+| Workload | Figure | Before | After | Header |
+|---|---|---|---|---|
+| `zone-loss.toml` | Lookup p50; p99 | 2.7; 6 ms | 6 to 7; 12 to 14 ms | Met |
+| | Write p99; CPU per operation | 12 to 14 ms; 63 µs | 11 to 14 ms; 65 to 66 µs | |
+| `retry-storm.toml` | Lookup p99 from 50 s | 11 ms | 18 to 19 ms | Met |
+| `long-round-trip.toml` | Success; p99 | 100%; 1.2 s | The same | Met |
+| `congestion.toml` | Success | 100% | 98.6 to 98.7% | **Missed: 99%** |
+| | Lookup p50; write p50 | 5; 27 ms | 222 to 225; 224 to 227 ms | |
+
+## Why congestion costs more
+
+The first guess was that the client's window took the round for a queue. It does not: it subtracts the node's service time. A packet
+capture showed one pure TCP acknowledgement from the node for each request. Linux sends it when an answer takes over 40 ms, which a
+round over a congested path always does. A request then costs four packets instead of three, which sustains the queue. The burst needs
+10,300 packets/s of 12,000, and heartbeats took 1,050, peer frames about 1,000 and the probes about 600.
+
+| Change, one run each on a busy machine | Success |
+|---|---|
+| None | 94.6%; 91% in the burst |
+| Frames up to 200 ms apart behind a shared queue | 97.1% |
+| Also heartbeats up to 120 ms apart | 99.4%, which the runs above did not repeat |
+
+Both are kept. They delay commits and the detection of loss while all links queue, also for minutes after all routes have become longer.
+Answering within 40 ms was not tried: by estimate, it needs an almost empty queue at 99% utilization.
