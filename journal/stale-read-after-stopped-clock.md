@@ -61,5 +61,9 @@ round over a congested path always does. A request then costs four packets inste
 | Frames up to 200 ms apart behind a shared queue | 97.1% |
 | Also heartbeats up to 120 ms apart | 99.4%, which the runs above did not repeat |
 
-Both are kept. They delay commits and the detection of loss while all links queue, also for minutes after all routes have become longer.
+Both are kept. They delay commits and the detection of loss while all of a node's links queue, also for minutes after all routes have become longer.
 Answering within 40 ms was not tried: by estimate, it needs an almost empty queue at 99% utilization.
+
+At `7ecefc1` both rules applied only while every node queued. `keep_serving_when_machines_run_out_of_packets`, in which single machines
+saturate, then fell to 89.8% against its limit of 90%, and five seeds of that run gave 68 to 93%. Applied to any node whose own links
+all queue, the rules give 94 to 97%; the heartbeats alone give 93 to 98%. Shorter-lived reports of congestion gave 70%.

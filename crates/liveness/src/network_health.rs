@@ -52,11 +52,9 @@ impl NetworkHealth {
         }
     }
 
-    /// Heartbeats yield packets to requests while every link of this node and of all its live peers queues.
-    pub fn compute_heartbeat_interval(&self, peers: &[PeerView]) -> Duration {
-        let peer_delays = peers.iter().filter(|peer| peer.is_live).map(|peer| peer.local_delay);
-        (2 * peer_delays.fold(self.local_delay, Duration::min))
-            .clamp(HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL)
+    /// Heartbeats yield packets to requests while every link of this node queues.
+    pub fn compute_heartbeat_interval(&self) -> Duration {
+        (2 * self.local_delay).clamp(HEARTBEAT_INTERVAL, MAX_HEARTBEAT_INTERVAL)
     }
 
     pub fn update_congestion(&mut self, now: MonotonicTime, peers: &[PeerView]) {
@@ -77,19 +75,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn space_heartbeats_only_while_every_live_node_queues() {
-        for (local_ms, peer_ms, expected_ms) in [(0, 100, 50), (100, 0, 50), (40, 100, 80), (900, 900, 120)] {
+    fn space_heartbeats_while_every_link_queues() {
+        for (local_ms, expected_ms) in [(0, 50), (40, 80), (900, 120)] {
             let health =
                 NetworkHealth { local_delay: Duration::from_millis(local_ms), ..NetworkHealth::default() };
-            let peer = PeerView {
-                is_live: true,
-                local_delay: Duration::from_millis(peer_ms),
-                ..PeerView::default()
-            };
-            assert_eq!(
-                health.compute_heartbeat_interval(&[peer, PeerView::default()]).as_millis(),
-                expected_ms
-            );
+            assert_eq!(health.compute_heartbeat_interval().as_millis(), expected_ms);
         }
     }
 

@@ -175,7 +175,7 @@ impl Liveness {
             self.round_count += 1;
             self.update_peers(now.monotonic);
             self.update_network_health(now.monotonic);
-            self.next_round_at = now.monotonic + self.network.compute_heartbeat_interval(&self.view.peers);
+            self.next_round_at = now.monotonic + self.network.compute_heartbeat_interval();
             self.update_local_health(now.monotonic);
             self.shedding
                 .record_round(self.workers.iter().any(|worker| worker.is_overloaded), &self.view.peers);

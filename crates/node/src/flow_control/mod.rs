@@ -31,7 +31,7 @@ const MAX_CLIENT_DELAY_LEVEL: f64 = 0.67;
 const INTERVAL_PER_QUEUEING_DELAY: u32 = 2;
 /// A request waits for up to one interval in each direction between its leader and a follower.
 const MAX_NETWORK_INTERVAL: Duration = Duration::from_millis(72);
-/// Applies while both nodes queue on all their links. Their frames then compete with the clients' requests.
+/// Applies while either node queues on all its links. Its frames then compete with the clients' requests.
 const MAX_SHARED_QUEUE_INTERVAL: Duration = Duration::from_millis(200);
 /// That interval plus twice the queueing delay stays below this. Behind a longer queue, requests fail by their timeouts.
 const MAX_SHARED_QUEUE_LATENCY: Duration = Duration::from_millis(500);
@@ -42,7 +42,7 @@ pub(crate) fn compute_cycle_interval(load: f64) -> Duration {
 
 /// Returns the lowest interval between frames to `peer`.
 pub(crate) fn compute_frame_interval(view: &LivenessView, peer: &PeerView) -> Duration {
-    let shared_queue_interval = (INTERVAL_PER_QUEUEING_DELAY * view.local_delay.min(peer.local_delay))
+    let shared_queue_interval = (INTERVAL_PER_QUEUEING_DELAY * view.local_delay.max(peer.local_delay))
         .min(MAX_SHARED_QUEUE_INTERVAL)
         .min(MAX_SHARED_QUEUE_LATENCY.saturating_sub(2 * peer.queueing_delay));
     compute_network_interval(peer.queueing_delay).max(shared_queue_interval)
@@ -90,7 +90,7 @@ mod tests {
     #[test]
     fn space_frames_furthest_behind_a_shared_queue_of_moderate_length() {
         for (local_ms, peer_ms, expected_ms) in
-            [(10, 10, 20), (100, 0, 72), (0, 100, 72), (100, 100, 200), (600, 600, 72)]
+            [(10, 10, 20), (100, 0, 200), (0, 100, 200), (100, 100, 200), (600, 600, 72)]
         {
             let [local_delay, peer_delay] = [local_ms, peer_ms].map(Duration::from_millis);
             let view = LivenessView { local_delay, ..LivenessView::default() };
