@@ -6,7 +6,7 @@
 //! - **Liveness.** A peer has failed once it is silent for longer than the observed delay explains.
 //! - **Support.** A node that supports a peer promises, until the support expires, neither to vote nor to
 //!   campaign in shards where it has bound that peer's term to the support's epoch. Expired support never
-//!   resumes under the same epoch. Leaders build their read leases from these promises.
+//!   resumes under the same epoch. Leaders build their leases from these promises.
 //! - **Witnesses.** A node remembers how far each peer's log was durable. A peer whose disk has since lost
 //!   that position learns so before anyone accepts a message from it.
 
