@@ -24,6 +24,8 @@ const MIN_PACKING_GAIN_DIVISOR: usize = 32;
 const MAX_LZ4_RATIO: usize = 256;
 /// Hashes and IDs do not compress, so after a block on which LZ4 saves less than an eighth, this many are not tried.
 const COMPRESSION_BACKOFF_BLOCK_COUNT: usize = 31;
+/// [`list_possible_blocks`] may miss a longer block, because it keeps the starts of only two such windows in memory.
+const SEARCH_WINDOW_BYTES: usize = 200 << 10;
 
 fn create_hasher(table_id: u64, offset: u64) -> crc32fast::Hasher {
     crc32fast::Hasher::new_with_initial((table_id as u32).wrapping_mul(0x9E37_79B1) ^ offset as u32)
@@ -64,18 +66,23 @@ pub fn find_block_end(table_id: u64, offset: u64, bytes: &[u8]) -> Option<usize>
 /// block's start, and each start and end can be compared by what that difference becomes at the end of `bytes`.
 pub fn list_possible_blocks(table_id: u64, offset: u64, bytes: &[u8]) -> Vec<Range<usize>> {
     let (mut hasher, mut starts, mut extents) = (crc32fast::Hasher::new(), HashMap::new(), Vec::new());
+    let mut previous_starts = HashMap::new();
     let advance_difference = |hasher: &crc32fast::Hasher, checksum: u32, position: usize| {
         let mut difference = crc32fast::Hasher::new_with_initial(hasher.clone().finalize() ^ checksum);
         difference.combine(&crc32fast::Hasher::new_with_initial_len(0, (bytes.len() - position) as u64));
         difference.finalize()
     };
     for (position, &[encoding, ref checksum @ ..]) in bytes.array_windows::<TRAILER_BYTES>().enumerate() {
+        if position.is_multiple_of(SEARCH_WINDOW_BYTES) {
+            std::mem::swap(&mut starts, &mut previous_starts);
+            starts.clear();
+        }
         let initial = compute_checksum(table_id, offset + position as u64, &[]);
         starts.insert(advance_difference(&hasher, initial, position), position);
         hasher.update(&[encoding]);
         if encoding & !SEQUENCES_FLAG <= PACKED_ENCODING
-            && let Some(&start) =
-                starts.get(&advance_difference(&hasher, u32::from_le_bytes(*checksum), position + 1))
+            && let difference = advance_difference(&hasher, u32::from_le_bytes(*checksum), position + 1)
+            && let Some(&start) = starts.get(&difference).or_else(|| previous_starts.get(&difference))
         {
             extents.push(start..position + TRAILER_BYTES);
         }
