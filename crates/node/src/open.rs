@@ -152,6 +152,7 @@ fn recover_node(
     let create_worker = |(index, (replicas, standbys))| {
         let mut context = create_context(liveness.get_view(), rng.random());
         context.claims = claims.clone();
+        Standbys::claim_archives(&standbys, &context);
         context.tombstones = tombstones.clone();
         context.rollback = RollbackChecks::new(
             incarnation.nonce,

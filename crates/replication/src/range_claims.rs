@@ -11,10 +11,11 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
 use zonemeta_protocol::{Position, PositionRange, ShardId};
-use zonemeta_storage::{Engine, StorageError, StorageResult};
+use zonemeta_storage::{Engine, KeySpan, StorageError, StorageResult};
 
 pub(crate) use self::old_rows::OldRows;
 use crate::replica_rows::load_replicas;
+use crate::rollback::ReplicaKey;
 
 /// Shared by the workers of a node. No request takes the lock.
 #[derive(Default)]
@@ -22,6 +23,8 @@ pub struct RangeClaims {
     ranges: Mutex<BTreeMap<ShardId, PositionRange>>,
     /// Locked after `ranges`.
     old_rows: Mutex<OldRows>,
+    /// By standby, the rows of the archived entries that it retains. Locked after `ranges`, and before `old_rows`.
+    archives: Mutex<BTreeMap<ReplicaKey, KeySpan>>,
 }
 
 impl RangeClaims {
@@ -36,7 +39,11 @@ impl RangeClaims {
         })?;
         let descriptors = replicas.into_iter().map(|(header, _)| header.descriptor);
         let ranges = descriptors.map(|descriptor| (descriptor.id, descriptor.range)).collect();
-        Ok(RangeClaims { ranges: Mutex::new(ranges), old_rows: Mutex::new(old_rows) })
+        Ok(RangeClaims {
+            ranges: Mutex::new(ranges),
+            old_rows: Mutex::new(old_rows),
+            archives: Mutex::default(),
+        })
     }
 
     pub(crate) fn lock_ranges(&self) -> MutexGuard<'_, BTreeMap<ShardId, PositionRange>> {
@@ -45,6 +52,10 @@ impl RangeClaims {
 
     pub(crate) fn lock_old_rows(&self) -> MutexGuard<'_, OldRows> {
         self.old_rows.lock().expect("a panic aborts the process")
+    }
+
+    pub(crate) fn lock_archives(&self) -> MutexGuard<'_, BTreeMap<ReplicaKey, KeySpan>> {
+        self.archives.lock().expect("a panic aborts the process")
     }
 
     pub fn has_old_rows(&self) -> bool {

@@ -73,6 +73,37 @@ fn hand_archived_entries_to_returning_voter_after_power_loss() {
 }
 
 #[test]
+fn hand_off_archived_entries_after_read_errors_have_passed() {
+    for is_restarted in [false, true] {
+        let Outage { mut cluster, leader, follower, standbys, .. } = start_with_standbys(force_checkpoints);
+        cluster[follower].power_off();
+        write_large_records(&mut cluster, 300);
+        for node_id in standbys {
+            damage_archives(&cluster, node_id);
+            if is_restarted {
+                cluster[node_id].cycle_power();
+            }
+            cluster.run_for(2 * SECOND);
+            cluster[node_id].disk.engines.borrow().values().for_each(|engine| engine.clear_damage());
+        }
+        cluster[leader].wipe_disk();
+        assert_recovery_without_standbys(&mut cluster);
+    }
+}
+
+#[test]
+fn erase_damaged_archive_once_two_voters_have_its_entries() {
+    let Outage { mut cluster, follower, standbys, .. } = start_with_standbys(force_checkpoints);
+    cluster[follower].power_off();
+    write_large_records(&mut cluster, 100);
+    damage_archives(&cluster, standbys[0]);
+    cluster.run_for(SECOND);
+    assert!(cluster.is_ready(standbys[0]));
+    assert_recovery_without_standbys(&mut cluster);
+    assert_eq!(cluster[standbys[0]].get_node().unwrap().engine.list_damaged_spans(), []);
+}
+
+#[test]
 fn archive_nothing_before_version_6() {
     let Outage { mut cluster, follower, .. } =
         start_with_standbys(|settings| settings.initial_cluster_version = 5);

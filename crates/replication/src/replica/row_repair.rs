@@ -112,17 +112,17 @@ fn copy_changes_within(
 }
 
 impl ReplicaContext {
-    /// Repairs the parts of `damaged_spans` that belong to no replica. Their only rows are tombstones of replicas.
-    /// Returns the number of parts.
+    /// Repairs the parts of `damaged_spans` that belong to no replica or standby. Their only rows are tombstones of
+    /// replicas. Returns the number of parts.
     pub fn erase_unclaimed_spans(&self, damaged_spans: Vec<KeySpan>) -> StorageResult<usize> {
-        let ranges = self.claims.lock_ranges();
+        let (ranges, archives) = (self.claims.lock_ranges(), self.claims.lock_archives());
         let claimed_spans = ranges.iter().flat_map(|(&shard_id, range)| {
             let families = [row_keys::REPLICA_FAMILY, row_keys::SHARD_FAMILY, row_keys::TAIL_ARCHIVE_FAMILY];
             let own_spans = families.map(|family| row_keys::build_shard_span(family, shard_id));
             own_spans.into_iter().chain(row_keys::iter_position_spans(range))
         });
         let mut builder = WriteBatchBuilder::default();
-        let parts = subtract_spans(damaged_spans, claimed_spans.collect());
+        let parts = subtract_spans(damaged_spans, claimed_spans.chain(archives.values().cloned()).collect());
         if !parts.is_empty() {
             self.claims.lock_old_rows().erase_all_ranges(&mut builder);
         }

@@ -40,6 +40,11 @@ impl Standbys {
         self.unsynced_write_number = Some(1);
     }
 
+    /// Call before any worker runs, so that none erases the recovered entries as unclaimed rows.
+    pub fn claim_archives(&self, context: &ReplicaContext) {
+        context.claims.lock_archives().extend(self.by_shard.values().filter_map(Standby::find_archive_claim));
+    }
+
     /// `message.to` must be the ID of a standby.
     pub fn handle_message(&mut self, context: &mut ReplicaContext, message: ShardMessage) {
         let (shard_id, from, to) = (message.shard_id, message.from, message.to);

@@ -7,7 +7,7 @@ use zonemeta_protocol::{
     ClusterMap, DiskFullness, ERA_SHIFT, MonotonicTime, NodeId, Position, ShardId, StandbyInspection,
     VERSION_6,
 };
-use zonemeta_storage::StorageResult;
+use zonemeta_storage::{KeySpan, StorageResult};
 
 use super::{StandbyAppend, StandbyResponse};
 use crate::archive::EntryArchive;
@@ -200,10 +200,18 @@ impl Standby {
     }
 
     pub(super) fn update_archive(&mut self, context: &ReplicaContext) -> StorageResult<()> {
-        let key = self.get_key();
+        let (key, mut claimed_spans) = (self.get_key(), context.claims.lock_archives());
         self.archive.update_rows(context, key, &self.log, self.base_index, self.vote_state.commit_index)?;
         self.log.truncate_prefix(self.archive.last_index);
+        claimed_spans.remove(&key);
+        claimed_spans.extend(self.find_archive_claim());
         Ok(())
+    }
+
+    /// Returns `None` if the standby retains no archived entry.
+    pub(super) fn find_archive_claim(&self) -> Option<(ReplicaKey, KeySpan)> {
+        let (key, retained) = (self.get_key(), EntryArchive { base_index: self.base_index, ..self.archive });
+        (!retained.is_empty()).then(|| (key, retained.build_span(key)))
     }
 
     /// Call once a later standby of the shard has replaced this one.

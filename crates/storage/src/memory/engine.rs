@@ -109,6 +109,11 @@ impl MemoryEngine {
         self.lock_state().damaged_spans.push(span);
     }
 
+    /// Makes the damaged rows that no write has replaced readable again, as when a read error passes.
+    pub fn clear_damage(&self) {
+        self.lock_state().damaged_spans.clear();
+    }
+
     /// Keeps the flushed writes and a random prefix, often empty, of the others.
     pub fn simulate_crash(&self) {
         let state = &mut *self.lock_state();
