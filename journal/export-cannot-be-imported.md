@@ -10,7 +10,7 @@ floor to 2^52 would have let a restored bucket repeat its source's versions. The
 
 **Other places.**
 
-- `create_bucket` of such an existing name now answers `bucket_exists`. Creating one still needs another name.
+- `create_bucket` of such an existing name now answers `bucket_exists`. For a new cluster, see [restore-stops-at-legacy-name.md](restore-stops-at-legacy-name.md).
 - After an import of a revision 2^44 above the floor, a bucket assigned versions that it would not import. It now accepts any up to its shard's counter.
 - The largest record takes about 2.3 MB of the 8 MiB that a line may have.
 

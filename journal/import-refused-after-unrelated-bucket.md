@@ -10,9 +10,7 @@
 version 10, and the source's version 20 kept its bytes. A bucket that an import creates is above all of its source's versions, but one that
 exists already is not. A bucket with a base below 2^45 that has imported locations therefore reports a counter of 2^45 at its deletion. That happens once per name.
 
-**Open.** If the source itself has a floor of 2^45 or more, and the target bucket was created by hand with about the same floor, the error remains.
-Adding 2^45 at every such deletion would use up the name after 256 of them. A flag in the catalog entry would fix it, but that type is
-released, on the wire and on disk. `known_issue_import_collected_bytes_of_a_deleted_bucket_with_the_floor_of_its_source` shows it.
+That was not enough: see [recreated-bucket-imports-collected-bytes.md](recreated-bucket-imports-collected-bytes.md).
 
 **Cost.** After a bucket that imported locations, the name's versions continue above 2^45.
 

@@ -6,7 +6,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::limits::{
     MAX_IMPORTED_COUNTER, MAX_INTEGER, MAX_PAGE_ENTRIES, MAX_RESTORED_VERSION_FLOOR, MAX_STRIPE_COUNT,
-    MAX_STRIPE_DEPTH, validate_new_bucket_name, validate_range,
+    MAX_STRIPE_DEPTH, MIN_RESTORED_VERSION_FLOOR, validate_new_bucket_name, validate_range,
 };
 use zonemeta_protocol::{
     BucketId, BucketInfo, BucketLayout, BucketOptions, CONTROLLER_COUNTS_PER_ERA, CatalogEntry,
@@ -45,6 +45,8 @@ impl Counters {
 #[derive(Default)]
 pub(crate) struct Catalog {
     pub counters: Counters,
+    /// The last counters below cluster version 6. Zero in a cluster that started at that version.
+    pub legacy_counters: Counters,
     /// The era to which [`Catalog::recover_entry`] has moved every entry.
     pub era: u64,
     entries: BTreeMap<String, CatalogEntry>,
@@ -125,7 +127,11 @@ impl Catalog {
         if entry.current.is_some() || is_duplicate {
             return Ok(None);
         }
-        validate_new_bucket_name(name)?;
+        // An export can hold a name that only 0.1.0 accepted.
+        if options.version_floor < MIN_RESTORED_VERSION_FLOOR {
+            validate_new_bucket_name(name)?;
+        }
+        self.record_legacy_imports(&mut entry);
         let parameter = format!("the count of deleted buckets named {name:?}");
         validate_range(&parameter, entry.deleted.len(), 0, MAX_DELETED_BUCKETS_PER_NAME - 1)?;
         validate_range("the count of buckets ever created", self.counters.last_bucket_id, 0, u32::MAX - 1)?;
@@ -208,6 +214,7 @@ impl Catalog {
     ) -> Option<CatalogEntry> {
         let mut entry = self.get_entry(name);
         let index = entry.deleted.iter().position(|bucket| bucket.layout.bucket_id == bucket_id)?;
+        self.record_legacy_imports(&mut entry);
         let created_at = &mut entry.deleted[index].created_at;
         if *created_at > now {
             // A clock that was ahead dated the bucket, so its age counts from here.
@@ -234,6 +241,17 @@ impl Catalog {
                 self.entries.get(name)?.deleted.iter().find(|bucket| bucket.layout.bucket_id == bucket_id)?;
             Some(Operation::PurgeBucket { bucket: name.to_owned(), deleted: Box::new(deleted.clone()) })
         })
+    }
+
+    /// Below cluster version 6, shards did not record whether a bucket has imported locations, so each counts as having
+    /// done so. Call before changing an entry without a current bucket.
+    fn record_legacy_imports(&self, entry: &mut CatalogEntry) {
+        let Counters { catalog_version, last_bucket_id, .. } = self.legacy_counters;
+        let is_legacy = entry.version <= catalog_version
+            || entry.deleted.first().is_some_and(|bucket| bucket.layout.bucket_id.0 <= last_bucket_id);
+        if is_legacy && entry.current.is_none() && entry.get_max_deleted_version() > 0 {
+            entry.purged.max_version = entry.purged.max_version.max(MIN_RESTORED_VERSION_FLOOR);
+        }
     }
 
     fn assign_version(&mut self, entry: CatalogEntry) -> CatalogEntry {

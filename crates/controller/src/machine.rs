@@ -10,7 +10,7 @@ use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_rang
 use zonemeta_protocol::{
     BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, Error,
     MonotonicTime, Operation, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange, Rejection,
-    Reply, ShardId, ShardRequest, SigningKey, codec,
+    Reply, ShardId, ShardRequest, SigningKey, VERSION_6, codec,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, ReplyId, StateMachine};
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
@@ -200,6 +200,9 @@ impl ControlMachine {
             }
             ControlRequest::GetBucket { name } => (name, None),
             ControlRequest::CreateBucket { name, stripe_count, creation_token, options } => {
+                if context.cluster_version < VERSION_6 {
+                    catalog.legacy_counters = catalog.counters;
+                }
                 let created_at = context.get_timestamp();
                 let mut entry =
                     catalog.create_bucket(name, *stripe_count, *creation_token, *options, created_at)?;
@@ -296,6 +299,7 @@ impl ControlMachine {
         self.settings = stored.settings;
         self.cluster_version = self.cluster_version.max(stored.cluster_version.unwrap_or_default());
         (self.catalog.era, self.reconciliation.completed_era) = stored.eras;
+        self.catalog.legacy_counters = stored.legacy_counters;
         self.pending_fences.extend(stored.pending_fences);
         self.topology.insert_changes(stored.map_changes);
         for entry in stored.entries {

@@ -119,9 +119,7 @@ impl ObjectMachine {
         };
         if !is_accepted {
             return Ok(self.record_failure(evaluation, WriteFailure::NotImported));
-        } else if !import.restore_deleted
-            && self.may_be_removed(evaluation, &related.removals, record.version)
-        {
+        } else if !import.restore_deleted && self.may_be_removed(evaluation, &related.removals, import) {
             return Ok(self.record_failure(evaluation, WriteFailure::MayBeCollected));
         }
 
@@ -169,16 +167,21 @@ impl ObjectMachine {
         Ok(self.record_outcome(evaluation, outcome, Vec::new()))
     }
 
-    /// Whether this cluster may have deleted `version`, or collected bytes of it.
-    fn may_be_removed(&self, evaluation: &Evaluation<'_>, removals: &Removals, version: u64) -> bool {
-        let write = evaluation.write;
+    /// Whether this cluster may have deleted the version of `import`, or collected bytes of it.
+    fn may_be_removed(
+        &self,
+        evaluation: &Evaluation<'_>,
+        removals: &Removals,
+        import: &ImportedVersion,
+    ) -> bool {
+        let (write, version) = (evaluation.write, import.record.version);
         // Disk format 4 did not record which garbage was acknowledged.
         let is_legacy_version = write.bucket_created_at_ms < self.clock.time.wall.upgraded_at_ms
             && version <= write.version_base + self.legacy_version_counter;
         removals.is_released
             || removals.is_version_deleted
             || is_legacy_version
-            || (write.is_recreated && version <= write.version_base)
+            || (write.is_recreated && import.may_overlap_deleted_bucket(write.version_base))
             || self.buckets.retention.is_discarded(evaluation.position)
     }
 }

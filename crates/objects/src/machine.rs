@@ -293,6 +293,16 @@ impl ObjectMachine {
                 state: BucketState::Fenced,
                 ..
             } => self.probe_bucket(context, reply_id, layout),
+            ShardRequest::SetBucketState {
+                layout, attempt: PROBE_ATTEMPT, state: BucketState::Open, ..
+            } => {
+                self.advance_clock(context);
+                for stripe in layout.iter_stripe_ranges() {
+                    self.extend_retention(context, &stripe.start);
+                }
+                self.seal_full_proposal();
+                self.report_bucket(context, reply_id, layout);
+            }
             ShardRequest::SetBucketState { layout, attempt, state, .. } => {
                 self.set_bucket_status(layout, BucketStatus { attempt, state });
                 self.report_bucket(context, reply_id, layout);

@@ -6,6 +6,7 @@
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use zonemeta_protocol::limits::MIN_RESTORED_VERSION_FLOOR;
 use zonemeta_protocol::{
     BucketLayout, BucketState, CatalogSummary, DiskFullness, Position, STRIPE_PREFIX_BYTES, Timestamp,
     VERSION_6, codec,
@@ -25,8 +26,6 @@ pub(crate) const ROW_KEY_SUFFIX: u8 = 0;
 const MAX_PERMANENT_TOMBSTONE_BYTES: u64 = 256 << 10;
 /// Imports postpone the deadline in steps of the outcome retention divided by this, so few of them write the row.
 const DEADLINE_STEPS_PER_RETENTION: u64 = 8;
-/// Above every version of a source bucket without a `version_floor`.
-const MAX_FOREIGN_VERSION: u64 = 1 << 45;
 
 type StripePrefix = [u8; STRIPE_PREFIX_BYTES];
 
@@ -107,10 +106,10 @@ impl RetentionTable {
     }
 
     /// Returns the least counter that a deletion of the bucket may report. Its tombstones go with it, so its successor
-    /// must refuse by version whatever can share bytes with its imports.
+    /// must refuse whatever can share bytes with its imports.
     pub fn compute_min_reported_counter(&self, layout: BucketLayout) -> u64 {
         if self.iter_states(layout).any(|state| state.usage.has_foreign_locations) {
-            MAX_FOREIGN_VERSION
+            MIN_RESTORED_VERSION_FLOOR
         } else {
             0
         }
@@ -219,7 +218,7 @@ impl ObjectMachine {
     }
 
     pub(crate) fn record_imported_locations(&mut self, evaluation: &Evaluation<'_>) {
-        if evaluation.write.version_base < MAX_FOREIGN_VERSION {
+        if evaluation.write.version_base < MIN_RESTORED_VERSION_FLOOR {
             let mut state = self.buckets.retention.get_state(evaluation.position);
             state.usage.has_foreign_locations = true;
             self.set_stripe_state(evaluation.context, evaluation.position, state);

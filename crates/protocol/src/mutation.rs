@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{deserialize_metadata, deserialize_truncated};
-use crate::limits::{MAX_INTEGER, MAX_LOCATION_COUNT, MAX_PART_COUNT, validate_range};
+use crate::limits::{
+    MAX_INTEGER, MAX_LOCATION_COUNT, MAX_PART_COUNT, MIN_RESTORED_VERSION_FLOOR, validate_range,
+};
 use crate::record::{
     estimate_location_bytes, estimate_metadata_bytes, validate_checksum, validate_locations,
     validate_metadata,
@@ -154,6 +156,14 @@ impl Mutation {
 }
 
 impl ImportedVersion {
+    /// Whether a deleted bucket with versions up to `max_version` can have held this version or its bytes. The source of
+    /// that bucket's imports can retain their bytes in any later version, and so can a cluster restored from it.
+    pub fn may_overlap_deleted_bucket(&self, max_version: u64) -> bool {
+        let Record { version, content, .. } = &self.record;
+        let may_share_bytes = max_version > 0 && max_version.max(*version) >= MIN_RESTORED_VERSION_FLOOR;
+        *version <= max_version || (may_share_bytes && !content.locations.is_empty())
+    }
+
     fn validate(&self) -> Result<(), Error> {
         let Record { version, revision, modified_at, content } = &self.record;
         validate_range("version", *version, 1, MAX_INTEGER)?;

@@ -11,6 +11,7 @@ use crate::{
 };
 
 /// No deletion has this attempt. A request to fence it changes nothing, and only checks whether the bucket is empty.
+/// A request to open it extends the retention of the bucket's tombstones, as an import does. 0.2.0 ignores both.
 pub const PROBE_ATTEMPT: u64 = 0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +35,8 @@ pub struct WriteRequest {
     pub is_versioned: bool,
     /// [`crate::CatalogEntry::signature`]. A deleted bucket executes no write, and ignores it.
     pub signature: BucketSignature,
-    /// Whether a deleted bucket of the name can have held versions up to `version_base`.
+    /// Whether a deleted bucket of the name can have held the imported version or its bytes. A client of 0.2.0 sets it
+    /// after any deleted bucket.
     pub is_recreated: bool,
     /// [`crate::BucketInfo::created_at`] in Unix seconds for an import, and 0 otherwise.
     pub bucket_created_at_s: u32,

@@ -9,13 +9,14 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use zonemeta_client::{Client, Completion, Options};
 use zonemeta_protocol::limits::{MAX_RESTORED_VERSION_FLOOR, validate_range};
 use zonemeta_protocol::{BucketOptions, Error, ErrorCode, Mutation, Operation, Output, WriteTarget};
 
 use super::format::{Bucket, Line, LineReader, Object};
 use super::progress::Progress;
+use super::retention::extend_retention;
 use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient};
 use crate::output::{print_json, print_line, print_notice};
 use crate::session::Session;
@@ -47,10 +48,13 @@ pub async fn import_objects(session: &Session, arguments: ImportArguments) -> Re
         path => Box::new(File::open(path).with_context(|| format!("cannot open {path:?}"))?),
     };
     let (sender, completions) = mpsc::unbounded_channel();
+    let current_bucket = watch::Sender::default();
+    tokio::spawn(extend_retention(session.client.clone(), current_bucket.subscribe()));
     let mut importer = Importer {
         client: session.client.with_timeout(timeout),
         options: Options::with_timeout(timeout),
         restore_deleted: arguments.restore_deleted,
+        current_bucket,
         sender,
         completions,
         window: VecDeque::new(),
@@ -109,6 +113,8 @@ struct Importer {
     client: Client,
     options: Options,
     restore_deleted: bool,
+    /// That of the latest `object` line.
+    current_bucket: watch::Sender<String>,
     sender: mpsc::UnboundedSender<Completion>,
     completions: mpsc::UnboundedReceiver<Completion>,
     /// In file order. The first is unfinished.
@@ -166,6 +172,9 @@ impl Importer {
 
     fn submit_object(&mut self, line_number: u64, size_bytes: usize, object: Object) -> Result<()> {
         let (bucket, key, version) = object.into_import(self.restore_deleted);
+        if *self.current_bucket.borrow() != bucket {
+            self.current_bucket.send_replace(bucket.clone());
+        }
         let key_hash =
             usize::from(BuildHasherDefault::<DefaultHasher>::new().hash_one((&bucket, &key)) as u16);
         while self.key_counts[key_hash] >= MAX_IN_FLIGHT_PER_KEY {

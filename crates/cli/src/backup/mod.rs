@@ -4,6 +4,7 @@ mod export;
 mod format;
 mod import;
 mod progress;
+mod retention;
 
 use std::time::Duration;
 

@@ -258,3 +258,24 @@ fn keep_each_directory_in_one_shard_and_export_the_stripe_depth() {
     let exported = run_line(&cluster, &format!("export - --bucket {bucket}")).expect_success();
     assert!(exported.contains(r#""stripe_depth":1"#), "{exported}");
 }
+
+#[test]
+fn refuse_any_version_with_locations_after_a_restored_bucket_was_deleted() {
+    let (cluster, bucket) = (get_shared_cluster(), crate::http::generate_bucket_name());
+    let build_export = |source_floor: u64| {
+        let bucket_line = json!({"bucket": {"name": bucket, "version_floor": source_floor + (1 << 45)}});
+        format!("{bucket_line}\n{}", format_object(&bucket, "a", source_floor + 1))
+    };
+    import_text(&cluster, build_export(0), "").expect_success();
+    for line in [format!("delete {bucket} a"), format!("bucket delete {bucket}")] {
+        run_line(&cluster, &line).expect_success();
+    }
+    import_text(&cluster, build_export(1 << 46), "").expect_failure(4, "--restore-deleted");
+}
+
+#[test]
+fn restore_a_bucket_whose_name_is_no_longer_valid() {
+    let line = json!({"bucket": {"name": "photos-.old", "version_floor": 1_u64 << 45}});
+    let text = format!("{line}\n{}", format_object("photos-.old", "a", 1));
+    assert_eq!(import_text(&get_shared_cluster(), text, "").expect_json()["imported_count"], 1);
+}

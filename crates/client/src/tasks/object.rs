@@ -171,7 +171,7 @@ impl ObjectTask {
                 is_versioned: bucket.is_versioned,
                 signature: entry.signature,
                 is_recreated: matches!(&**mutation, Mutation::Import(import)
-                    if import.record.version <= entry.get_max_deleted_version()),
+                    if import.may_overlap_deleted_bucket(entry.get_max_deleted_version())),
                 bucket_created_at_s: match **mutation {
                     Mutation::Import(_) => u32::try_from(bucket.created_at.0 / 1000).unwrap_or(u32::MAX),
                     _ => 0,

@@ -98,6 +98,35 @@ fn raise_cluster_version_for_good_once_every_node_supports_it() {
 }
 
 #[test]
+fn assume_that_a_bucket_from_before_the_upgrade_has_imported_locations() {
+    let mut controller = Controller::new(3);
+    let [deleted_id, purged_id, current_id] =
+        ["deleted", "purged", "current"].map(|name| controller.create_bucket(name, 1));
+    let purge_bucket = |controller: &mut Controller, name: &str, bucket_id| {
+        controller.run_deletion(name, bucket_id, true);
+        controller.now.wall_ms += 1;
+        let (name, horizon_ms, used_times) = (name.to_owned(), controller.now.wall_ms, Box::default());
+        let request = ControlRequest::PurgeBucket { name, bucket_id, horizon_ms, used_end_ms: 1, used_times };
+        assert_eq!(controller.fetch_entry(request).deleted, []);
+    };
+    controller.run_deletion("deleted", deleted_id, true);
+    purge_bucket(&mut controller, "purged", purged_id);
+    for node_id in (1..=3).map(NodeId) {
+        let node = Some(NodeReport { max_version: VERSION_6, ..NodeReport::default() });
+        let report = LoadReport { node_id, node, ..LoadReport::default() };
+        controller.execute_placement(PlacementRequest::Report(report)).unwrap();
+    }
+    controller.fetch_status(PlacementRequest::ChangeCluster(ClusterChange::SetVersion(VERSION_6)));
+    controller.change_leader(3);
+    purge_bucket(&mut controller, "current", current_id);
+    let later_id = controller.create_bucket("later", 1);
+    purge_bucket(&mut controller, "later", later_id);
+    let max_versions = ["deleted", "purged", "current", "later", "unused"]
+        .map(|name| controller.fetch_entry(build_create(name, 2)).get_max_deleted_version());
+    assert_eq!(max_versions, [1 << 45, 1 << 45, 1 << 45, VERSION_COUNTER, 0]);
+}
+
+#[test]
 fn merge_descriptors_in_any_order() {
     let (expected, history) = build_split_history(50);
     for stride in [1, 3, 7, 49, 99] {

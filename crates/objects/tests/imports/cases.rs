@@ -57,9 +57,36 @@ fn refuse_a_later_version_with_bytes_that_a_deleted_bucket_had_imported() {
 
 /// The source has a floor of 2^45 or more, and the deleted bucket was created with no higher one.
 #[test]
-#[should_panic(expected = "collected bytes were imported")]
-fn known_issue_import_collected_bytes_of_a_deleted_bucket_with_the_floor_of_its_source() {
+fn refuse_collected_bytes_of_a_deleted_bucket_with_the_floor_of_its_source() {
     import_collected_bytes_into_recreated_bucket(RESTORED_FLOOR);
+}
+
+#[test]
+fn refuse_collected_bytes_of_a_deleted_bucket_from_a_cluster_that_was_restored_from_it() {
+    // The floor is just high enough for the import to be valid.
+    let (mut bucket, version) = (Bucket::new(false, MAX_IMPORTED_COUNTER), RESTORED_FLOOR + 1);
+    bucket.put_volumes(KEY, &[1]);
+    bucket.delete_key(KEY, None);
+    bucket.collect_garbage();
+    bucket.recreate_bucket();
+    assert_eq!(bucket.import_version(KEY, &build_import(version, version, 1, &[1])), Refused);
+    assert_eq!(bucket.import_version(KEY, &build_import(version, version, 1, &[])), Imported);
+}
+
+/// `recreate_bucket` chooses the base as a controller of 0.2.0 did.
+#[test]
+#[should_panic(expected = "collected bytes were imported")]
+fn known_issue_import_collected_bytes_into_a_bucket_that_the_previous_release_recreated() {
+    let mut bucket = Bucket::new(false, 0);
+    bucket.shard.cluster_version = MIN_WIRE_VERSION;
+    bucket.import_version(KEY, &build_import(10, 10, 10, &[1]));
+    bucket.delete_key(KEY, None);
+    bucket.collect_garbage();
+    bucket.shard.change_leader();
+    bucket.recreate_bucket();
+    bucket.shard.cluster_version = VERSION_6;
+    let result = bucket.import_version(KEY, &build_import(20, 20, 20, &[1]));
+    assert_eq!(result, Refused, "collected bytes were imported");
 }
 
 #[test]

@@ -84,3 +84,21 @@ fn record_a_collection_for_the_previous_release_below_cluster_version_6() {
     bucket.collect_garbage();
     assert_eq!(read_bounds(&bucket), [0, u64::MAX]);
 }
+
+#[test]
+fn keep_all_tombstones_while_an_import_into_other_shards_continues() {
+    let (mut bucket, import) = (Bucket::new(false, RESTORED_FLOOR), build_import(1, 1, 1, &[]));
+    bucket.delete_key("key", None);
+    delete_long_keys(&mut bucket, 0..300);
+    let (position, layout) = (Position::from_slot(0), bucket.get_layout());
+    let extension =
+        ShardRequest::SetBucketState { position, layout, attempt: PROBE_ATTEMPT, state: BucketState::Open };
+    for _ in 0..5 {
+        bucket.shard.run_ticks(RETENTION_MS / 1000 - 10);
+        bucket.shard.change_leader();
+        bucket.shard.execute_request(extension.clone()).unwrap();
+    }
+    assert_eq!(["key", "other"].map(|key| bucket.import_version(key, &import)), [Skipped, Imported]);
+    bucket.shard.run_ticks(2 * RETENTION_MS / 1000);
+    assert_eq!(bucket.shard.count_tombstones(), 0);
+}
