@@ -22,6 +22,8 @@ pub(super) struct DamageState {
     /// What the replicas may request until the next tick. Negative after a request beyond that.
     credit_bytes: i64,
     first_shard_index: usize,
+    /// Whether a replica has migrated here since the latest pass. It may have the state of a repair that has ended.
+    pub has_migrated_replica: bool,
     /// Only those that this worker repairs. Another worker may never see them.
     pub span_count: usize,
     /// Those of them that no voter has.
@@ -46,7 +48,8 @@ impl Worker {
     fn repair_damaged_spans(&mut self) -> StorageResult<()> {
         self.damage.check_at = self.context.now.monotonic + CHECK_INTERVAL;
         let spans = self.context.engine.list_damaged_spans();
-        if spans.is_empty() && self.damage.span_count == 0 {
+        let has_migrated_replica = std::mem::take(&mut self.damage.has_migrated_replica);
+        if spans.is_empty() && self.damage.span_count == 0 && !has_migrated_replica {
             return Ok(());
         }
         let mut span_count = 0;

@@ -202,6 +202,7 @@ impl Worker {
         shard.replica.enter_worker(&mut self.context);
         self.migrations.phase = Phase::Restating { write_number: self.context.log_write_number };
         self.migrations.received_count += 1;
+        self.damage.has_migrated_replica = true;
         assert!(self.shards.insert(shard_id, shard).is_none(), "worker {} has shard {shard_id}", self.index);
         self.node.assignment.assign_shard(shard_id, self.index);
         self.update_shard(shard_id, |shard, context, _| shard.replica.handle_liveness_change(context));

@@ -261,3 +261,20 @@ fn fetch_no_rows_while_the_write_buffers_are_full() {
     cluster[damaged].disk.set_engine_faults(EngineFaults::default());
     cluster.assert_recovery();
 }
+
+#[test]
+fn keep_leadership_after_replica_migrates_as_its_repair_ends() {
+    let (mut cluster, [damaged, ..]) = Cluster::start_with(0, |settings| settings.worker_count = 2);
+    cluster.put_value(SHARD, "key", 1);
+    cluster.run_for(10 * SECOND);
+    let rule = cluster.network.hold_messages(SHARD, Kind::RowResponse);
+    let span = row_keys::iter_position_spans(&cluster.read_descriptor(SHARD).range).next().unwrap();
+    cluster[damaged].disk.engines.borrow().values().for_each(|engine| engine.damage_span(span.clone()));
+    cluster.wait_for_failover(SHARD, damaged);
+    cluster.network.remove_rule(rule);
+    cluster.wait_until("the rows are repaired", |cluster| list_damaged_spans(cluster, damaged).is_empty());
+    assert!(crate::migrations::start_migration(&mut cluster, damaged));
+    cluster.wait_until("leadership has returned", |cluster| cluster.find_leader(SHARD) == Some(damaged));
+    assert_eq!(cluster.sum_statistic(&[damaged], |statistics| statistics.migration_count), 1);
+    cluster.assert_throughout(5 * SECOND, "the leader stays", |c| c.find_leader(SHARD) == Some(damaged));
+}
