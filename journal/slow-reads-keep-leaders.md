@@ -18,8 +18,8 @@ A worker reports the state of its read jobs (`read_progress.rs`). The disk is sl
 A transfer waits for the mutations in progress, which may wait for a read that never ends. A leader with a slow disk now orders it after the phase's timeout if its log is fully applied and replicated.
 Raft is safe whenever a campaign starts, and those mutations are answered as after a failover.
 
-A follower reads nothing, and a single probe read is fast under a rate limit. Leaders therefore return after 60 s, and each failed return doubles that, up to 16 minutes. The penalty ends if half of the peers are slow too,
-so that an overload of all disks does not leave one idle.
+A follower reads nothing, and a single probe read is fast under a rate limit. Leaders therefore return after 60 s, and each failed return doubles that, up to 16 minutes. No penalty starts while half of the peers are slow too,
+and it [ends early only if all are](slow-reads-alternate-leaders.md).
 
 ## Wrong guesses
 

@@ -48,10 +48,12 @@ impl DiskHealth {
 
     pub fn update_reads(&mut self, now: MonotonicTime, are_slow: bool, peers: &[PeerView]) {
         let live_peers = peers.iter().filter(|peer| peer.is_live);
-        if 2 * live_peers.clone().filter(|peer| peer.disk.is_slow).count() >= live_peers.count() {
-            // The reads overload the peers too, which need this disk's share back.
+        let slow_count = live_peers.clone().filter(|peer| peer.disk.is_slow).count();
+        let live_count = live_peers.count();
+        if slow_count == live_count {
+            // The reads overload every disk. With a fast peer, ending the penalty would start transfers to this node.
             self.read_penalty_until = self.read_penalty_until.min(now);
-        } else if are_slow {
+        } else if are_slow && 2 * slow_count < live_count {
             if now >= self.read_penalty_until {
                 let is_repeated = now - self.read_penalty_until < MAX_READ_PENALTY;
                 self.read_penalty = (2 * u32::from(is_repeated) * self.read_penalty)

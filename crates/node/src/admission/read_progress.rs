@@ -20,6 +20,7 @@ pub(crate) struct ReadProgress {
     fast_job_finished_at: MonotonicTime,
     /// Whether a request has expired in a state machine's queue since `progressed_at`.
     has_blocked_request: bool,
+    ticked_at: MonotonicTime,
 }
 
 impl ReadProgress {
@@ -44,6 +45,13 @@ impl ReadProgress {
 
     pub fn record_expired_request(&mut self) {
         self.has_blocked_request = self.job_count > 0;
+    }
+
+    /// Call at each tick. A late one shows that the process did not run, which is no evidence against the disk.
+    pub fn exclude_pause(&mut self, now: MonotonicTime) {
+        if now - std::mem::replace(&mut self.ticked_at, now) >= SLOW_LATENCY {
+            (self.progressed_at, self.fast_job_finished_at) = (now, now);
+        }
     }
 
     pub fn get_state(&self, now: MonotonicTime) -> ReadState {

@@ -47,6 +47,7 @@ impl Worker {
         self.update_write_pressure()?;
         self.batching.handle_tick(self.node.settings.busy_message_count);
         self.effect_buffer.adjust_limits(now);
+        self.effect_buffer.read_progress.exclude_pause(now);
         self.tick_rollback_checks();
         self.update_disk_fullness();
         self.send_report();

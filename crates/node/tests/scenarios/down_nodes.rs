@@ -197,6 +197,50 @@ fn move_leaders_from_node_whose_reads_hang() {
     }
 }
 
+fn set_read_latency(cluster: &mut Cluster, node_id: NodeId, latency: Duration) {
+    let faults = EngineFaults { would_block_probability: 1.0, ..Default::default() };
+    cluster[node_id].disk.set_engine_faults(faults);
+    cluster[node_id].conditions.read_latency = latency;
+}
+
+fn submit_gets(cluster: &mut Cluster, node_id: NodeId) {
+    for index in 0..20 {
+        cluster.submit_request(node_id, SHARD, cluster.build_get(SHARD, &format!("key-{index}")));
+    }
+}
+
+#[test]
+fn move_leader_once_while_two_nodes_read_slowly() {
+    let (mut cluster, [first, second, _]) = Cluster::start();
+    cluster.put_value(SHARD, "key", 1);
+    cluster.run_for(10 * SECOND);
+    let term = cluster.get_term(first);
+    [first, second].into_iter().for_each(|node_id| set_read_latency(&mut cluster, node_id, 3 * SECOND));
+    for _ in 0..8 {
+        let leader = cluster.wait_for_leader(SHARD);
+        submit_gets(&mut cluster, leader);
+        cluster.run_for(4 * SECOND);
+    }
+    assert_eq!(cluster.get_term(first), term + 1);
+}
+
+#[test]
+fn return_leaders_to_node_that_was_paused_during_reads() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    cluster.put_value(SHARD, "key", 1);
+    // The reads take 300 ms, apart from the pause.
+    set_read_latency(&mut cluster, leader, 3300 * MILLISECOND);
+    submit_gets(&mut cluster, leader);
+    cluster.run_for(100 * MILLISECOND);
+    cluster[leader].conditions.is_paused = true;
+    cluster.run_for(3 * SECOND);
+    cluster[leader].conditions.is_paused = false;
+    cluster.run_for(300 * MILLISECOND);
+    cluster[leader].conditions.read_latency = STEP;
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.find_leader(SHARD), Some(leader));
+}
+
 #[test]
 fn serve_reads_while_every_quorum_has_hung_flushes() {
     let stop_node: fn(&mut Cluster, NodeId) = |cluster, node_id| cluster[node_id].power_off();
