@@ -204,3 +204,21 @@ fn refuse_imports_into_reopened_bucket_also_in_child_of_missed_split() {
     reconcile_shard(&mut shard, Reconciliation { position: start, ..build_reconciliation_with_bucket(1, 1) });
     assert_refusal(&mut shard);
 }
+
+#[test]
+fn reject_reads_of_deleted_bucket_while_reconciliation_is_in_flight() {
+    for shard_era in [0, 1] {
+        let mut shard = Shard::new();
+        if shard_era == 0 {
+            shard.execute_request(build_state_change(1, Deleted)).unwrap();
+        } else {
+            shard.put_object("key", &[]);
+            recover_shard(&mut shard);
+            shard.run_ticks(2);
+        }
+        let mut request = build_reconciliation(shard_era, 1);
+        request.catalog.deleted_ids = BucketIdSet::from_iter([LAYOUT.bucket_id]);
+        shard.submit_request(ShardRequest::Reconcile(Box::new(request)));
+        assert_eq!(shard.execute_request(build_get("key")), Err(Rejection::BucketDeleted));
+    }
+}
