@@ -9,7 +9,7 @@ failed with `timed out reading the bucket catalog`.
 
 **Fix.** The node stores its copy in the file `catalog`, on the background pool, within a second of a change, or every 40 s at 200,000
 names. A stale copy is as safe after a restart as before: shards reject the ID of a deleted bucket, and [of a lost one](recover-splits-bucket.md).
-A missing or unreadable file is an empty copy.
+The latter [needs cluster version 6](stored-catalog-keeps-lost-bucket.md), and so does the file. A missing or unreadable file is an empty copy.
 
 A bucket that was created just before all nodes lost power may be in no copy, and still needs the controller.
 

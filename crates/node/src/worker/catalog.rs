@@ -8,7 +8,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use zonemeta_controller::CatalogCache;
-use zonemeta_protocol::{CatalogEntry, ControlRequest, MonotonicTime, NodeId, Operation, RequestBody};
+use zonemeta_protocol::{
+    CatalogEntry, ControlRequest, MonotonicTime, NodeId, Operation, RequestBody, VERSION_6,
+};
 
 use super::{NodeContext, Worker};
 use crate::effect::JobResult;
@@ -76,6 +78,10 @@ impl Worker {
 
     /// Call on worker 0, about once a second.
     pub(super) fn store_catalog(&mut self) {
+        // Before this version, shards accept a bucket that a recovery has lost, and only a restart removes its entry.
+        if self.context.cluster_version < VERSION_6 {
+            return;
+        }
         let (now, copy) = (self.context.now.monotonic, &mut self.catalog);
         if !copy.has_unstored_changes || now < copy.write_at || copy.is_writing.swap(true, Ordering::AcqRel) {
             return;
