@@ -25,12 +25,14 @@ fn build_child_rows(
 }
 
 impl Worker {
-    pub(super) fn inspect_replica(&self, shard_id: ShardId) -> Result<Reply, Rejection> {
+    pub(super) fn inspect_replica(&mut self, shard_id: ShardId) -> Result<Reply, Rejection> {
         let replica = self.shards.get(&shard_id).map(|shard| &shard.replica);
         // The node has the replica, but a split, a migration or a recovery has yet to start it.
         if replica.is_none() && self.context.claims.has_claim(shard_id) {
             return Err(RETRY_REJECTION);
         }
+        // The answer arrives before the order, which a follower refuses while it has a leader.
+        replica.inspect(|replica| replica.check_bound_leader(&mut self.context));
         let standby = self.find_node_standby(shard_id);
         Ok(Reply::Inspection(Box::new(Replica::inspect_node(&self.context, shard_id, replica, standby))))
     }

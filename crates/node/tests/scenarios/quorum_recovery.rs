@@ -528,3 +528,81 @@ fn refuse_recovery_with_quorum_or_invalid_order() {
     [leader, successor].into_iter().for_each(|node_id| cluster[node_id].power_on());
     cluster.assert_recovery();
 }
+
+/// Recovers the shard from `first`, and then from `second`, whose node never learned of that. Returns the version of
+/// one put after each recovery. `first` is down afterwards.
+fn recover_twice_into_same_era(cluster: &mut Cluster, [first, second, wiped]: [NodeId; 3]) -> [u64; 2] {
+    cluster.run_for(SECOND);
+    cluster[second].power_off();
+    cluster[wiped].wipe_disk();
+    recover_shard(cluster, SHARD, [first, second, wiped]);
+    let lost_version = put_version(cluster, SHARD, "lost");
+    cluster[first].power_off();
+    cluster[wiped].wipe_disk();
+    cluster[second].power_on();
+    cluster.run_for(MIN_RECOVERY_SILENCE);
+    recover_shard(cluster, SHARD, [second, first, wiped]);
+    [lost_version, put_version(cluster, SHARD, "lost")]
+}
+
+#[test]
+fn keep_later_of_two_recoveries_into_same_era() {
+    let [wiped, lower, higher] = NODE_IDS;
+    for nodes in [[lower, higher, wiped], [higher, lower, wiped]] {
+        let (mut cluster, _) = Cluster::start();
+        recover_twice_into_same_era(&mut cluster, nodes);
+        assert_eq!(cluster.read_descriptor(SHARD).get_era(), 1);
+        cluster.put_values(SHARD, 5, 1);
+        cluster[nodes[0]].power_on();
+        cluster.run_for(5 * SECOND);
+        cluster.assert_shard_recovery(SHARD);
+    }
+}
+
+#[test]
+#[should_panic(expected = "repeats a lost version")]
+fn known_issue_repeat_versions_of_recovery_that_no_running_node_knows() {
+    let [lost_version, version] = recover_twice_into_same_era(&mut Cluster::start().0, NODE_IDS);
+    assert!(version > lost_version, "{version} repeats a lost version");
+}
+
+#[test]
+fn recover_from_follower_whose_leader_has_moved_away() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    let added = cluster.add_node(leader);
+    cluster.put_values(SHARD, 5, 1);
+    cluster.run_for(SECOND);
+    cluster.network.isolate_replica(SHARD, third);
+    cluster.reconfigure_shard(SHARD, ShardChange::StartMove(ReplicaMove { from: leader, to: added }));
+    cluster.wait_until("the move has ended", |cluster| cluster.find_replica(leader, SHARD).is_none());
+    [added, successor].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    cluster.network.remove_all_rules();
+    let order = build_order(&mut cluster, SHARD, [third, added, successor]);
+    let order = RecoveryOrder { inspected_nodes: cluster.list_node_ids(), ..order };
+    cluster.run_for(10 * MILLISECOND);
+    assert_eq!(send_order(&mut cluster, third, order), Ok(Reply::RecoveryStarted));
+    cluster.assert_shard_recovery(SHARD);
+}
+
+#[test]
+fn keep_rows_of_missed_split_when_recovery_replaces_parent() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.put_values_on_both_sides(1);
+    cluster.run_for(SECOND);
+    let lag = cluster.network.isolate_replica(SHARD, third);
+    cluster.network.isolate_replica(CHILD, third);
+    cluster.split_shard();
+    let descriptor = cluster.read_descriptor(CHILD);
+    cluster[leader].wipe_disk();
+    recover_shard(&mut cluster, SHARD, [successor, leader, third]);
+    cluster.network.remove_rule(lag);
+    cluster.wait_until("the parent is replaced", |cluster| {
+        cluster.find_replica(third, SHARD).is_some_and(|replica| replica.descriptor.get_era() == 1)
+    });
+    cluster.run_for(2 * SECOND);
+    cluster[third].cycle_power();
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.has_record(third, UPPER_KEY));
+    let query = Box::new(OldRowsOrder { descriptor, other_voters: None });
+    assert_eq!(cluster.call_worker(third, RequestBody::RecoverOldRows(query)), Ok(Reply::Done));
+}

@@ -4,6 +4,8 @@
 //! parent replica has skipped through a snapshot. A voter may be needed to elect the leader that sends those, so a
 //! candidate can create it too.
 
+use bytes::Bytes;
+use zonemeta_protocol::PositionRange;
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::{JobOutput, JobResult, Replica, TailMessage};
@@ -68,6 +70,7 @@ impl Replica {
         source: &ReplicaHeader,
     ) -> StorageResult<Option<Replica>> {
         let is_new_shard = previous.is_none();
+        let previous_machine_state = previous.as_deref().and_then(Replica::find_row_machine_state);
         let member = source.membership.find_member(replica_id);
         if member.is_none_or(|member| member.disk_id != context.disk_id)
             || previous.is_some_and(|previous| previous.commit_known_splits(&source.split_entries))
@@ -76,7 +79,7 @@ impl Replica {
         }
         let header = ReplicaHeader { replica_id, is_installing: true, ..source.clone() };
         let applied = AppliedState::default();
-        if !claim_empty_range(context, &header, &applied, is_new_shard)? {
+        if !claim_empty_range(context, &header, &applied, is_new_shard, previous_machine_state)? {
             return Ok(None);
         }
         let recovered = RecoveredReplica::new(header, applied, VoteState::default(), LogStore::default());
@@ -117,7 +120,8 @@ impl Replica {
     }
 }
 
-/// Replaces the shard's claim by the range of `header`, erases the rows of both, and writes the replica's own rows.
+/// Replaces the shard's claim by the range of `header`, erases that range, and writes the replica's own rows. The rest
+/// of the claim belongs to the children of missed splits, and becomes old rows if `previous_machine_state` is set.
 /// Returns false and changes nothing if another shard claims a part of the range, or if `is_new_shard` and a split
 /// has just created the shard.
 pub(super) fn claim_empty_range(
@@ -125,6 +129,7 @@ pub(super) fn claim_empty_range(
     header: &ReplicaHeader,
     applied: &AppliedState,
     is_new_shard: bool,
+    previous_machine_state: Option<Bytes>,
 ) -> StorageResult<bool> {
     let (shard_id, range) = (header.descriptor.id, &header.descriptor.range);
     let mut ranges = context.claims.lock_ranges();
@@ -134,17 +139,17 @@ pub(super) fn claim_empty_range(
     {
         return Ok(false);
     }
-    let mut erased = header.descriptor.clone();
-    if let Some(previous) = ranges.insert(shard_id, range.clone()) {
-        erased.range.end = erased.range.end.max(previous.end);
+    let mut builder = WriteBatchBuilder::default();
+    if let Some(previous) = ranges.insert(shard_id, range.clone()).filter(|claim| claim.end > range.end) {
+        let remainder = PositionRange { start: range.end.clone(), end: previous.end };
+        context.release_rows(remainder, previous_machine_state, &mut builder);
     }
     context.engine.discard_staging(shard_id.0);
-    let mut builder = WriteBatchBuilder::default();
     header.put_row(&mut builder);
     applied.put_row(shard_id, &mut builder);
     ChangeHistory::new(header.replica_id, None).put_row(shard_id, &mut builder);
     context.claims.lock_old_rows().remove_range(range, &mut builder);
-    for (start, end) in row_keys::list_spans(&erased) {
+    for (start, end) in row_keys::list_spans(&header.descriptor) {
         builder.delete_range(&start, &end);
     }
     context.engine.write(&[builder.take_batch()])?;

@@ -8,19 +8,24 @@
 use bytes::Bytes;
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_range};
 use zonemeta_protocol::{
-    DiskId, ERA_SHIFT, MissedSplit, NodeId, NodeInspection, PositionRange, RecoveryOrder, ReplicaInspection,
-    ShardDescriptor, ShardId, StandbyInspection, VoterIdentity,
+    DiskId, ERA_SHIFT, MIN_RECOVERY_SILENCE, MissedSplit, NodeId, NodeInspection, PositionRange,
+    RecoveryOrder, ReplicaInspection, ShardDescriptor, ShardId, StandbyInspection, VoterIdentity,
 };
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::{ChildReplica, Replica};
 use crate::log_record::EntryId;
 use crate::membership::{Member, Membership, Role};
+use crate::message::Body;
 use crate::replica_rows::{AppliedState, INITIAL_ENTRY, ReplicaHeader};
 use crate::{ReplicaContext, row_keys};
 
 /// A replica number has 48 bits.
 const MAX_ERA: u64 = u16::MAX as u64;
+/// The offsets at which an era can start. Those of 0.2.0 are lower, and bit 31 of a replica number marks a standby.
+const ERA_OFFSETS: std::ops::Range<u64> = 1 << 24..1 << 30;
+/// Exceeds the replica numbers that a recovery allocates.
+const OFFSETS_PER_ZONE: u64 = 4;
 
 impl Replica {
     /// `replica` is the node's replica of the shard, if it has one.
@@ -98,6 +103,14 @@ impl Replica {
             && self.header.membership.find_quorum_value(|voter| {
                 voter.id == self.header.replica_id || Self::find_live_member(context, voter).is_some()
             })
+    }
+
+    /// Asks the leader to release this follower if it no longer leads. Otherwise only a vote request causes that
+    /// question, and no other voter may be left to send one.
+    pub fn check_bound_leader(&self, context: &mut ReplicaContext) {
+        if let Some(binding) = self.election.get_binding() {
+            self.send_body(context, binding.leader, Body::CheckLeader { term: binding.term });
+        }
     }
 
     pub fn check_recovery_zones(
@@ -251,14 +264,24 @@ impl Replica {
     }
 }
 
+/// Two recoveries get the same era if no running node knows of the first, and the higher offset then supersedes the
+/// other. Only the wall clock can order them. The zone separates concurrent ones. The offset wraps every 14 years.
+fn compute_era_offset(context: &ReplicaContext) -> u64 {
+    let zones = std::collections::BTreeSet::from_iter(context.map.nodes.iter().map(|node| &node.zone));
+    let local_zone = context.map.find_node(context.node_id).map(|node| &node.zone);
+    let zone_index = zones.iter().take_while(|&&zone| Some(zone) < local_zone).count() as u64;
+    let interval_index = context.now.wall_ms / MIN_RECOVERY_SILENCE.as_millis() as u64;
+    let offset = (interval_index * zones.len() as u64 + zone_index) * OFFSETS_PER_ZONE;
+    ERA_OFFSETS.start + offset % (ERA_OFFSETS.end - ERA_OFFSETS.start)
+}
+
 fn build_recovered_header(
     context: &ReplicaContext,
     previous: &ShardDescriptor,
     other_voters: &[(NodeId, Option<DiskId>)],
     era: u64,
 ) -> ReplicaHeader {
-    // Of two concurrent recoveries on different nodes, one supersedes the other.
-    let era_start = era << ERA_SHIFT | u64::from(context.node_id.0) << 8;
+    let era_start = era << ERA_SHIFT | compute_era_offset(context);
     let mut membership = Membership::start_after(era_start);
     let replica_id = membership.add_member(context.node_id, context.disk_id, Role::Voter);
     for &(node_id, disk_id) in other_voters {

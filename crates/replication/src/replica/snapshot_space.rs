@@ -89,7 +89,7 @@ impl Replica {
                 );
                 (self.header.is_installing, self.history) =
                     (true, ChangeHistory::new(self.header.replica_id, None));
-                claim_empty_range(context, &self.header, self.get_stored_applied_state(), false)?;
+                claim_empty_range(context, &self.header, self.get_stored_applied_state(), false, None)?;
             }
         } else if self
             .snapshot_failures

@@ -64,7 +64,7 @@ impl Election {
         );
     }
 
-    pub(super) fn get_binding(&self) -> Option<Binding> {
+    pub fn get_binding(&self) -> Option<Binding> {
         match self.phase {
             Phase::Bound { binding, .. } => Some(binding),
             Phase::Idle | Phase::Campaigning { .. } => None,
