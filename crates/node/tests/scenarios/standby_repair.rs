@@ -74,3 +74,59 @@ fn repair_only_current_copy_through_tail_whose_last_entry_is_not_known_as_commit
     cluster.wait_until("the rows are repaired", |cluster| is_repaired(cluster, leader));
     assert_recovery_without_standbys(&mut cluster);
 }
+
+#[test]
+fn retain_entries_in_second_zone_after_other_standby_loses_its_archive() {
+    let Outage { mut cluster, leader, follower, standbys: [first, _], .. } =
+        start_with_standbys(|settings| {
+            (settings.retained_log_bytes, settings.replication.standby_delay) = (0, 12 * SECOND);
+            (settings.checkpoint_bytes, settings.log.segment_bytes) = (16 << 10, 8 << 10);
+            // Every entry is archived at once.
+            settings.replication.snapshot_chunk_bytes = 256;
+        });
+    let old_disk = cluster[first].disk.copy_image();
+    cluster[follower].power_off();
+    cluster.put_values(SHARD, 30, 2);
+    // Writes to another shard release the log, so only the archive has those entries.
+    let other_shard_id = cluster.get_map().shards[1].id;
+    (0..10).for_each(|value| cluster.put_values(other_shard_id, 30, value));
+    cluster[first].power_off();
+    cluster[first].disk.engines.swap(&old_disk.engines);
+    cluster[first].power_on();
+    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    cluster[follower].power_on();
+    cluster.run_for(3 * SECOND);
+    [leader, first].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    assert_recovery_without_standbys(&mut cluster);
+}
+
+#[test]
+fn retain_entries_in_second_zone_after_other_standby_is_rolled_back() {
+    let Outage { mut cluster, leader, follower, absent, standbys: [first, second] } =
+        start_with_standbys(|settings| {
+            (settings.retained_log_bytes, settings.replication.standby_delay) = (0, 24 * SECOND)
+        });
+    cluster[follower].power_off();
+    cluster.put_values(SHARD, 30, 2);
+    let old_disk = cluster[first].disk.copy_image();
+    // Only the leader witnesses the last acknowledgements, and it loses power with the standby.
+    let silence = cluster.network.hold_packets(move |header| header.from == first && header.to != leader);
+    cluster.put_values(SHARD, 3, 3);
+    cluster[leader].cycle_power();
+    cluster[first].replace_disk(old_disk);
+    cluster.network.remove_rule(silence);
+    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    cluster.network.hold_packets(move |header| header.from != leader && header.is_message(SHARD, Kind::Tail));
+    let commit_delay = cluster
+        .network
+        .hold_packets(move |header| header.to == second && header.is_message(SHARD, Kind::StandbyAppend));
+    // The leader sees the absent voter as complete, which a tail requires.
+    [follower, absent].into_iter().for_each(|node_id| cluster[node_id].power_on());
+    cluster.run_for(3 * SECOND);
+    cluster[absent].power_off();
+    cluster.run_for(2 * SECOND);
+    cluster.network.remove_rule(commit_delay);
+    cluster.run_for(SECOND);
+    [leader, first].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    assert_recovery_without_standbys(&mut cluster);
+}

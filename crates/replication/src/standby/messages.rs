@@ -22,7 +22,7 @@ pub(crate) struct StandbyResponse {
     pub term: u64,
     /// `None` if the standby lacks the append's previous entry, and that is not committed.
     pub matched_index: Option<u64>,
-    /// The entry before the first retained one. Two voters have it.
+    /// The last entry that two voters are known to have.
     pub base_index: u64,
     /// The commit index of the standby's configuration, or 0 if the standby does not exist.
     pub configuration_index: u64,

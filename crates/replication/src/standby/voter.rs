@@ -36,8 +36,10 @@ pub struct StandbyHeader {
 pub struct Standby {
     header: StandbyHeader,
     vote_state: VoteState,
-    /// Two voters have this entry. The later ones are in `archive`, and then in `log`.
+    /// The entries after this one are in `archive`, and then in `log`.
     base_index: u64,
+    /// This process has learned that two voters have this entry. `base_index` proves nothing if the disk lost entries.
+    replicated_index: u64,
     archive: EntryArchive,
     log: LogStore,
     /// It lasts only as long as its epoch.
@@ -78,6 +80,7 @@ impl Standby {
             header,
             vote_state,
             base_index,
+            replicated_index: 0,
             archive,
             log,
             binding: None,
@@ -264,12 +267,12 @@ impl Standby {
                 self.header.configuration = configuration;
                 self.write_header(context);
             }
-            matched_index = self.append_entries(context, append);
+            matched_index = self.append_entries(context, bound, append);
         }
         StandbyResponse {
             term: self.vote_state.term,
             matched_index,
-            base_index: self.base_index,
+            base_index: self.replicated_index,
             configuration_index: self.header.configuration.commit_index,
             bound_epoch: self.binding.filter(|_| term == self.vote_state.term).map(|binding| binding.epoch),
             is_idle: !self.has_entries() && self.log.get_end() >= bound.log_end,
@@ -290,7 +293,7 @@ impl Standby {
     }
 
     /// Returns the index up to which the log is the leader's.
-    fn append_entries(&mut self, context: &mut ReplicaContext, append: StandbyAppend) -> Option<u64> {
+    fn append_entries(&mut self, context: &mut ReplicaContext, bound: Bound, append: StandbyAppend) -> Option<u64> {
         let StandbyAppend { previous, mut entries, commit_index, released_index, .. } = append;
         let has_entry =
             |log: &LogStore, entry: EntryId| entry.index < log.get_base().index || log.contains_entry(entry);
@@ -298,7 +301,11 @@ impl Standby {
             if previous.index > commit_index {
                 return None;
             }
-            // Every quorum without this standby has two voters, so they have the entry and all before it.
+            // Every quorum without this standby has two voters, so they have the entry and all before it. Up to
+            // `bound`, this standby may have been in the quorum before a rollback.
+            if (previous.term, previous.index) > bound.log_end {
+                self.replicated_index = previous.index;
+            }
             (self.log, self.vote_state.commit_index) = (LogStore::new(previous), previous.index);
             self.base_index = previous.index;
             self.write_record(context, LogChange::Checkpoint { applied: previous, entries: Vec::new() });
@@ -318,6 +325,7 @@ impl Standby {
             self.log.append_entries(first_index, entries.iter().cloned());
             self.write_record(context, LogChange::Append { first_index, entries });
         }
+        self.replicated_index = self.replicated_index.max(released_index);
         self.base_index = self.base_index.max(released_index.min(self.vote_state.commit_index));
         self.log.truncate_prefix(self.base_index);
         Some(matched_index)
