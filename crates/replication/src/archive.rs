@@ -34,6 +34,15 @@ pub(crate) struct EntryArchive {
 impl EntryArchive {
     pub const ALL: EntryArchive = EntryArchive { base_index: 0, last_index: u64::MAX - 1 };
 
+    /// Returns the stored entries up to `last_index`. Unreadable rows may be any of them. Blocks.
+    pub fn load_bounds(engine: &dyn Engine, key: ReplicaKey, last_index: u64) -> StorageResult<EntryArchive> {
+        let base_index = match (EntryArchive { base_index: 0, last_index }).read_entries(engine, key, 0) {
+            Err(StorageError::DamagedRows(_)) => 0,
+            first => first?.map_or(last_index, |first| first.get_base().index),
+        };
+        Ok(EntryArchive { base_index, last_index })
+    }
+
     pub fn is_empty(self) -> bool {
         self.base_index >= self.last_index
     }

@@ -78,7 +78,7 @@ impl RecoveredReplica {
 }
 
 /// Lets a replica whose archive is damaged continue with the tail after `entry`. It keeps its rows, its vote and its last
-/// entry, so it breaks no promise. It only needs a later snapshot.
+/// entry, so it breaks no promise. It only needs a later snapshot, and retains the skipped entries for a handoff.
 fn restart_tail(
     engine: &dyn Engine,
     header: ReplicaHeader,
@@ -191,6 +191,10 @@ impl LogReplay {
             let key = (header.descriptor.id, header.replica_id);
             let Some((_, log)) = self.replicas.get_mut(&key) else { continue };
             let archive = EntryArchive { base_index: applied.entry.index, last_index: log.get_base().index };
+            if header.is_installing || !archive.is_empty() {
+                // An earlier start may have skipped entries before the applied one.
+                self.archives.insert(key, EntryArchive::load_bounds(engine, key, archive.last_index)?);
+            }
             if archive.is_empty() {
                 continue;
             }
@@ -201,7 +205,6 @@ impl LogReplay {
                         log.iter_entries_after(archive.last_index).cloned(),
                     );
                     *log = restored;
-                    self.archives.insert(key, archive);
                 }
                 Err(StorageError::DamagedRows(_)) => {
                     if let Some(membership) = self.archived_memberships.remove(&(key, archive.last_index)) {
@@ -221,11 +224,7 @@ impl LogReplay {
         for header in self.standbys.values().filter(|header| !header.is_removed) {
             let key = (header.shard_id, header.replica_id);
             let last_index = self.replicas.get(&key).map_or(0, |(_, log)| log.get_base().index);
-            let base_index = match (EntryArchive { base_index: 0, last_index }).read_entries(engine, key, 0) {
-                Err(StorageError::DamagedRows(_)) => 0,
-                first => first?.map_or(last_index, |first| first.get_base().index),
-            };
-            self.archives.insert(key, EntryArchive { base_index, last_index });
+            self.archives.insert(key, EntryArchive::load_bounds(engine, key, last_index)?);
         }
         archive::delete_other_archives(
             engine,

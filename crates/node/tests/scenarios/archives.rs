@@ -142,3 +142,28 @@ fn keep_archived_tail_through_damage_power_loss_and_installation() {
         assert_eq!(sum_archive_bytes(&cluster), 0);
     }
 }
+
+#[test]
+fn hand_off_archived_tail_after_read_errors_at_start_have_passed() {
+    for start_count in 1..=2 {
+        let (mut cluster, [leader, successor, third]) = Cluster::start_with(0, force_checkpoints);
+        cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+        restart_after_missed_writes(&mut cluster, third);
+        cluster.run_for(2 * SECOND);
+        cluster[successor].power_off();
+        cluster.is_waiving_nodes = true;
+        write_large_records(&mut cluster, 200);
+        for _ in 0..start_count {
+            damage_archives(&cluster, third);
+            cluster[third].cycle_power();
+            cluster.run_for(2 * SECOND);
+            cluster[third].disk.engines.borrow().values().for_each(|engine| engine.clear_damage());
+            write_large_records(&mut cluster, 100);
+        }
+        cluster[third].cycle_power();
+        cluster[leader].wipe_disk();
+        cluster[successor].power_on();
+        cluster.assert_recovery();
+        assert_eq!(sum_archive_bytes(&cluster), 0);
+    }
+}

@@ -57,7 +57,7 @@ pub use self::split::ChildReplica;
 pub use self::status::LeaderHint;
 use self::tail::Tail;
 pub(crate) use self::tail::{RETRANSMISSION_INTERVAL as TAIL_RETRANSMISSION_INTERVAL, TailMessage};
-pub(crate) use self::tail_handoff::{MAX_HANDOFF_BYTES, TailSource};
+pub(crate) use self::tail_handoff::TailSource;
 use self::verification::DigestScan;
 use crate::archive::EntryArchive;
 use crate::change_history::ChangeHistory;
@@ -100,7 +100,7 @@ pub struct Replica {
     applied: AppliedState,
     history: ChangeHistory,
     raft: RaftNode,
-    /// Committed entries that wait for a snapshot. `raft` has them too.
+    /// Committed entries that wait for a snapshot. `raft` has them too, unless a start could not read them.
     archive: EntryArchive,
     unsynced: VecDeque<UnsyncedReady>,
     election: Election,
@@ -359,7 +359,7 @@ impl Replica {
 
     pub fn handle_job_output(&mut self, context: &mut ReplicaContext, output: JobOutput) {
         match output.0 {
-            JobResult::StandbyAnswer(_) => unreachable!("JobOutput::send_standby_answer takes these"),
+            JobResult::StandbyAnswer(_) => output.send_standby_answer(context),
             JobResult::ChunksRead(read) => self.handle_chunks_read(context, read),
             JobResult::ChunksStaged { session_id, staging } => {
                 self.handle_chunks_staged(context, session_id, staging)

@@ -48,13 +48,9 @@ impl Replica {
         }
         if self.header.is_installing || !self.archive.is_empty() {
             let (key, log) = (self.get_key(), self.raft.get_stored_log());
-            self.archive.update_rows(
-                context,
-                key,
-                log,
-                self.applied.entry.index,
-                self.raft.get_commit_index(),
-            )?;
+            let released_index =
+                self.find_skipped_archive().map_or(self.applied.entry.index, |skipped| skipped.base_index);
+            self.archive.update_rows(context, key, log, released_index, self.raft.get_commit_index())?;
         }
         self.replicate_to_standbys(context);
         self.advance_row_repair(context)?;

@@ -196,6 +196,8 @@ impl Replica {
         let span = row_keys::build_shard_span(row_keys::TAIL_ARCHIVE_FAMILY, self.get_shard_id());
         let parts: Vec<_> =
             damaged_spans.iter().filter_map(|damaged| intersect_spans(damaged, &span)).collect();
+        let skipped_span = self.find_skipped_archive().map(|skipped| skipped.build_span(self.get_key()));
+        let parts = subtract_spans(parts, Vec::from_iter(skipped_span));
         for part in &parts {
             let mut builder = WriteBatchBuilder::default();
             builder.delete_range(&part.0, &part.1);

@@ -8,16 +8,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Replica;
 use super::flow_control::MAX_FOLLOWER_WRITE_PRESSURE;
 use super::tail::{RETRANSMISSION_INTERVAL, TailMessage};
+use super::{JobOutput, Replica};
+use crate::archive::EntryArchive;
 use crate::log_record::{EntryId, StoredEntry, VoteState};
 use crate::log_store::LogStore;
 use crate::message::Body;
-use crate::rollback::LogEnd;
-use crate::{ReplicaContext, ReplicaId};
+use crate::rollback::{LogEnd, ReplicaKey};
+use crate::{ReplicaContext, ReplicaId, ReplicaJob, ShardMessage};
 
-pub(crate) const MAX_HANDOFF_BYTES: usize = 256 << 10;
+const MAX_HANDOFF_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TailEntries {
@@ -47,12 +48,28 @@ impl TailSource<'_> {
             .then(|| self.build_entries(index, self.log.get_end()))
     }
 
-    /// Returns a function that answers with `archived`, which are entries from before this log.
-    pub fn prepare_archive_answer(&self) -> impl FnOnce(&LogStore) -> Body + use<> {
-        let (vote_state, log_end) = (self.vote_state, self.log.get_end());
-        move |archived| {
-            TailSource { log: archived, vote_state }.build_entries(archived.get_base().index, log_end)
+    /// Starts a job that sends `to` the first of `missing`, which are archived entries from before this log.
+    pub fn answer_from_archive(
+        &self,
+        context: &mut ReplicaContext,
+        key @ (shard_id, from): ReplicaKey,
+        to: ReplicaId,
+        missing: EntryArchive,
+        last_entry: EntryId,
+    ) {
+        if missing.is_empty() || last_entry.index < missing.base_index || self.log.contains_entry(last_entry)
+        {
+            return;
         }
+        let (vote_state, log_end) = (self.vote_state, self.log.get_end());
+        let job: ReplicaJob = Box::new(move |engine| {
+            let entries = missing.read_entries(engine, key, MAX_HANDOFF_BYTES)?;
+            let body = entries
+                .filter(|log| log.get_base().index <= last_entry.index)
+                .map(|log| TailSource { log: &log, vote_state }.build_entries(log.get_base().index, log_end));
+            Ok(JobOutput::from_standby_answer(body.map(|body| ShardMessage { shard_id, from, to, body })))
+        });
+        context.jobs.push((shard_id, from, job));
     }
 
     fn build_entries(&self, previous_index: u64, log_end: LogEnd) -> Body {
@@ -132,9 +149,20 @@ impl Replica {
         last_entry: EntryId,
         matched_index: u64,
     ) {
+        let skipped = self.find_skipped_archive().unwrap_or_default();
+        let missing = EntryArchive { base_index: skipped.base_index.max(matched_index), ..skipped };
+        self.get_tail_source().answer_from_archive(context, self.get_key(), from, missing, last_entry);
         if let Some(entries) = self.get_tail_source().answer_request(last_entry, matched_index) {
             self.send_body(context, from, entries);
         }
+    }
+
+    /// Returns the part of the tail that a start could not read. It may be the only copy outside the leader's zone, and
+    /// a read error can pass, so it stays until a snapshot or a later tail replaces it.
+    pub(super) fn find_skipped_archive(&self) -> Option<EntryArchive> {
+        let skipped = EntryArchive { last_index: self.raft.get_log_base().index, ..self.archive };
+        (self.header.is_installing && !skipped.is_empty() && skipped.last_index <= self.archive.last_index)
+            .then_some(skipped)
     }
 
     fn get_tail_source(&self) -> TailSource<'_> {

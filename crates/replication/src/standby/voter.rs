@@ -15,11 +15,11 @@ use crate::log_record::{EntryId, LogChange, ReplicaRecord, VoteState};
 use crate::log_store::LogStore;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::replica::{
-    Binding, MAX_FOLLOWER_WRITE_PRESSURE, MAX_HANDOFF_BYTES, TAIL_RETRANSMISSION_INTERVAL, TailMessage,
-    TailSource, find_granted_epoch,
+    Binding, MAX_FOLLOWER_WRITE_PRESSURE, TAIL_RETRANSMISSION_INTERVAL, TailMessage, TailSource,
+    find_granted_epoch,
 };
 use crate::rollback::{Bound, Configuration, LocalVoter, ReplicaKey, VoterState};
-use crate::{JobOutput, LogRecord, ReplicaContext, ReplicaId, ReplicaJob, ShardMessage};
+use crate::{LogRecord, ReplicaContext, ReplicaId, ShardMessage};
 
 /// A standby with entries or a survey asks whether it is removed once no leader has contacted it for this long.
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -145,7 +145,15 @@ impl Standby {
             }
             Body::Tail(message) => match *message {
                 TailMessage::Request { last_entry, matched_index } => {
-                    self.answer_from_archive(context, from, last_entry, matched_index);
+                    let missing =
+                        EntryArchive { base_index: self.base_index.max(matched_index), ..self.archive };
+                    self.get_tail_source().answer_from_archive(
+                        context,
+                        self.get_key(),
+                        from,
+                        missing,
+                        last_entry,
+                    );
                     let entries = self.get_tail_source().answer_request(last_entry, matched_index)?;
                     self.send_body(context, from, entries);
                 }
@@ -174,32 +182,6 @@ impl Standby {
             _ => {}
         }
         None
-    }
-
-    /// Starts a job for the archived entries that the requester may lack.
-    fn answer_from_archive(
-        &self,
-        context: &mut ReplicaContext,
-        to: ReplicaId,
-        last_entry: EntryId,
-        matched_index: u64,
-    ) {
-        let missing = EntryArchive { base_index: self.base_index.max(matched_index), ..self.archive };
-        if missing.is_empty() || last_entry.index < missing.base_index || self.log.contains_entry(last_entry)
-        {
-            return;
-        }
-        let (key @ (shard_id, from), build_answer) =
-            (self.get_key(), self.get_tail_source().prepare_archive_answer());
-        let job: ReplicaJob = Box::new(move |engine| {
-            let entries = missing.read_entries(engine, key, MAX_HANDOFF_BYTES)?;
-            let body = entries
-                .as_ref()
-                .filter(|entries| entries.get_base().index <= last_entry.index)
-                .map(build_answer);
-            Ok(JobOutput::from_standby_answer(body.map(|body| ShardMessage { shard_id, from, to, body })))
-        });
-        context.jobs.push((shard_id, from, job));
     }
 
     pub(super) fn update_archive(&mut self, context: &ReplicaContext) -> StorageResult<()> {
@@ -293,7 +275,12 @@ impl Standby {
     }
 
     /// Returns the index up to which the log is the leader's.
-    fn append_entries(&mut self, context: &mut ReplicaContext, bound: Bound, append: StandbyAppend) -> Option<u64> {
+    fn append_entries(
+        &mut self,
+        context: &mut ReplicaContext,
+        bound: Bound,
+        append: StandbyAppend,
+    ) -> Option<u64> {
         let StandbyAppend { previous, mut entries, commit_index, released_index, .. } = append;
         let has_entry =
             |log: &LogStore, entry: EntryId| entry.index < log.get_base().index || log.contains_entry(entry);
