@@ -5,8 +5,8 @@
 | Case | Cause | Fix |
 |---|---|---|
 | The controller lost a bucket, and the name is used again | The new bucket's base came from the catalog, which never knew the lost one | Each era adds 2^45 to the base of a new bucket, above both its `version_floor` and the name's deleted buckets |
-| An object shard lost an import | An import can raise the counter by 2^44, and the recovery skipped 2^36 | The shard adds 2^44 for each era to the versions of the buckets that existed at its [reconciliation](recover-splits-bucket.md) |
-| The controller lost a deletion and a recreation, so the earlier bucket is current again | Its base is below the lost bucket's | The controller's eras count toward that offset too |
+| An object shard lost an import | An import can raise the counter by 2^44, and the recovery skipped 2^36 | The shard adds 2^44, [once](restore-below-recovered-versions.md), to the versions of the buckets that existed at its [reconciliation](recover-splits-bucket.md) |
+| The controller lost a deletion and a recreation, so the earlier bucket is current again | Its base is below the lost bucket's | Each of the controller's eras adds 2^41 to that offset |
 
 Raising the shard's counter to 2^44 would be simpler. But each recreation of a name adds the counter to its base, so every name would
 be used up after 512 recreations. With the offset, a name pays once.
@@ -19,7 +19,7 @@ be used up after 512 recreations. With the offset, a name pays once.
 
 ## Cost
 
-Versions jump by 2^44 at a recovery. An export adds the same to each bucket's `version_floor`. Such versions can be imported into
+Versions jump by 2^44 at the first recovery. An export adds the same to each bucket's `version_floor`. Such versions can be imported into
 their own bucket, or into one that the import creates, but not into another bucket with a lower floor.
 
 ## Tests

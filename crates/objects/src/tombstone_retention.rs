@@ -198,9 +198,10 @@ impl ObjectMachine {
     /// Returns what the latest version in the stripe of `position` can have added to its bucket's `version_base`.
     #[inline]
     pub(crate) fn compute_stripe_counter(&self, position: &Position) -> u64 {
+        // A recovery's offset is at least that of any import.
+        let recovery_offset = self.buckets.reconciled.value.get_version_offset(get_bucket_id(position));
         self.version_counter
-            + self.buckets.reconciled.value.get_version_offset(get_bucket_id(position))
-            + self.buckets.retention.get_state(position).usage.version_offset
+            + recovery_offset.max(self.buckets.retention.get_state(position).usage.version_offset)
     }
 
     /// Makes the later versions of the stripe exceed `revision`. Each recreation of a bucket adds the shard's counter

@@ -125,7 +125,6 @@ impl ObjectMachine {
     fn find_rejection(&self, context: &MachineContext<'_>, request: &KeyRequest) -> Option<Answer> {
         let bucket_id = get_bucket_id(&request.position);
         let bucket = self.buckets.get_status(bucket_id);
-        let version_offset = self.buckets.reconciled.value.get_version_offset(bucket_id);
         let version_counter = self.compute_stripe_counter(&request.position);
         let lead_ms = get_uuid_time_ms(request.uuid).saturating_sub(context.median_clock.latest_ms);
         let rejection = match (bucket.value.state, request.get_write()) {
@@ -160,8 +159,7 @@ impl ObjectMachine {
                 ))
             }
             (_, Some(write))
-                if let Err(error) =
-                    validate_import(write, version_counter.max(version_offset + MAX_IMPORTED_COUNTER)) =>
+                if let Err(error) = validate_import(write, version_counter.max(MAX_IMPORTED_COUNTER)) =>
             {
                 Rejection::InvalidArgument(error.message)
             }

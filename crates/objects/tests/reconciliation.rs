@@ -152,8 +152,8 @@ fn build_import(shard: &mut Shard, key: &str, version: u64) -> ShardRequest {
 #[test]
 fn assign_versions_above_lost_imports_and_import_them_again() {
     let mut shard = Shard::new();
+    let mut lost_version = limits::MAX_IMPORTED_COUNTER;
     for shard_era in 1..=2 {
-        let lost_version = shard_era * limits::MAX_IMPORTED_COUNTER;
         let import = build_import(&mut shard, "other", lost_version + 1);
         assert_invalid(shard.execute_request(import), "expected at most");
         recover_shard(&mut shard);
@@ -166,6 +166,27 @@ fn assign_versions_above_lost_imports_and_import_them_again() {
         assert!(
             matches!(report, Ok(Reply::BucketState { version_counter, .. }) if version_counter == version)
         );
+        lost_version = version;
+    }
+}
+
+#[test]
+fn keep_recovered_versions_below_floor_of_earlier_export() {
+    let mut shard = Shard::new();
+    let import = build_import(&mut shard, "key", limits::MAX_IMPORTED_COUNTER);
+    let mut previous_version = get_version(shard.execute_request(import));
+    for era in 1..=7 {
+        shard.machine_state = zonemeta_objects::skip_lost_values(&shard.machine_state, 1).unwrap().into();
+        recover_shard(&mut shard);
+        reconcile_shard(&mut shard, build_reconciliation_with_bucket(era, era));
+        let (_, version) = shard.put_object("key", &[]);
+        // A lost recreation of the bucket adds the shard's counter a second time.
+        let max_lost_version = previous_version + (era << 36);
+        assert!(
+            (max_lost_version + 1..limits::MIN_RESTORED_VERSION_FLOOR).contains(&version),
+            "version is {version} in era {era}"
+        );
+        previous_version = version;
     }
 }
 

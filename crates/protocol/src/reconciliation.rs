@@ -12,6 +12,10 @@ use serde::{Deserialize, Serialize};
 use crate::limits::MAX_IMPORTED_COUNTER;
 use crate::{BucketId, BucketLayout, BucketState, Position, Rejection};
 
+/// Exceeds the counters that lost recreations of a bucket add to its versions. After seven eras, those are still below
+/// the floor of an earlier export.
+const VERSIONS_PER_CATALOG_ERA: u64 = 1 << 41;
+
 /// The bucket IDs of the committed catalog.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogSummary {
@@ -46,9 +50,13 @@ impl Rejection {
 }
 
 /// Returns what a shard adds to the versions of the buckets that existed at its latest reconciliation. A lost import
-/// can have raised its counter by [`MAX_IMPORTED_COUNTER`].
+/// can have raised its counter to [`MAX_IMPORTED_COUNTER`], and no import raises it further, so that is added only once.
 pub fn compute_version_offset(shard_era: u64, catalog_era: u64) -> u64 {
-    (shard_era + catalog_era) * MAX_IMPORTED_COUNTER
+    if shard_era + catalog_era == 0 {
+        0
+    } else {
+        MAX_IMPORTED_COUNTER + catalog_era * VERSIONS_PER_CATALOG_ERA
+    }
 }
 
 /// Encoded as the lengths of its gaps and runs, which take about two bytes for each run of consecutive IDs.

@@ -39,7 +39,7 @@ pub struct Shard {
     pub operations: Vec<Operation>,
     pub commit_count: usize,
     machine: ObjectMachine,
-    machine_state: Bytes,
+    pub machine_state: Bytes,
     last_reply_id: u64,
     uuid_count: u64,
 }
