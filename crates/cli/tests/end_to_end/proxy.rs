@@ -149,6 +149,21 @@ fn serve_http_through_hung_zone_and_become_unready_without_nodes() {
 }
 
 #[test]
+fn serve_operator_commands_while_no_shard_has_leader() {
+    let mut cluster = DevCluster::start(3);
+    let proxies = [(); 2].map(|()| Proxy::start(&cluster));
+    (1..3).for_each(|index| cluster.kill_node(index));
+    proxies.iter().for_each(|proxy| proxy.wait_for_health(503));
+    for endpoints in [proxies[0].address.clone(), format!("{},{}", proxies[0].address, proxies[1].address)] {
+        let run_cli = |arguments: &[&str]| {
+            cluster.run_cli(&[&["--endpoint", &endpoints, "--timeout", "20s"], arguments].concat())
+        };
+        assert!(run_cli(&["status"]).expect_success().contains("1 of 3 nodes are live"));
+        run_cli(&["admin", "waive", "3", "--accept-data-loss"]).expect_success();
+    }
+}
+
+#[test]
 fn give_caller_the_lower_of_its_own_role_and_that_of_proxy() {
     let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
     let start_node = |path: String| {

@@ -2,13 +2,14 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use zonemeta_client::{Client, ForwardedRequest, Forwarder, Options, PROXY_REFUSAL, ReplySink};
 use zonemeta_http::MAX_TIMEOUT_MS;
 use zonemeta_protocol::{
-    EncodedOperation, Hello, MonotonicTime, Output, Rejection, Reply, Request, RequestBody, Response,
+    EncodedOperation, Hello, MonotonicTime, Operation, Output, Rejection, Reply, Request, RequestBody,
+    Response,
 };
 use zonemeta_transport::{FrameReader, FrameSender, Role, TransportError, accept, create_frame_queue};
 
@@ -28,6 +29,8 @@ struct CallerConnection {
     role: Role,
     /// Each unanswered request holds a clone.
     responses: Arc<ResponseQueue>,
+    /// Whether an operator command has been sent on to the caller's next proxy since this one was last ready.
+    has_refused_command: AtomicBool,
 }
 
 struct ResponseQueue(FrameSender, Arc<Proxy>);
@@ -47,6 +50,7 @@ impl Proxy {
             client,
             role: stream.remote_role,
             responses: Arc::new(ResponseQueue(responses, self)),
+            has_refused_command: false.into(),
         };
         let Err(error) = tokio::select! {
             biased;
@@ -88,7 +92,7 @@ impl CallerConnection {
             }
             RequestBody::Ping => Ok(Reply::Pong),
             RequestBody::GetMap { .. } => Ok(Reply::Proxy),
-            RequestBody::Execute(_) if !self.proxy.is_ready() => Err(PROXY_REFUSAL),
+            RequestBody::Execute(encoded) if self.refuse_operation(&encoded) => Err(PROXY_REFUSAL),
             RequestBody::Execute(_) if !load::admit_request(RequestWeight::Native) => Err(OVERLOADED),
             RequestBody::Execute(encoded) => {
                 match self.start_operation(forwarder, &encoded, id, timeout_ms) {
@@ -99,6 +103,22 @@ impl CallerConnection {
             _ => Err(Rejection::InvalidArgument("the request is for a node; this is a proxy".into())),
         };
         _ = self.responses.0.force_message(&build_response(id, result));
+    }
+
+    /// Returns whether the caller must try its next proxy. Operator commands diagnose and end outages, so a proxy that
+    /// no shard answers refuses only the first: the caller returns if its other proxies fail too.
+    fn refuse_operation(&self, encoded: &EncodedOperation) -> bool {
+        if self.proxy.is_ready() {
+            self.has_refused_command.store(false, Ordering::Relaxed);
+            return false;
+        }
+        let is_command = matches!(
+            encoded.decode_operation(),
+            Ok(Operation::GetStatus | Operation::CallNode { .. } | Operation::CallShard { .. })
+        );
+        !is_command
+            || self.proxy.is_draining.load(Ordering::Relaxed)
+            || !self.has_refused_command.swap(true, Ordering::Relaxed)
     }
 
     fn start_operation(
