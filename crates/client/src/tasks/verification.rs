@@ -11,6 +11,8 @@ use crate::errors::build_protocol_error;
 use crate::routing::call::{CallRequest, Failure};
 
 const VERIFICATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// One for each voter and the extra copy. Each restart makes every replica read all of its rows.
+const MAX_RESTART_COUNT: u32 = 4;
 
 pub(crate) struct VerificationTask {
     shard_id: ShardId,
@@ -18,11 +20,18 @@ pub(crate) struct VerificationTask {
     log_index: Option<u64>,
     digests: Vec<(NodeId, Option<ReplicaDigest>)>,
     survey: Survey,
+    restart_count: u32,
 }
 
 impl VerificationTask {
     pub fn new(shard_id: ShardId) -> VerificationTask {
-        VerificationTask { shard_id, log_index: None, digests: Vec::new(), survey: Survey::default() }
+        VerificationTask {
+            shard_id,
+            log_index: None,
+            digests: Vec::new(),
+            survey: Survey::default(),
+            restart_count: 0,
+        }
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
@@ -43,7 +52,7 @@ impl VerificationTask {
             Event::CallFinished { tag, result } => {
                 self.survey.handle_result(context, tag, result);
                 if self.survey.unanswered_count == 0 {
-                    return Ok(self.finish_survey(context));
+                    return self.finish_survey(context);
                 }
             }
             Event::Catalog { .. } | Event::DelayElapsed => self.start_survey(context),
@@ -61,7 +70,20 @@ impl VerificationTask {
         }
     }
 
-    fn finish_survey(&mut self, context: &mut Context) -> Option<Output> {
+    /// Whether a node whose digest is missing has no replica, as after a move. Damage is reported in any case.
+    fn is_restart_needed(&self) -> bool {
+        let replicas = self.survey.get_replicas(self.shard_id);
+        let is_removed =
+            |node_id| self.survey.has_all_answers(node_id) && replicas.iter().all(|(id, _)| *id != node_id);
+        self.digests.iter().any(|&(node_id, _)| is_removed(node_id))
+            && self
+                .digests
+                .iter()
+                .flat_map(|(_, digest)| digest)
+                .all(|digest| digest.damaged_range_count == 0)
+    }
+
+    fn finish_survey(&mut self, context: &mut Context) -> Step {
         // A replica keeps only its latest digest, and that of a later verification serves as well.
         let digests =
             self.survey.get_replicas(self.shard_id).iter().filter_map(|(_, replica)| replica.verification);
@@ -77,10 +99,14 @@ impl VerificationTask {
         }
         if self.digests.iter().any(|(_, digest)| digest.is_none()) && !context.get_remaining_time().is_zero()
         {
+            if self.restart_count < MAX_RESTART_COUNT && self.is_restart_needed() {
+                (self.restart_count, self.log_index) = (self.restart_count + 1, None);
+                return self.handle_event(context, Event::Start);
+            }
             context.start_delay(VERIFICATION_POLL_INTERVAL);
-            return None;
+            return Ok(None);
         }
         let replicas = std::mem::take(&mut self.digests);
-        Some(Output::Verification(ShardVerification { shard_id: self.shard_id, replicas }))
+        Ok(Some(Output::Verification(ShardVerification { shard_id: self.shard_id, replicas })))
     }
 }

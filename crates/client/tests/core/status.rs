@@ -161,6 +161,36 @@ fn adopt_digests_of_later_verification() {
 }
 
 #[test]
+fn restart_verification_a_limited_number_of_times_while_a_node_has_no_replica() {
+    let build_digest =
+        |log_index| Some(ReplicaDigest { log_index, row_count: 1, digest: 2, damaged_range_count: 0 });
+    for (has_moved, expected_replicas) in [
+        (true, [(NodeId(1), build_digest(2)), (NodeId(3), build_digest(2))]),
+        (false, [(NodeId(1), build_digest(5)), (NodeId(2), None)]),
+    ] {
+        let (mut harness, mut log_index) = (Harness::new(), 0);
+        harness.submit(Operation::VerifyShard { shard_id: ShardId(1) });
+        while let Some(sent) = harness.wait_for_request() {
+            let reply = if let RequestBody::GetReplicas { .. } = sent.request.body {
+                let replica = ReplicaStatus {
+                    verification: build_digest(log_index),
+                    ..build_replica(1, 1, false, &[])
+                };
+                let replicas = Vec::from_iter((sent.node != 2).then_some(replica));
+                Reply::Replicas { peers: Box::default(), worker_count: 1, replicas }
+            } else {
+                log_index += 1;
+                let nodes = [1, if has_moved && log_index > 1 { 3 } else { 2 }].map(NodeId).into();
+                Reply::VerificationStarted { log_index, nodes }
+            };
+            harness.answer(&sent, Ok(reply));
+        }
+        let expected = ShardVerification { shard_id: ShardId(1), replicas: expected_replicas.into() };
+        assert_eq!(harness.take_output(), Output::Verification(expected));
+    }
+}
+
+#[test]
 fn reject_verification_of_unknown_shard() {
     let mut harness = Harness::new();
     harness.submit(Operation::VerifyShard { shard_id: ShardId(99) });
