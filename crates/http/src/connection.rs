@@ -283,6 +283,16 @@ mod tests {
         assert_eq!(budget.0.load(Ordering::Relaxed), 0);
     }
 
+    #[tokio::test]
+    #[should_panic(expected = "a connection without unread responses is refused")]
+    async fn known_issue_refuse_large_reads_while_other_connections_stall() {
+        let budget = &*Box::leak(Box::<ResponseBudget>::default());
+        let _stalled_responses = [(); 4]
+            .map(|()| admit_bytes(budget, &build_connection(), MAX_CONNECTION_UNSENT_BYTES, true).unwrap());
+        let result = admit_bytes(budget, &build_connection(), MAX_SMALL_RESPONSE_BYTES + 1, true);
+        assert!(result.is_ok(), "a connection without unread responses is refused: {result:?}");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn time_out_only_while_a_response_is_unsent() {
         let (budget, connection) = (&*Box::leak(Box::<ResponseBudget>::default()), build_connection());

@@ -15,6 +15,7 @@ mod http_backlog;
 mod http_buckets;
 mod http_limits;
 mod http_objects;
+mod known_issues;
 mod membership;
 mod monitoring;
 mod object_model;

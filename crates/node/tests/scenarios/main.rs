@@ -16,6 +16,7 @@ mod drain;
 mod elections;
 mod flow_control;
 mod harness;
+mod known_issues;
 mod leases;
 mod load;
 mod migrations;

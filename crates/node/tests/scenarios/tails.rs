@@ -6,7 +6,7 @@ use crate::catch_up::restart_after_missed_writes;
 use crate::harness::*;
 
 /// The third node has returned, and none of the rows that it missed reach it.
-fn start_with_incomplete_node() -> (Cluster, [NodeId; 3]) {
+pub fn start_with_incomplete_node() -> (Cluster, [NodeId; 3]) {
     let (mut cluster, nodes) = Cluster::start_with(0, force_snapshots);
     cluster.network.hold_packets(move |header| header.kind == Kind::SnapshotChunk && header.to == nodes[2]);
     restart_after_missed_writes(&mut cluster, nodes[2]);

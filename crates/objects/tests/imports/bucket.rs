@@ -1,7 +1,10 @@
 //! The successive buckets of one name on one shard, with the client's part of each operation.
 
+use zonemeta_objects::is_tombstone_key;
+use zonemeta_objects::rows::OUTCOME_FAMILY;
 use zonemeta_protocol::limits::MAX_SCAN_CONTENT_BYTES;
 use zonemeta_protocol::*;
+use zonemeta_storage::{Engine, RowReader, ScanStep, WriteBatchBuilder};
 
 use crate::common::*;
 
@@ -163,6 +166,19 @@ impl Bucket {
         }
         collected.sort();
         collected
+    }
+
+    /// Leaves the rows that 0.2.0 writes.
+    pub fn erase_tombstones(&mut self) {
+        let (engine, mut builder) = (&self.shard.engine, WriteBatchBuilder::default());
+        let mut delete_tombstone = |key: &[u8], _: &[u8]| {
+            if is_tombstone_key(key) {
+                builder.delete_row(key);
+            }
+            ScanStep::Continue
+        };
+        engine.scan_fully(&[OUTCOME_FAMILY], &[OUTCOME_FAMILY + 1], &mut delete_tombstone).unwrap();
+        engine.write(&[builder.take_batch()]).unwrap();
     }
 
     pub fn expire_outcomes(&mut self) {

@@ -1,10 +1,7 @@
 //! One history for each rule of an import.
 
-use zonemeta_objects::is_tombstone_key;
-use zonemeta_objects::rows::OUTCOME_FAMILY;
 use zonemeta_protocol::limits::MAX_IMPORTED_COUNTER;
 use zonemeta_protocol::*;
-use zonemeta_storage::{Engine, RowReader, ScanStep, WriteBatchBuilder};
 
 use crate::bucket::ImportResult::{Imported, Refused, Skipped};
 use crate::bucket::*;
@@ -139,16 +136,7 @@ fn refuse_a_record_that_is_older_than_a_delete_without_a_tombstone() {
         let version = bucket.put_volumes(KEY, &[2]).record.version;
         bucket.expire_outcomes();
         bucket.delete_key(KEY, is_version_named.then_some(version));
-        // Leaves the rows that 0.2.0 writes.
-        let (engine, mut builder) = (&bucket.shard.engine, WriteBatchBuilder::default());
-        let mut delete_tombstone = |key: &[u8], _: &[u8]| {
-            if is_tombstone_key(key) {
-                builder.delete_row(key);
-            }
-            ScanStep::Continue
-        };
-        engine.scan_fully(&[OUTCOME_FAMILY], &[OUTCOME_FAMILY + 1], &mut delete_tombstone).unwrap();
-        engine.write(&[builder.take_batch()]).unwrap();
+        bucket.erase_tombstones();
         assert_eq!(bucket.import_version(KEY, &build_import(7, 7, 1, &[1])), Refused);
     }
 }

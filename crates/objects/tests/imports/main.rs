@@ -4,5 +4,6 @@ mod bucket;
 mod cases;
 #[path = "../common/mod.rs"]
 mod common;
+mod known_issues;
 mod model;
 mod retention;

@@ -1,0 +1,35 @@
+//! Open bugs of imports. Each test asserts the promised behavior, and is expected to fail.
+
+use zonemeta_protocol::{MIN_WIRE_VERSION, VERSION_6};
+
+use crate::bucket::ImportResult::Imported;
+use crate::bucket::*;
+use crate::retention::delete_long_keys;
+
+#[test]
+#[should_panic(expected = "the import undid the delete")]
+fn known_issue_undo_a_delete_that_the_previous_release_executed() {
+    let (mut bucket, import) = (Bucket::new(false, RESTORED_FLOOR), build_import(1, 1, 1, &[]));
+    bucket.shard.cluster_version = MIN_WIRE_VERSION;
+    assert_eq!(bucket.import_version("key", &import), Imported);
+    bucket.delete_key("key", None);
+    bucket.erase_tombstones();
+    bucket.shard.cluster_version = VERSION_6;
+    bucket.shard.change_leader();
+    bucket.expire_outcomes();
+    assert_ne!(bucket.import_version("key", &import), Imported, "the import undid the delete");
+}
+
+/// A caller of `import_object` spends longer than the outcome retention on the parent's keys. Only `zonemeta import`
+/// extends the retention of the child's tombstones meanwhile.
+#[test]
+#[should_panic(expected = "a key that was never deleted is not imported")]
+fn known_issue_refuse_a_long_import_after_a_shard_discarded_its_tombstones() {
+    let (mut bucket, import) = (Bucket::new(false, RESTORED_FLOOR), build_import(1, 1, 1, &[]));
+    assert_eq!(bucket.import_version("-first", &import), Imported);
+    bucket.shard.become_child(bucket.get_layout().locate_key("0"));
+    delete_long_keys(&mut bucket, 0..300);
+    bucket.expire_outcomes();
+    let result = bucket.import_version("last", &import);
+    assert_eq!(result, Imported, "a key that was never deleted is not imported");
+}
