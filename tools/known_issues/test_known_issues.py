@@ -1,0 +1,64 @@
+"""Expected failures that need real processes. The README's known issues describe them.
+
+Most depend on a race, so one that passes does not fail the run. All need root.
+"""
+
+import json
+import os
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from conftest import PROGRAM_DIRECTORY
+
+# A script exits with 0 if the behavior is right, with 1 while the bug exists, and with 2 if its setup failed.
+SCRIPT_NAMES = [
+    "faults/restart_with_zone_loss",
+    "faults/rate_limit_near_load",
+    "storage/deletes_free_no_space",
+]
+TIMEOUT_S = 300
+
+pytestmark = [
+    pytest.mark.skipif(os.geteuid() != 0, reason="namespaces need root"),
+    pytest.mark.xfail(reason="known issue", strict=False),
+]
+
+
+def run_with_timeout(command):
+    """Returns the exit status. SIGINT lets the command remove its processes and mounts."""
+    command = ["timeout", "--signal=INT", "--kill-after=30", str(TIMEOUT_S), *command]
+    return subprocess.run(
+        command, env=os.environ | {"ZONEMETA_BIN_DIR": str(PROGRAM_DIRECTORY)}, check=False
+    ).returncode
+
+
+def run_workload(name, output_directory):
+    workload = Path(__file__).parents[2] / "workloads" / f"{name}.toml"
+    options = ["--output-dir", output_directory, "--probe-interval-ms", "1000"]
+    run_with_timeout([PROGRAM_DIRECTORY / "zonemeta-bench", "run", workload, *options])
+    return json.loads((output_directory / "report.json").read_text())
+
+
+@pytest.mark.parametrize("name", SCRIPT_NAMES)
+def test_script(name):
+    namespaces = ["unshare", "--net", "--mount", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    exit_status = run_with_timeout([*namespaces, sys.executable, Path(__file__).parent / f"{name}.py"])
+    if exit_status == 2:
+        pytest.skip("the script's setup failed")
+    assert exit_status == 0
+
+
+def test_congestion_fails_under_one_percent(tmp_path):
+    totals = run_workload("congestion", tmp_path)["totals"]
+    assert totals["succeeded"] >= 0.99 * totals["offered"]
+
+
+def test_immediate_retries_leave_no_second_without_a_success(tmp_path):
+    success_counts = Counter()
+    for row in run_workload("congestion-immediate", tmp_path)["seconds"]:
+        success_counts[row["second"]] += row["succeeded"]
+    assert min(success_counts.values()) > 0
