@@ -1,6 +1,7 @@
 //! Rebuilds replicas from the shared log and the engine.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 
 use zonemeta_liveness::{StoredSuspensions, WitnessList};
@@ -77,8 +78,9 @@ impl RecoveredReplica {
     }
 }
 
-/// Lets a replica whose archive is damaged continue with the tail after `entry`. It keeps its rows, its vote and its last
-/// entry, so it breaks no promise. It only needs a later snapshot, and retains the skipped entries for a handoff.
+/// Lets an incomplete replica whose archive is damaged continue with the tail after `entry`. It keeps its rows, its vote
+/// and its last entry, so it breaks no promise. It only needs a later snapshot, and
+/// retains the skipped entries for a handoff.
 fn restart_tail(
     engine: &dyn Engine,
     header: ReplicaHeader,
@@ -206,6 +208,11 @@ impl LogReplay {
                     );
                     *log = restored;
                 }
+                // Peers and the children of splits may rely on this replica's completeness, so the entries are its log.
+                Err(StorageError::DamagedRows(block)) if !header.is_installing => {
+                    let message = format!("cannot read the archived entries of shard {} in {block}", key.0);
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, message).into());
+                }
                 Err(StorageError::DamagedRows(_)) => {
                     if let Some(membership) = self.archived_memberships.remove(&(key, archive.last_index)) {
                         restart_tail(
@@ -237,8 +244,9 @@ impl LogReplay {
     /// Applies the committed splits that the engine has lost, because their children may already have voted and
     /// acknowledged entries. The effects in `context` are discarded. Blocks.
     pub fn replay_splits(&mut self, mut context: ReplicaContext) -> StorageResult<()> {
-        self.restore_archives(&*context.engine)?;
+        // This reads the headers first, and reports damage to them as corruption.
         context.claims = Arc::new(RangeClaims::load(&*context.engine)?);
+        self.restore_archives(&*context.engine)?;
         context.tombstones = Arc::new(Tombstones::load(&*context.engine)?);
         loop {
             for (header, applied) in replica_rows::load_replicas(&*context.engine)? {

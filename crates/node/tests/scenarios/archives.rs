@@ -1,8 +1,10 @@
 //! Standbys and tails that hold more entries than a checkpoint should restate.
 
+use std::time::Duration;
+
 use zonemeta_node::NodeSettings;
 use zonemeta_protocol::{Mutation, NodeId, ShardRequest};
-use zonemeta_replication::row_keys::{STANDBY_ARCHIVE_FAMILY, TAIL_ARCHIVE_FAMILY};
+use zonemeta_replication::row_keys::{REPLICA_FAMILY, STANDBY_ARCHIVE_FAMILY, TAIL_ARCHIVE_FAMILY};
 
 use crate::catch_up::restart_after_missed_writes;
 use crate::harness::*;
@@ -166,4 +168,95 @@ fn hand_off_archived_tail_after_read_errors_at_start_have_passed() {
         cluster.assert_recovery();
         assert_eq!(sum_archive_bytes(&cluster), 0);
     }
+}
+
+/// Returns once the third voter has installed its snapshot and applied its archived tail, but has not flushed those rows.
+/// The successor is down.
+fn start_with_unflushed_tail() -> (Cluster, [NodeId; 3]) {
+    let (mut cluster, node_ids @ [leader, successor, third]) = Cluster::start_with(0, force_checkpoints);
+    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    restart_after_missed_writes(&mut cluster, third);
+    cluster.run_for(2 * SECOND);
+    cluster[successor].power_off();
+    cluster.is_waiving_nodes = true;
+    write_large_records(&mut cluster, 200);
+    cluster.network.remove_all_rules();
+    cluster.wait_until("the tail is applied", |cluster| {
+        cluster.get_applied_index(third) == cluster.get_applied_index(leader)
+    });
+    cluster[third].conditions.background_latency = Duration::MAX;
+    cluster.put_values_on_both_sides(1);
+    (cluster, node_ids)
+}
+
+/// Starts the node on `disk`, whose archives cannot be read for 2 s if `has_read_errors`.
+fn start_on_disk(cluster: &mut Cluster, node_id: NodeId, disk: VirtualDisk, has_read_errors: bool) {
+    cluster[node_id].conditions.background_latency = STEP;
+    cluster[node_id].replace_disk(disk);
+    if has_read_errors {
+        damage_archives(cluster, node_id);
+    }
+    cluster.run_for(2 * SECOND);
+    cluster[node_id].disk.engines.borrow().values().for_each(|engine| engine.clear_damage());
+    // The server repeats a start that a read error has ended.
+    if cluster[node_id].is_stopped() {
+        cluster[node_id].power_on();
+    }
+}
+
+#[test]
+fn keep_replica_complete_through_read_errors_in_its_applied_tail() {
+    for has_read_errors in [false, true] {
+        println!("has_read_errors={has_read_errors}");
+        let (mut cluster, [leader, successor, third]) = start_with_unflushed_tail();
+        let disk = cluster[third].disk.copy_image();
+        cluster[third].power_off();
+        cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+        cluster[successor].power_on();
+        cluster.run_for(2 * SECOND);
+        cluster.put_value(SHARD, "second-tail", 1);
+        start_on_disk(&mut cluster, third, disk, has_read_errors);
+        cluster[leader].wipe_disk();
+        cluster.assert_recovery();
+    }
+}
+
+#[test]
+fn keep_disk_through_read_errors_in_applied_tail_before_split() {
+    for has_read_errors in [false, true] {
+        println!("has_read_errors={has_read_errors}");
+        let (mut cluster, [_, successor, third]) = start_with_unflushed_tail();
+        cluster.split_shard();
+        cluster.put_value(CHILD, UPPER_KEY, 2);
+        let disk = cluster[third].disk.copy_image();
+        start_on_disk(&mut cluster, third, disk, has_read_errors);
+        cluster[successor].power_on();
+        cluster.run_for(5 * SECOND);
+        cluster.assert_disk_counts(None);
+        cluster.assert_acknowledged_values();
+    }
+}
+
+#[test]
+fn flush_applied_tail_without_checkpoint() {
+    let (mut cluster, [.., third]) = start_with_unflushed_tail();
+    cluster[third].conditions.background_latency = STEP;
+    cluster.run_for(SECOND);
+    let disk = cluster[third].disk.copy_image();
+    cluster[third].replace_disk(disk);
+    damage_archives(&cluster, third);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster[third].exit_error, None);
+}
+
+#[test]
+fn abandon_disk_whose_replica_headers_are_damaged_without_a_copy() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    cluster.put_values(SHARD, 5, 1);
+    cluster[third].cycle_power();
+    for engine in cluster[third].disk.engines.borrow().values() {
+        engine.damage_span((vec![REPLICA_FAMILY], vec![REPLICA_FAMILY + 1]));
+    }
+    cluster.assert_recovery();
+    cluster.assert_disk_counts(Some(third));
 }

@@ -88,6 +88,7 @@ enum JobResult {
     ChunksRead(ChunksRead),
     ChunksStaged { session_id: u64, staging: Option<Box<dyn RowStaging>> },
     Installed,
+    AppliedTailFlushed,
     RowsHashed(Box<DigestScan>),
     HeaderFlushed,
     TailStartFlushed { leader: ReplicaId, term: u64 },
@@ -360,6 +361,7 @@ impl Replica {
     pub fn handle_job_output(&mut self, context: &mut ReplicaContext, output: JobOutput) {
         match output.0 {
             JobResult::StandbyAnswer(_) => output.send_standby_answer(context),
+            JobResult::AppliedTailFlushed => {}
             JobResult::ChunksRead(read) => self.handle_chunks_read(context, read),
             JobResult::ChunksStaged { session_id, staging } => {
                 self.handle_chunks_staged(context, session_id, staging)

@@ -2,7 +2,7 @@
 
 use zonemeta_storage::StorageResult;
 
-use super::Replica;
+use super::{JobOutput, JobResult, Replica};
 use crate::consensus::OutgoingMessage;
 use crate::log_record::{ArchivedHeader, EntryId, LogChange, ReplicaRecord};
 use crate::message::Kind;
@@ -50,7 +50,15 @@ impl Replica {
             let (key, log) = (self.get_key(), self.raft.get_stored_log());
             let released_index =
                 self.find_skipped_archive().map_or(self.applied.entry.index, |skipped| skipped.base_index);
-            self.archive.update_rows(context, key, log, released_index, self.raft.get_commit_index())?;
+            // A complete replica adds no entry.
+            let last_index =
+                if self.header.is_installing { self.raft.get_commit_index() } else { released_index };
+            self.archive.update_rows(context, key, log, released_index, last_index)?;
+            if !self.header.is_installing && self.archive.is_empty() {
+                // Until the applied entries are flushed, a start fails if it cannot read the archive.
+                let job = context.flush.create_job(JobOutput(JobResult::AppliedTailFlushed));
+                context.jobs.push((key.0, key.1, job));
+            }
         }
         self.replicate_to_standbys(context);
         self.advance_row_repair(context)?;
