@@ -15,8 +15,8 @@ not, they went to an incomplete replica of the child, which a recovery refused.
 ## Fix
 
 The node keeps them as *old rows*: a list of ranges, each with its machine state (`crates/replication/src/range_claims/old_rows.rs`).
-A range leaves the list when a replica claims it, when the map shows that its shard has no replica on the node, when the disk fills up,
-or when an unclaimed block is damaged. A shard without a complete replica is recovered from old rows, or from those of an incomplete
+A range leaves the list when a replica claims it, when the map shows that its shard has no replica on the node, or when the disk fills up.
+A shard without a complete replica is recovered from old rows, or from those of an incomplete
 replica.
 
 Creating a replica for the forgotten child was considered. The node knows neither the child's range nor its membership, and a claim of

@@ -5,6 +5,7 @@ use zonemeta_protocol::{
     NodeInspection, OldRowsOrder, RecoveryOrder, Rejection, ReplicaMove, Reply, RequestBody, ShardChange,
     ShardDescriptor, ShardId, ShardRequest, WriteOutcome,
 };
+use zonemeta_replication::{RangeClaims, row_keys};
 
 use crate::harness::*;
 
@@ -444,6 +445,28 @@ fn recover_child_from_voter_that_caught_up_with_its_parent_only() {
         assert_eq!(reply, Ok(Reply::RecoveryStarted));
         assert!(put_version(&mut cluster, CHILD, "zz") > lost_version);
         cluster.assert_shard_recovery(CHILD);
+    }
+}
+
+#[test]
+fn keep_old_rows_through_unrelated_damage_and_transient_read_errors() {
+    let (mut cluster, descriptor, survivor) = catch_up_without_child(true);
+    let own_span = row_keys::iter_position_spans(&descriptor.range).next().unwrap();
+    let unused_span = (vec![200], vec![201]);
+    let list_span = (vec![row_keys::REPLICA_FAMILY, 0xFF], vec![row_keys::REPLICA_FAMILY + 1]);
+    let query = Box::new(OldRowsOrder { descriptor, other_voters: None });
+    let is_recoverable = |cluster: &mut Cluster| {
+        cluster.call_worker(survivor, RequestBody::RecoverOldRows(query.clone())) == Ok(Reply::Done)
+    };
+    for (span, is_intact) in [(unused_span, true), (list_span, true), (own_span, false)] {
+        cluster[survivor].disk.engines.borrow().values().for_each(|engine| engine.damage_span(span.clone()));
+        cluster.run_for(SECOND);
+        assert_eq!(is_recoverable(&mut cluster), is_intact, "during damage to {span:?}");
+        cluster[survivor].disk.engines.borrow().values().for_each(|engine| engine.clear_damage());
+        assert!(is_recoverable(&mut cluster), "after damage to {span:?}");
+        assert!(cluster.has_record(survivor, UPPER_KEY));
+        let stored_claims = RangeClaims::load(&*cluster[survivor].get_node().unwrap().engine).unwrap();
+        assert!(stored_claims.has_old_rows(), "after damage to {span:?}");
     }
 }
 

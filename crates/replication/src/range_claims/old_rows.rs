@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{DiskFullness, PositionRange, VERSION_6};
-use zonemeta_storage::{StorageResult, WriteBatchBuilder};
+use zonemeta_storage::{KeySpan, StorageResult, WriteBatchBuilder};
 
 use crate::{ReplicaContext, row_keys};
 
@@ -44,11 +44,8 @@ impl OldRows {
         self.put_row(builder);
     }
 
-    pub fn erase_all_ranges(&mut self, builder: &mut WriteBatchBuilder) {
-        if !self.is_empty() {
-            self.0.drain(..).for_each(|(range, _)| row_keys::erase_position_rows(&range, builder));
-            self.put_row(builder);
-        }
+    pub fn iter_spans(&self) -> impl Iterator<Item = KeySpan> {
+        self.0.iter().flat_map(|(range, _)| row_keys::iter_position_spans(range))
     }
 }
 

@@ -11,7 +11,7 @@ use zonemeta_protocol::{
     DiskId, ERA_SHIFT, MIN_RECOVERY_SILENCE, MissedSplit, NodeId, NodeInspection, PositionRange,
     RecoveryOrder, ReplicaInspection, ShardDescriptor, ShardId, StandbyInspection, VoterIdentity,
 };
-use zonemeta_storage::{StorageResult, WriteBatchBuilder};
+use zonemeta_storage::{StorageResult, WriteBatchBuilder, intersect_spans};
 
 use super::{ChildReplica, Replica};
 use crate::log_record::EntryId;
@@ -213,8 +213,12 @@ impl Replica {
             && range.start < range.end
             && range.start.is_valid_boundary()
             && (range.end.is_valid_boundary() || next_id.is_none());
+        // No peer could repair them, so the recovered replica would never complete a snapshot.
+        let damaged_spans = context.engine.list_damaged_spans();
+        let has_damaged_rows = row_keys::iter_position_spans(range)
+            .any(|span| damaged_spans.iter().any(|damaged| intersect_spans(damaged, &span).is_some()));
         match local {
-            _ if !is_valid => None,
+            _ if !is_valid || has_damaged_rows => None,
             Some(replica) => {
                 let own_range = &replica.header.descriptor.range;
                 let is_usable = replica.header.is_installing

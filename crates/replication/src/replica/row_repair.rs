@@ -113,7 +113,9 @@ fn copy_changes_within(
 
 impl ReplicaContext {
     /// Repairs the parts of `damaged_spans` that belong to no replica or standby. Their only rows are tombstones of
-    /// replicas. Returns the number of parts.
+    /// replicas and the list of old rows. Returns the number of parts.
+    ///
+    /// Damaged old rows stay, because they may be the last copy and a read error may be transient.
     pub fn erase_unclaimed_spans(&self, damaged_spans: Vec<KeySpan>) -> StorageResult<usize> {
         let (ranges, archives) = (self.claims.lock_ranges(), self.claims.lock_archives());
         let claimed_spans = ranges.iter().flat_map(|(&shard_id, range)| {
@@ -122,10 +124,9 @@ impl ReplicaContext {
             own_spans.into_iter().chain(row_keys::iter_position_spans(range))
         });
         let mut builder = WriteBatchBuilder::default();
-        let parts = subtract_spans(damaged_spans, claimed_spans.chain(archives.values().cloned()).collect());
-        if !parts.is_empty() {
-            self.claims.lock_old_rows().erase_all_ranges(&mut builder);
-        }
+        let old_rows = self.claims.lock_old_rows();
+        let retained_spans = claimed_spans.chain(archives.values().cloned()).chain(old_rows.iter_spans());
+        let parts = subtract_spans(damaged_spans, retained_spans.collect());
         for span in &parts {
             builder.delete_range(&span.0, &span.1);
             for (shard_id, replica_id) in self.tombstones.list_removed_ids() {
@@ -135,6 +136,9 @@ impl ReplicaContext {
                     replica_rows::put_tombstone(shard_id, replica_id, &mut builder);
                 }
             }
+        }
+        if !parts.is_empty() && !old_rows.is_empty() {
+            old_rows.put_row(&mut builder);
         }
         self.engine.write(&[builder.take_batch()]).map(|()| parts.len())
     }
