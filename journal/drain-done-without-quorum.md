@@ -24,7 +24,7 @@ After the node was stopped, no key was readable.
 On nine real processes, with a node of another zone killed or wiped just before, a node was stopped as soon as its drain or its
 decommission succeeded. All 500 keys that were read were readable in each of the four cases, in one run each.
 
-A drain does not know of damaged rows on the other voters, because no report has them. `/health` on those nodes shows them.
+Later fixes cover [damaged voters](drain-ignores-damaged-voter.md) and [idle clusters](drain-uses-delayed-reports.md).
 
 **Cost.** A drain takes 5 s longer. A leader reports only whether all voters are caught up, so a drain also waits while the drained node
 itself is live and behind. No format changed.

@@ -146,7 +146,7 @@ fn format_nodes(status: &PlacementStatus) -> String {
 
 fn format_summary(status: &PlacementStatus) -> String {
     if status.is_awaiting_reports {
-        return format!("{} shards: the controller's new leader is collecting reports", status.shard_count);
+        return format!("{} shards: the controller is collecting reports", status.shard_count);
     }
     let PlacementStatus {
         shard_count,

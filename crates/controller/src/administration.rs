@@ -63,6 +63,7 @@ impl ControlMachine {
             planned_changes: self.planning.latest_plan.clone(),
             ..PlacementStatus::default()
         };
+        let has_delayed_reports = !is_preview && self.measurements.has_delayed_reports(now);
         start_read(context, move |_| {
             let leaders = snapshot.shards.iter().map(|&(id, leader, _)| (id, leader)).collect();
             let mut input = snapshot.into_planner_input();
@@ -71,6 +72,8 @@ impl ControlMachine {
                 status.planned_changes = plan_changes(&input);
             }
             summarize_placement(&input, &leaders, &mut status);
+            status.is_awaiting_reports |= has_delayed_reports
+                && status.nodes.iter().any(|node| node.is_live && node.mode == NodeMode::Drained);
             status.nodes.iter_mut().for_each(|node| node.max_version = max_versions.get(&node.id).copied());
             summarize_traffic(&traffic, &mut status);
             Ok(ReadResult::Status(reply_id, status))

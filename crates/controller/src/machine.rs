@@ -9,8 +9,8 @@ use std::sync::Arc;
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_range};
 use zonemeta_protocol::{
     BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, Error,
-    MonotonicTime, Operation, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange, Rejection,
-    Reply, ShardId, ShardRequest, SigningKey, VERSION_6, codec,
+    MonotonicTime, NodeMode, Operation, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange,
+    Rejection, Reply, ShardId, ShardRequest, SigningKey, VERSION_6, codec,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, ReplyId, StateMachine};
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
@@ -196,6 +196,13 @@ impl ControlMachine {
             }
             ControlRequest::ReportReconciliation { descriptor, catalog_era } => {
                 self.handle_reconciliation_report(context, descriptor, *catalog_era)?;
+                return Ok(ControlResponse::Done);
+            }
+            ControlRequest::ReportDamage { node_id, shard_ids } => {
+                // No drain counts on a drained node, and its damage must not block its own.
+                if self.topology.get_mode(*node_id) != NodeMode::Drained {
+                    self.measurements.record_damage(context.now.monotonic, shard_ids);
+                }
                 return Ok(ControlResponse::Done);
             }
             ControlRequest::GetBucket { name } => (name, None),

@@ -81,6 +81,10 @@ pub(crate) struct Measurements {
     expected_since: FxHashMap<NodeId, MonotonicTime>,
     shards: FxHashMap<ShardId, ShardMeasurement>,
     first_report_at: Option<MonotonicTime>,
+    /// When the last of the granted report delays ends.
+    delayed_until: MonotonicTime,
+    /// By shard, when a voter last reported damaged rows.
+    damage_reported_at: FxHashMap<ShardId, MonotonicTime>,
 }
 
 impl Measurements {
@@ -97,6 +101,7 @@ impl Measurements {
         let was_down = self.is_down(now, report.node_id) || (is_late && delay.is_zero());
         let node = self.nodes.entry(report.node_id).or_default();
         node.reported_at = now + delay;
+        self.delayed_until = self.delayed_until.max(now + delay);
         node.report = report.node.unwrap_or(node.report);
         node.traffic = node.report.traffic.unwrap_or(node.traffic);
         if was_down {
@@ -113,6 +118,16 @@ impl Measurements {
             });
             self.record_shard(now, delay, report.node_id, descriptor, load);
         }
+    }
+
+    pub fn record_damage(&mut self, now: MonotonicTime, shard_ids: &[ShardId]) {
+        let known_ids = shard_ids.iter().filter(|id| self.shards.contains_key(id));
+        self.damage_reported_at.extend(known_ids.map(|&id| (id, now)));
+    }
+
+    /// Whether a node that has failed by now can still count as live after [`REPORT_TIMEOUT`].
+    pub fn has_delayed_reports(&self, now: MonotonicTime) -> bool {
+        now < self.delayed_until
     }
 
     fn record_shard(
@@ -189,13 +204,18 @@ impl Measurements {
         live.map(|(&id, node)| (id, node.traffic))
     }
 
-    /// Iterates over the shards with a recent report, with their leaders and loads.
+    /// Iterates over the shards with a recent report, with their leaders and loads. A damaged voter counts as behind.
     pub fn iter_shards(
         &self,
         now: MonotonicTime,
     ) -> impl Iterator<Item = (ShardId, NodeId, Option<ShardLoad>)> {
         let recent = self.shards.iter().filter(move |(_, shard)| now - shard.reported_at < REPORT_TIMEOUT);
-        recent.map(|(&id, shard)| (id, shard.leader, shard.load.map(SmoothedLoad::to_load)))
+        recent.map(move |(&id, shard)| {
+            let is_intact = self.damage_reported_at.get(&id).is_none_or(|&time| now - time >= REPORT_TIMEOUT);
+            let mut load = shard.load.map(SmoothedLoad::to_load);
+            load.iter_mut().for_each(|load| load.are_voters_caught_up &= is_intact);
+            (id, shard.leader, load)
+        })
     }
 }
 

@@ -94,7 +94,10 @@ impl ControlMachine {
         report: LoadReport,
     ) -> Result<Directives, Error> {
         report.shards.iter().try_for_each(|(descriptor, _)| validate_descriptor(descriptor))?;
-        if report.shards.iter().any(|(descriptor, load)| is_shard_active(descriptor, *load)) {
+        // A drain needs current reports until its node has stopped.
+        if self.topology.get_mode(report.node_id) == NodeMode::Drained
+            || report.shards.iter().any(|(descriptor, load)| is_shard_active(descriptor, *load))
+        {
             self.planning.active_at = Some(now);
         }
         let report_delay = self.get_idle_delay(now);

@@ -114,7 +114,9 @@ impl ControlRequest {
             | ControlRequest::ListBuckets { .. }
             | ControlRequest::ListChanges { .. } => Access::Read,
             ControlRequest::FenceRequest { .. } => Access::Write,
-            ControlRequest::ReportReconciliation { .. } => Access::Coordinate,
+            ControlRequest::ReportReconciliation { .. } | ControlRequest::ReportDamage { .. } => {
+                Access::Coordinate
+            }
             ControlRequest::CreateBucket { .. }
             | ControlRequest::BeginDeletion { .. }
             | ControlRequest::DecideDeletion { .. }

@@ -154,12 +154,13 @@ pub struct PlacementStatus {
     pub traffic: TrafficSummary,
     pub shard_count: usize,
     /// Whether the controller has a new leader that still lacks reports. `unreported_count` is then no sign of a fault.
+    /// Also true while a drained node is live and an idle cluster's report delays have not ended.
     pub is_awaiting_reports: bool,
     /// Shards for which no leader with a quorum has reported in the last few seconds.
     pub unreported_count: usize,
     /// The first few of them.
     pub unreported_shards: Vec<ShardId>,
-    /// Shards with a voter that is down or behind.
+    /// Shards with a voter that is down, damaged or behind.
     pub under_replicated_count: usize,
     pub move_count: usize,
     pub extra_copy_count: usize,

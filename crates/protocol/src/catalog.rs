@@ -185,6 +185,9 @@ pub enum ControlRequest {
     /// Returns `Done`. `catalog_era` is that of the shard's committed [`crate::Reconciliation`], or `None` if
     /// it has had none since its recovery. Since version 6.
     ReportReconciliation { descriptor: Box<crate::ShardDescriptor>, catalog_era: Option<u64> },
+    /// Returns `Done`. The node's voters of `shard_ids` have damaged rows that another voter may have. A worker repeats
+    /// it every second until they are repaired. Requires [`crate::VERSION_6`].
+    ReportDamage { node_id: crate::NodeId, shard_ids: Vec<crate::ShardId> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

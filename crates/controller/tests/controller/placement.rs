@@ -317,6 +317,49 @@ fn report_rarely_only_while_a_large_cluster_is_idle() {
     assert_eq!(controller.send_report(1, 1, &[]).report_delay_ms, 0);
 }
 
+fn drain_node(controller: &mut Controller, node_id: NodeId) {
+    let change = ClusterChange::SetNodeMode { node_ids: vec![node_id], mode: NodeMode::Drained };
+    controller.fetch_status(PlacementRequest::ChangeCluster(change));
+}
+
+#[test]
+fn show_earlier_failure_within_the_drain_window_of_an_idle_cluster() {
+    let mut controller = Controller::new(600);
+    let run_second = |controller: &mut Controller| {
+        controller.run_ticks(1);
+        controller.send_report(1, 1, &[]);
+        controller.fetch_status(PlacementRequest::GetStatus { change: None })
+    };
+    (0..40).for_each(|_| _ = run_second(&mut controller));
+    // Node 2 fails after this report.
+    assert_eq!(controller.send_report(2, 1, &[]).report_delay_ms, 29_000);
+    drain_node(&mut controller, NodeId(1));
+    let statuses = Vec::from_iter((0..40).map(|_| run_second(&mut controller)));
+    let window = statuses.windows(6).find(|window| window.iter().all(|status| !status.is_awaiting_reports));
+    assert!(!window.expect("the wait for reports ends")[5].nodes[1].is_live, "node 2 counts as live");
+}
+
+#[test]
+fn block_drain_only_while_another_voter_reports_damage() {
+    let (mut controller, map) = (Controller::new(3), build_map(3));
+    drain_node(&mut controller, NodeId(1));
+    let load = Some(ShardLoad { are_voters_caught_up: true, ..ShardLoad::default() });
+    let shard_id = map.shards[0].id;
+    for (damaged_id, tick_count, is_blocked) in [(1, 1, false), (3, 1, true), (3, 4, false), (1, 1, false)] {
+        let request = ControlRequest::ReportDamage { node_id: NodeId(damaged_id), shard_ids: vec![shard_id] };
+        controller.execute_request(request).unwrap();
+        controller.run_ticks(tick_count);
+        (1..=3).for_each(|node_id| _ = controller.send_report(node_id, 2, &[]));
+        let shards = map.iter_groups().map(|shard| (shard.clone(), load)).collect();
+        let report = LoadReport { node_id: NodeId(2), shards, ..LoadReport::default() };
+        controller.execute_placement(PlacementRequest::Report(report)).unwrap();
+        let blocker =
+            Blocker { node_id: NodeId(1), cause: BlockerCause::NeededForQuorum, shard_count: 1, shard_id };
+        let status = controller.fetch_status(PlacementRequest::GetStatus { change: None });
+        assert_eq!(status.blockers, Vec::from_iter(is_blocked.then_some(blocker)), "node {damaged_id}");
+    }
+}
+
 #[test]
 fn count_no_load_for_the_controller_itself() {
     let (mut controller, map) = (Controller::new(3), build_map(3));

@@ -6,8 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use zonemeta_protocol::{
-    ClusterMap, ControlResponse, Directives, Error, LoadReport, MonotonicTime, NodeId, NodeReport, Output,
-    PlacementRequest, PlacementResponse, Reply, Request, RequestBody, ShardRequest, Traffic, WIRE_VERSION,
+    ClusterMap, ControlRequest, ControlResponse, Directives, Error, LoadReport, MonotonicTime, NodeId,
+    NodeReport, Output, PlacementRequest, PlacementResponse, Reply, Request, RequestBody, ShardRequest,
+    Traffic, VERSION_6, WIRE_VERSION,
 };
 use zonemeta_storage::StorageResult;
 
@@ -30,6 +31,7 @@ pub(super) struct ControlLink {
     core_speed: CoreSpeedEstimator,
     report_at: MonotonicTime,
     report_delay: Duration,
+    damage_report_at: MonotonicTime,
     is_awaiting_directives: bool,
     /// The sum of the generations of the shards in the last report. It changes with them and with leadership.
     reported_generations: u64,
@@ -94,6 +96,24 @@ impl Worker {
         control.is_awaiting_directives = true;
         for report in self.build_load_report(is_measuring).divide_report() {
             self.effect_buffer.effects.push(Effect::RunOperation(PlacementRequest::Report(report).into()));
+        }
+    }
+
+    /// Names the voters that need a peer's rows, so that no drain of that peer completes. Call while there is damage.
+    pub(super) fn report_damage(&mut self) {
+        let now = self.context.now.monotonic;
+        if now < self.control.damage_report_at || self.context.cluster_version < VERSION_6 {
+            return;
+        }
+        let damaged_shards = self
+            .shards
+            .iter()
+            .filter(|(_, shard)| shard.replica.has_lasting_damage(now) && shard.replica.is_voter());
+        let shard_ids = Vec::from_iter(damaged_shards.map(|(&shard_id, _)| shard_id));
+        if !shard_ids.is_empty() {
+            self.control.damage_report_at = now + REPORT_INTERVAL;
+            let request = ControlRequest::ReportDamage { node_id: self.context.node_id, shard_ids };
+            self.effect_buffer.effects.push(Effect::RunOperation(request.into()));
         }
     }
 

@@ -66,6 +66,7 @@ impl Worker {
         }
         self.damage.lost_span_count =
             self.shards.values().map(|shard| shard.replica.count_lost_spans()).sum();
+        self.report_damage();
         if self.index == 0 {
             span_count += self.context.erase_unclaimed_spans(spans)?;
         }

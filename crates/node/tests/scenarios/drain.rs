@@ -1,6 +1,7 @@
 //! A node that is about to stop hands over its leaders.
 
-use zonemeta_protocol::NodeId;
+use zonemeta_protocol::{ControlRequest, NodeId, Operation, VERSION_6};
+use zonemeta_replication::row_keys;
 
 use crate::harness::*;
 
@@ -48,4 +49,26 @@ fn finish_drain_when_all_nodes_drain() {
     let terms = cluster.list_served_terms();
     cluster.write_for(20 * MILLISECOND, 2 * SECOND);
     assert_eq!(cluster.list_served_terms(), terms);
+}
+
+#[test]
+fn report_damaged_voter_until_its_repair_from_version_6() {
+    for version in [VERSION_6 - 1, VERSION_6] {
+        let (mut cluster, [.., third]) =
+            Cluster::start_with(0, |settings| settings.initial_cluster_version = version);
+        cluster.put_values(SHARD, 5, 1);
+        let rule = cluster.network.hold_messages(SHARD, Kind::RowResponse);
+        let span = row_keys::iter_position_spans(&cluster.read_descriptor(SHARD).range).next().unwrap();
+        cluster[third].disk.engines.borrow().values().for_each(|engine| engine.damage_span(span.clone()));
+        let report = Operation::from(ControlRequest::ReportDamage { node_id: third, shard_ids: vec![SHARD] });
+        let is_reporting = |cluster: &mut Cluster| {
+            cluster.run_for(3 * SECOND);
+            cluster[third].operations.clear();
+            cluster.run_for(2 * SECOND);
+            cluster[third].operations.contains(&report)
+        };
+        assert_eq!(is_reporting(&mut cluster), version == VERSION_6);
+        cluster.network.remove_rule(rule);
+        assert!(!is_reporting(&mut cluster));
+    }
 }

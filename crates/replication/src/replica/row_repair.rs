@@ -178,7 +178,7 @@ impl Replica {
         Ok(own_part_count + parts.len() + self.repair_archive(context, damaged_spans)?)
     }
 
-    pub(super) fn has_lasting_damage(&self, now: MonotonicTime) -> bool {
+    pub fn has_lasting_damage(&self, now: MonotonicTime) -> bool {
         self.row_repair.damaged_since.is_some_and(|since| now - since >= MAX_DAMAGED_LEADER_TIME)
     }
 
