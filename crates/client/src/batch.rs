@@ -1,5 +1,6 @@
 //! Batches: independent operations with one deadline and a result each.
 
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
@@ -19,10 +20,40 @@ const MAX_OUTSTANDING_LARGE_GET_COUNT: usize = 2;
 const TIMEOUT_PER_STALL: u32 = 16;
 /// Once the records of a batch have this size, its remaining gets fail with `retry_later`.
 const MAX_RECORD_BYTES: usize = 16 << 20;
-/// Smaller records need no share of [`LARGE_RECORD_BYTES`].
+/// Smaller records need no share of [`RecordBudget`].
 const MIN_LARGE_RECORD_BYTES: usize = 2 << 10;
-/// One permit per byte of the large records in all unfinished batches of the process.
-static LARGE_RECORD_BYTES: Semaphore = Semaphore::const_new(4 * MAX_RECORD_BYTES);
+/// One full batch, whose last record may start just below [`MAX_RECORD_BYTES`] and has less than 2 MiB.
+const MIN_BUDGET_BYTES: usize = MAX_RECORD_BYTES + (2 << 20);
+const DEFAULT_BUDGET_BYTES: usize = 4 * MAX_RECORD_BYTES;
+static RECORD_BUDGET: OnceLock<RecordBudget> = OnceLock::new();
+
+/// Bounds the large records in all unfinished batches of the process.
+struct RecordBudget {
+    /// One per byte.
+    permits: Semaphore,
+    limit_bytes: usize,
+}
+
+impl RecordBudget {
+    fn new(limit_bytes: usize) -> RecordBudget {
+        RecordBudget { permits: Semaphore::new(limit_bytes), limit_bytes }
+    }
+
+    fn is_contended(&self) -> bool {
+        self.permits.available_permits() < self.limit_bytes / 4 * 3
+    }
+}
+
+fn get_record_budget() -> &'static RecordBudget {
+    RECORD_BUDGET.get_or_init(|| RecordBudget::new(DEFAULT_BUDGET_BYTES))
+}
+
+/// Limits the records in all unfinished batches of the process to `limit_bytes`, or to one full batch if that is more.
+/// The default is 64 MiB. Has no effect after an earlier call, or after the first batch of gets.
+pub fn initialize_batch_budget(limit_bytes: usize) {
+    RECORD_BUDGET
+        .get_or_init(|| RecordBudget::new(limit_bytes.clamp(MIN_BUDGET_BYTES, Semaphore::MAX_PERMITS)));
+}
 
 impl Client {
     /// Runs up to 1,000 operations concurrently, in no defined order, and returns their results in request
@@ -78,7 +109,8 @@ struct Batch {
 
 fn build_size_error() -> Error {
     let message = format!(
-        "records reached the limit of {MAX_RECORD_BYTES} bytes in this batch, or four times that in all batches"
+        "records reached the limit of {MAX_RECORD_BYTES} bytes in this batch, or {} in all batches",
+        get_record_budget().limit_bytes
     );
     build_retry_later(message, None)
 }
@@ -104,7 +136,7 @@ impl Batch {
             .permits
             .last()
             .is_some_and(|permit| permit.num_permits() * MAX_OUTSTANDING_GET_COUNT > MAX_RECORD_BYTES)
-            || (self.record_bytes == 0 && LARGE_RECORD_BYTES.available_permits() < 3 * MAX_RECORD_BYTES);
+            || (self.record_bytes == 0 && get_record_budget().is_contended());
         if expects_large_records { MAX_OUTSTANDING_LARGE_GET_COUNT } else { MAX_OUTSTANDING_GET_COUNT }
     }
 
@@ -113,7 +145,8 @@ impl Batch {
         self.record_bytes += size_bytes;
         size_bytes < MIN_LARGE_RECORD_BYTES
             || (!is_full
-                && LARGE_RECORD_BYTES
+                && get_record_budget()
+                    .permits
                     .try_acquire_many(size_bytes as u32)
                     .map(|permit| self.permits.push(permit))
                     .is_ok())

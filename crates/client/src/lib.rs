@@ -33,6 +33,7 @@ mod traffic;
 mod validation;
 mod wakeup_timer;
 
+pub use batch::initialize_batch_budget;
 pub use client::{Client, Paginator, generate_request_id};
 pub use client_core::ClientCore;
 pub use clock::set_wall_clock_error;

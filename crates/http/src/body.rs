@@ -11,8 +11,8 @@ use zonemeta_protocol::{Error, ErrorCode};
 
 use crate::failure::Failure;
 
-/// Shared by all requests of a node: 16 bodies of the maximum size.
-const MAX_RESERVED_BYTES: usize = 16 * MAX_REQUEST_BYTES;
+/// The smallest budget. One body of the maximum size does not exclude another.
+const MIN_BUDGET_BYTES: usize = 2 * MAX_REQUEST_BYTES;
 /// The start of each body needs no reservation, so stalled uploads cannot block ordinary requests.
 /// [`MAX_REQUEST_COUNT`] bounds the total.
 const UNRESERVED_BYTES: usize = 16 << 10;
@@ -35,21 +35,22 @@ pub struct BufferedBody<'a> {
 pub struct BodyReader {
     /// One permit per byte.
     budget: Semaphore,
+    budget_bytes: usize,
     request_permits: Semaphore,
     timeout: Duration,
 }
 
-impl Default for BodyReader {
-    fn default() -> BodyReader {
+impl BodyReader {
+    pub fn new(budget_bytes: usize) -> BodyReader {
+        let budget_bytes = budget_bytes.max(MIN_BUDGET_BYTES);
         BodyReader {
-            budget: Semaphore::new(MAX_RESERVED_BYTES),
+            budget: Semaphore::new(budget_bytes),
+            budget_bytes,
             request_permits: Semaphore::new(MAX_REQUEST_COUNT),
             timeout: READ_TIMEOUT,
         }
     }
-}
 
-impl BodyReader {
     /// Bytes are reserved as they arrive, so declaring a large `Content-Length` reserves nothing.
     pub async fn read_body(&self, mut body: Body) -> Result<BufferedBody<'_>, Failure> {
         let deadline = tokio::time::Instant::now() + self.timeout;
@@ -98,7 +99,7 @@ impl BodyReader {
     fn reserve_bytes(&self, byte_count: usize) -> Result<SemaphorePermit<'_>, Error> {
         self.budget.try_acquire_many(byte_count as u32).map_err(|_| {
             let message =
-                format!("request bodies in progress reached the limit of {MAX_RESERVED_BYTES} bytes");
+                format!("request bodies in progress reached the limit of {} bytes", self.budget_bytes);
             Error::new(ErrorCode::RetryLater, message)
         })
     }
@@ -136,13 +137,15 @@ mod tests {
 
     use super::*;
 
+    const MAX_RESERVED_BYTES: usize = 16 * MAX_REQUEST_BYTES;
+
     fn build_body(size_bytes: usize) -> Body {
         Body::from(vec![b' '; size_bytes])
     }
 
     #[tokio::test]
     async fn reject_only_large_bodies_while_budget_is_exhausted() {
-        let reader = BodyReader::default();
+        let reader = BodyReader::new(MAX_RESERVED_BYTES);
         let mut bodies = Vec::new();
         for _ in 0..MAX_RESERVED_BYTES / MAX_REQUEST_BYTES {
             bodies.push(reader.read_body(build_body(MAX_REQUEST_BYTES)).await.unwrap());
@@ -164,13 +167,13 @@ mod tests {
         sender.send_data(vec![b' '; MAX_REQUEST_BYTES].into()).await.unwrap();
         sender.send_data(" ".into()).await.unwrap();
         drop(sender);
-        let failure = BodyReader::default().read_body(Body::new(body)).await.unwrap_err();
+        let failure = BodyReader::new(MAX_RESERVED_BYTES).read_body(Body::new(body)).await.unwrap_err();
         assert_eq!(failure.status, 413);
     }
 
     #[tokio::test]
     async fn release_reservation_of_stalled_body_after_timeout() {
-        let reader = BodyReader { timeout: Duration::from_millis(10), ..BodyReader::default() };
+        let reader = BodyReader { timeout: Duration::from_millis(10), ..BodyReader::new(MAX_RESERVED_BYTES) };
         let (mut sender, body) = Channel::<Bytes>::new(1);
         sender.send_data(vec![b' '; 1 << 20].into()).await.unwrap();
         let failure = reader.read_body(Body::new(body)).await.unwrap_err();

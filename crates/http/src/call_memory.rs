@@ -14,10 +14,8 @@ use zonemeta_protocol::{Error, ErrorCode, ListObjects, Operation};
 
 use crate::Call;
 
-const MAX_TOTAL_BYTES: usize = 192 << 20;
-const MAX_BUCKET_BYTES: usize = 64 << 20;
-/// The parsed requests that wait for a reservation.
-const MAX_WAITING_BYTES: usize = 32 << 20;
+/// The total budget, as a multiple of one bucket's.
+const BUCKET_SHARE_COUNT: usize = 3;
 const MIN_REFUSED_BODY_BYTES: usize = 256 << 10;
 /// Smaller calls need no reservation. The limit on requests in progress bounds their total.
 const MIN_RESERVED_BYTES: usize = 16 << 10;
@@ -31,27 +29,31 @@ const STRIPE_CALL_BYTES: usize = 256 << 10;
 const CONTENT_PAGE_BYTES: usize = 10 << 20;
 
 pub(crate) struct CallMemory {
+    max_bucket_bytes: usize,
+    /// The parsed requests that wait for a reservation.
+    max_waiting_bytes: usize,
     total: Arc<Semaphore>,
     waiting: Semaphore,
     buckets: Mutex<HashMap<String, Weak<Semaphore>>>,
 }
 
-impl Default for CallMemory {
-    fn default() -> CallMemory {
+impl CallMemory {
+    pub fn new(max_bucket_bytes: usize) -> CallMemory {
+        let max_waiting_bytes = max_bucket_bytes / 2;
         CallMemory {
-            total: Arc::new(Semaphore::new(MAX_TOTAL_BYTES)),
-            waiting: Semaphore::new(MAX_WAITING_BYTES),
+            max_bucket_bytes,
+            max_waiting_bytes,
+            total: Arc::new(Semaphore::new(BUCKET_SHARE_COUNT * max_bucket_bytes)),
+            waiting: Semaphore::new(max_waiting_bytes),
             buckets: Mutex::default(),
         }
     }
-}
 
-impl CallMemory {
     /// Refuses a large body before the time is spent to parse it, if its call could likely not wait.
     pub fn check_body_size(&self, size_bytes: usize) -> Result<(), Error> {
-        let is_refused =
-            size_bytes >= MIN_REFUSED_BODY_BYTES && self.waiting.available_permits() < MAX_WAITING_BYTES / 2;
-        if is_refused { Err(build_limit_error()) } else { Ok(()) }
+        let is_refused = size_bytes >= MIN_REFUSED_BODY_BYTES
+            && self.waiting.available_permits() < self.max_waiting_bytes / 2;
+        if is_refused { Err(self.build_limit_error()) } else { Ok(()) }
     }
 
     /// Returns the permits to hold while `call` runs, and subtracts the wait for them from `timeout`. A batch
@@ -81,7 +83,9 @@ impl CallMemory {
         size_bytes: usize,
         timeout: &mut Duration,
     ) -> Result<Vec<OwnedSemaphorePermit>, Error> {
-        let (start_time, permit_count) = (Instant::now(), size_bytes.min(MAX_BUCKET_BYTES) as u32);
+        let (start_time, permit_count) = (Instant::now(), size_bytes.min(self.max_bucket_bytes) as u32);
+        // A request above `max_waiting_bytes` can wait while no other does.
+        let request_bytes = request_bytes.min(self.max_waiting_bytes);
         let mut permits = Vec::new();
         for budget in [self.get_bucket_budget(bucket), self.total.clone()] {
             if let Ok(permit) = budget.clone().try_acquire_many_owned(permit_count) {
@@ -89,12 +93,13 @@ impl CallMemory {
                 continue;
             }
             let _waiting =
-                self.waiting.try_acquire_many(request_bytes as u32).map_err(|_| build_limit_error())?;
+                self.waiting.try_acquire_many(request_bytes as u32).map_err(|_| self.build_limit_error())?;
             // A call that starts later would likely time out after its work is done.
             let permit =
                 tokio::time::timeout_at(start_time + *timeout / 2, budget.acquire_many_owned(permit_count));
-            permits
-                .push(permit.await.map_err(|_| build_limit_error())?.expect("the semaphore is never closed"));
+            permits.push(
+                permit.await.map_err(|_| self.build_limit_error())?.expect("the semaphore is never closed"),
+            );
         }
         *timeout = timeout.saturating_sub(start_time.elapsed());
         Ok(permits)
@@ -106,18 +111,18 @@ impl CallMemory {
             if buckets.len() == buckets.capacity() {
                 buckets.retain(|_, budget| budget.strong_count() > 0);
             }
-            let budget = Arc::new(Semaphore::new(MAX_BUCKET_BYTES));
+            let budget = Arc::new(Semaphore::new(self.max_bucket_bytes));
             buckets.insert(crate::failure::truncate_text(bucket).to_string(), Arc::downgrade(&budget));
             budget
         })
     }
-}
 
-fn build_limit_error() -> Error {
-    let message = format!(
-        "calls in progress reached {MAX_BUCKET_BYTES} bytes per bucket or {MAX_TOTAL_BYTES} in total"
-    );
-    Error::new(ErrorCode::RetryLater, message)
+    fn build_limit_error(&self) -> Error {
+        let (bucket_bytes, total_bytes) = (self.max_bucket_bytes, BUCKET_SHARE_COUNT * self.max_bucket_bytes);
+        let message =
+            format!("calls in progress reached {bucket_bytes} bytes per bucket or {total_bytes} in total");
+        Error::new(ErrorCode::RetryLater, message)
+    }
 }
 
 /// Returns the bucket, the bytes that the operation owns, and the bytes that its result can take.
@@ -167,7 +172,8 @@ mod tests {
 
     #[tokio::test]
     async fn admit_other_buckets_while_one_has_exhausted_its_share() {
-        let memory = CallMemory::default();
+        const MAX_BUCKET_BYTES: usize = 64 << 20;
+        let memory = CallMemory::new(MAX_BUCKET_BYTES);
         let reserve_page = async |bucket: &str| {
             let call =
                 Operation::ListGarbage(ListGarbage { bucket: bucket.into(), ..Default::default() }).into();

@@ -17,9 +17,8 @@ use zonemeta_client::Client;
 use zonemeta_protocol::{Error, ErrorCode};
 use zonemeta_transport::{Role, read_monotonic_clock};
 
-/// Two of the largest responses.
-const MAX_CONNECTION_UNSENT_BYTES: usize = 32 << 20;
-const MAX_NODE_UNSENT_BYTES: usize = 4 * MAX_CONNECTION_UNSENT_BYTES;
+/// One connection may fill the budget of unsent responses divided by this.
+const CONNECTION_BUDGET_DIVISOR: usize = 4;
 /// A response up to this size is never refused. Its request permit bounds the total.
 const MAX_SMALL_RESPONSE_BYTES: usize = 16 << 10;
 /// A response up to this size skips the counter that all threads share. Request permits limit these to 16 MiB.
@@ -111,28 +110,36 @@ impl Connection {
     }
 }
 
-/// Counts the bytes of all responses of a node that are not written to their sockets yet.
-#[derive(Default)]
-pub(crate) struct ResponseBudget(AtomicUsize);
+/// Counts the bytes of all responses of a node that are not written to their sockets yet. Below its limits, it
+/// admits a response of any size.
+pub(crate) struct ResponseBudget {
+    unsent_bytes: AtomicUsize,
+    limit_bytes: usize,
+}
 
 impl ResponseBudget {
+    pub fn new(limit_bytes: usize) -> ResponseBudget {
+        ResponseBudget { unsent_bytes: AtomicUsize::new(0), limit_bytes }
+    }
+
     fn add_bytes(&self, size_bytes: usize) {
         if size_bytes > MAX_UNCOUNTED_BYTES {
-            self.0.fetch_add(size_bytes, Ordering::Relaxed);
+            self.unsent_bytes.fetch_add(size_bytes, Ordering::Relaxed);
         }
     }
 
     fn remove_bytes(&self, size_bytes: usize) {
         if size_bytes > MAX_UNCOUNTED_BYTES {
-            self.0.fetch_sub(size_bytes, Ordering::Relaxed);
+            self.unsent_bytes.fetch_sub(size_bytes, Ordering::Relaxed);
         }
     }
 
     pub fn check_capacity(&self, connection: &Connection) -> Result<(), Error> {
-        let (scope, limit) = if connection.unsent.lock().unwrap().size_bytes >= MAX_CONNECTION_UNSENT_BYTES {
-            ("connection", MAX_CONNECTION_UNSENT_BYTES)
-        } else if self.0.load(Ordering::Relaxed) >= MAX_NODE_UNSENT_BYTES {
-            ("node", MAX_NODE_UNSENT_BYTES)
+        let connection_limit_bytes = self.limit_bytes / CONNECTION_BUDGET_DIVISOR;
+        let (scope, limit) = if connection.unsent.lock().unwrap().size_bytes >= connection_limit_bytes {
+            ("connection", connection_limit_bytes)
+        } else if self.unsent_bytes.load(Ordering::Relaxed) >= self.limit_bytes {
+            ("node", self.limit_bytes)
         } else {
             return Ok(());
         };
@@ -234,6 +241,9 @@ mod tests {
 
     use super::*;
 
+    const MAX_CONNECTION_UNSENT_BYTES: usize = 32 << 20;
+    const MAX_NODE_UNSENT_BYTES: usize = 4 * MAX_CONNECTION_UNSENT_BYTES;
+
     fn build_connection() -> Arc<Connection> {
         // No test executes an operation, so the client never dials.
         let client =
@@ -265,7 +275,8 @@ mod tests {
 
     #[tokio::test]
     async fn refuse_only_large_reads_at_the_limits() {
-        let (budget, mut responses) = (&*Box::leak(Box::<ResponseBudget>::default()), Vec::new());
+        let (budget, mut responses) =
+            (&*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES))), Vec::new());
         let large_bytes = MAX_SMALL_RESPONSE_BYTES + 1;
         for _ in 0..MAX_NODE_UNSENT_BYTES / MAX_CONNECTION_UNSENT_BYTES {
             let connection = build_connection();
@@ -280,13 +291,13 @@ mod tests {
         _ = admit_bytes(budget, &connection, MAX_SMALL_RESPONSE_BYTES, true).unwrap();
 
         responses.clear();
-        assert_eq!(budget.0.load(Ordering::Relaxed), 0);
+        assert_eq!(budget.unsent_bytes.load(Ordering::Relaxed), 0);
     }
 
     #[tokio::test]
     #[should_panic(expected = "a connection without unread responses is refused")]
     async fn known_issue_refuse_large_reads_while_other_connections_stall() {
-        let budget = &*Box::leak(Box::<ResponseBudget>::default());
+        let budget = &*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES)));
         let _stalled_responses = [(); 4]
             .map(|()| admit_bytes(budget, &build_connection(), MAX_CONNECTION_UNSENT_BYTES, true).unwrap());
         let result = admit_bytes(budget, &build_connection(), MAX_SMALL_RESPONSE_BYTES + 1, true);
@@ -295,7 +306,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn time_out_only_while_a_response_is_unsent() {
-        let (budget, connection) = (&*Box::leak(Box::<ResponseBudget>::default()), build_connection());
+        let (budget, connection) =
+            (&*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES))), build_connection());
         _ = admit_bytes(budget, &connection, 1, true).unwrap();
         tokio::time::timeout(3 * SEND_TIMEOUT, connection.wait_for_send_timeout()).await.unwrap_err();
         let _response = admit_bytes(budget, &connection, 1, true).unwrap();

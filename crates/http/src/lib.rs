@@ -5,6 +5,7 @@
 //! request by inserting a [`Connection`] extension.
 
 mod body;
+mod budgets;
 mod call;
 mod call_memory;
 mod connection;
@@ -15,7 +16,6 @@ mod origin;
 mod request;
 mod response;
 
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use axum::extract::Request;
@@ -25,11 +25,12 @@ use axum::routing::any;
 use axum::{Router, middleware};
 use zonemeta_protocol::{Error, ErrorCode};
 
-use crate::body::{BodyReader, BufferedBody};
+use crate::body::BufferedBody;
+use crate::budgets::get_budgets;
+pub use crate::budgets::initialize_budgets;
 pub use crate::call::{Call, execute_call};
-use crate::call_memory::CallMemory;
 pub use crate::connection::Connection;
-use crate::connection::{EncodedBody, ResponseBudget};
+use crate::connection::EncodedBody;
 use crate::failure::{Failure, truncate_text};
 pub use crate::grpc::{MetadataService, ResponseFuture, proto};
 pub use crate::origin::reject_foreign_origin;
@@ -38,16 +39,6 @@ pub use crate::response::{BatchResult, ErrorBody, ErrorDetail, RecordBody, Succe
 
 const PATH_PREFIX: &str = "/v1/";
 const MAX_CALL_ID_BYTES: usize = 64;
-
-static BUDGETS: LazyLock<Budgets> = LazyLock::new(Budgets::default);
-
-/// Bounds the memory of all requests and responses of the process.
-#[derive(Default)]
-struct Budgets {
-    body_reader: BodyReader,
-    call_memory: CallMemory,
-    response_budget: ResponseBudget,
-}
 
 /// Builds the routes, and the gRPC service. `is_loopback` says that the listener is bound to a loopback
 /// address, and restricts the `Host` header accordingly. Requires a tokio runtime.
@@ -85,7 +76,7 @@ async fn handle_operation(request: Request) -> Result<Response, Failure> {
     // The body is read before any rejection: closing a connection with unread data resets it, and the reset
     // can discard the response.
     let BufferedBody { bytes, reservation: _reservation, permit } =
-        BUDGETS.body_reader.read_body(body).await?;
+        get_budgets().body_reader.read_body(body).await?;
     let connection = Connection::from_extensions(&parts.extensions)?;
     if !(connection.is_admitted)() {
         return Err(build_overload_error().into());
@@ -94,7 +85,7 @@ async fn handle_operation(request: Request) -> Result<Response, Failure> {
     let name = parts.uri.path().strip_prefix(PATH_PREFIX).unwrap_or_default();
     let parse_call = |bytes: &[u8]| request::parse_request(name, bytes);
     let body = serve_call(&connection, bytes, parse_call, |body| Ok(response::encode_json(&body))).await?;
-    let body = BUDGETS.response_budget.admit_response(connection, permit, body, None)?;
+    let body = get_budgets().response_budget.admit_response(connection, permit, body, None)?;
     Ok(response::build_json_response(StatusCode::OK, body))
 }
 
@@ -105,14 +96,14 @@ async fn serve_call(
     parse_call: impl FnOnce(&[u8]) -> Result<(Call, Duration), Error>,
     encode_body: fn(SuccessBody) -> Result<Vec<u8>, Error>,
 ) -> Result<EncodedBody, Error> {
-    BUDGETS.call_memory.check_body_size(request_body.len())?;
+    get_budgets().call_memory.check_body_size(request_body.len())?;
     let (call, timeout) = parse_call(&request_body)?;
     drop(request_body);
     let mut timeout = connection.compute_remaining_time(timeout)?;
-    let _permits = BUDGETS.call_memory.reserve_memory(&call, &mut timeout).await?;
+    let _permits = get_budgets().call_memory.reserve_memory(&call, &mut timeout).await?;
     // The response to a batch of writes can be large, and cannot be refused once they are executed.
     if matches!(call, Call::Batch(_)) {
-        BUDGETS.response_budget.check_capacity(connection)?;
+        get_budgets().response_budget.check_capacity(connection)?;
     }
     let is_read = call.is_read();
     let body = execute_call(&connection.client, connection.role, call, timeout).await?;

@@ -42,7 +42,7 @@ impl HttpClient {
         let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
         let response = self.agent.run(request.body(body).unwrap()).map_err(|error| error.to_string())?;
         let (parts, mut body) = response.into_parts();
-        let text = body.read_to_string().map_err(|error| error.to_string())?;
+        let text = body.with_config().read_to_string().map_err(|error| error.to_string())?;
         let body = serde_json::from_str(&text).unwrap_or(Value::String(text));
         Ok(HttpResponse { status: parts.status.as_u16(), headers: parts.headers, body })
     }

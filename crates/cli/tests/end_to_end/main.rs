@@ -17,6 +17,7 @@ mod http_limits;
 mod http_objects;
 mod known_issues;
 mod membership;
+mod memory_limit;
 mod monitoring;
 mod object_model;
 mod process;

@@ -22,9 +22,10 @@ use super::size_limit::{FRAME_HEADER_BYTES, get_single_message, validate_field_c
 use super::status::build_status;
 use super::{Convert, SERVICE_NAME, find_method};
 use crate::body::BufferedBody;
+use crate::budgets::get_budgets;
 use crate::origin::check_origin;
 use crate::request::{ApiRequest, build_call};
-use crate::{BUDGETS, Call, Connection, SuccessBody, build_overload_error, serve_call};
+use crate::{Call, Connection, SuccessBody, build_overload_error, serve_call};
 
 pub type ResponseFuture = Pin<Box<dyn Future<Output = Result<Response, Infallible>> + Send>>;
 
@@ -57,7 +58,7 @@ impl MetadataService {
                 Ok(result.unwrap_or_else(|error| build_status(error).into_http()))
             }),
             Err(response) => Box::pin(async move {
-                BUDGETS.body_reader.skip_body(body).await;
+                get_budgets().body_reader.skip_body(body).await;
                 Ok(response.map(|()| Body::empty()))
             }),
         }
@@ -93,14 +94,14 @@ async fn serve_method(
     body: Body,
 ) -> Result<Response, Error> {
     let BufferedBody { bytes, reservation: _reservation, permit } =
-        BUDGETS.body_reader.read_body(body).await.map_err(|failure| failure.error)?;
+        get_budgets().body_reader.read_body(body).await.map_err(|failure| failure.error)?;
     let parse_call = |frame: &[u8]| {
         let message = get_single_message(frame)?;
         validate_field_counts(message, is_batch)?;
         (method.decode_request)(message)
     };
     let body = serve_call(&connection, bytes, parse_call, method.encode_response).await?;
-    let mut response = Response::new(BUDGETS.response_budget.admit_response(
+    let mut response = Response::new(get_budgets().response_budget.admit_response(
         connection,
         permit,
         body,

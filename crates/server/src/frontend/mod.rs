@@ -24,12 +24,15 @@ pub(crate) use self::node::start_node_frontend;
 use crate::lifecycle::process::{build_runtime, exit_with_error, spawn_thread};
 use crate::monitoring::log_limiter::LogLimiter;
 use crate::network::listener::{AcceptedSocket, accept_sockets};
+use crate::system::resources::compute_frontend_share;
 
 pub(crate) struct FrontendSettings {
     /// Its credentials also authenticate callers.
     pub client: ClientConfig,
     pub thread_count: usize,
     pub max_connection_count: usize,
+    /// The memory limit of the whole process.
+    pub memory_limit_bytes: usize,
     pub http_requests: Counter,
     pub failed_handshakes: Counter,
 }
@@ -49,6 +52,9 @@ pub(crate) struct Frontend {
 
 impl Frontend {
     pub fn start_threads(settings: FrontendSettings) -> anyhow::Result<Arc<Frontend>> {
+        let share_bytes = compute_frontend_share(settings.memory_limit_bytes);
+        zonemeta_http::initialize_budgets(share_bytes);
+        zonemeta_client::initialize_batch_budget(share_bytes);
         let start_thread = |index| {
             let runtime = build_runtime()?;
             let config = ClientConfig { cancels_abandoned_operations: true, ..settings.client.clone() };

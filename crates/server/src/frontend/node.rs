@@ -8,7 +8,7 @@ use zonemeta_client::{Client, ClientConfig};
 
 use super::{Frontend, FrontendSettings, Monitored};
 use crate::host::ProcessState;
-use crate::system::resources::build_node_settings;
+use crate::system::resources::{build_node_settings, read_memory_limit};
 
 /// Every node is a client of the controller. If it is slow, this limits their handshakes to 200 per second.
 const RECONNECT_DELAY_PER_NODE: Duration = Duration::from_millis(5);
@@ -22,6 +22,7 @@ pub(crate) fn start_node_frontend(
         client: build_client_config(&process),
         thread_count: build_node_settings(&process.config).worker_count,
         max_connection_count: process.max_client_count,
+        memory_limit_bytes: read_memory_limit(process.config.memory_mib),
         http_requests: process.metrics.http_requests.clone(),
         failed_handshakes: process.metrics.failed_handshakes.clone(),
     })?;

@@ -24,7 +24,7 @@ use crate::monitoring::metrics::Metrics;
 use crate::network::listener::{bind_listener, resolve_listen_address};
 use crate::system::reserve_file::{create_reserve_file, release_reserve_if_full};
 use crate::system::resources::{
-    build_engine_options, build_node_settings, configure_huge_pages, limit_disk_use, lock_data_directory,
+    build_engine_options, build_node_settings, configure_allocator, limit_disk_use, lock_data_directory,
     raise_descriptor_limit,
 };
 
@@ -48,7 +48,7 @@ pub fn run_node(config: NodeConfig) -> anyhow::Result<()> {
     };
 
     tracing::info!(node_id = %config.id, %listen_address, %http_address, has_tls, "starting");
-    configure_huge_pages(&config);
+    configure_allocator(&config);
     let process = Arc::new(ProcessState {
         config,
         tls,
@@ -79,6 +79,13 @@ fn load_credentials(config: &NodeConfig) -> anyhow::Result<(Option<TlsContext>, 
 
 fn open_and_serve(process: Arc<ProcessState>, sockets: NodeSockets, client: Client) -> anyhow::Result<()> {
     let mut settings = build_node_settings(&process.config);
+    if let Some(configured_count) = process.config.worker_count.filter(|&count| count > settings.worker_count)
+    {
+        tracing::warn!(
+            "worker_count is {configured_count}; the memory limit reduces it to {}",
+            settings.worker_count
+        );
+    }
     let directory = &process.config.data_directory;
     limit_disk_use(&mut settings, OsFileSystem.get_space(directory)?.total_bytes);
     release_reserve_if_full(directory)?;

@@ -20,7 +20,7 @@ use crate::lifecycle::process::{build_runtime, install_handlers};
 use crate::monitoring::log_limiter::LogLimiter;
 use crate::monitoring::metrics::encode_registry;
 use crate::network::listener::{bind_listener, resolve_listen_address};
-use crate::system::resources::raise_descriptor_limit;
+use crate::system::resources::{raise_descriptor_limit, read_memory_limit};
 
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// Long enough to pass over the nodes of a hung zone, and for an election.
@@ -109,6 +109,7 @@ impl Proxy {
             client,
             thread_count,
             max_connection_count: raise_descriptor_limit(),
+            memory_limit_bytes: read_memory_limit(None),
             http_requests: http_requests.clone(),
             failed_handshakes: failed_handshakes.clone(),
         })?;

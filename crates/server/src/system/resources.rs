@@ -15,13 +15,22 @@ use crate::system::affinity::find_worker_cores;
 
 /// Code, threads, queues and the allocator's free memory.
 const RESERVED_MEMORY_BYTES: usize = 64 << 20;
-/// Below this limit the node uses no huge pages, whose unused parts add up to 100 MiB.
+/// Below this limit the node uses no huge pages, whose unused parts add up to 100 MiB. It also returns free pages to
+/// the kernel at once, where mimalloc would keep them for several seconds.
 const MIN_HUGE_PAGE_MEMORY_BYTES: usize = 1 << 30;
+/// Each worker after the first raises that limit by this, because each thread has pages of its own.
+const HUGE_PAGE_MEMORY_BYTES_PER_WORKER: usize = 256 << 20;
 /// Shares of the remaining memory. At worst five write buffers and twice the retained log exist at once, which
 /// leaves 3/16 for the page cache.
 const CACHE_MEMORY_DIVISOR: usize = 4;
 const BUFFER_MEMORY_DIVISOR: usize = 16;
 const RETAINED_LOG_MEMORY_DIVISOR: usize = 8;
+/// The unit of the budgets of HTTP and gRPC requests. It reaches its maximum at a limit of 1 GiB.
+const FRONTEND_MEMORY_DIVISOR: usize = 15;
+const MAX_FRONTEND_SHARE_BYTES: usize = 64 << 20;
+/// The part of the limit that each worker requires. Its threads, allocator caches, queues and snapshots have fixed
+/// sizes, because each queue must hold the largest frame.
+const MEMORY_BYTES_PER_WORKER: usize = 128 << 20;
 /// The unreleased log, flushes and merges each need free space of a few times `checkpoint_bytes`, which is therefore at
 /// most this fraction of the disk. That affects disks below 6 GiB.
 const CHECKPOINT_DISK_DIVISOR: u64 = 128;
@@ -34,8 +43,7 @@ const LOCK_RETRY_DELAY: Duration = Duration::from_millis(20);
 
 pub(crate) fn build_node_settings(config: &NodeConfig) -> NodeSettings {
     let mut settings = NodeSettings::new(config.id, config.nodes.clone(), config.data_directory.clone());
-    settings.worker_count =
-        config.worker_count.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    settings.worker_count = compute_worker_count(config);
     settings.shards_per_node = config.shards_per_node.unwrap_or(settings.shards_per_node);
     settings.min_free_bytes = config.min_free_mib.map(|min_free_mib| min_free_mib << 20);
     settings.garbage_grace_period =
@@ -44,6 +52,16 @@ pub(crate) fn build_node_settings(config: &NodeConfig) -> NodeSettings {
         config.outcome_retention_s.map_or(settings.outcome_retention, Duration::from_secs);
     limit_memory(&mut settings, compute_usable_memory(config));
     settings
+}
+
+fn compute_worker_count(config: &NodeConfig) -> usize {
+    let count_cores = || std::thread::available_parallelism().map_or(1, usize::from);
+    let max_count = (read_memory_limit(config.memory_mib) / MEMORY_BYTES_PER_WORKER).max(1);
+    config.worker_count.unwrap_or_else(count_cores).min(max_count)
+}
+
+pub(crate) fn compute_frontend_share(limit_bytes: usize) -> usize {
+    (subtract_reserved_memory(limit_bytes) / FRONTEND_MEMORY_DIVISOR).min(MAX_FRONTEND_SHARE_BYTES)
 }
 
 pub(crate) fn limit_disk_use(settings: &mut NodeSettings, disk_bytes: u64) {
@@ -72,7 +90,7 @@ pub(crate) fn build_engine_options(
         cache_bytes: config.cache_mib.map_or_else(default_cache_bytes, |cache_mib| cache_mib << 20),
         buffer_bytes: buffer_bytes as usize,
         partition_bytes: EngineOptions::default().partition_bytes.min(2 * buffer_bytes),
-        memory_bytes: read_memory_limit(config) as u64,
+        memory_bytes: read_memory_limit(config.memory_mib) as u64,
         hash_seed,
         rotates_cores: find_worker_cores(settings.worker_count).is_some(),
         ..EngineOptions::default()
@@ -80,27 +98,33 @@ pub(crate) fn build_engine_options(
 }
 
 /// Affects the whole process.
-pub(crate) fn configure_huge_pages(config: &NodeConfig) {
-    if read_memory_limit(config) < MIN_HUGE_PAGE_MEMORY_BYTES
-        && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
-    {
+pub(crate) fn configure_allocator(config: &NodeConfig) {
+    let worker_bytes = (compute_worker_count(config) - 1) * HUGE_PAGE_MEMORY_BYTES_PER_WORKER;
+    if read_memory_limit(config.memory_mib) >= MIN_HUGE_PAGE_MEMORY_BYTES + worker_bytes {
+        return;
+    }
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::warn!("cannot disable transparent huge pages: {error}");
     }
 }
 
 /// Returns the bytes that caches, write buffers and retained entries share.
 fn compute_usable_memory(config: &NodeConfig) -> usize {
-    let limit_bytes = read_memory_limit(config);
+    subtract_reserved_memory(read_memory_limit(config.memory_mib))
+}
+
+fn subtract_reserved_memory(limit_bytes: usize) -> usize {
     limit_bytes.saturating_sub(RESERVED_MEMORY_BYTES).max(limit_bytes / 2)
 }
 
 /// Returns the lowest of `memory_mib`, the physical memory and the cgroup limits, in bytes.
-fn read_memory_limit(config: &NodeConfig) -> usize {
+pub(crate) fn read_memory_limit(memory_mib: Option<usize>) -> usize {
     let system = rustix::system::sysinfo();
     let physical_bytes = system.totalram as u64 * u64::from(system.mem_unit);
     let memberships = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let cgroup_bytes = read_cgroup_limit(Path::new("/sys/fs/cgroup"), &memberships).unwrap_or(u64::MAX);
-    let configured_bytes = config.memory_mib.map_or(usize::MAX, |memory_mib| memory_mib << 20);
+    let configured_bytes = memory_mib.map_or(usize::MAX, |memory_mib| memory_mib << 20);
     configured_bytes.min(cgroup_bytes.min(physical_bytes) as usize)
 }
 
@@ -168,6 +192,18 @@ mod tests {
             let total_bytes =
                 options.cache_bytes + 5 * options.buffer_bytes + 2 * settings.retained_log_bytes;
             assert!(total_bytes + RESERVED_MEMORY_BYTES < memory_mib << 20, "memory_mib={memory_mib}");
+        }
+    }
+
+    #[test]
+    fn limit_worker_count_by_memory_mib() {
+        for (memory_mib, worker_count, expected_count) in
+            [(128, None, 1), (255, Some(256), 1), (256, Some(8), 2), (1024, Some(8), 8), (1024, Some(3), 3)]
+        {
+            let config =
+                NodeConfig::new(zonemeta_protocol::NodeId(1), "data".into(), String::new(), Vec::new());
+            let config = NodeConfig { memory_mib: Some(memory_mib), worker_count, ..config };
+            assert_eq!(build_node_settings(&config).worker_count, expected_count, "memory_mib={memory_mib}");
         }
     }
 

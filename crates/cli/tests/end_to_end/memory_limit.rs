@@ -1,0 +1,79 @@
+//! Nodes with the lowest accepted `memory_mib`.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use zonemeta_server::NodeConfig;
+
+use crate::cluster::DevCluster;
+use crate::http::get_array;
+use crate::process::wait_until;
+
+const MEMORY_MIB: usize = 128;
+
+fn start_cluster() -> DevCluster {
+    let mut cluster = DevCluster::start(3);
+    (0..3).for_each(|index| cluster.kill_node(index));
+    for index in 0..3 {
+        let path = cluster.get_directory().join(format!("node-{}/node.toml", index + 1));
+        let config = NodeConfig::load(&path).unwrap();
+        let config = NodeConfig { memory_mib: Some(MEMORY_MIB), worker_count: Some(8), ..config };
+        fs::write(&path, config.to_toml().unwrap()).unwrap();
+        cluster.restart_node(index);
+    }
+    cluster.wait_until_replicated();
+    cluster
+}
+
+fn read_peak_memory_mib(pid: u32) -> usize {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let size_kib = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1).unwrap();
+    size_kib.parse::<usize>().unwrap() >> 10
+}
+
+/// Stores `record_count` records in a new bucket, and returns the batch that gets them.
+fn store_records(cluster: &DevCluster, record_count: usize, locations: &[Value]) -> Value {
+    let client = cluster.connect_http(0);
+    let bucket = client.create_bucket();
+    let store_record = |index: usize| {
+        client.put_object(&bucket, &index.to_string(), json!({ "locations": locations })).expect_success();
+        json!({ "bucket": bucket, "key": index.to_string() })
+    };
+    json!({ "requests": (0..record_count).map(store_record).collect::<Value>() })
+}
+
+fn count_returned_records(cluster: &DevCluster, batch: &Value) -> usize {
+    let body = cluster.connect_http(0).call_operation("batch_get_objects", batch.clone()).expect_success();
+    get_array(&body["results"]).iter().filter(|result| result.get("error").is_none()).count()
+}
+
+#[test]
+fn stay_within_memory_limit_under_concurrent_batches() {
+    let cluster = start_cluster();
+    let locations = vec![json!({ "volume_id": 1, "blob_id": "ab".repeat(8) }); 150];
+    let batches = [(); 3].map(|()| {
+        let batch = store_records(&cluster, 20, &locations);
+        json!({ "requests": get_array(&batch["requests"]).iter().cycle().take(1000).collect::<Vec<_>>() })
+    });
+    std::thread::scope(|scope| {
+        for batch in batches.iter().cycle().take(48) {
+            scope.spawn(|| count_returned_records(&cluster, batch));
+        }
+    });
+    for node in &cluster.nodes {
+        let peak_mib = read_peak_memory_mib(node.pid);
+        assert!(peak_mib < MEMORY_MIB, "node {} used {peak_mib} MiB; memory_mib is {MEMORY_MIB}", node.id);
+    }
+}
+
+#[test]
+fn return_full_batch_of_largest_records_at_lowest_memory_limit() {
+    let cluster = start_cluster();
+    let locations = vec![json!({ "volume_id": 1, "blob_id": "ab".repeat(64) }); 10_000];
+    // The last record takes the batch past 16 MiB.
+    let batch = store_records(&cluster, 12, &locations);
+    wait_until(|| match count_returned_records(&cluster, &batch) {
+        12 => Ok(()),
+        record_count => Err(format!("the batch returned {record_count} of 12 records")),
+    });
+}
