@@ -211,11 +211,12 @@ impl Suspensions {
         }
     }
 
-    /// Stops waiting for `node_id`, until the next contact. Returns false if the latest is recent.
+    /// Stops waiting for `node_id`, until the next contact. Returns false if the latest is recent, or if the node
+    /// has just become a peer and is not waived yet.
     pub fn waive_node(&mut self, now: MonotonicTime, node_id: NodeId) -> bool {
         let is_silent = self.heard_at.get(&node_id).is_none_or(|&time| now - time >= 2 * KEEPALIVE_INTERVAL);
         self.waived_nodes.extend(is_silent.then_some(node_id));
-        is_silent
+        self.waived_nodes.contains(&node_id)
     }
 
     /// Call repeatedly, until the key is among [`SuspensionView::confirmed_keys`] or no longer needed.
@@ -380,5 +381,24 @@ impl Suspensions {
             waived_nodes: self.waived_nodes.clone(),
             has_departed: self.departure.as_ref().is_some_and(|departure| departure.awaited_peers.is_empty()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::PeerView;
+
+    #[test]
+    fn accept_repeated_waiver_of_new_peer_until_contact() {
+        let (now, node_id) = (MonotonicTime::default(), NodeId(3));
+        let mut suspensions = Suspensions::new(NodeId(2), 1, 1, StoredSuspensions::default());
+        assert!(suspensions.waive_node(now, node_id));
+        let peers = vec![PeerView { node_id, ..PeerView::default() }];
+        let view = LivenessView { peers, ..LivenessView::default() };
+        suspensions.update_links(now, &view, &ClusterMap::default(), VERSION_6);
+        assert!(suspensions.waive_node(now, node_id));
+        suspensions.record_contact(now, node_id, 1);
+        assert!(!suspensions.waive_node(now, node_id));
     }
 }

@@ -3,7 +3,9 @@
 
 use std::sync::MutexGuard;
 
-use zonemeta_liveness::{ArbitrationMessage, StoredSuspensions, SuspensionKey, Suspensions};
+use zonemeta_liveness::{
+    ArbitrationMessage, KEEPALIVE_INTERVAL, StoredSuspensions, SuspensionKey, Suspensions,
+};
 use zonemeta_protocol::{NodeId, Rejection, Reply, ShardId};
 use zonemeta_replication::LogRecord;
 
@@ -108,6 +110,12 @@ impl Worker {
         if node_id == self.context.node_id
             || !self.node.lock_suspensions().waive_node(self.context.now.monotonic, node_id)
         {
+            // A new peer has not had the time to answer.
+            if self.context.view.find_peer(node_id).is_some_and(|peer| peer.incarnation.is_none()) {
+                return Err(Rejection::Overloaded {
+                    retry_after_ms: 2 * KEEPALIVE_INTERVAL.as_millis() as u32,
+                });
+            }
             let message = format!("node_id is {node_id}, which is live; expected a node that is down");
             return Err(Rejection::InvalidArgument(message));
         }

@@ -211,6 +211,18 @@ fn waive_only_node_that_is_down() {
 }
 
 #[test]
+fn request_retry_of_waiver_while_new_peer_may_still_answer() {
+    let (mut cluster, [leader, _, third]) = Cluster::start();
+    cluster[leader].power_off();
+    cluster[third].cycle_power();
+    cluster.run_for(100 * MILLISECOND);
+    let result = cluster.call_worker(third, RequestBody::WaiveNode { node_id: leader });
+    let Err(Rejection::Overloaded { retry_after_ms }) = result else { panic!("{result:?}") };
+    cluster.run_for(retry_after_ms * MILLISECOND);
+    assert_eq!(cluster.call_worker(third, RequestBody::WaiveNode { node_id: leader }), Ok(Reply::Done));
+}
+
+#[test]
 fn rule_14_keeps_witness_through_starts_on_another_disk() {
     let (mut cluster, [leader, _, third]) = Cluster::start();
     let old_disk = cluster[third].disk.copy_image();
