@@ -11,7 +11,7 @@
 makes progress, the node is merely [slow](throttled-disk-keeps-leaders.md), which moves its leaders too.
 
 The rule applies only while two or more peers, and most live ones, are below that pressure. Otherwise full disks or long merges on every node would stop all reads. Once stalled, a node needs only one such
-peer to stay so, or a peer's restart would revive it. No lease or vote depends on a heartbeat's health, so this affects only availability.
+peer to stay so, or a peer's restart would revive it. No stall starts [while a peer has that pressure too](hung-flushes-stop-reads.md). No lease or vote depends on a heartbeat's health, so this affects only availability.
 
 **Cost.** A node that is stalled when another zone fails serves no reads, as with a hung log.
 

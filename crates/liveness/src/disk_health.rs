@@ -77,7 +77,12 @@ impl DiskHealth {
         };
         // A peer's restart does not end a stall.
         let min_peer_count = if self.is_stalled { 1 } else { MIN_PEER_COUNT };
+        // Two stalled nodes would leave their common shards without a quorum, even for reads.
+        let has_rejecting_peer = peers
+            .iter()
+            .any(|peer| peer.is_echoing(now) && peer.disk.write_pressure_percent >= REJECTING_PERCENT);
         let is_rejecting = pressure_percent >= REJECTING_PERCENT
+            && (self.is_stalled || !has_rejecting_peer)
             && are_peers_below(peers, REJECTING_PERCENT, min_peer_count);
         self.is_stalled = measure_duration(&mut self.rejecting_since, is_rejecting).min(engine_idle_time)
             >= ENGINE_STALL_TIMEOUT;
@@ -97,4 +102,26 @@ fn are_peers_below(peers: &[PeerView], pressure_percent: u8, min_count: usize) -
     let live_peers = peers.iter().filter(|peer| peer.is_live);
     let count = live_peers.clone().filter(|peer| peer.disk.write_pressure_percent < pressure_percent).count();
     count >= min_count && 2 * count > live_peers.count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn start_no_stall_while_running_peer_rejects_writes_too() {
+        for (is_live, is_running, expected) in
+            [(true, true, false), (false, true, false), (false, false, true)]
+        {
+            let mut peers = vec![PeerView { is_live: true, ..PeerView::default() }; 4];
+            (peers[0].is_live, peers[0].disk.write_pressure_percent) = (is_live, 125);
+            let mut health = DiskHealth::default();
+            for time_s in 1..10 {
+                let now = MonotonicTime::default() + Duration::from_secs(time_s);
+                peers.iter_mut().skip(usize::from(!is_running)).for_each(|peer| peer.echoed_at = now);
+                health.update_pressure(now, 125, Duration::MAX, &peers);
+            }
+            assert_eq!(health.is_stalled, expected, "is_live={is_live}, is_running={is_running}");
+        }
+    }
 }
