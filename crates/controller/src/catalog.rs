@@ -5,8 +5,9 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::limits::{
-    MAX_IMPORTED_COUNTER, MAX_INTEGER, MAX_PAGE_ENTRIES, MAX_RESTORED_VERSION_FLOOR, MAX_STRIPE_COUNT,
-    MAX_STRIPE_DEPTH, MIN_RESTORED_VERSION_FLOOR, validate_new_bucket_name, validate_range,
+    IMPORTED_LOCATIONS_VERSION, MAX_IMPORTED_COUNTER, MAX_INTEGER, MAX_PAGE_ENTRIES,
+    MAX_RESTORED_VERSION_FLOOR, MAX_STRIPE_COUNT, MAX_STRIPE_DEPTH, MIN_RESTORED_VERSION_FLOOR,
+    validate_new_bucket_name, validate_range,
 };
 use zonemeta_protocol::{
     BucketId, BucketInfo, BucketLayout, BucketOptions, CONTROLLER_COUNTS_PER_ERA, CatalogEntry,
@@ -92,7 +93,8 @@ impl Catalog {
             bucket.deletion_attempt = self.era << ERA_SHIFT;
             (bucket.deletion_phase, bucket.max_version_counter) = (None, 0);
         } else {
-            entry.purged.max_version = entry.get_max_deleted_version() + MAX_LOST_VERSION_COUNT;
+            entry.purged.max_version = (entry.get_max_deleted_version() + MAX_LOST_VERSION_COUNT)
+                .max(self.era * MAX_LOST_VERSION_COUNT);
         }
         self.assign_version(entry)
     }
@@ -135,9 +137,12 @@ impl Catalog {
         let parameter = format!("the count of deleted buckets named {name:?}");
         validate_range(&parameter, entry.deleted.len(), 0, MAX_DELETED_BUCKETS_PER_NAME - 1)?;
         validate_range("the count of buckets ever created", self.counters.last_bucket_id, 0, u32::MAX - 1)?;
-        // Any name may have had a bucket that a recovery has lost.
-        let min_version_base = options.version_floor + self.era * MAX_LOST_VERSION_COUNT;
-        let version_base = entry.get_max_deleted_version().max(min_version_base);
+        // Any name may have had a bucket that a recovery has lost. The versions of deleted buckets include the skips for
+        // that. A further skip would exceed that of the next recovery, which can make the deleted bucket current again.
+        let mut version_base = entry.get_max_deleted_version();
+        if version_base == 0 || options.version_floor > 0 {
+            version_base = version_base.max(options.version_floor + self.era * MAX_LOST_VERSION_COUNT);
+        }
         validate_range(&format!("the version_base of bucket {name:?}"), version_base, 0, MAX_INTEGER - 1)?;
         self.counters.last_bucket_id += 1;
         let layout = BucketLayout {
@@ -250,7 +255,7 @@ impl Catalog {
         let is_legacy = entry.version <= catalog_version
             || entry.deleted.first().is_some_and(|bucket| bucket.layout.bucket_id.0 <= last_bucket_id);
         if is_legacy && entry.current.is_none() && entry.get_max_deleted_version() > 0 {
-            entry.purged.max_version = entry.purged.max_version.max(MIN_RESTORED_VERSION_FLOOR);
+            entry.purged.max_version = entry.purged.max_version.max(IMPORTED_LOCATIONS_VERSION);
         }
     }
 

@@ -6,7 +6,7 @@
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::limits::MIN_RESTORED_VERSION_FLOOR;
+use zonemeta_protocol::limits::IMPORTED_LOCATIONS_VERSION;
 use zonemeta_protocol::{
     BucketLayout, BucketState, CatalogSummary, DiskFullness, Position, STRIPE_PREFIX_BYTES, Timestamp,
     VERSION_6, codec,
@@ -109,7 +109,7 @@ impl RetentionTable {
     /// must refuse whatever can share bytes with its imports.
     pub fn compute_min_reported_counter(&self, layout: BucketLayout) -> u64 {
         if self.iter_states(layout).any(|state| state.usage.has_foreign_locations) {
-            MIN_RESTORED_VERSION_FLOOR
+            IMPORTED_LOCATIONS_VERSION
         } else {
             0
         }
@@ -198,7 +198,7 @@ impl ObjectMachine {
     /// Returns what the latest version in the stripe of `position` can have added to its bucket's `version_base`.
     #[inline]
     pub(crate) fn compute_stripe_counter(&self, position: &Position) -> u64 {
-        // A recovery's offset is at least that of any import.
+        // A recovery's offset is at least that of any import before the first recovery.
         let recovery_offset = self.buckets.reconciled.value.get_version_offset(get_bucket_id(position));
         self.version_counter
             + recovery_offset.max(self.buckets.retention.get_state(position).usage.version_offset)
@@ -213,13 +213,13 @@ impl ObjectMachine {
             self.version_counter += increment;
         } else if increment > 0 {
             let mut state = self.buckets.retention.get_state(position);
-            state.usage.version_offset += increment;
+            state.usage.version_offset = revision - write.version_base - self.version_counter;
             self.set_stripe_state(context, position, state);
         }
     }
 
     pub(crate) fn record_imported_locations(&mut self, evaluation: &Evaluation<'_>) {
-        if evaluation.write.version_base < MIN_RESTORED_VERSION_FLOOR {
+        if evaluation.write.version_base < IMPORTED_LOCATIONS_VERSION {
             let mut state = self.buckets.retention.get_state(evaluation.position);
             state.usage.has_foreign_locations = true;
             self.set_stripe_state(evaluation.context, evaluation.position, state);

@@ -243,3 +243,40 @@ fn reject_reads_of_deleted_bucket_while_reconciliation_is_in_flight() {
         assert_eq!(shard.execute_request(build_get("key")), Err(Rejection::BucketDeleted));
     }
 }
+
+#[test]
+fn assign_revisions_above_import_that_replaced_relocated_record_after_recovery() {
+    let mut shard = Shard::new();
+    reconcile_shard(&mut shard, build_reconciliation_with_bucket(0, 1));
+    for version in 1..=3 {
+        let import = build_import(&mut shard, "key", version);
+        assert_eq!(get_version(shard.execute_request(import)), version);
+        shard.change_leader();
+        let if_revision = shard.get_record("key").unwrap().revision;
+        let relocation = Relocation { version: None, if_revision, locations: vec![build_location(version)] };
+        let uuid = shard.generate_uuid();
+        get_version(shard.execute_request(build_write(
+            "key",
+            uuid,
+            Condition::None,
+            Mutation::Relocate(relocation),
+        )));
+        let revision = shard.get_record("key").unwrap().revision;
+        assert!(revision > if_revision, "revision is {revision} and if_revision is {if_revision}");
+    }
+}
+
+#[test]
+fn assign_versions_above_lost_successor_of_bucket_with_imported_locations() {
+    let mut shard = Shard::new();
+    let content = ObjectContent { locations: vec![build_location(1)], ..Default::default() };
+    let record = Record { version: 1, revision: 1, modified_at: Timestamp(START_MS), content };
+    let import = Mutation::Import(Box::new(ImportedVersion { record, ..Default::default() }));
+    let uuid = shard.generate_uuid();
+    get_version(shard.execute_request(build_write("key", uuid, Condition::None, import)));
+    let report = shard.execute_request(build_state_change(1, Fenced));
+    let Ok(Reply::BucketState { version_counter: lost_base, .. }) = report else { panic!("{report:?}") };
+    reconcile_shard(&mut shard, build_reconciliation_with_bucket(0, 1));
+    let (_, version) = shard.put_object("key", &[]);
+    assert!(version > lost_base + (1 << 36), "version is {version} and lost_base is {lost_base}");
+}

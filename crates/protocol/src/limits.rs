@@ -20,9 +20,11 @@ pub const MAX_IMPORTED_COUNTER: u64 = 1 << 44;
 pub const MAX_VERSION_FLOOR: u64 = 1 << 52;
 /// An import creates a bucket above the versions of its source, so it may exceed [`MAX_VERSION_FLOOR`].
 pub const MAX_RESTORED_VERSION_FLOOR: u64 = (1 << 53) - (1 << 46);
-/// The lowest `version_floor` in an export. A deleted bucket that may have imported locations counts as having reached
-/// this version.
+/// The lowest `version_floor` in an export.
 pub const MIN_RESTORED_VERSION_FLOOR: u64 = 1 << 45;
+/// A deleted bucket that may have imported locations counts as having reached this version. It is above the skip of a
+/// shard's recovery, and below that of a controller's recovery, which can lose the bucket's successor.
+pub const IMPORTED_LOCATIONS_VERSION: u64 = MAX_IMPORTED_COUNTER + (1 << 40);
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 pub const DEFAULT_STRIPE_COUNT: u16 = 16;
 pub const MAX_STRIPE_COUNT: u16 = 1024;

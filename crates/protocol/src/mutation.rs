@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{deserialize_metadata, deserialize_truncated};
 use crate::limits::{
-    MAX_INTEGER, MAX_LOCATION_COUNT, MAX_PART_COUNT, MIN_RESTORED_VERSION_FLOOR, validate_range,
+    IMPORTED_LOCATIONS_VERSION, MAX_INTEGER, MAX_LOCATION_COUNT, MAX_PART_COUNT, MIN_RESTORED_VERSION_FLOOR,
+    validate_range,
 };
 use crate::record::{
     estimate_location_bytes, estimate_metadata_bytes, validate_checksum, validate_locations,
@@ -160,7 +161,8 @@ impl ImportedVersion {
     /// that bucket's imports can retain their bytes in any later version, and so can a cluster restored from it.
     pub fn may_overlap_deleted_bucket(&self, max_version: u64) -> bool {
         let Record { version, content, .. } = &self.record;
-        let may_share_bytes = max_version > 0 && max_version.max(*version) >= MIN_RESTORED_VERSION_FLOOR;
+        let may_share_bytes = max_version >= IMPORTED_LOCATIONS_VERSION
+            || (max_version > 0 && *version >= MIN_RESTORED_VERSION_FLOOR);
         *version <= max_version || (may_share_bytes && !content.locations.is_empty())
     }
 

@@ -123,7 +123,8 @@ fn assume_that_a_bucket_from_before_the_upgrade_has_imported_locations() {
     purge_bucket(&mut controller, "later", later_id);
     let max_versions = ["deleted", "purged", "current", "later", "unused"]
         .map(|name| controller.fetch_entry(build_create(name, 2)).get_max_deleted_version());
-    assert_eq!(max_versions, [1 << 45, 1 << 45, 1 << 45, VERSION_COUNTER, 0]);
+    let legacy_version = zonemeta_protocol::limits::IMPORTED_LOCATIONS_VERSION;
+    assert_eq!(max_versions, [legacy_version, legacy_version, legacy_version, VERSION_COUNTER, 0]);
 }
 
 #[test]

@@ -136,3 +136,31 @@ fn skip_versions_of_buckets_that_recovery_may_have_lost() {
         assert!(version_base > lost_base + MAX_IMPORTED_COUNTER, "{name} has the base {version_base}");
     }
 }
+
+/// Recreates a bucket in era 1, and checks that the first bucket's versions in era 2 exceed the second's base.
+fn check_base_of_recreation_after_recovery(version_floor: u64) {
+    let (mut controller, options) =
+        (Controller::new(3), BucketOptions { version_floor, ..Default::default() });
+    let build_creation =
+        |creation_token| CreateBucket { name: "photos".into(), stripe_count: 1, creation_token, options };
+    let first = controller.fetch_entry(build_creation(1)).current.unwrap();
+    recover_controller(&mut controller);
+    confirm_shards(&mut controller, &build_map(3).shards);
+    controller.run_deletion("photos", first.layout.bucket_id, true);
+    let version_base = controller.fetch_entry(build_creation(2)).current.unwrap().version_base;
+    assert!(
+        version_base < first.version_base + compute_version_offset(0, 2),
+        "version_base {version_base} exceeds the skip of the next recovery"
+    );
+}
+
+#[test]
+fn keep_recreated_bucket_within_skip_of_next_recovery() {
+    check_base_of_recreation_after_recovery(0);
+}
+
+#[test]
+#[should_panic(expected = "exceeds the skip of the next recovery")]
+fn known_issue_lower_versions_when_second_recovery_loses_recreation_with_floor() {
+    check_base_of_recreation_after_recovery(1);
+}
