@@ -13,7 +13,7 @@ groups:
         expr: max by (zone) (up{job="zonemeta"}) == 0
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "No node of zone {{ $labels.zone }} answers. Another failure makes shards unavailable."}
+        annotations: {summary: "No node of zone {{ $labels.zone }} answers. At most one more node at a time may fail."}
       - alert: ZonemetaNodeDown
         expr: up{job="zonemeta"} == 0 and on (zone) max by (zone) (up{job="zonemeta"}) == 1
         for: 2m
