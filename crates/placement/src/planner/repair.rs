@@ -72,6 +72,10 @@ fn preempt_copy(cluster: &Cluster, plan: &mut Plan, is_selected: impl Fn(&Shard,
 /// Gives shards with one live voter a second, and cancels the other copies that keep those from starting. Returns
 /// whether such a rebuild was possible.
 pub fn plan_urgent_repairs(cluster: &Cluster, replicas: &mut Replicas, plan: &mut Plan) -> bool {
+    // While repair is paused, no rebuild would replace a cancelled or dropped copy.
+    if cluster.settings.max_copies_per_node == 0 {
+        return false;
+    }
     let (mut is_repairing, mut waiting_senders, mut waiting_targets) =
         (false, BTreeSet::new(), BTreeSet::new());
     let mut shards: Vec<_> = cluster

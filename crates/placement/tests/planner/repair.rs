@@ -254,3 +254,26 @@ fn limit_voters_that_last_node_of_zone_receives() {
         );
     }
 }
+
+#[test]
+fn cancel_no_copy_for_a_rebuild_while_repair_is_paused() {
+    // The third copies are complete and fill the disks, or are in progress.
+    for (max_copy_rounds, disk_shard_count) in [(3, 84), (1_000_000_000, 1000)] {
+        let mut model = Model::new([3; 3], 16, 0);
+        let zone = model.list_zone(0);
+        limit_disks(&mut model, &zone, disk_shard_count);
+        model.stop_nodes(&model.list_zone(2));
+        (model.has_standbys, model.max_copy_rounds) = (true, max_copy_rounds);
+        model.run_rounds(1_100);
+        model.input.settings.max_copies_per_node = 0;
+        let list_copies = |model: &Model| {
+            let copies =
+                model.input.map.iter_groups().filter_map(|shard| Some((shard.id, shard.extra_copy?)));
+            Vec::from_iter(copies.filter(|&(_, node_id)| node_id != zone[0]))
+        };
+        let expected = list_copies(&model);
+        model.stop_nodes(&zone[..1]);
+        model.run_rounds(200);
+        assert_eq!(list_copies(&model), expected, "max_copy_rounds={max_copy_rounds}");
+    }
+}
