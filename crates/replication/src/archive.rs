@@ -1,7 +1,8 @@
 //! Stores committed entries in the engine while they cannot be applied: those of a standby, and those of a tail.
 //!
 //! A checkpoint would otherwise restate them all, each time. It treats an archived entry like an applied one: the log
-//! is released only after the engine has flushed it. A standby also drops archived entries from memory.
+//! is released only after the engine has flushed it. A standby also drops archived entries from memory, and a tail
+//! does at its memory limit.
 
 use zonemeta_protocol::{VERSION_6, codec};
 use zonemeta_storage::{

@@ -194,8 +194,12 @@ impl LogReplay {
             let Some((_, log)) = self.replicas.get_mut(&key) else { continue };
             let archive = EntryArchive { base_index: applied.entry.index, last_index: log.get_base().index };
             if header.is_installing || !archive.is_empty() {
-                // An earlier start may have skipped entries before the applied one.
-                self.archives.insert(key, EntryArchive::load_bounds(engine, key, archive.last_index)?);
+                // The tail may have skipped entries before the applied one, also since the log's checkpoint.
+                let last_index = archive.last_index.max(applied.entry.index);
+                self.archives.insert(key, EntryArchive::load_bounds(engine, key, last_index)?);
+            }
+            if header.is_installing && log.contains_entry(applied.entry) {
+                log.truncate_prefix(applied.entry.index);
             }
             if archive.is_empty() {
                 continue;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zonemeta_liveness::{DiskCondition, HEARTBEAT_INTERVAL, Prober, WorkerReport};
-use zonemeta_protocol::{MonotonicTime, ShardId};
+use zonemeta_protocol::{DiskFullness, MonotonicTime, ShardId};
 use zonemeta_replication::LogRecord;
 use zonemeta_storage::StorageResult;
 
@@ -57,6 +57,7 @@ impl Worker {
             self.standbys.handle_tick(&mut self.context)?;
             self.tick_control();
         }
+        self.limit_tails()?;
         self.limit_retained_log();
         self.check_voters();
         self.balance_workers();
@@ -155,11 +156,36 @@ impl Worker {
         self.context.append_log_record(&record);
     }
 
+    fn get_max_log_bytes(&self) -> usize {
+        self.node.settings.retained_log_bytes / self.node.settings.worker_count
+    }
+
+    fn exceeds_tail_limit(&self) -> bool {
+        let tail_bytes: usize = self.shards.values().map(|shard| shard.replica.get_tail_size_bytes()).sum();
+        tail_bytes + self.standbys.get_size_bytes() > self.get_max_log_bytes().max(16 << 20)
+    }
+
+    /// Drops the largest tails from memory first, because each one's snapshot needs another round. While the disk has
+    /// no room for archives, the memory limit stops the tails instead.
+    fn limit_tails(&mut self) -> StorageResult<()> {
+        let has_space =
+            !self.context.are_archives_full && self.context.view.disk.fullness == DiskFullness::Available;
+        if has_space && self.exceeds_tail_limit() {
+            let sizes = self.shards.iter().map(|(&id, shard)| (shard.replica.get_tail_size_bytes(), id));
+            let mut sizes = Vec::from_iter(sizes.filter(|&(size_bytes, _)| size_bytes > 0));
+            sizes.sort_unstable();
+            while let Some((_, shard_id)) = sizes.pop().filter(|_| self.exceeds_tail_limit()) {
+                self.update_shard(shard_id, |shard, context, _| shard.replica.skip_archived_entries(context))
+                    .transpose()?;
+            }
+        }
+        self.context.are_tails_full = self.exceeds_tail_limit();
+        Ok(())
+    }
+
     /// Truncates the largest logs first, so that the fewest followers need a snapshot.
     fn limit_retained_log(&mut self) {
-        let max_bytes = self.node.settings.retained_log_bytes / self.node.settings.worker_count;
-        let tail_bytes: usize = self.shards.values().map(|shard| shard.replica.get_tail_size_bytes()).sum();
-        self.context.are_tails_full = tail_bytes + self.standbys.get_size_bytes() > max_bytes.max(16 << 20);
+        let max_bytes = self.get_max_log_bytes();
         let mut size_bytes: usize =
             self.shards.values().map(|shard| shard.replica.get_log_size_bytes()).sum();
         if size_bytes <= max_bytes {

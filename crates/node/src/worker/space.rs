@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering;
 
 use zonemeta_protocol::DiskFullness;
-use zonemeta_replication::row_keys::STANDBY_ARCHIVE_FAMILY;
+use zonemeta_replication::row_keys::{STANDBY_ARCHIVE_FAMILY, TAIL_ARCHIVE_FAMILY};
 use zonemeta_storage::DiskSpace;
 
 use super::Worker;
@@ -16,7 +16,7 @@ use crate::{Effect, Job, NodeSettings};
 /// What leaders may admit in the two heartbeat intervals until they learn of a change: this fraction of a small disk.
 const MARGIN_DIVISOR: u64 = 12;
 const MAX_MARGIN_BYTES: u64 = 128 << 20;
-/// Standbys stop at this fraction of the usable space that remains, which the rebuild and other shards' puts need.
+/// Standbys and tails stop at this fraction of the usable space that remains, which the rebuild and other shards' puts need.
 const ARCHIVE_DIVISOR: u64 = 3;
 
 #[derive(Default)]
@@ -73,8 +73,7 @@ impl Worker {
         let free_bytes = available_bytes
             .saturating_sub(2 * (self.log.get_new_bytes() - self.space.measured_flushed_bytes));
         self.space.usable_bytes = free_bytes.saturating_sub(min_free_bytes);
-        let archive_bytes =
-            engine.estimate_size_bytes(&[STANDBY_ARCHIVE_FAMILY], &[STANDBY_ARCHIVE_FAMILY + 1]);
+        let archive_bytes = engine.estimate_size_bytes(&[STANDBY_ARCHIVE_FAMILY], &[TAIL_ARCHIVE_FAMILY + 1]);
         let are_archives_full = archive_bytes > self.space.usable_bytes / ARCHIVE_DIVISOR;
         self.node.checkpoints.are_archives_full.store(are_archives_full, Ordering::Relaxed);
         let fullness = match free_bytes {

@@ -260,3 +260,58 @@ fn abandon_disk_whose_replica_headers_are_damaged_without_a_copy() {
     cluster.assert_recovery();
     cluster.assert_disk_counts(Some(third));
 }
+
+/// Returns once the tail of the third voter has twice the minimum of its memory limit. The successor is down.
+fn start_with_tail_above_memory_limit() -> (Cluster, [NodeId; 3]) {
+    let (mut cluster, node_ids @ [_, successor, third]) = Cluster::start_with(0, force_checkpoints);
+    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    restart_after_missed_writes(&mut cluster, third);
+    cluster.run_for(2 * SECOND);
+    cluster[successor].power_off();
+    cluster.is_waiving_nodes = true;
+    write_large_records(&mut cluster, 4200);
+    (cluster, node_ids)
+}
+
+#[test]
+fn commit_more_on_tail_than_its_memory_holds() {
+    let (mut cluster, [_, successor, third]) = start_with_tail_above_memory_limit();
+    cluster.network.remove_all_rules();
+    cluster.wait_until("the voter is complete", |cluster| cluster.has_record(third, "small-4150"));
+    cluster[successor].power_on();
+    cluster.assert_recovery();
+    assert_eq!(sum_archive_bytes(&cluster), 0);
+}
+
+#[test]
+fn hand_off_tail_that_exceeded_its_memory_limit() {
+    for is_restarted in [false, true] {
+        let (mut cluster, [leader, successor, third]) = start_with_tail_above_memory_limit();
+        if is_restarted {
+            cluster[third].cycle_power();
+            cluster.run_for(2 * SECOND);
+        }
+        cluster[leader].wipe_disk();
+        cluster[successor].power_on();
+        cluster.assert_recovery();
+        assert_eq!(sum_archive_bytes(&cluster), 0);
+    }
+}
+
+/// The engine has flushed the new start of the tail, but the log has no later checkpoint.
+#[test]
+fn keep_skipped_entries_that_the_log_still_has_at_a_start() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start_with(0, force_snapshots);
+    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    restart_after_missed_writes(&mut cluster, third);
+    cluster.run_for(2 * SECOND);
+    cluster[successor].power_off();
+    cluster.is_waiving_nodes = true;
+    write_large_records(&mut cluster, 4200);
+    cluster[third].get_node().unwrap().engine.flush().unwrap();
+    cluster[third].cycle_power();
+    cluster.run_for(2 * SECOND);
+    cluster[leader].wipe_disk();
+    cluster[successor].power_on();
+    cluster.assert_recovery();
+}

@@ -1,31 +1,9 @@
 //! Open bugs of nodes. Each test asserts the promised behavior, and is expected to fail.
 
-use zonemeta_protocol::{Directives, Mutation, ShardRequest};
+use zonemeta_protocol::Directives;
 
 use crate::harness::*;
 use crate::standbys::{Outage, list_standbys, start_outage};
-use crate::tails::start_with_incomplete_node;
-
-#[test]
-#[should_panic(expected = "timed out until a put is answered with a tail above its limit")]
-fn known_issue_commit_no_write_once_a_tail_reaches_its_memory_limit() {
-    /// The minimum of the limit, because `retained_log_bytes` is 0.
-    const MAX_TAIL_BYTES: usize = 16 << 20;
-    const RECORD_BYTES: usize = 8000;
-    let (mut cluster, [leader, successor, _]) = start_with_incomplete_node();
-    cluster[successor].power_off();
-    cluster.put_value(SHARD, "tail", 1);
-    for tail_bytes in (0..2 * MAX_TAIL_BYTES).step_by(RECORD_BYTES) {
-        let mut write = cluster.build_put(SHARD, "large", 1);
-        let Mutation::Put(content) = &mut write.mutation else { unreachable!() };
-        content.metadata.insert("padding".into(), "x".repeat(RECORD_BYTES));
-        let request_id = cluster.submit_request(leader, SHARD, ShardRequest::Write(write));
-        let comparison = if tail_bytes < MAX_TAIL_BYTES { "below" } else { "above" };
-        let description = format!("a put is answered with a tail {comparison} its limit");
-        cluster.wait_until(&description, |cluster| cluster.has_response(request_id));
-        cluster.wait_for_commit(request_id);
-    }
-}
 
 #[test]
 #[should_panic(expected = "a standby votes on the decommissioning node")]

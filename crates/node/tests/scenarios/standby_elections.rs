@@ -102,3 +102,34 @@ fn finish_move_whose_source_is_the_last_live_voter() {
     crate::moves::wait_for_move(&mut cluster, SHARD, follower, target);
     assert_writable_within(&mut cluster, SECOND, 2);
 }
+
+/// Both other voters return while the leader commits on its standbys, and the leader's zone fails before either has
+/// its snapshot.
+fn lose_zone_after_both_voters_return() -> Outage {
+    let mut outage = start_with_standbys(force_snapshots);
+    let Outage { ref mut cluster, leader, follower, absent, standbys } = outage;
+    cluster.put_values(SHARD, 30, 2);
+    cluster[follower].power_off();
+    cluster.put_values(SHARD, 20, 3);
+    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    [follower, absent].into_iter().for_each(|node_id| cluster[node_id].power_on());
+    cluster.run_for(3 * SECOND);
+    [leader, standbys[0]].into_iter().for_each(|node_id| cluster[node_id].power_off());
+    outage
+}
+
+#[test]
+fn commit_on_incomplete_voter_after_handoff_from_standby() {
+    let Outage { mut cluster, .. } = lose_zone_after_both_voters_return();
+    assert_writable_within(&mut cluster, 3 * SECOND, 4);
+    assert_recovery_without_standbys(&mut cluster);
+}
+
+#[test]
+fn keep_writes_when_zone_that_took_handoff_is_lost_before_tail_is_applied() {
+    let Outage { mut cluster, leader, follower, standbys, .. } = lose_zone_after_both_voters_return();
+    cluster.put_values(SHARD, 10, 4);
+    [leader, standbys[0]].into_iter().for_each(|node_id| cluster[node_id].power_on());
+    [follower, standbys[1]].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    assert_recovery_without_standbys(&mut cluster);
+}

@@ -2,6 +2,7 @@
 
 use zonemeta_protocol::NodeId;
 use zonemeta_replication::row_keys;
+use zonemeta_storage::memory::{EngineFaults, StagingSpace};
 
 use crate::harness::*;
 use crate::standbys::*;
@@ -128,5 +129,25 @@ fn retain_entries_in_second_zone_after_other_standby_is_rolled_back() {
     cluster.network.remove_rule(commit_delay);
     cluster.run_for(SECOND);
     [leader, first].into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    assert_recovery_without_standbys(&mut cluster);
+}
+
+#[test]
+fn erase_no_rows_on_which_the_entries_of_standbys_build() {
+    let Outage { mut cluster, leader, follower, absent, .. } = start_with_standbys(force_snapshots);
+    cluster.put_value(SHARD, "two-voters", 1);
+    cluster.run_for(2 * SECOND);
+    cluster[follower].power_off();
+    cluster.put_values(SHARD, 400, 2);
+    cluster.run_for(SECOND);
+    let staging_space = Some(StagingSpace { nearly_full_bytes: 4 << 10, max_bytes: 12 << 10 });
+    cluster[follower].disk.set_engine_faults(EngineFaults { staging_space, ..Default::default() });
+    // The absent voter is complete, but lacks the entries since its failure.
+    cluster.network.hold_packets(move |header| header.to == absent && header.kind == Kind::SnapshotOffer);
+    cluster[absent].power_on();
+    cluster[follower].power_on();
+    cluster.run_for(5 * SECOND);
+    cluster[leader].wipe_disk();
+    cluster[follower].disk.set_engine_faults(EngineFaults::default());
     assert_recovery_without_standbys(&mut cluster);
 }

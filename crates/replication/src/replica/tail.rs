@@ -8,6 +8,8 @@
 //! the tail then [reconstruct](super::tail_handoff) every committed entry without the leader. This needs the third
 //! voter to have no tail of its own, so the leader must know it as complete in the term of that entry or a later one.
 //! Only two replicas could have granted it one since: the leader, and a voter that lacked a committed entry.
+//!
+//! Standbys can commit an entry with one voter, so the leader must then also know that a second voter has it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,6 +26,7 @@ use crate::log_store::LogStore;
 use crate::membership::Role;
 use crate::message::{Body, Kind, RaftMessage};
 use crate::replica_rows::{AppliedState, ReplicaHeader};
+use crate::rollback::Configuration;
 use crate::snapshot::SnapshotOffer;
 use crate::{RecoveredReplica, ReplicaContext, ReplicaId};
 
@@ -56,6 +59,8 @@ pub(crate) enum TailMessage {
 pub(super) struct Tail {
     /// The latest term in which each other voter was seen with all its rows.
     complete_terms: BTreeMap<ReplicaId, u64>,
+    /// The latest leader that has sent this replica an append or a heartbeat, with its term.
+    followed_leader: Option<(ReplicaId, u64)>,
     /// The term whose leader may append to this replica although it is installing.
     accepted_term: Option<u64>,
     /// The state at which the log starts, once the engine has flushed it.
@@ -137,7 +142,10 @@ impl Replica {
                 follower.tail_grant = None;
             }
             None if matches!(message.kind, Kind::Append | Kind::Heartbeat)
-                && message.term >= self.raft.get_term() => {}
+                && message.term >= self.raft.get_term() =>
+            {
+                self.tail.followed_leader = Some((from, message.term));
+            }
             _ => return,
         }
         if self.tail.complete_terms.insert(from, message.term).is_none() {
@@ -145,9 +153,19 @@ impl Replica {
         }
     }
 
-    /// Whether `id` has no tail, provided that the remaining voter lacks the applied entry.
+    /// Whether `id` has the applied entry and no tail, provided that the remaining voter lacks that entry.
     pub(super) fn is_known_complete(&self, id: ReplicaId) -> bool {
-        self.tail.complete_terms.get(&id) >= Some(&self.applied.entry.term)
+        self.tail.complete_terms.get(&id) >= Some(&self.applied.entry.term) && self.has_applied_entry(id)
+    }
+
+    /// Whether `id` has the applied entry, provided that the remaining voter lacks it.
+    ///
+    /// That also holds for the latest leader that this replica has followed, while no entry of a later term is known as
+    /// committed. Either that leader committed the entry, or it was elected with it, or a quorum without this replica did.
+    fn has_applied_entry(&self, id: ReplicaId) -> bool {
+        let commit_term = self.raft.find_entry_term(self.raft.get_commit_index());
+        let is_inherited = |(leader, term)| leader == id && commit_term.is_some_and(|known| known <= term);
+        self.is_applied_entry_on_two_voters() || self.tail.followed_leader.is_some_and(is_inherited)
     }
 
     pub(super) fn has_granted_tail(&self) -> bool {
@@ -172,7 +190,7 @@ impl Replica {
         let has_pending_split = || self.build_configuration().unsplit_range != self.header.descriptor.range;
         let is_third_complete = self.is_known_complete(third.member.id);
         (self.header.membership.find_role(Role::Outgoing).is_none()
-            && self.is_applied_entry_on_two_voters()
+            && self.has_applied_entry(third.member.id)
             && self.get_matched_index(id) < raft.get_last_index()
             && (follower.tail_grant.is_some()
                 || is_third_complete && is_far_behind() && !has_pending_split()))
@@ -291,6 +309,51 @@ impl Replica {
             ..Replica::new(context, recovered)
         };
         self.send_tail_message(context, leader, TailMessage::Acceptance { term, index });
+    }
+
+    /// Frees the memory of the archived entries by moving the start of the tail behind them. They stay in the engine
+    /// for a handoff. The replica then needs a later snapshot, which continues from the staged chunks.
+    pub fn skip_archived_entries(&mut self, context: &mut ReplicaContext) -> StorageResult<()> {
+        let index = self.archive.last_index;
+        if !self.header.is_installing
+            || self.archive.is_empty()
+            || index <= self.applied.entry.index
+            || self.is_installation_running()
+            || self.tail.unflushed_start.is_some()
+        {
+            return Ok(());
+        }
+        let Configuration { membership, unsplit_range, .. } = self.build_configuration_at(index);
+        if unsplit_range != self.header.descriptor.range
+            || membership.find_member(self.header.replica_id).is_none()
+        {
+            return Ok(());
+        }
+        tracing::debug!(shard_id = self.get_shard_id().0, log_index = index, "skipping archived entries");
+        let (vote_state, mut log) = self.raft.take_stored_state();
+        log.truncate_prefix(index);
+        let applied = AppliedState { entry: log.get_base(), ..self.applied.clone() };
+        let header = ReplicaHeader { membership, ..self.header.clone() };
+        // The archive's rows precede these in the engine, so no flush is needed.
+        let mut builder = WriteBatchBuilder::default();
+        header.put_row(&mut builder);
+        applied.put_row(self.get_shard_id(), &mut builder);
+        context.engine.write(&[builder.take_batch()])?;
+        let recovered = RecoveredReplica {
+            archive: self.archive,
+            ..RecoveredReplica::new(header, applied, vote_state, log)
+        };
+        *self = Replica {
+            history: self.history.clone(),
+            election: std::mem::take(&mut self.election),
+            snapshot_receiver: self
+                .snapshot_receiver
+                .take_if(|receiver| receiver.offer.applied.entry.index >= index),
+            snapshot_failures: std::mem::take(&mut self.snapshot_failures),
+            tail: std::mem::take(&mut self.tail),
+            ..Replica::new(context, recovered)
+        };
+        Ok(())
     }
 
     /// Returns the state for the replica that an installed snapshot makes of this one.

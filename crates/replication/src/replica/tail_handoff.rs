@@ -157,8 +157,8 @@ impl Replica {
         }
     }
 
-    /// Returns the part of the tail that a start could not read. It may be the only copy outside the leader's zone, and
-    /// a read error can pass, so it stays until a snapshot or a later tail replaces it.
+    /// Returns the part of the tail that has exceeded the memory limit, or that a start could not read. It may be the only
+    /// copy outside the leader's zone, and a read error can pass, so it stays until a snapshot or a later tail replaces it.
     pub(super) fn find_skipped_archive(&self) -> Option<EntryArchive> {
         let skipped = EntryArchive { last_index: self.raft.get_log_base().index, ..self.archive };
         (self.header.is_installing && !skipped.is_empty() && skipped.last_index <= self.archive.last_index)
