@@ -28,12 +28,11 @@ None of these was built.
 
 ## What remains
 
-- The second recovery repeats the versions, bucket IDs and shard IDs that followed the first. No survivor bounds them. A skip that grows
-  with the clock would need 2^42 versions, which each recreation of a bucket adds to its base, and bucket IDs have no room for one.
+- The second recovery repeats the bucket IDs and shard IDs that followed the first. [Versions](unknown-recovery-repeats-versions.md) were fixed later.
 - The order is wrong if the survivors' clocks differ by more than the time between the recoveries, or if the first configuration changed
   more than twice a second in that time.
 - Only a higher era erases the child of a lost split.
 
 ## Tests
 
-`keep_later_of_two_recoveries_into_same_era`, and `known_issue_repeat_versions_of_recovery_that_no_running_node_knows`, expected to fail.
+`keep_later_of_two_recoveries_into_same_era`.

@@ -12,7 +12,7 @@ The exemption is gone, also for recreated buckets. A tombstone has the leader's 
 Widening the stripe's bounds at each delete was rejected without a trial. A restored bucket's own versions are above all imported
 ones, so its first delete would have refused the rest of the import.
 
-**Not fixable.** A delete that 0.2.0 executed left no trace of a marker, or of anything once its outcome has expired and it had no garbage.
+**0.2.0** left no trace of a marker, or of a delete without garbage once its outcome has expired. [Its buckets now refuse imports](import-undoes-deletes-of-previous-release.md).
 
 **Cost.** That of the tombstones. Markers and empty objects can now be refused.
 

@@ -14,10 +14,22 @@ shard's counter. Two other fixes made it add 2^45: the [mark for imported locati
 **Fix.** The mark is 2^44 + 2^40. A recreation without a `version_floor` takes no skip of its own, because the deleted bucket's versions
 include that of every recovery. A larger skip in the recovery was rejected: it would pass the floor of earlier exports again.
 
-**What remains.** A lost recreation with a `version_floor` can still have had higher versions. After an earlier recovery, any floor causes
-that. Such a creation keeps its skip, because it may repeat a lost one that the catalog cannot know.
+A later review found that any floor still took the skip. A floor that the deleted bucket's base has met now counts as none, unless that
+bucket is purged already or was deleted before the recovery.
+
+**What remains, and why no skip fixes it.** A survivor that has missed the deletion has the same state whatever followed it, and the nodes that knew
+more may be wiped. Its skip must therefore be one value for all of these executions:
+
+| Lost | The skip must be |
+|---|---|
+| Nothing | Below 2^45, or it passes the floor of an earlier export |
+| A recreation with a higher floor | Above that floor, which can be almost 2^53 |
+| A recreation above 2^44, and then an import into it or a recovery of its shard | Above 2^45 |
+
+The first wins, because every recovery has that case. In the others, the reopened bucket assigns lower versions than its lost successor, and can
+later reach them. Shards that survive could report what they assigned, but they know no names, and in a small cluster they are lost with the controller.
 
 **Cost.** A successor's imports of locations need `restore_deleted` from the lower version on.
 
 **Tests.** `assign_versions_above_lost_successor_of_bucket_with_imported_locations`, `keep_recreated_bucket_within_skip_of_next_recovery`,
-and `known_issue_lower_versions_when_second_recovery_loses_recreation_with_floor`, expected to fail.
+and `known_issue_lower_versions_when_recovery_loses_recreation_with_higher_floor`, expected to fail.

@@ -4,7 +4,7 @@
 
 | Case | Cause | Fix |
 |---|---|---|
-| The controller lost a bucket, and the name is used again | The new bucket's base came from the catalog, which never knew the lost one | Each era adds 2^45 to the base of a new bucket, above both its `version_floor` and the buckets that were [deleted before the recovery](lost-recreation-lowers-versions.md) |
+| The controller lost a bucket, and the name is used again | The new bucket's base came from the catalog, which never knew the lost one | Each era adds [2^44 + 2^43](recreation-passes-export-floor.md) to the base of a new bucket, above both its `version_floor` and the buckets that were [deleted before the recovery](lost-recreation-lowers-versions.md) |
 | An object shard lost an import | An import can raise the counter by 2^44, and the recovery skipped 2^36 | The shard adds 2^44, [once](restore-below-recovered-versions.md), to the versions of the buckets that existed at its [reconciliation](recover-splits-bucket.md) |
 | The controller lost a deletion and a recreation, so the earlier bucket is current again | Its base is below the lost bucket's | Each of the controller's eras adds 2^41 to that offset |
 

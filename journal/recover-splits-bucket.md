@@ -35,7 +35,7 @@ The catalog decides, and the shards are *reconciled* with it (`crates/protocol/s
 | Finish a lost deletion if a shard has its tombstone | If an object shard was recovered too, it must then stay closed until every other shard has answered. One shard without a survivor would close it for good |
 | Shards refuse requests while their node's map has a newer controller | Stops every shard for as long as the controller copies its snapshot |
 
-None of these was built.
+Only the last was built, [later](returning-shard-serves-lost-bucket.md).
 
 ## Other places
 

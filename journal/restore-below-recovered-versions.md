@@ -15,7 +15,7 @@ would not help the exports that exist.
 **Other places.** The floor that a deleted bucket with imported locations leaves to its successor assumes the same bound.
 
 **What remains.** Any constant is used up, here by the eighth recovery of the controller after the export. A bucket that the source
-creates again after such a recovery can pass the floor sooner.
+creates again after such a recovery can pass the floor [sooner](recreation-passes-export-floor.md).
 
 **Cost.** After a recovery, a bucket imports no revision above its own versions.
 

@@ -8,8 +8,8 @@ and the bucket was deleted. An import of version 5,000 with those bytes then suc
 **Fix.** The controller stores its counters at `admin upgrade`, and treats every earlier bucket as having imported locations. Setting the flag when a
 shard releases an imported record was rejected: it misses records that 0.2.0 replaced, and buckets that it deleted.
 
-**Other places.** A bucket that a controller of 0.2.0 recreated keeps its base, which can be below 2^44. It accepts versions above its predecessor's,
-as under 0.2.0. That is open: `known_issue_import_collected_bytes_into_a_bucket_that_the_previous_release_recreated`.
+**Other places.** A bucket that a controller of 0.2.0 recreated keeps its base, which can be below 2^44. It accepted versions above its predecessor's,
+as under 0.2.0. That was [fixed later](import-undoes-deletes-of-previous-release.md).
 
 **Cost.** The next bucket of such a name starts at version [2^44 + 2^40](lost-recreation-lowers-versions.md), once, and imports of locations into it need `restore_deleted`. Format: one row of the controller, from
 cluster version 6.

@@ -23,8 +23,9 @@ pub const MAX_DELETED_BUCKETS_PER_NAME: usize = 10_000;
 /// A page ends once it holds this many deleted buckets and fences, which keeps it below 1 MiB.
 const MAX_ITEMS_PER_PAGE: usize = 5_000;
 
-/// Exceeds the versions that a lost bucket can have had above its base: those of imports, and as many writes.
-const MAX_LOST_VERSION_COUNT: u64 = 2 * MAX_IMPORTED_COUNTER;
+/// Exceeds the versions that a lost bucket can have had above its base: those of imports or of a shard's recovery, and
+/// half as many writes. A name that is created again after one recovery stays below the floor of an earlier export.
+const MAX_LOST_VERSION_COUNT: u64 = MAX_IMPORTED_COUNTER + MAX_IMPORTED_COUNTER / 2;
 
 /// The controller's machine state.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -140,7 +141,9 @@ impl Catalog {
         // Any name may have had a bucket that a recovery has lost. The versions of deleted buckets include the skips for
         // that. A further skip would exceed that of the next recovery, which can make the deleted bucket current again.
         let mut version_base = entry.get_max_deleted_version();
-        if version_base == 0 || options.version_floor > 0 {
+        // A floor that the deleted bucket's base has met has had its skip.
+        let predecessor = entry.deleted.last().filter(|bucket| bucket.get_max_version() == version_base);
+        if version_base == 0 || options.version_floor > predecessor.map_or(0, |bucket| bucket.version_base) {
             version_base = version_base.max(options.version_floor + self.era * MAX_LOST_VERSION_COUNT);
         }
         validate_range(&format!("the version_base of bucket {name:?}"), version_base, 0, MAX_INTEGER - 1)?;

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use zonemeta_protocol::limits::MAX_REQUEST_ID_SKEW_MS;
 use zonemeta_protocol::{
     BucketState, KeyQuery, PROBE_ATTEMPT, Position, PositionRange, Rejection, Reply, ScanKind, ScanRequest,
-    ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid, WriteRequest,
+    ShardDescriptor, ShardId, ShardRequest, SigningKey, Uuid, VERSION_6, WriteRequest,
 };
 use zonemeta_replication::{
     MachineContext, MachineEffects, Proposal, ReadOutput, ReplyId, RequestRead, RequestReadFunction,
@@ -133,6 +134,8 @@ pub struct ObjectMachine {
     pub(crate) version_counter: u64,
     /// See [`MachineState::legacy_version_counter`].
     pub(crate) legacy_version_counter: u64,
+    /// See [`MachineState::tombstones_since_ms`].
+    pub(crate) tombstones_since_ms: Option<u64>,
     pub(crate) clock: ShardClock,
     pub(crate) garbage_grace_period_ms: u64,
     pub(crate) pipeline: Pipeline,
@@ -166,6 +169,7 @@ impl ObjectMachine {
             buckets: BucketTable::default(),
             version_counter: state.version_counter,
             legacy_version_counter: state.legacy_version_counter,
+            tombstones_since_ms: state.tombstones_since_ms,
             clock: ShardClock::new(state.time, settings.outcome_retention),
             garbage_grace_period_ms: settings.garbage_grace_period.as_millis() as u64,
             pipeline: Pipeline::new(state.time),
@@ -185,6 +189,17 @@ impl ObjectMachine {
         }
     }
 
+    /// Call before any proposal is sealed, because 0.2.0 cannot decode a state with `tombstones_since_ms`.
+    fn follow_cluster_version(&mut self, context: &MachineContext<'_>) {
+        if context.cluster_version < VERSION_6 {
+            self.tombstones_since_ms = None;
+        } else if self.tombstones_since_ms.is_none() && context.median_clock.latest_ms < u64::MAX {
+            self.tombstones_since_ms =
+                Some(context.median_clock.latest_ms.saturating_add(MAX_REQUEST_ID_SKEW_MS));
+            self.pipeline.open_proposal();
+        }
+    }
+
     pub(crate) fn advance_clock(&mut self, context: &MachineContext<'_>) {
         let unapplied_since_ms = self.pipeline.record_open_times(self.clock.time.now_ms);
         self.clock.advance_time(context.now.monotonic, context.median_clock, unapplied_since_ms);
@@ -194,6 +209,7 @@ impl ObjectMachine {
         self.pipeline.seal_proposal(&MachineState {
             version_counter: self.version_counter,
             legacy_version_counter: self.legacy_version_counter,
+            tombstones_since_ms: self.tombstones_since_ms,
             time: self.clock.time,
             newest_outcome_ms: self.outcome_filter.get_newest_ms(),
             oldest_outcome_ms: self.sweep.oldest_ms,
@@ -344,6 +360,7 @@ impl StateMachine for ObjectMachine {
         reply_id: ReplyId,
         request: ShardRequest,
     ) -> StorageResult<()> {
+        self.follow_cluster_version(context);
         if let Err(rejection) = validate_request(&request) {
             context.effects.responses.push((reply_id, Err(rejection)));
             return Ok(());
@@ -406,7 +423,8 @@ impl StateMachine for ObjectMachine {
         }
     }
 
-    fn take_proposal(&mut self, _context: &mut MachineContext<'_>) -> Option<Proposal> {
+    fn take_proposal(&mut self, context: &mut MachineContext<'_>) -> Option<Proposal> {
+        self.follow_cluster_version(context);
         if self.pipeline.has_open_proposal() {
             self.seal_proposal();
         }

@@ -7,7 +7,7 @@ use zonemeta_storage::StorageResult;
 use crate::shard_time::ShardTime;
 
 /// The writes of 80 days at 10,000 per second.
-const MAX_LOST_VERSION_COUNT: u64 = 1 << 36;
+pub(crate) const MAX_LOST_VERSION_COUNT: u64 = 1 << 36;
 
 /// What each proposal passes to the next leader.
 #[derive(Default, Serialize, Deserialize)]
@@ -19,12 +19,16 @@ pub(crate) struct MachineState {
     /// The last `version_counter` under disk format 4, which stored no bounds on collected versions.
     #[serde(skip)]
     pub legacy_version_counter: u64,
+    /// Above the creation time of every bucket in which 0.2.0 can have led the shard. 0 if the shard has stored no
+    /// state at cluster version 5. `None`, and not stored, before version 6.
+    #[serde(skip)]
+    pub tombstones_since_ms: Option<u64>,
 }
 
 impl MachineState {
     pub fn decode(bytes: &[u8]) -> StorageResult<MachineState> {
         if bytes.is_empty() {
-            return Ok(MachineState::default());
+            return Ok(MachineState { tombstones_since_ms: Some(0), ..MachineState::default() });
         }
         let (mut state, remainder): (MachineState, _) = codec::decode_prefix(bytes)?;
         if remainder.is_empty() {
@@ -32,14 +36,20 @@ impl MachineState {
             state.time.wall.used_times = zonemeta_protocol::UsedTimes::UNKNOWN;
             state.time.wall.upgraded_at_ms = u64::MAX;
             state.legacy_version_counter = state.version_counter;
+            state.tombstones_since_ms = Some(0);
         } else {
-            (state.time.wall, state.legacy_version_counter) = codec::decode(remainder)?;
+            let (fields, remainder) = codec::decode_prefix(remainder)?;
+            (state.time.wall, state.legacy_version_counter) = fields;
+            state.tombstones_since_ms =
+                (!remainder.is_empty()).then(|| codec::decode(remainder)).transpose()?;
         }
         Ok(state)
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode_stored(&(self, &self.time.wall, self.legacy_version_counter))
+        let mut bytes = codec::encode_stored(&(self, &self.time.wall, self.legacy_version_counter));
+        self.tombstones_since_ms.inspect(|time_ms| codec::encode_stored_into(time_ms, &mut bytes));
+        bytes
     }
 }
 
@@ -47,5 +57,7 @@ impl MachineState {
 pub fn skip_lost_values(machine_state: &[u8], era_count: u64) -> StorageResult<Vec<u8>> {
     let mut state = MachineState::decode(machine_state)?;
     state.version_counter += era_count * MAX_LOST_VERSION_COUNT;
+    // An empty state does not show the cluster version of the lost writes.
+    state.tombstones_since_ms.take_if(|_| machine_state.is_empty());
     Ok(state.encode())
 }

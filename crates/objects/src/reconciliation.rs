@@ -9,17 +9,26 @@ use zonemeta_replication::{MachineContext, ReplyId};
 
 use crate::buckets::BucketStatus;
 use crate::machine::ObjectMachine;
+use crate::machine_state::MAX_LOST_VERSION_COUNT;
 use crate::pipeline::{Sequenced, Waiter};
 use crate::rows::{BUCKET_FAMILY, RowKey, encode_position_key};
 
 /// Follows the shard's start in the row key. No other key of the family has these bytes after its stripe prefix.
 const ROW_KEY_SUFFIX: [u8; 2] = [0, 0xFE];
 
+/// Two recoveries get the same era if no running node knows of the first. A reconciliation therefore continues as if the
+/// shard had assigned versions at this rate since its time started, which puts the later recovery above the earlier.
+const ASSUMED_VERSIONS_PER_MS: u64 = 10;
+/// Reached after five years. It keeps the versions below the floor of an earlier export, whatever the clocks show.
+const MAX_ASSUMED_VERSION_COUNT: u64 = (1 << 41) - (1 << 39);
+
 /// The latest reconciliation that a shard has accepted.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct ReconciledState {
     shard_era: u64,
     pub catalog: CatalogSummary,
+    /// What the counter lacked of [`ASSUMED_VERSIONS_PER_MS`]. Never decreases.
+    age_offset: u64,
 }
 
 impl ReconciledState {
@@ -50,7 +59,7 @@ impl ReconciledState {
     #[inline]
     pub fn get_version_offset(&self, bucket_id: BucketId) -> u64 {
         let is_later = bucket_id > self.catalog.last_bucket_id;
-        if is_later { 0 } else { compute_version_offset(self.shard_era, self.catalog.era) }
+        if is_later { 0 } else { compute_version_offset(self.shard_era, self.catalog.era) + self.age_offset }
     }
 
     /// Whether a recovery may have lost the bucket's deletion, which a client's cache can still show.
@@ -60,10 +69,12 @@ impl ReconciledState {
 }
 
 impl ObjectMachine {
-    /// Whether the shard may lack a bucket's status, and the controller's map may lack the shard's recovery.
+    /// Whether the shard may lack a bucket's status or accept a lost bucket, or the controller's map may lack the shard's
+    /// recovery.
     #[inline]
     pub(crate) fn needs_reconciliation(&self, context: &MachineContext<'_>) -> bool {
-        self.buckets.reconciled.value.shard_era < self.descriptor.get_era()
+        let reconciled = &self.buckets.reconciled.value;
+        (reconciled.shard_era < self.descriptor.get_era() || reconciled.catalog.era < context.controller_era)
             && context.cluster_version >= VERSION_6
     }
 
@@ -77,6 +88,7 @@ impl ObjectMachine {
         if shard_era == self.descriptor.get_era()
             && (catalog.era, shard_era) > (previous.catalog.era, previous.shard_era)
         {
+            let age_offset = previous.age_offset.max(self.compute_age_offset(context));
             // These changes can take several proposals, so the row that ends the reconciliation follows them.
             self.reconcile_retention(context, &catalog);
             self.buckets.remove_void_statuses(catalog.era);
@@ -84,12 +96,21 @@ impl ObjectMachine {
                 self.raise_bucket_status(layout, BucketStatus { attempt, state });
             }
             let sequence = self.pipeline.open_proposal().0;
-            self.buckets.reconciled = Sequenced { value: ReconciledState { shard_era, catalog }, sequence };
+            self.buckets.reconciled =
+                Sequenced { value: ReconciledState { shard_era, catalog, age_offset }, sequence };
             self.write_reconciled_state(&self.range.start.clone());
             self.seal_full_proposal();
         }
         context.effects.responses.push((reply_id, Ok(Reply::Done)));
         self.report_reconciliation(context);
+    }
+
+    fn compute_age_offset(&self, context: &MachineContext<'_>) -> u64 {
+        let start_ms = self.clock.time.start_ms;
+        let age_ms = if start_ms == 0 { 0 } else { context.get_timestamp().0.saturating_sub(start_ms) };
+        let assumed_count = age_ms.saturating_mul(ASSUMED_VERSIONS_PER_MS).min(MAX_ASSUMED_VERSION_COUNT);
+        (self.descriptor.get_era() * MAX_LOST_VERSION_COUNT + assumed_count)
+            .saturating_sub(self.version_counter)
     }
 
     /// Stores the state, if there is one, for the shard that begins at `start`.

@@ -280,3 +280,36 @@ fn assign_versions_above_lost_successor_of_bucket_with_imported_locations() {
     let (_, version) = shard.put_object("key", &[]);
     assert!(version > lost_base + (1 << 36), "version is {version} and lost_base is {lost_base}");
 }
+
+/// The second survivor lacks writes that the first had, and no node tells it of the first recovery.
+#[test]
+fn assign_versions_above_those_of_earlier_recovery_into_same_era() {
+    let [lost_version, version] = [(1000, 60_000), (0, 65_000)].map(|(write_count, age_ms)| {
+        let mut shard = Shard::new();
+        (0..=write_count).for_each(|_| _ = shard.put_object("key", &[]));
+        shard.advance_time(age_ms);
+        shard.machine_state = zonemeta_objects::skip_lost_values(&shard.machine_state, 1).unwrap().into();
+        recover_shard(&mut shard);
+        reconcile_shard(&mut shard, build_reconciliation_with_bucket(1, 0));
+        shard.change_leader();
+        shard.put_object("key", &[]).1
+    });
+    assert_eq!(version, lost_version + 5 * 10_000);
+}
+
+#[test]
+fn increase_versions_across_reconciliations_whatever_the_clocks_show() {
+    let mut shard = Shard::new();
+    let (_, mut previous_version) = shard.put_object("key", &[]);
+    for (shard_era, wall_ms) in [(1, 100 * START_MS), (2, START_MS - 60_000)] {
+        shard.set_wall_clocks(wall_ms);
+        recover_shard(&mut shard);
+        reconcile_shard(&mut shard, build_reconciliation_with_bucket(shard_era, 0));
+        shard.set_wall_clocks(START_MS);
+        shard.change_leader();
+        let (_, version) = shard.put_object("key", &[]);
+        let expected = previous_version + 1..limits::MIN_RESTORED_VERSION_FLOOR;
+        assert!(expected.contains(&version), "version is {version} in era {shard_era}");
+        previous_version = version;
+    }
+}

@@ -1,10 +1,11 @@
 //! Makes the object shards agree with the catalog after the recovery of either from a lost quorum.
 //!
-//! The catalog decides. A recovered object shard serves nothing, and a recovered controller creates and deletes no
-//! bucket, until these steps have ended for that shard, or for every shard:
+//! The catalog decides. An object shard that is recovered, or whose leader knows of the controller's recovery, serves
+//! nothing until these steps have ended for it. A recovered controller creates and deletes no bucket until they have
+//! for every shard:
 //!
 //! 1. The controller sends [`crate::ShardRequest::Reconcile`], with committed state only.
-//! 2. The shard commits it, and sends [`crate::ControlRequest::ReportReconciliation`]. A recovered shard sends the same
+//! 2. The shard commits it, and sends [`crate::ControlRequest::ReportReconciliation`]. A waiting shard sends the same
 //!    report to ask for step 1.
 
 use serde::{Deserialize, Serialize};

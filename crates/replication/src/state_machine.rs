@@ -69,6 +69,8 @@ pub struct MachineContext<'a> {
     pub disk_fullness: DiskFullness,
     /// Rows may have no format that is newer than this.
     pub cluster_version: u32,
+    /// The latest era of the controller that the node knows.
+    pub controller_era: u64,
     /// Holds every applied entry. Only [`Engine::get_cached`] and [`Engine::create_snapshot`] may be called.
     pub engine: &'a Arc<dyn Engine>,
     pub effects: &'a mut MachineEffects,

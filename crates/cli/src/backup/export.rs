@@ -20,7 +20,7 @@ use crate::output::{OutputError, format_json, print_notice};
 use crate::session::Session;
 
 /// No shard's version counter reaches this: an import or a recovery raises it to 2^44, each recovery of the shard by
-/// 2^36, and each of the controller by 2^41.
+/// 2^36, each of the controller by 2^41, and the shard's age by less than 2^41.
 const MAX_VERSION_COUNTER: u64 = 1 << 45;
 /// Pages of up to 4 MiB between the listing and the writer.
 const QUEUED_PAGE_COUNT: usize = 4;

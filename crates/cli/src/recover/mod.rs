@@ -12,10 +12,11 @@ use zonemeta_client::recovery::{
 };
 use zonemeta_protocol::{
     Error, ErrorCode, MIN_RECOVERY_SILENCE, NodeId, Operation, Output, Reply, RequestBody, ShardDescriptor,
-    ShardId, compute_version_offset,
+    ShardId, VERSION_6, compute_version_offset,
 };
 
 use self::report::{Outcome, ShardReport};
+use crate::output::print_notice;
 use crate::session::Session;
 
 /// A recovered shard serves once a second zone has its snapshot. The command waits this long for that.
@@ -24,6 +25,10 @@ const SERVICE_TIMEOUT: Duration = Duration::from_secs(60);
 const RECONCILIATION_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_SHARD_COUNT: usize = 8;
+const UPGRADE_NOTICE: &str = "\
+The recovery is incomplete: at cluster version 5, shards still acknowledge writes to lost and deleted buckets from any
+process that has cached one. Before writes resume, run `zonemeta admin upgrade`, which needs every registered node.
+Otherwise stop all nodes, proxies and native clients, and then start them.";
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("mode").required(true))]
@@ -55,6 +60,12 @@ pub async fn recover_shards(session: &Session, arguments: &RecoverArguments) -> 
     // The controller and the object shards wait for each other.
     future::join_all(reports.iter_mut().map(|report| wait_for_reconciliation(session, report))).await;
     let reports = report::print_reports(session, reports)?;
+    if reports.iter().any(ShardReport::is_executed)
+        && let Ok(status) = session.client.get_placement(None).await
+        && status.cluster_version < VERSION_6
+    {
+        print_notice(UPGRADE_NOTICE);
+    }
     let is_refused = |outcome: &Outcome| arguments.shard.is_some() && matches!(outcome, Outcome::HasQuorum);
     let failure_count =
         reports.iter().filter(|report| report.is_failure() || is_refused(&report.outcome)).count();

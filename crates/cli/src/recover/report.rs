@@ -82,6 +82,10 @@ impl ShardReport {
         matches!(self.outcome, Outcome::NoSurvivor | Outcome::Failed { .. })
     }
 
+    pub fn is_executed(&self) -> bool {
+        matches!(self.outcome, Outcome::Copying(_) | Outcome::Reconciling(_) | Outcome::Recovered(_))
+    }
+
     fn find_plan(&self) -> Option<&Plan> {
         match &self.outcome {
             Outcome::Planned(plan)

@@ -6,6 +6,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::cluster::DevCluster;
+use crate::compatibility::start_cluster_at_version_5;
 use crate::faults::BucketModel;
 use crate::http::get_array;
 use crate::process::{CommandOutput, send_signal, wait_until};
@@ -51,6 +52,22 @@ fn recover_every_shard_and_controller_after_loss_of_two_zones() {
     let lines = export.stdout.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
     let min_floor = lines.filter_map(|line| line["bucket"]["version_floor"].as_u64()).min();
     assert_eq!(min_floor, Some((1 << 45) + (1 << 44) + (1 << 41)), "{}", export.stderr);
+}
+
+#[test]
+fn ask_for_upgrade_after_recovery_at_cluster_version_5() {
+    let mut cluster = start_cluster_at_version_5();
+    cluster.wait_until_replicated();
+    [1, 2].into_iter().for_each(|index| cluster.kill_node(index));
+    for index in [1, 2] {
+        fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
+        cluster.restart_node(index);
+    }
+    let output = wait_until(|| {
+        let output = run_recover(&cluster, &["--shard", "0", "--accept-data-loss"]);
+        if output.stdout.contains("recovered from node 1") { Ok(output) } else { Err(format!("{output:?}")) }
+    });
+    assert!(output.stderr.contains("zonemeta admin upgrade"), "{output:?}");
 }
 
 #[test]

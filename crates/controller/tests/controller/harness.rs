@@ -63,6 +63,7 @@ impl Controller {
             median_clock: MedianClock { earliest_ms: self.now.wall_ms, latest_ms: self.now.wall_ms },
             disk_fullness: Default::default(),
             cluster_version: zonemeta_protocol::WIRE_VERSION,
+            controller_era: 0,
             engine: &self.engine,
             effects: &mut self.effects,
         };

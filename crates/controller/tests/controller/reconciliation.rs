@@ -1,7 +1,7 @@
 //! The controller's agreement with the shards after a recovery from a lost quorum.
 
 use zonemeta_protocol::ControlRequest::*;
-use zonemeta_protocol::limits::MAX_IMPORTED_COUNTER;
+use zonemeta_protocol::limits::{MAX_IMPORTED_COUNTER, MIN_RESTORED_VERSION_FLOOR};
 use zonemeta_protocol::*;
 
 use crate::harness::*;
@@ -137,17 +137,44 @@ fn skip_versions_of_buckets_that_recovery_may_have_lost() {
     }
 }
 
+fn check_base_of_name_that_was_deleted_before(era: u64) {
+    let mut controller = Controller::new(3);
+    let bucket_id = controller.create_bucket("photos", 1);
+    controller.run_deletion("photos", bucket_id, true);
+    (0..era).for_each(|_| recover_controller(&mut controller));
+    for shard in &build_map(3).shards {
+        controller.execute_request(build_report(shard, Some(era))).unwrap();
+    }
+    let version_base = controller.fetch_entry(build_create("photos", 2)).current.unwrap().version_base;
+    assert!(
+        version_base + (1 << 42) < MIN_RESTORED_VERSION_FLOOR,
+        "version_base {version_base} reaches the floor of an export"
+    );
+}
+
+#[test]
+fn keep_bucket_that_is_recreated_after_recovery_below_floor_of_earlier_export() {
+    check_base_of_name_that_was_deleted_before(1);
+}
+
+#[test]
+#[should_panic(expected = "reaches the floor of an export")]
+fn known_issue_pass_floor_of_export_when_name_is_created_again_after_two_recoveries() {
+    check_base_of_name_that_was_deleted_before(2);
+}
+
 /// Recreates a bucket in era 1, and checks that the first bucket's versions in era 2 exceed the second's base.
-fn check_base_of_recreation_after_recovery(version_floor: u64) {
-    let (mut controller, options) =
-        (Controller::new(3), BucketOptions { version_floor, ..Default::default() });
-    let build_creation =
-        |creation_token| CreateBucket { name: "photos".into(), stripe_count: 1, creation_token, options };
-    let first = controller.fetch_entry(build_creation(1)).current.unwrap();
+fn check_base_of_recreation_after_recovery([first_floor, second_floor]: [u64; 2]) {
+    let mut controller = Controller::new(3);
+    let build_creation = |creation_token, version_floor| {
+        let options = BucketOptions { version_floor, ..Default::default() };
+        CreateBucket { name: "photos".into(), stripe_count: 1, creation_token, options }
+    };
+    let first = controller.fetch_entry(build_creation(1, first_floor)).current.unwrap();
     recover_controller(&mut controller);
     confirm_shards(&mut controller, &build_map(3).shards);
     controller.run_deletion("photos", first.layout.bucket_id, true);
-    let version_base = controller.fetch_entry(build_creation(2)).current.unwrap().version_base;
+    let version_base = controller.fetch_entry(build_creation(2, second_floor)).current.unwrap().version_base;
     assert!(
         version_base < first.version_base + compute_version_offset(0, 2),
         "version_base {version_base} exceeds the skip of the next recovery"
@@ -156,11 +183,27 @@ fn check_base_of_recreation_after_recovery(version_floor: u64) {
 
 #[test]
 fn keep_recreated_bucket_within_skip_of_next_recovery() {
-    check_base_of_recreation_after_recovery(0);
+    for version_floors in [[0, 0], [1, 1], [1 << 50, 1 << 50], [1000, 1]] {
+        check_base_of_recreation_after_recovery(version_floors);
+    }
 }
 
 #[test]
 #[should_panic(expected = "exceeds the skip of the next recovery")]
-fn known_issue_lower_versions_when_second_recovery_loses_recreation_with_floor() {
-    check_base_of_recreation_after_recovery(1);
+fn known_issue_lower_versions_when_recovery_loses_recreation_with_higher_floor() {
+    check_base_of_recreation_after_recovery([0, MIN_RESTORED_VERSION_FLOOR]);
+}
+
+/// Each controller stands for one survivor of the same history, and the second starts an hour later.
+#[test]
+#[should_panic(expected = "repeats a lost bucket ID")]
+fn known_issue_repeat_bucket_ids_of_recovery_that_no_running_node_knows() {
+    let [lost_id, bucket_id] = [0, 3_600_000].map(|delay_ms| {
+        let mut controller = Controller::new(3);
+        controller.now.wall_ms += delay_ms;
+        recover_controller(&mut controller);
+        confirm_shards(&mut controller, &build_map(3).shards);
+        controller.create_bucket("photos", 1)
+    });
+    assert!(bucket_id > lost_id, "{bucket_id:?} repeats a lost bucket ID");
 }

@@ -256,6 +256,7 @@ impl Service {
             median_clock,
             disk_fullness,
             cluster_version: self.shared_map.get_cluster_version(),
+            controller_era: context.rollback.controller_era,
             engine: &context.engine,
             effects: &mut self.machine_effects,
         };

@@ -38,7 +38,7 @@ const MIN_RECOVERY_NODE_COUNT: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum FenceMessage {
-    /// `shards` has the start of each of the sender's replicas.
+    /// `shards` has the start of each of the sender's replicas, and the controller.
     Query { check_id: u64, shards: Vec<(ShardId, Position)> },
     Answer {
         check_id: u64,
@@ -254,6 +254,8 @@ impl Worker {
             fence.find_recovery(map, shard_id, start).map_or(0, ShardDescriptor::get_era)
         });
         fence.standbys.insert(self.index, self.standbys.inspect_standbys().collect());
+        let recovery = fence.find_recovery(&self.context.map, ShardId::CONTROLLER, &Position::default());
+        self.context.rollback.controller_era = recovery.map_or(0, ShardDescriptor::get_era);
         self.context.rollback.unfenced_until = fence.open_until;
         self.context.rollback.fenced_shards.clear();
         if let Some(check) = &fence.check
@@ -301,7 +303,11 @@ impl Worker {
     }
 
     fn send_fence_query(&mut self, to: NodeId, check_id: u64) {
-        let shards = self.context.claims.list_starts();
+        let mut shards = self.context.claims.list_starts();
+        // A recovery of the controller can have lost a bucket of any shard.
+        if !self.context.claims.has_claim(ShardId::CONTROLLER) {
+            shards.push((ShardId::CONTROLLER, Position::default()));
+        }
         self.send_fence_message(to, FenceMessage::Query { check_id, shards });
     }
 

@@ -1,9 +1,9 @@
 //! The explicit recovery of a shard that has lost two voters.
 
 use zonemeta_protocol::{
-    BucketId, ClusterMap, ControlRequest, MIN_RECOVERY_SILENCE, MissedSplit, NodeId, NodeInfo,
-    NodeInspection, OldRowsOrder, RecoveryOrder, Rejection, ReplicaMove, Reply, RequestBody, ShardChange,
-    ShardDescriptor, ShardId, ShardRequest, WriteOutcome,
+    BucketId, CatalogSummary, ClusterMap, ControlRequest, ERA_SHIFT, MIN_RECOVERY_SILENCE, MissedSplit,
+    NodeId, NodeInfo, NodeInspection, OldRowsOrder, Position, Reconciliation, RecoveryOrder, Rejection,
+    ReplicaMove, Reply, RequestBody, ShardChange, ShardDescriptor, ShardId, ShardRequest, WriteOutcome,
 };
 use zonemeta_replication::{RangeClaims, row_keys};
 
@@ -105,6 +105,33 @@ fn serve_nothing_until_controller_has_recorded_recovery() {
     }
     cluster.is_controller_silent = false;
     cluster.assert_shard_recovery(SHARD);
+}
+
+#[test]
+fn serve_nothing_after_return_until_recovered_controller_has_sent_its_catalog() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    let added = cluster.add_node(leader);
+    cluster.reconfigure_shard(SHARD, ShardChange::StartMove(ReplicaMove { from: leader, to: added }));
+    cluster.wait_until("the move has ended", |cluster| cluster.find_replica(leader, SHARD).is_none());
+    cluster.put_value(SHARD, "key", 1);
+    cluster.run_for(SECOND);
+    [added, successor].into_iter().for_each(|node_id| cluster[node_id].power_off());
+    // Only this node's map has the recovery, and `added` has no replica of the controller.
+    let recovered = ShardDescriptor { generation: 1 << ERA_SHIFT, ..cluster.get_map().controller.clone() };
+    cluster[third].get_node().unwrap().map.update_map(|map| _ = map.merge_descriptor(recovered));
+    cluster.run_for(2 * SECOND);
+    cluster[added].power_on();
+    cluster[successor].power_on();
+    assert_eq!(cluster.wait_for_leader(SHARD), added);
+    let write = ShardRequest::Write(cluster.build_put(SHARD, "key", 2));
+    for request in [write, cluster.build_get(SHARD, "key")] {
+        assert_eq!(cluster.call_leader(SHARD, request), Err(Rejection::RECONCILING));
+    }
+
+    let (position, catalog) = (Position::from_slot(0), CatalogSummary { era: 1, ..Default::default() });
+    let request = Reconciliation { position, shard_era: 0, catalog, deletions: Vec::new() };
+    assert_eq!(cluster.call_leader(SHARD, ShardRequest::Reconcile(Box::new(request))), Ok(Reply::Done));
+    cluster.put_value(SHARD, "key", 3);
 }
 
 #[test]
@@ -583,8 +610,7 @@ fn keep_later_of_two_recoveries_into_same_era() {
 }
 
 #[test]
-#[should_panic(expected = "repeats a lost version")]
-fn known_issue_repeat_versions_of_recovery_that_no_running_node_knows() {
+fn repeat_no_version_of_recovery_that_no_running_node_knows() {
     let [lost_version, version] = recover_twice_into_same_era(&mut Cluster::start().0, NODE_IDS);
     assert!(version > lost_version, "{version} repeats a lost version");
 }

@@ -90,6 +90,7 @@ impl Shard {
             median_clock: self.median_clock,
             disk_fullness: self.disk_fullness,
             cluster_version: self.cluster_version,
+            controller_era: 0,
             engine: &engine,
             effects: &mut effects,
         };

@@ -26,6 +26,7 @@ pub struct Bucket {
     version_base: u64,
     pub max_deleted_version: u64,
     pub last_uuid: Uuid,
+    pub created_at_s: u32,
 }
 
 impl Bucket {
@@ -38,6 +39,7 @@ impl Bucket {
             version_base,
             max_deleted_version: 0,
             last_uuid: Uuid::nil(),
+            created_at_s: 0,
         }
     }
 
@@ -62,7 +64,7 @@ impl Bucket {
                 *is_versioned,
             ),
             is_recreated: self.max_deleted_version > 0,
-            bucket_created_at_s: 0,
+            bucket_created_at_s: self.created_at_s,
         }))
     }
 

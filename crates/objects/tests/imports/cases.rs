@@ -72,8 +72,7 @@ fn refuse_collected_bytes_of_a_deleted_bucket_from_a_cluster_that_was_restored_f
 
 /// `recreate_bucket` chooses the base as a controller of 0.2.0 did.
 #[test]
-#[should_panic(expected = "collected bytes were imported")]
-fn known_issue_import_collected_bytes_into_a_bucket_that_the_previous_release_recreated() {
+fn refuse_collected_bytes_in_a_bucket_that_the_previous_release_recreated() {
     let mut bucket = Bucket::new(false, 0);
     bucket.shard.cluster_version = MIN_WIRE_VERSION;
     bucket.import_version(KEY, &build_import(10, 10, 10, &[1]));
@@ -84,6 +83,39 @@ fn known_issue_import_collected_bytes_into_a_bucket_that_the_previous_release_re
     bucket.shard.cluster_version = VERSION_6;
     let result = bucket.import_version(KEY, &build_import(20, 20, 20, &[1]));
     assert_eq!(result, Refused, "collected bytes were imported");
+}
+
+#[test]
+fn undo_no_delete_that_the_previous_release_executed() {
+    let (mut bucket, import) = (Bucket::new(false, RESTORED_FLOOR), build_import(1, 1, 1, &[]));
+    bucket.shard.cluster_version = MIN_WIRE_VERSION;
+    assert_eq!(bucket.import_version("key", &import), Imported);
+    bucket.delete_key("key", None);
+    bucket.erase_tombstones();
+    bucket.shard.cluster_version = VERSION_6;
+    bucket.shard.change_leader();
+    bucket.expire_outcomes();
+    assert_ne!(bucket.import_version("key", &import), Imported, "the import undid the delete");
+    assert_eq!(bucket.restore_version("key", &import), Imported);
+}
+
+#[test]
+fn import_into_a_bucket_that_was_created_after_the_upgrade() {
+    let (mut bucket, import) = (Bucket::new(false, RESTORED_FLOOR), build_import(1, 1, 1, &[1]));
+    bucket.shard.cluster_version = MIN_WIRE_VERSION;
+    bucket.shard.run_ticks(1);
+    // 0.2.0 refuses a machine state with further fields.
+    let previous_length = bucket.shard.machine_state.len();
+    bucket.shard.cluster_version = VERSION_6;
+    bucket.shard.run_ticks(1);
+    assert!(bucket.shard.machine_state.len() > previous_length);
+    let upgraded_at_s = (bucket.shard.now.wall_ms / 1000) as u32;
+    bucket.shard.advance_time(RETENTION_MS);
+    bucket.shard.change_leader();
+    for (delay_s, expected) in [(299, Refused), (300, Imported)] {
+        bucket.created_at_s = upgraded_at_s + delay_s;
+        assert_eq!(bucket.import_version(KEY, &import), expected);
+    }
 }
 
 #[test]

@@ -1,24 +1,8 @@
 //! Open bugs of imports. Each test asserts the promised behavior, and is expected to fail.
 
-use zonemeta_protocol::{MIN_WIRE_VERSION, VERSION_6};
-
 use crate::bucket::ImportResult::Imported;
 use crate::bucket::*;
 use crate::retention::delete_long_keys;
-
-#[test]
-#[should_panic(expected = "the import undid the delete")]
-fn known_issue_undo_a_delete_that_the_previous_release_executed() {
-    let (mut bucket, import) = (Bucket::new(false, RESTORED_FLOOR), build_import(1, 1, 1, &[]));
-    bucket.shard.cluster_version = MIN_WIRE_VERSION;
-    assert_eq!(bucket.import_version("key", &import), Imported);
-    bucket.delete_key("key", None);
-    bucket.erase_tombstones();
-    bucket.shard.cluster_version = VERSION_6;
-    bucket.shard.change_leader();
-    bucket.expire_outcomes();
-    assert_ne!(bucket.import_version("key", &import), Imported, "the import undid the delete");
-}
 
 /// A caller of `import_object` spends longer than the outcome retention on the parent's keys. Only `zonemeta import`
 /// extends the retention of the child's tombstones meanwhile.

@@ -83,6 +83,8 @@ pub struct RollbackChecks {
     pub unfenced_until: MonotonicTime,
     /// The shards that an operator may have recovered while this node was absent, with the nodes that would know.
     pub fenced_shards: BTreeMap<ShardId, Vec<NodeId>>,
+    /// The latest era of the controller in the map or in an answer about recoveries. Set with `unfenced_until`.
+    pub controller_era: u64,
     /// Of the incarnation.
     pub(crate) nonce: u64,
     surveys: BTreeMap<ReplicaKey, Survey>,

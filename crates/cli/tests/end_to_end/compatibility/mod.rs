@@ -11,6 +11,7 @@ use std::process::Command;
 
 use jiff::Timestamp;
 use serde_json::{Value, json};
+use tempfile::TempDir;
 
 use self::calls::Call;
 use crate::cluster::DevCluster;
@@ -49,13 +50,23 @@ fn parse_export_lines(export: &str, kind: &str) -> Vec<Value> {
         .collect()
 }
 
-fn check_fixture(fixture: &Path) {
-    let export = fs::read_to_string(fixture.join(EXPORT_NAME)).unwrap();
-    let objects = parse_export_lines(&export, "object");
+fn extract_fixture(fixture: &Path) -> TempDir {
     let directory = tempfile::tempdir().unwrap();
     let mut command = Command::new("tar");
     command.args(["--extract", "--no-same-owner", "--touch", "--file"]).arg(fixture.join(ARCHIVE_NAME));
     run_command(command.current_dir(&directory)).expect_success();
+    directory
+}
+
+/// Returns a cluster with the data of 0.2.0, before `admin upgrade`.
+pub fn start_cluster_at_version_5() -> DevCluster {
+    DevCluster::start_in_directory(extract_fixture(&get_fixtures_directory().join("0.2.0")), NODE_NAMES.len())
+}
+
+fn check_fixture(fixture: &Path) {
+    let export = fs::read_to_string(fixture.join(EXPORT_NAME)).unwrap();
+    let objects = parse_export_lines(&export, "object");
+    let directory = extract_fixture(fixture);
     let stored_disks = list_disk_directories(directory.path());
     let cluster = DevCluster::start_in_directory(directory, NODE_NAMES.len());
     // This compares digests of all rows, so it reads every record on every replica.

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use zonemeta_node::{ConnectionId, Input, NodeSettings};
 use zonemeta_protocol::{
-    ControlRequest, ControlResponse, Directives, MapDelta, NodeId, NodeInfo, Operation, Output,
-    PlacementResponse, Reconciliation, Reply, Request, RequestBody, ShardDescriptor, ShardId, ShardRequest,
+    BucketId, BucketIdSet, CatalogSummary, ControlRequest, ControlResponse, Directives, MapDelta, NodeId,
+    NodeInfo, Operation, Output, PlacementResponse, Reconciliation, Reply, Request, RequestBody,
+    ShardDescriptor, ShardId, ShardRequest,
 };
 
 use super::machine::Machine;
@@ -84,7 +85,7 @@ fn send_local_request(machine: &mut Machine, time: Duration, body: RequestBody) 
     machine.send_input(worker_index, Input::Request { connection, request, size_bytes: 16, received_at });
 }
 
-/// Answers the reports of recovered shards with an empty catalog.
+/// Answers the reports of recovered shards with a catalog of the one bucket that the scenarios write to.
 pub(super) fn reconcile_shards(machine: &mut Machine, time: Duration) {
     let mut bodies = Vec::new();
     machine.operations.retain(|operation| {
@@ -95,8 +96,9 @@ pub(super) fn reconcile_shards(machine: &mut Machine, time: Duration) {
             return true;
         };
         let (position, shard_era) = (descriptor.range.start.clone(), descriptor.get_era());
-        let request =
-            Reconciliation { position, shard_era, catalog: Default::default(), deletions: Vec::new() };
+        let (last_bucket_id, current_ids) = (BucketId(1), BucketIdSet::from_iter([BucketId(1)]));
+        let catalog = CatalogSummary { last_bucket_id, current_ids, ..CatalogSummary::default() };
+        let request = Reconciliation { position, shard_era, catalog, deletions: Vec::new() };
         bodies.push(RequestBody::Shard(descriptor.id, ShardRequest::Reconcile(Box::new(request))));
         false
     });

@@ -1,0 +1,26 @@
+# A returning shard acknowledged puts to a lost bucket
+
+**Found by** an independent model-run review of the recovery's fixes.
+
+A shard had no quorum while the controller was recovered and lost a bucket. Its voters returned while the controller was paused.
+On nine processes, the shard then acknowledged 238 puts to a bucket that `get_bucket` had reported as absent.
+
+**Cause.** A shard rejected lost buckets only once the controller's [reconciliation](recover-splits-bucket.md) had reached it.
+
+**Fix.** A shard serves nothing while its leader's node knows a later era of the controller than the shard's catalog has. A returning node's
+map is old, so its question about recoveries now includes the controller. It waits for those answers before it serves anyway. The same run then
+acknowledged no put.
+
+**What remains.** A shard whose leader has heard from no informed node cannot tell a recovery from an outage of the controller, during which it
+must serve. Its messages and disks are the same in both executions. `admin recover` reports `reconciling` until that shard has answered.
+
+**Cost.** Each shard is unavailable from when its leader learns of the controller's recovery until the controller has a quorum and has reached it.
+That includes the controller's snapshot, and the `admin upgrade` of a cluster whose controller was ever recovered. No format changed.
+
+**Test.** `serve_nothing_after_return_until_recovered_controller_has_sent_its_catalog`.
+
+## Cluster version 5
+
+Shards cannot reconcile there: 0.2.0 must be able to lead them, and has no row for a set of lost IDs. A tombstone for each lost bucket needs its
+layout, which only its creator may know. Refusing the recovery would leave no way out, because `admin upgrade` needs the controller. The command
+printed `recovered` and nothing else; it now names the two ways to complete the recovery (`ask_for_upgrade_after_recovery_at_cluster_version_5`).
