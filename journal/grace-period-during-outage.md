@@ -6,8 +6,8 @@ Garbage is dated when its write is evaluated, but readers get its locations unti
 quorum and resumed in the same term counted the whole outage as age. After one as long as the grace period, it listed bytes
 that a reader could have been given a moment earlier.
 
-The shard's time now stops one second after its oldest unapplied change, so the period is at most that much shorter than
-from the commit. Stopping it at once would freeze the time of a busy shard. The cost is that slow commits retain garbage
-and outcomes longer.
+The shard's time now stops one second after its oldest unapplied change. That still left the period up to a second short,
+so an age now counts from one second after the evaluation. Stopping the time at once would freeze it in a busy shard. The cost is that slow commits retain garbage
+and outcomes longer, and that garbage is listed up to a second later.
 
-Test: `exclude_the_wait_for_a_quorum_from_the_grace_period` failed before.
+Tests: `exclude_the_wait_for_a_quorum_from_the_grace_period` and `start_the_grace_period_no_earlier_than_the_commit` failed before.

@@ -18,7 +18,7 @@ use crate::pipeline::Sequenced;
 use crate::record_row::RecordRow;
 use crate::rows::{self, GARBAGE_FAMILY, OUTCOME_FAMILY, PART_FAMILY, RECORD_FAMILY, VERSION_FAMILY};
 use crate::scan::{ContentBudget, scan_family};
-use crate::shard_time::ShardTime;
+use crate::shard_time::{MAX_COMMIT_TIME_MS, ShardTime};
 use crate::validation::get_bucket_id;
 
 /// The garbage of a key waits while its references would add more locations than this to it, so that an entry fits
@@ -45,7 +45,9 @@ impl AgeFilter {
     }
 
     fn is_listed(self, garbage: &rows::Garbage) -> bool {
-        self.time.now_ms.saturating_sub(garbage.superseded_at_ms.max(self.time.start_ms)) >= self.min_age_ms
+        // The row has the time of the write's evaluation, and readers got its locations until the commit.
+        let committed_at_ms = garbage.superseded_at_ms.max(self.time.start_ms) + MAX_COMMIT_TIME_MS;
+        self.time.now_ms.saturating_sub(committed_at_ms) >= self.min_age_ms
     }
 }
 

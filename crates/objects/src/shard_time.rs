@@ -17,7 +17,7 @@ const MAX_START_UNCERTAINTY_MS: u64 = 10_000;
 const MIN_LAG_MS: u64 = 1000;
 /// The time stops this long after an unapplied change. Readers still get the locations that the change releases, so
 /// its wait for a quorum must not use up their grace period.
-const MAX_COMMIT_TIME_MS: u64 = 1000;
+pub(crate) const MAX_COMMIT_TIME_MS: u64 = 1000;
 
 /// Milliseconds.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

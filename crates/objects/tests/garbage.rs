@@ -7,6 +7,9 @@ use zonemeta_objects::rows::{GARBAGE_FAMILY, OUTCOME_FAMILY};
 use zonemeta_protocol::*;
 
 const KEY: &str = "key";
+/// A listing adds this to every minimum age but 0.
+const MAX_COMMIT_TIME_MS: u64 = 1000;
+const LISTED_AGE_MS: u64 = GRACE_PERIOD_MS + MAX_COMMIT_TIME_MS;
 
 fn build_scan(kind: ScanKind) -> ShardRequest {
     let range = LAYOUT.iter_stripe_ranges().find(|range| range.contains(&LAYOUT.locate_key(KEY))).unwrap();
@@ -67,7 +70,7 @@ fn list_garbage_only_after_the_grace_period() {
     put_volumes(&mut shard, &[1]);
     put_volumes(&mut shard, &[2]);
     assert_eq!(list_volume_ids(&mut shard, Some(0)), [1]);
-    shard.advance_time(GRACE_PERIOD_MS - 1);
+    shard.advance_time(LISTED_AGE_MS - 1);
     assert_eq!(list_volume_ids(&mut shard, None), []);
     shard.advance_time(1);
     assert_eq!(list_volume_ids(&mut shard, None), [1]);
@@ -86,7 +89,7 @@ fn rule_10_neither_wall_clocks_nor_downtime_shorten_the_grace_period() {
 
     // The shard's time is now behind for good, which does not delay new garbage.
     put_volumes(&mut shard, &[3]);
-    shard.advance_time(GRACE_PERIOD_MS);
+    shard.advance_time(LISTED_AGE_MS);
     assert_eq!(list_volume_ids(&mut shard, None), [1, 2]);
 }
 
@@ -95,14 +98,14 @@ fn rule_13_restarts_the_grace_period_of_a_location_that_is_referenced_again() {
     let mut shard = Shard::new();
     put_volumes(&mut shard, &[1, 2]);
     put_volumes(&mut shard, &[]);
-    shard.advance_time(GRACE_PERIOD_MS);
+    shard.advance_time(LISTED_AGE_MS);
     put_volumes(&mut shard, &[1]);
     assert_eq!(list_volume_ids(&mut shard, Some(0)), [2]);
     put_volumes(&mut shard, &[]);
     let [(uuid, volume_ids)] = &list_entries(&mut shard, None)[..] else { panic!("expected one entry") };
     assert_eq!(volume_ids, &[2]);
     acknowledge_entry(&mut shard, *uuid);
-    shard.advance_time(GRACE_PERIOD_MS);
+    shard.advance_time(LISTED_AGE_MS);
     assert_eq!(list_volume_ids(&mut shard, None), [1]);
 }
 
@@ -211,5 +214,21 @@ fn exclude_the_wait_for_a_quorum_from_the_grace_period() {
         assert_eq!(list_volume_ids(&mut shard, Some(1001)), []);
         shard.advance_time(GRACE_PERIOD_MS);
         assert_eq!(list_volume_ids(&mut shard, None), [1]);
+    }
+}
+
+#[test]
+fn start_the_grace_period_no_earlier_than_the_commit() {
+    for commit_time_ms in [1, 400, MAX_COMMIT_TIME_MS, 60_000] {
+        let mut shard = Shard::new();
+        put_volumes(&mut shard, &[1]);
+        let uuid = shard.generate_uuid();
+        shard.submit_request(build_delete(KEY, uuid));
+        shard.finish_reads();
+        shard.take_proposals();
+        shard.advance_time(commit_time_ms);
+        shard.run_until_idle();
+        shard.advance_time(GRACE_PERIOD_MS - 1);
+        assert_eq!(list_volume_ids(&mut shard, None), [], "commit_time_ms is {commit_time_ms}");
     }
 }
