@@ -5,7 +5,7 @@ use std::process::Command;
 use rustix::process::Signal;
 use serde_json::json;
 use zonemeta_client::{Client, ClientConfig};
-use zonemeta_protocol::{Condition, ErrorCode, ObjectContent, PutObject};
+use zonemeta_protocol::{ClusterChange, Condition, ErrorCode, NodeId, NodeMode, ObjectContent, PutObject};
 
 use crate::cluster::{DevCluster, get_shared_cluster};
 use crate::faults::BucketModel;
@@ -116,11 +116,9 @@ async fn apply_each_write_once_while_proxies_hang_and_die() {
     assert_eq!(Condition::IfVersion(client.get_object(&bucket, "key").await.unwrap().version), condition);
 }
 
-#[tokio::test]
-async fn report_unknown_outcome_of_bucket_deletion_that_hung_proxy_may_repeat() {
-    let cluster = get_shared_cluster();
-    let proxies = [(); 2].map(|()| Proxy::start(&cluster));
-    let bucket = cluster.connect_http(0).create_bucket();
+/// Returns two proxies, and a client that is connected to the first, which is paused.
+async fn connect_through_paused_proxy(cluster: &DevCluster) -> ([Proxy; 2], Client) {
+    let proxies = [(); 2].map(|()| Proxy::start(cluster));
     let config = ClientConfig::new(proxies.iter().map(|proxy| proxy.address.clone()).collect());
     let client = Client::new(config).unwrap().with_timeout(TIMEOUT);
     let [first_pid, second_pid] = proxies.each_ref().map(|proxy| proxy.process.0.id());
@@ -129,7 +127,23 @@ async fn report_unknown_outcome_of_bucket_deletion_that_hung_proxy_may_repeat() 
     send_signal(second_pid, Signal::CONT);
     send_signal(first_pid, Signal::STOP);
     wait_for_thread_states(first_pid, 'T');
+    (proxies, client)
+}
+
+#[tokio::test]
+async fn report_unknown_outcome_of_bucket_deletion_that_hung_proxy_may_repeat() {
+    let cluster = get_shared_cluster();
+    let bucket = cluster.connect_http(0).create_bucket();
+    let (_proxies, client) = connect_through_paused_proxy(&cluster).await;
     assert_eq!(client.delete_bucket(&bucket).await.unwrap_err().code, ErrorCode::OutcomeUnknown);
+}
+
+#[tokio::test]
+async fn report_unknown_outcome_of_cluster_change_that_hung_proxy_may_repeat() {
+    let cluster = get_shared_cluster();
+    let (_proxies, client) = connect_through_paused_proxy(&cluster).await;
+    let change = ClusterChange::SetNodeMode { node_ids: vec![NodeId(1)], mode: NodeMode::Active };
+    assert_eq!(client.change_cluster(change).await.unwrap_err().code, ErrorCode::OutcomeUnknown);
 }
 
 #[test]

@@ -2,7 +2,8 @@
 
 use rand::RngExt;
 use zonemeta_protocol::{
-    EncodedOperation, Error, ErrorCode, Operation, Output, Reply, RequestBody, RequestId, build_uuid,
+    ControlRequest, EncodedOperation, Error, ErrorCode, Operation, Output, PlacementRequest, Reply,
+    RequestBody, RequestId, ShardRequest, build_uuid,
 };
 
 use super::context::Context;
@@ -58,14 +59,26 @@ fn convert_result(operation: &mut Operation, result: CallResult) -> Result<Outpu
     if !has_other_copy || operation.is_read() || matches!(operation, Operation::GetOutcome { .. }) {
         return answer;
     }
-    // These have no request ID, so the other copy could take effect again after a success.
-    let is_repeatable = !matches!(operation, Operation::CreateBucket { .. } | Operation::DeleteBucket { .. });
     let cause = match answer {
-        Ok(_) if !is_repeatable => Error::new(ErrorCode::OutcomeUnknown, "another proxy has not answered"),
+        Ok(_) if may_undo_later_change(operation) => {
+            Error::new(ErrorCode::OutcomeUnknown, "another proxy has not answered")
+        }
         Err(error) if !is_valid_for_every_copy(error.code) => error,
         answer => return answer,
     };
     Err(build_outcome_unknown(&cause, find_write_target(operation).and_then(|(.., id)| id.take())))
+}
+
+/// These have no request ID, so another copy could take effect again after a success, and after its reversal.
+fn may_undo_later_change(operation: &Operation) -> bool {
+    match operation {
+        Operation::CreateBucket { .. } | Operation::DeleteBucket { .. } => true,
+        Operation::CallNode { body, .. } => matches!(**body, RequestBody::WaiveNode { .. }),
+        Operation::CallShard { request, .. } => matches!(&**request,
+            ShardRequest::Control(ControlRequest::Placement(request))
+                if matches!(**request, PlacementRequest::ChangeCluster(_))),
+        _ => false,
+    }
 }
 
 /// Apart from the unknown one, these outcomes are recorded under the request ID.
