@@ -3,7 +3,8 @@
 //! s3s runs a request with an unknown subresource as its method's default operation, such as a put or a delete. Each
 //! operation therefore lists what it understands, and everything else is `NotImplemented`.
 
-use http::{HeaderMap, HeaderValue};
+use http::uri::Authority;
+use http::{HeaderMap, HeaderValue, header};
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::{S3Result, s3_error};
 
@@ -33,6 +34,7 @@ impl S3Access for RequestFilter {
         if context.credentials().is_none() {
             return Err(s3_error!(AccessDenied, "the request has no signature"));
         }
+        check_host(context.headers())?;
         let query = context.uri().query().unwrap_or_default();
         check_request(context.s3_op().name(), query, context.headers())?;
         context
@@ -40,6 +42,19 @@ impl S3Access for RequestFilter {
             .remove::<XmlBody>()
             .map_or(Ok(()), |body| body.check_content(context.headers()))
     }
+}
+
+/// Every `BUCKET.localhost` resolves to loopback, and s3s would take the first component of the key for the bucket.
+fn check_host(headers: &HeaderMap) -> S3Result<()> {
+    let authority = headers.get(header::HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
+    let host = authority.as_ref().map_or("", Authority::host);
+    if host.trim_end_matches('.').to_ascii_lowercase().ends_with(".localhost") {
+        return Err(s3_error!(
+            NotImplemented,
+            "Host is {host:?}; expected a path-style URL, with the bucket in the path"
+        ));
+    }
+    Ok(())
 }
 
 /// Returns the query parameters, which are case-sensitive, and the headers that `operation` evaluates.

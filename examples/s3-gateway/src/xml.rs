@@ -16,8 +16,13 @@ pub struct XmlBody(Bytes);
 
 impl XmlBody {
     pub fn check_content(&self, headers: &HeaderMap) -> S3Result<()> {
+        let text = String::from_utf8_lossy(&self.0);
+        // s3s skips this element of `CreateBucketConfiguration`.
+        if text.contains("<Tags>") {
+            return Err(s3_error!(NotImplemented, "Tags are not supported"));
+        }
         // s3s skips such a section like a comment, so a deletion would name another key.
-        if String::from_utf8_lossy(&self.0).contains("<![CDATA[") {
+        if text.contains("<![CDATA[") {
             return Err(s3_error!(
                 NotImplemented,
                 "CDATA sections are not supported; use character references"

@@ -56,6 +56,8 @@ def bucket(gateway):
         ("PUT", "/key", {"x-amz-checksum-sha512": "AA=="}, b"new", 501),
         ("PUT", "/key", {"content-range": "bytes 0-2/7"}, b"new", 501),
         ("PUT", "/key", {"if-unmodified-since": "Mon, 01 Jan 2001 00:00:00 GMT"}, b"new", 501),
+        ("PUT", "/key", {"host": "other-bucket.localhost:9000"}, b"new", 501),
+        ("DELETE", "/key", {"host": "other-bucket.LOCALHOST."}, b"", 501),
         ("DELETE", "/key?annotation", {}, b"", 501),
         ("DELETE", "/key?versionid=1", {}, b"", 501),
         ("DELETE", "/key", {"if-none-match": "*"}, b"", 501),
@@ -72,6 +74,13 @@ def test_request_that_is_not_understood_changes_nothing(gateway, bucket, method,
     gateway.s3.put_object(Bucket=bucket, Key="key", Body=CONTENT)
     assert send_request(gateway, method, f"/{bucket}{path}", headers, body)[0] == expected_status
     assert gateway.read_object(bucket, "key") == CONTENT
+
+
+def test_bucket_with_tags_is_not_created(gateway):
+    tags = b"<Tags><Tag><Key>name</Key><Value>value</Value></Tag></Tags>"
+    body = b"<CreateBucketConfiguration>" + tags + b"</CreateBucketConfiguration>"
+    assert send_request(gateway, "PUT", "/tagged-bucket", body=body)[0] == 501
+    assert send_request(gateway, "HEAD", "/tagged-bucket")[0] == 404
 
 
 def test_chunked_and_managed_uploads_work(gateway, bucket):
