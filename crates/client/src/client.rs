@@ -8,14 +8,14 @@ use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
 use zonemeta_protocol::{
     BucketOptions, BucketSummary, ClusterChange, ClusterStatus, DeleteObject, Error, ErrorCode, ListObjects,
-    Operation, Outcome, Output, Page, PlacementRequest, PlacementStatus, PutObject, Record, RequestId,
-    ShardId, ShardVerification, Written, build_uuid,
+    Operation, Outcome, Output, Page, PlacementRequest, PlacementResponse, PlacementStatus, PutObject,
+    Record, RequestId, ShardId, ShardVerification, VERSION_6, Written, build_uuid,
 };
 use zonemeta_transport::{read_clocks, read_monotonic_clock};
 
 use crate::config::{ClientConfig, Completion};
 use crate::driver::{Driver, Recipient, Submission};
-use crate::errors::build_protocol_error;
+use crate::errors::{build_outcome_unknown, build_protocol_error};
 use crate::options::{AttemptCounts, Options};
 use crate::traffic::{Traffic, TrafficCounter};
 
@@ -167,9 +167,47 @@ impl Client {
         self.request_placement(PlacementRequest::GetStatus { change }).await
     }
 
-    /// Returns once the controller has recorded `change`. The resulting moves follow.
+    /// Returns once the controller has recorded `change`. The resulting moves follow. From cluster version 6 on, no
+    /// copy of this or an earlier change takes effect afterwards.
     pub async fn change_cluster(&self, change: ClusterChange) -> Result<PlacementStatus, Error> {
-        self.request_placement(PlacementRequest::ChangeCluster(change)).await
+        let Some(mut change_count) = self.fetch_change_count().await? else {
+            return self.request_placement(PlacementRequest::ChangeCluster(change)).await;
+        };
+        let mut may_have_executed = false;
+        loop {
+            let request = PlacementRequest::ChangeClusterOnce { change_count, change: change.clone() };
+            match self.fetch_placement_response(request).await {
+                Ok(PlacementResponse::Status(status)) => return Ok(status),
+                // Another operator's change has raised the count, or another copy of this one.
+                Ok(PlacementResponse::ChangeCount(count)) => {
+                    (change_count, may_have_executed) = (count, true)
+                }
+                Ok(_) => return Err(build_outcome_unknown(&build_protocol_error("Status"), None)),
+                Err(error) if may_have_executed && error.code != ErrorCode::OutcomeUnknown => {
+                    return Err(build_outcome_unknown(&error, None));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Returns `None` if the cluster or the proxy is below version 6.
+    async fn fetch_change_count(&self) -> Result<Option<u64>, Error> {
+        if self.get_placement(None).await?.cluster_version < VERSION_6 {
+            return Ok(None);
+        }
+        match self.fetch_placement_response(PlacementRequest::GetChangeCount).await {
+            Ok(PlacementResponse::ChangeCount(count)) => Ok(Some(count)),
+            Ok(_) => Err(build_protocol_error("ChangeCount")),
+            // A proxy of 0.2.0 cannot decode the request.
+            Err(error) if error.code == ErrorCode::InvalidArgument => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn fetch_placement_response(&self, request: PlacementRequest) -> Result<PlacementResponse, Error> {
+        let reply = execute_typed!(self, request.into(), Output::Reply)?;
+        reply.get_placement_response().cloned().ok_or_else(|| build_protocol_error("Placement"))
     }
 
     async fn request_placement(&self, request: PlacementRequest) -> Result<PlacementStatus, Error> {

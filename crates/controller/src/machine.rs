@@ -63,6 +63,8 @@ pub struct ControlMachine {
     pub(crate) topology: Topology,
     pub(crate) settings: ClusterSettings,
     pub(crate) cluster_version: u32,
+    /// See [`PlacementResponse::ChangeCount`].
+    change_count: u64,
     pub(crate) measurements: Measurements,
     pub(crate) planning: Planning,
     pub(crate) reconciliation: ReconciliationProgress,
@@ -97,6 +99,7 @@ impl ControlMachine {
             topology: Topology::new(bootstrap_map),
             settings: ClusterSettings::default(),
             cluster_version,
+            change_count: 0,
             measurements: Measurements::default(),
             planning: Planning::default(),
             reconciliation: ReconciliationProgress::default(),
@@ -150,6 +153,19 @@ impl ControlMachine {
             }
             PlacementRequest::ChangeCluster(change) => {
                 self.administer_cluster(context, reply_id, Some(change), false)?
+            }
+            PlacementRequest::ChangeClusterOnce { change_count, change }
+                if change_count == self.change_count =>
+            {
+                let cluster_version = self.cluster_version.max(context.cluster_version);
+                validate_range("cluster_version", cluster_version, VERSION_6, u32::MAX)?;
+                self.administer_cluster(context, reply_id, Some(change), false)?;
+                // Also after a change without effect: `admin resume` must stop an earlier command that timed out.
+                self.change_count += 1;
+                self.write_row(rows::encode_change_count(self.change_count));
+            }
+            PlacementRequest::ChangeClusterOnce { .. } | PlacementRequest::GetChangeCount => {
+                return Ok(Some(PlacementResponse::ChangeCount(self.change_count)));
             }
             PlacementRequest::SplitShard { bucket, key } => {
                 return Ok(Some(PlacementResponse::Split(self.request_split(now, &bucket, &key)?)));
@@ -304,6 +320,7 @@ impl ControlMachine {
 
     fn finish_loading(&mut self, context: &mut MachineContext<'_>, stored: StoredState) {
         self.settings = stored.settings;
+        self.change_count = stored.change_count;
         self.cluster_version = self.cluster_version.max(stored.cluster_version.unwrap_or_default());
         (self.catalog.era, self.reconciliation.completed_era) = stored.eras;
         self.catalog.legacy_counters = stored.legacy_counters;

@@ -20,6 +20,7 @@ const CLUSTER_VERSION_KIND: u8 = 12;
 /// The era of the catalog's entries, and the latest era that every shard has committed.
 const ERAS_KIND: u8 = 16;
 const LEGACY_COUNTERS_KIND: u8 = 20;
+const CHANGE_COUNT_KIND: u8 = 24;
 
 /// A key and a value.
 pub(crate) type Row = (Vec<u8>, Vec<u8>);
@@ -28,6 +29,7 @@ pub(crate) struct StoredState {
     pub settings: ClusterSettings,
     pub cluster_version: Option<u32>,
     pub legacy_counters: Counters,
+    pub change_count: u64,
     pub eras: (u64, u64),
     pub map_changes: Vec<(u64, MapChange)>,
     /// Without their signatures.
@@ -83,6 +85,10 @@ pub(crate) fn encode_legacy_counters(counters: &Counters) -> Row {
     (encode_row_key(LEGACY_COUNTERS_KIND, &[]), codec::encode_stored(counters))
 }
 
+pub(crate) fn encode_change_count(change_count: u64) -> Row {
+    (encode_row_key(CHANGE_COUNT_KIND, &[]), codec::encode_stored(&change_count))
+}
+
 pub(crate) fn encode_eras(catalog_era: u64, completed_era: u64) -> Row {
     (encode_row_key(ERAS_KIND, &[]), codec::encode_stored(&(catalog_era, completed_era)))
 }
@@ -99,6 +105,7 @@ pub(crate) fn load_state(reader: &dyn RowReader) -> StorageResult<StoredState> {
         settings: load_rows(reader, SETTINGS_KIND)?.pop().unwrap_or_default(),
         cluster_version: load_rows(reader, CLUSTER_VERSION_KIND)?.pop(),
         legacy_counters: load_rows(reader, LEGACY_COUNTERS_KIND)?.pop().unwrap_or_default(),
+        change_count: load_rows(reader, CHANGE_COUNT_KIND)?.pop().unwrap_or_default(),
         eras: load_rows(reader, ERAS_KIND)?.pop().unwrap_or_default(),
         map_changes: load_rows(reader, MAP_CHANGE_KIND)?,
         entries: decode_rows(reader, CATALOG_KIND, decode_entry)?,

@@ -14,12 +14,17 @@ use crate::{
 pub enum PlacementRequest {
     /// Returns `Status`, as it would be after `change`. Changes nothing.
     GetStatus { change: Option<ClusterChange> },
-    /// Returns `Status`.
+    /// Returns `Status`. A delayed copy can undo a later change, so it is only for clusters and proxies below version 6.
     ChangeCluster(ClusterChange),
     /// Returns `Split`. The caller repeats it until the split is complete.
     SplitShard { bucket: String, key: String },
     /// Returns `Directives`.
     Report(LoadReport),
+    /// Returns `ChangeCount`. Requires [`crate::VERSION_6`].
+    GetChangeCount,
+    /// If `change_count` is current, increments it, applies `change` and returns `Status`. Otherwise returns
+    /// `ChangeCount`, so no delayed copy has an effect. Requires [`crate::VERSION_6`].
+    ChangeClusterOnce { change_count: u64, change: ClusterChange },
 }
 
 impl From<PlacementRequest> for ControlRequest {
@@ -39,12 +44,19 @@ pub enum PlacementResponse {
     Status(PlacementStatus),
     Split(SplitProgress),
     Directives(Directives),
+    /// The number of executed [`PlacementRequest::ChangeClusterOnce`] requests. Since version 6.
+    ChangeCount(u64),
 }
 
 impl Reply {
-    pub fn get_placement_status(&self) -> Option<&PlacementStatus> {
+    pub fn get_placement_response(&self) -> Option<&PlacementResponse> {
         let Reply::Control(response) = self else { return None };
-        let ControlResponse::Placement(PlacementResponse::Status(status)) = &**response else { return None };
+        let ControlResponse::Placement(response) = &**response else { return None };
+        Some(response)
+    }
+
+    pub fn get_placement_status(&self) -> Option<&PlacementStatus> {
+        let PlacementResponse::Status(status) = self.get_placement_response()? else { return None };
         Some(status)
     }
 }

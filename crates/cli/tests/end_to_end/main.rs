@@ -5,6 +5,7 @@ mod backup;
 mod cluster;
 mod command_line;
 mod compatibility;
+mod delayed_commands;
 mod dev;
 mod disks;
 mod faults;

@@ -4,8 +4,10 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::json;
-use zonemeta_client::{Client, ClientConfig};
-use zonemeta_protocol::{ClusterChange, Condition, ErrorCode, NodeId, NodeMode, ObjectContent, PutObject};
+use zonemeta_client::{Client, ClientConfig, Options};
+use zonemeta_protocol::{
+    ClusterChange, Condition, ErrorCode, NodeId, NodeMode, ObjectContent, PlacementRequest, PutObject,
+};
 
 use crate::cluster::{DevCluster, get_shared_cluster};
 use crate::faults::BucketModel;
@@ -143,7 +145,10 @@ async fn report_unknown_outcome_of_cluster_change_that_hung_proxy_may_repeat() {
     let cluster = get_shared_cluster();
     let (_proxies, client) = connect_through_paused_proxy(&cluster).await;
     let change = ClusterChange::SetNodeMode { node_ids: vec![NodeId(1)], mode: NodeMode::Active };
-    assert_eq!(client.change_cluster(change).await.unwrap_err().code, ErrorCode::OutcomeUnknown);
+    // `change_cluster` sends this request below cluster version 6.
+    let operation = PlacementRequest::ChangeCluster(change).into();
+    let error = client.execute(operation, Options::with_timeout(TIMEOUT)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::OutcomeUnknown);
 }
 
 #[test]

@@ -480,3 +480,22 @@ fn end_the_plan_for_an_indivisible_shard_and_try_its_split_once_a_minute() {
     let late_count = seconds.iter().filter(|&&second| second >= 30).count();
     assert!(seconds[0] < 20 && (1..=3).contains(&late_count), "{seconds:?}");
 }
+
+#[test]
+fn ignore_a_change_with_an_earlier_change_count() {
+    let mut controller = Controller::new(3);
+    let build_request = |change_count, mode| PlacementRequest::ChangeClusterOnce {
+        change_count,
+        change: ClusterChange::SetNodeMode { node_ids: vec![NodeId(1)], mode },
+    };
+    // The second change has no effect, and still counts.
+    for (change_count, mode) in (0..).zip([NodeMode::Drained, NodeMode::Drained, NodeMode::Active]) {
+        assert_eq!(controller.fetch_status(build_request(change_count, mode)).nodes[0].mode, mode);
+    }
+    controller.change_leader(3);
+    for request in [build_request(0, NodeMode::Drained), PlacementRequest::GetChangeCount] {
+        assert_eq!(controller.execute_placement(request), Ok(PlacementResponse::ChangeCount(3)));
+    }
+    let status = controller.fetch_status(PlacementRequest::GetStatus { change: None });
+    assert_eq!(status.nodes[0].mode, NodeMode::Active);
+}

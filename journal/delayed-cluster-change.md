@@ -1,0 +1,36 @@
+# A delayed copy of an operator's command undid a later command
+
+Found by an independent model-run test of the clients.
+
+## How it showed
+
+`admin decommission 6` went to two proxies. The first was paused as the request arrived, and the second executed it.
+`admin resume 6` then succeeded. When the first proxy continued, it executed its copy, and node 6 was emptied and removed.
+
+## Cause
+
+`ChangeCluster` is idempotent, but has neither a request ID nor a condition, so nothing orders a late copy before later
+changes. Drains and settings use the same request, and the network can delay a copy without a proxy too.
+
+## Fix
+
+The controller counts changes. The client reads the count, and sends `ChangeClusterOnce` with it. A request with another
+count has no effect and returns the current one, with which a client that is still running repeats it.
+
+Reporting `outcome_unknown` while a copy is unanswered, as for a bucket's creation through a proxy, is not enough: the
+operator would repeat the command, and the copy could still run later. It remains for the old request and for waivers.
+The map's version is no substitute for the count,
+because every move changes it, and settings do not.
+
+The first reproduction failed because it paused the proxy at the command's status request, before the change.
+
+## Cost
+
+Two more reads per command, and one more row in the controller. Both requests need cluster version 6. Below it, and with a
+command line or a proxy of 0.2.0, the old request is used.
+
+## Tests
+
+`keep_later_setting_when_a_proxy_executes_a_delayed_command` replays the recorded bytes of a command.
+`ignore_a_change_with_an_earlier_change_count` checks the count across a change of leader.
+`report_unknown_outcome_of_cluster_change_that_hung_proxy_may_repeat` covers the old request.
