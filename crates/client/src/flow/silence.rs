@@ -12,6 +12,8 @@ use super::delay::TARGET_DELAY;
 
 const BACKOFF_FACTOR: u32 = 3;
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// Leaves time for one more backoff and a request within the 10 s of a failover.
+const MAX_SUSPICION_DELAY: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct SilenceBackoff {
@@ -58,11 +60,23 @@ impl SilenceBackoff {
 
     /// Returns the earliest time to ping, suspect or disconnect a node that is silent since `silent_since`. Unless
     /// another node has answered a later request, that takes `min_silence`, and longer if the silence spans zones.
-    pub fn get_escalation_time(&self, silent_since: MonotonicTime, min_silence: Duration) -> MonotonicTime {
+    ///
+    /// Each request renews the backoff, so it delays suspicion only up to [`MAX_SUSPICION_DELAY`]. The calls that wait
+    /// for a silent node would otherwise use every send time, and none would reach a node that answers.
+    pub fn get_escalation_time(
+        &self,
+        silent_since: MonotonicTime,
+        min_silence: Duration,
+        is_suspect: bool,
+    ) -> MonotonicTime {
         if self.answered_sent_at >= silent_since {
             return silent_since;
         }
-        self.get_send_time().max(silent_since + if self.spans_zones { MAX_BACKOFF } else { min_silence })
+        let backoff_end = match is_suspect {
+            true => self.get_send_time(),
+            false => self.get_send_time().min(silent_since + MAX_SUSPICION_DELAY),
+        };
+        backoff_end.max(silent_since + if self.spans_zones { MAX_BACKOFF } else { min_silence })
     }
 
     /// Returns the earliest time for a new call or a retry.

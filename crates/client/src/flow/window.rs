@@ -111,12 +111,12 @@ impl Window {
     }
 
     /// See [`SilenceBackoff::get_escalation_time`].
-    pub fn get_escalation_time(&self, silent_since: MonotonicTime) -> MonotonicTime {
+    pub fn get_escalation_time(&self, silent_since: MonotonicTime, is_suspect: bool) -> MonotonicTime {
         let min_silence = 8 * self.estimator.shared_delay;
         match self.entry_zone_index {
             // Coalesced packets overtake each other, and suspicion would put the other zones' connections into use.
             Some(_) => silent_since + min_silence.max(MIN_ENTRY_ZONE_SILENCE),
-            None => self.silence.get_escalation_time(silent_since, min_silence),
+            None => self.silence.get_escalation_time(silent_since, min_silence, is_suspect),
         }
     }
 

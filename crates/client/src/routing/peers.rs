@@ -391,10 +391,9 @@ impl Peers {
                 Escalation::Suspect,
             ),
         };
-        Some((
-            (silent_since + timeout).max(core_context.window.get_escalation_time(silent_since)),
-            escalation,
-        ))
+        let earliest_time =
+            core_context.window.get_escalation_time(silent_since, peer.suspect_since.is_some());
+        Some(((silent_since + timeout).max(earliest_time), escalation))
     }
 
     fn send_ping(&mut self, core_context: &mut CoreContext, index: PeerIndex) {

@@ -14,6 +14,8 @@ use crate::keys::{PeerIndex, RouteKey};
 const UNKNOWN_SHARD_ATTEMPT_COUNT: u32 = 8;
 /// A relayed reply does not name the leader, so a redirect must do so this often.
 const CONFIRMATION_PERIOD: Duration = Duration::from_secs(2);
+/// After this many hops, a call has asked each follower.
+const FOLLOWER_COUNT: u32 = 2;
 
 impl Router {
     /// Records that `sender` names `leader`, or with `None` that it does not lead. Returns the leader's peer.
@@ -52,12 +54,20 @@ impl Router {
         // A replica that is cut off names no leader, and the others may have been replaced.
         let is_stale = match leader {
             Some(_) => leader_peer.is_none_or(|peer| !route.members.contains(&peer)),
-            None => route.members.iter().all(|&member| member == copy.peer || self.peers.is_suspect(member)),
+            // With standbys, both followers can be cut off from a leader that this client suspects.
+            None => {
+                let mut others = route.members.iter().filter(|&&member| member != copy.peer);
+                let is_suspect = |&member| self.peers.is_suspect(member);
+                match self.calls[key].hop_count < FOLLOWER_COUNT {
+                    true => others.all(is_suspect),
+                    false => others.any(is_suspect),
+                }
+            }
         };
         if is_stale {
             // Nothing else probes a member whose suspicion dates from an earlier fault.
             for &member in route.members.iter().take(MAX_PROBED_MEMBER_COUNT) {
-                if leader.is_none() && member != copy.peer {
+                if leader.is_none() && member != copy.peer && self.peers.is_suspect(member) {
                     self.peers.request_answer(&mut self.core_context, member, route_key, false);
                 }
             }

@@ -1,6 +1,7 @@
 //! Pings, and the requests for any node, after restarts, partitions and replaced nodes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use crate::harness::*;
 
@@ -128,4 +129,50 @@ fn get_bucket_without_controller_only_if_shard_confirms_it() {
     assert!(matches!(get_bucket(1), Ok(Output::Bucket(bucket)) if !bucket.versioning));
     assert!(matches!(get_bucket(2), Ok(Output::Bucket(bucket)) if bucket.versioning));
     assert_eq!(get_bucket(3).unwrap_err().code, ErrorCode::RetryLater);
+}
+
+/// Only the leader, on its standbys, serves the shard. Both other voters are cut off from it.
+#[test]
+fn probe_leader_suspected_earlier_when_both_followers_name_no_leader() {
+    let mut harness = Harness::new();
+    harness.silent_nodes.insert(1);
+    let answer_get = |leader| {
+        move |node, _| {
+            Some(if node == leader {
+                Ok(Reply::Record(None))
+            } else {
+                Err(Rejection::NotLeader { leader: None })
+            })
+        }
+    };
+    let error = run_operation(&mut harness, build_get(), &build_map(), answer_get(2)).unwrap_err();
+    assert_eq!(error.code, ErrorCode::NoSuchKey);
+    harness.silent_nodes.clear();
+    let error = run_operation(&mut harness, build_get(), &build_map(), answer_get(1)).unwrap_err();
+    assert_eq!(error.code, ErrorCode::NoSuchKey, "{error}");
+}
+
+/// Each new call renews the backoff for silence in several zones.
+#[test]
+fn reach_third_voter_under_steady_load_while_both_others_are_silent() {
+    for interval_ms in [50, 150, 400] {
+        let mut harness = Harness::new();
+        for node in [1, 2, 3] {
+            if node == 1 {
+                harness.submit(build_get());
+            }
+            let result = if node < 3 { build_redirect(node + 1) } else { build_redirect(1) };
+            let sent = harness.wait_for_request().unwrap();
+            harness.answer(&sent, result);
+        }
+        let sent = harness.wait_for_request().unwrap();
+        harness.answer(&sent, Ok(Reply::Record(None)));
+        harness.silent_nodes.extend([1, 2]);
+        let has_reached_node = (0..10_000 / interval_ms).any(|_| {
+            harness.submit_with_options(build_get(), Options::with_timeout(Duration::from_secs(10)));
+            harness.advance_time(interval_ms);
+            harness.requests.drain(..).any(|sent| sent.node == 3)
+        });
+        assert!(has_reached_node, "no request reached node 3 with interval_ms={interval_ms}");
+    }
 }
