@@ -125,16 +125,6 @@ impl LivenessView {
             && self.peers.iter().map(summarize_peer).eq(other.peers.iter().map(summarize_peer))
     }
 
-    /// Whether the node has peers, and none is live.
-    pub fn is_isolated(&self) -> bool {
-        !self.peers.is_empty() && self.peers.iter().all(|peer| !peer.is_live)
-    }
-
-    /// Whether this node cannot take part in any commit.
-    pub fn is_down(&self, now: MonotonicTime) -> bool {
-        self.is_stalled || !self.peers.is_empty() && self.peers.iter().all(|peer| peer.is_down(now))
-    }
-
     /// Returns false for a node that is no peer.
     pub fn is_peer_down(&self, now: MonotonicTime, node_id: NodeId) -> bool {
         self.find_peer(node_id).is_some_and(|peer| peer.is_down(now))

@@ -119,6 +119,7 @@ impl Worker {
 
     fn build_load_report(&mut self, is_measuring: bool) -> LoadReport {
         let traffic = is_measuring.then(|| self.measure_traffic());
+        let is_unreachable = self.is_down();
         let leaders = self.shards.values_mut().filter(|shard| {
             shard.is_serving(&self.context) || is_recovery_unmapped(shard, &self.context.map)
         });
@@ -143,7 +144,7 @@ impl Worker {
         LoadReport {
             node_id,
             address: configured.map(|node| node.address.clone()),
-            is_unreachable: self.context.view.is_down(self.context.now.monotonic),
+            is_unreachable,
             node: (self.index == 0).then_some(node),
             is_overloaded: std::mem::take(&mut self.control.is_overloaded),
             shards: shards.collect(),

@@ -44,9 +44,9 @@ impl Worker {
 
     pub(super) fn observe_peers(&self) -> PeerObservations {
         let (view, local_id) = (&self.context.view, self.context.node_id);
-        // A node that hears no peer is starting, or may be the one that is cut off.
-        let peers = view.peers.iter().filter(|_| !view.is_isolated());
-        let local_verdict = view.is_down(self.context.now.monotonic).then_some((local_id, false));
+        // A node that hears no other zone is starting, or may be the one that is cut off.
+        let peers = if self.is_isolated() { [].iter() } else { view.peers.iter() };
+        let local_verdict = self.is_down().then_some((local_id, false));
         PeerObservations {
             liveness: peers.map(|peer| (peer.node_id, peer.is_live)).chain(local_verdict).collect(),
             followed_leaders: self

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use rustc_hash::FxHashMap;
+use zonemeta_liveness::PeerView;
 use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, ShardDescriptor, ShardId};
 use zonemeta_replication::{Replica, ReplicaId};
 
@@ -16,7 +17,7 @@ use super::Worker;
 pub(super) struct Readiness {
     pub has_all_voters: bool,
     pub controller_available_since: MonotonicTime,
-    /// On worker 0, while the node hears no peer: the voters of the shards that the map has last given it.
+    /// While the node hears no other zone: the voters of the shards that the map has last given it.
     pub expected_peers: BTreeSet<NodeId>,
     /// The replicas that have been current voters in this process. A snapshot or a move does not undo that.
     established_voters: FxHashMap<ShardId, ReplicaId>,
@@ -50,11 +51,50 @@ impl Worker {
         }
     }
 
+    fn is_in_other_zone(&self, peer: &PeerView) -> bool {
+        let find_zone = |node_id| self.context.map.find_node(node_id).map(|node| &node.zone);
+        find_zone(self.context.node_id).is_none_or(|zone| find_zone(peer.node_id) != Some(zone))
+    }
+
+    /// A present or future voter needs a peer in another zone. A standby or an extra copy may follow a leader in its own.
+    fn are_peers_lost(&self, is_lost: impl Fn(&PeerView) -> bool) -> bool {
+        let (peers, node_id) = (&self.context.view.peers, self.context.node_id);
+        let needs_other_zone = || {
+            !self.readiness.expected_peers.is_empty()
+                || self.readiness.mapped_groups.iter().any(|group| group.extra_copy != Some(node_id))
+        };
+        let mut reachable_peers = peers.iter().filter(|peer| !is_lost(peer)).peekable();
+        match reachable_peers.peek() {
+            None => !peers.is_empty(),
+            Some(_) => {
+                !reachable_peers.any(|peer| self.is_in_other_zone(peer))
+                    && peers.iter().any(|peer| self.is_in_other_zone(peer))
+                    && needs_other_zone()
+            }
+        }
+    }
+
+    /// Whether the node has peers, and none that it needs is live.
+    pub(super) fn is_isolated(&self) -> bool {
+        self.are_peers_lost(|peer| !peer.is_live)
+    }
+
+    /// Whether the node cannot take part in any commit.
+    pub(super) fn is_down(&self) -> bool {
+        self.context.view.is_stalled || self.are_peers_lost(|peer| peer.is_down(self.context.now.monotonic))
+    }
+
     /// A node that cannot exchange heartbeats never gets the replica that would give it peers. With these, it counts as
     /// isolated and unreachable, also after the planner has cancelled the moves to it.
     fn update_expected_peers(&mut self) {
+        let has_heard_peer = self
+            .context
+            .view
+            .peers
+            .iter()
+            .any(|peer| peer.incarnation.is_some() && self.is_in_other_zone(peer));
         let readiness = &mut self.readiness;
-        if self.index != 0 || self.context.view.peers.iter().any(|peer| peer.incarnation.is_some()) {
+        if has_heard_peer {
             readiness.expected_peers.clear();
         } else if !readiness.mapped_groups.is_empty() {
             readiness.expected_peers =

@@ -163,7 +163,9 @@ impl Worker {
         let result = self.update_shard(shard_id, |shard, context, effect_buffer| {
             let now = context.now.monotonic;
             shard.recent_work += estimate_cost(&arrival) as u64;
-            let get_write_pressure = || shard.replica.compute_write_pressure(context);
+            // A follower writes nothing for the request, and its rejection would hide the leader from the client.
+            let get_write_pressure =
+                || if shard.is_leader() { shard.replica.compute_write_pressure(context) } else { 0.0 };
             let Some(caller) = effect_buffer.admit_request(now, get_write_pressure, &arrival) else {
                 return Ok(());
             };

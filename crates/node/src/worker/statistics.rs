@@ -47,7 +47,7 @@ impl Worker {
         };
         WorkerStatistics {
             is_ready: self.context.view.is_started
-                && !self.context.view.is_isolated()
+                && !self.is_isolated()
                 && !self.context.view.is_stalled
                 && !self.context.view.is_draining
                 && self.context.map.find_node(self.context.node_id).is_some()

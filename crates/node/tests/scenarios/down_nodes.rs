@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use zonemeta_protocol::{
-    ControlRequest, NodeId, Operation, PlacementRequest, Reply, RequestBody, ShardRequest,
+    ControlRequest, NodeId, Operation, PlacementRequest, Rejection, ReplicaMove, Reply, RequestBody,
+    ShardChange, ShardRequest,
 };
 use zonemeta_storage::memory::EngineFaults;
 
@@ -251,5 +252,39 @@ fn serve_reads_while_every_quorum_has_hung_flushes() {
         hang_flushes(&mut cluster, leader);
         cluster.assert_throughout(8 * SECOND, "the leader serves", |c| c.find_leader(SHARD) == Some(leader));
         cluster.assert_acknowledged_values();
+    }
+}
+
+/// The source and the target of a move are peers, but no commit stays within their zone.
+#[test]
+fn report_nodes_as_unreachable_and_unready_while_they_hear_only_their_own_zone() {
+    let (mut cluster, [leader, _, source]) = Cluster::start();
+    let target = cluster.add_node(source);
+    let zone = [source, target];
+    cluster.network.hold_packets(move |header| {
+        header.kind == Kind::NodeHeartbeat && zone.contains(&header.from) != zone.contains(&header.to)
+    });
+    let change = ShardChange::StartMove(ReplicaMove { from: source, to: target });
+    cluster.reconfigure_shard(SHARD, change);
+    cluster.publish_descriptor(SHARD);
+    cluster.run_for(6 * SECOND);
+    assert!(cluster[source].get_node().unwrap().liveness.get_view().find_live_peer(target).is_some());
+    let nodes = [leader, source, target];
+    assert_eq!(nodes.map(|node_id| is_reported_unreachable(&cluster, node_id)), [false, true, true]);
+    assert_eq!(nodes.map(|node_id| cluster.is_ready(node_id)), [true, false, false]);
+}
+
+#[test]
+fn redirect_write_at_follower_whose_engine_accepts_no_write() {
+    let (mut cluster, [leader, _, third]) = Cluster::start();
+    hang_flushes(&mut cluster, third);
+    // The follower counts as down only from 3 s.
+    for duration in [SECOND, 5 * SECOND] {
+        cluster.run_for(duration);
+        let write = ShardRequest::Write(cluster.build_put(SHARD, "key", 1));
+        assert_eq!(
+            cluster.call_node(third, SHARD, write),
+            Err(Rejection::NotLeader { leader: Some(leader) })
+        );
     }
 }
