@@ -27,8 +27,7 @@ seed's map, and that map's cluster ID for later connections.
 | Seed connections of any client | Those opened before the first map had no ID, and stayed usable. Pages of one map could come from two clusters. Fixed by the check after the handshake |
 | A node with an empty disk | It consented when removed nodes bootstrapped again, even if its own list also named the real members. It now ignores a new cluster that lacks one of its `[[nodes]]` (`join_no_new_cluster_that_lacks_a_configured_node`). If all of its `[[nodes]]` are empty, that is a bootstrap, and nothing on any of them says otherwise |
 
-A proxy that starts while only another cluster's nodes answer at its endpoints serves that cluster. It stores nothing, so this execution
-is identical to one in which the operator meant that cluster. The same holds for the command line.
+[A proxy that starts while its cluster is down](proxy-starts-with-other-cluster.md) was fixed later.
 
 **Cost.** A node answers `retry_later` until it has opened its disk and joined; before, it could forward requests through another seed
 while `/health` was 503. A hung endpoint delays a proxy's start by 1 s. A Rust client whose proxy is pointed at another cluster must be

@@ -87,3 +87,34 @@ async fn refuse_failover_to_proxy_of_other_cluster() {
     drop(proxy);
     client.list_buckets().await.unwrap_err();
 }
+
+#[test]
+fn serve_no_other_cluster_from_proxy_that_starts_while_its_own_is_down() {
+    let (mut cluster, foreign) = (DevCluster::start(3), get_shared_cluster());
+    let bucket = foreign.connect_http(0).create_bucket();
+    cluster.wait_until_replicated();
+    (0..3).for_each(|index| cluster.kill_node(index));
+    let mut command = build_command(PROGRAM);
+    command.args(["--endpoint", &format!("{},{}", cluster.nodes[0].address, foreign.nodes[0].address)]);
+    let mut proxy = Proxy::spawn_process(command);
+    assert_eq!(get_bucket_status(&proxy.http_address, &bucket), 503, "the proxy serves the other cluster");
+    cluster.restart_node(0);
+    let exit_status =
+        wait_until(|| proxy.process.0.try_wait().unwrap().ok_or("the proxy is running".to_owned()));
+    assert_eq!(exit_status.code(), Some(1));
+}
+
+#[test]
+fn start_proxy_while_most_of_its_endpoints_are_down() {
+    let mut cluster = DevCluster::start(3);
+    cluster.wait_until_replicated();
+    (1..3).for_each(|index| cluster.kill_node(index));
+    let endpoints = cluster.nodes.iter().map(|node| node.address.replace("127.0.0.1", "localhost"));
+    let mut command = build_command(PROGRAM);
+    command.args(["--endpoint", &Vec::from_iter(endpoints).join(",")]);
+    let proxy = Proxy::spawn_process(command);
+    wait_until(|| {
+        let output = run_command(build_command(PROGRAM).args(["status", "--endpoint", &proxy.address]));
+        if output.stdout.contains(&cluster.nodes[0].address) { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+}

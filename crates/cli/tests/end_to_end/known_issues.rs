@@ -1,32 +1,12 @@
 //! Open bugs that need real processes. Each test asserts the promised behavior, and is expected to fail.
 
 use std::fs;
-use std::time::{Duration, Instant};
 
 use serde_json::json;
 
-use crate::cluster::{DevCluster, get_shared_cluster};
-use crate::http::{HttpClient, get_array};
+use crate::cluster::DevCluster;
+use crate::http::get_array;
 use crate::process::*;
-use crate::proxy::Proxy;
-
-#[test]
-#[should_panic(expected = "the proxy serves the other cluster")]
-fn known_issue_serve_other_cluster_from_proxy_that_starts_while_its_own_is_down() {
-    let (mut cluster, foreign) = (DevCluster::start(3), get_shared_cluster());
-    let body = json!({ "bucket": foreign.connect_http(0).create_bucket() }).to_string();
-    (0..3).for_each(|index| cluster.kill_node(index));
-    let mut command = build_command(PROGRAM);
-    command.args(["--endpoint", &format!("{},{}", cluster.nodes[0].address, foreign.nodes[0].address)]);
-    let mut proxy = Proxy::spawn_process(command);
-    let (client, deadline) = (HttpClient::new(&proxy.http_address), Instant::now() + TIMEOUT);
-    while Instant::now() < deadline && proxy.process.0.try_wait().unwrap().is_none() {
-        if let Ok(response) = client.send_request("POST", "/v1/get_bucket", &[], body.as_bytes()) {
-            assert_ne!(response.status, 200, "the proxy serves the other cluster");
-        }
-        std::thread::sleep(Duration::from_millis(50));
-    }
-}
 
 #[test]
 #[should_panic(expected = "the shard cannot be restarted")]
