@@ -10,7 +10,7 @@ the five minutes by which clocks may differ, refuses every import without `resto
 higher version with an earlier time, and any version can hold the collected bytes. Marking the catalog's entries was rejected, since clients cache them for good.
 
 **What remains.** Until `admin upgrade`, imports behave as in 0.2.0, which may still lead any shard and execute them itself. Refusing them there
-would also refuse every restore into a new bucket.
+would also refuse every restore into a new bucket. `known_issue_undo_a_delete_of_the_previous_release_before_the_upgrade` shows it.
 
 **Cost.** Imports into those buckets need `restore_deleted` for good, including the rest of one that runs during the upgrade. Format: one number at
 the end of the machine state, from cluster version 6.

@@ -13,6 +13,7 @@ acknowledged no put.
 
 **What remains.** A shard whose leader has heard from no informed node cannot tell a recovery from an outage of the controller, during which it
 must serve. Its messages and disks are the same in both executions. `admin recover` reports `reconciling` until that shard has answered.
+`known_issue_serve_while_cut_off_from_recovery_of_controller` shows it.
 
 **Cost.** Each shard is unavailable from when its leader learns of the controller's recovery until the controller has a quorum and has reached it.
 That includes the controller's snapshot, and the `admin upgrade` of a cluster whose controller was ever recovered. No format changed.

@@ -655,3 +655,16 @@ fn keep_rows_of_missed_split_when_recovery_replaces_parent() {
     let query = Box::new(OldRowsOrder { descriptor, other_voters: None });
     assert_eq!(cluster.call_worker(third, RequestBody::RecoverOldRows(query)), Ok(Reply::Done));
 }
+
+#[test]
+#[should_panic(expected = "the shard accepts buckets that the controller may have lost")]
+fn known_issue_serve_while_cut_off_from_recovery_of_controller() {
+    let (mut cluster, [leader, _, third]) = Cluster::start();
+    cluster.network.isolate_node(third);
+    let recovered = ShardDescriptor { generation: 1 << ERA_SHIFT, ..cluster.get_map().controller.clone() };
+    cluster[third].get_node().unwrap().map.update_map(|map| _ = map.merge_descriptor(recovered));
+    cluster.run_for(MIN_RECOVERY_SILENCE);
+    let write = ShardRequest::Write(cluster.build_put(SHARD, "key", 1));
+    let result = cluster.call_node(leader, SHARD, write);
+    assert!(result.is_err(), "the shard accepts buckets that the controller may have lost");
+}

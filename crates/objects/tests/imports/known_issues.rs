@@ -1,5 +1,7 @@
 //! Open bugs of imports. Each test asserts the promised behavior, and is expected to fail.
 
+use zonemeta_protocol::MIN_WIRE_VERSION;
+
 use crate::bucket::ImportResult::Imported;
 use crate::bucket::*;
 use crate::retention::delete_long_keys;
@@ -16,4 +18,17 @@ fn known_issue_refuse_a_long_import_after_a_shard_discarded_its_tombstones() {
     bucket.expire_outcomes();
     let result = bucket.import_version("last", &import);
     assert_eq!(result, Imported, "a key that was never deleted is not imported");
+}
+
+#[test]
+#[should_panic(expected = "the import undid the delete")]
+fn known_issue_undo_a_delete_of_the_previous_release_before_the_upgrade() {
+    let (mut bucket, import) = (Bucket::new(false, RESTORED_FLOOR), build_import(1, 1, 1, &[]));
+    bucket.shard.cluster_version = MIN_WIRE_VERSION;
+    bucket.import_version("key", &import);
+    bucket.delete_key("key", None);
+    bucket.erase_tombstones();
+    bucket.shard.change_leader();
+    bucket.expire_outcomes();
+    assert_ne!(bucket.import_version("key", &import), Imported, "the import undid the delete");
 }
