@@ -30,5 +30,4 @@ budget. The purge cost 28% of the completed batches, in one run at each limit on
 - The budgets of workers are in [outage-exceeds-memory-limit.md](outage-exceeds-memory-limit.md).
 - The 64 MiB of each thread's client are unchanged. On a node, large calls pass the budget of calls first.
 - The limits on connections and on small requests are still constants, and were not measured.
-- **Still open at 128 MiB.** `scripts/check-memory --memory-mib 128 --callers 1` got nodes killed in two cases:
-  `batch_put_objects metadata` and `batch_delete_objects large`. Each is a single call, which no budget may refuse.
+- Batches of writes are in [single-batches-exceed-memory-limit.md](single-batches-exceed-memory-limit.md).

@@ -11,11 +11,14 @@ use crate::client::Client;
 use crate::config::Completion;
 use crate::errors::build_retry_later;
 use crate::options::Options;
+use crate::validation::estimate_size_bytes;
 
 /// The size of a record is unknown until it arrives, so few gets run at once.
 const MAX_OUTSTANDING_GET_COUNT: usize = 128;
 /// Applies while records are likely to exceed the limits below, so that few are fetched in vain.
 const MAX_OUTSTANDING_LARGE_GET_COUNT: usize = 2;
+/// A write in progress has several decoded copies, here and on its leader. Later ones start as earlier ones end.
+const MAX_OUTSTANDING_WRITE_BYTES: usize = 2 << 20;
 /// A batch is stalled after its timeout divided by this without a result. Nine stalls let all of its gets start.
 const TIMEOUT_PER_STALL: u32 = 16;
 /// Once the records of a batch have this size, its remaining gets fail with `retry_later`.
@@ -70,6 +73,9 @@ impl Client {
             results: vec![None; operations.len()],
             outstanding_count: 0,
             stalled_count: 0,
+            write_sizes: vec![0; operations.len()],
+            outstanding_write_bytes: 0,
+            stalled_write_bytes: 0,
             record_bytes: 0,
             permits: Vec::new(),
         };
@@ -78,8 +84,10 @@ impl Client {
         operations.sort_by_cached_key(|(_, operation)| is_get(operation));
         for (index, operation) in operations {
             let is_get = is_get(&operation);
-            if is_get {
-                batch.wait_for_get_capacity(options.get_request_timeout() / TIMEOUT_PER_STALL).await;
+            batch.wait_for_capacity(is_get, options.get_request_timeout() / TIMEOUT_PER_STALL).await;
+            if !is_get {
+                batch.write_sizes[index] = estimate_size_bytes(&operation);
+                batch.outstanding_write_bytes += batch.write_sizes[index];
             }
             if is_get && batch.record_bytes >= MAX_RECORD_BYTES {
                 batch.results[index] = Some(Err(build_size_error()));
@@ -103,6 +111,11 @@ struct Batch {
     outstanding_count: usize,
     /// The operations that are presumed to wait for unavailable shards, and do not count toward the limit of gets.
     stalled_count: usize,
+    /// By operation, in bytes.
+    write_sizes: Vec<usize>,
+    outstanding_write_bytes: usize,
+    /// Like `stalled_count`, for the limit of writes.
+    stalled_write_bytes: usize,
     record_bytes: usize,
     permits: Vec<SemaphorePermit<'static>>,
 }
@@ -120,14 +133,22 @@ fn is_get(operation: &Operation) -> bool {
 }
 
 impl Batch {
-    async fn wait_for_get_capacity(&mut self, stall_timeout: Duration) {
-        while self.outstanding_count >= self.compute_get_limit() + self.stalled_count {
+    async fn wait_for_capacity(&mut self, is_get: bool, stall_timeout: Duration) {
+        while !self.has_capacity(is_get) {
             match tokio::time::timeout(stall_timeout, self.receive_result()).await {
                 Ok(true) => {}
                 Ok(false) => return,
-                // As many of the next gets may be for the same shards.
-                Err(_) => self.stalled_count += self.outstanding_count,
+                // As many of the next operations may be for the same shards.
+                Err(_) if is_get => self.stalled_count += self.outstanding_count,
+                Err(_) => self.stalled_write_bytes += self.outstanding_write_bytes,
             }
+        }
+    }
+
+    fn has_capacity(&self, is_get: bool) -> bool {
+        match is_get {
+            true => self.outstanding_count < self.compute_get_limit() + self.stalled_count,
+            false => self.outstanding_write_bytes < MAX_OUTSTANDING_WRITE_BYTES + self.stalled_write_bytes,
         }
     }
 
@@ -162,6 +183,7 @@ impl Batch {
         }
         self.results[tag as usize] = Some(result);
         self.outstanding_count -= 1;
+        self.outstanding_write_bytes -= self.write_sizes[tag as usize];
         true
     }
 }

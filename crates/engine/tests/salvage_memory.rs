@@ -1,17 +1,14 @@
 //! Measures the peak memory of the process, so it shares that with no other test.
 
+mod peak_memory;
+
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use peak_memory::read_peak_memory_mib;
 use zonemeta_engine::{EngineOptions, TieredEngine};
 use zonemeta_storage::{Engine, OsFileSystem, WriteBatchBuilder};
-
-fn read_peak_memory_mib() -> u64 {
-    let status = fs::read_to_string("/proc/self/status").unwrap();
-    let mut words = status.split_whitespace().skip_while(|&word| word != "VmHWM:");
-    words.nth(1).unwrap().parse::<u64>().unwrap() >> 10
-}
 
 #[test]
 fn find_blocks_after_megabytes_of_damage_in_bounded_memory() {

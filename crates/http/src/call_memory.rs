@@ -4,6 +4,7 @@
 //! part of the budget, and its other calls wait behind it, not in front of other buckets.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -32,9 +33,25 @@ pub(crate) struct CallMemory {
     max_bucket_bytes: usize,
     /// The parsed requests that wait for a reservation.
     max_waiting_bytes: usize,
+    /// The parsed requests that wait or run. Unlike the permits, it counts a request above a budget in full.
+    request_bytes: AtomicUsize,
     total: Arc<Semaphore>,
     waiting: Semaphore,
     buckets: Mutex<HashMap<String, Weak<Semaphore>>>,
+}
+
+/// Hold it while the call runs.
+#[derive(Debug, Default)]
+pub(crate) struct CallReservation<'a> {
+    permits: Vec<OwnedSemaphorePermit>,
+    /// `CallMemory::request_bytes`, and this call's part of it.
+    request: Option<(&'a AtomicUsize, usize)>,
+}
+
+impl Drop for CallReservation<'_> {
+    fn drop(&mut self) {
+        self.request.inspect(|(counter, size_bytes)| _ = counter.fetch_sub(*size_bytes, Ordering::Relaxed));
+    }
 }
 
 impl CallMemory {
@@ -43,26 +60,30 @@ impl CallMemory {
         CallMemory {
             max_bucket_bytes,
             max_waiting_bytes,
+            request_bytes: AtomicUsize::new(0),
             total: Arc::new(Semaphore::new(BUCKET_SHARE_COUNT * max_bucket_bytes)),
             waiting: Semaphore::new(max_waiting_bytes),
             buckets: Mutex::default(),
         }
     }
 
-    /// Refuses a large body before the time is spent to parse it, if its call could likely not wait.
+    /// Refuses a large body before the time and the memory are spent to parse it, if its call could likely not wait.
     pub fn check_body_size(&self, size_bytes: usize) -> Result<(), Error> {
+        let max_request_bytes =
+            BUCKET_SHARE_COUNT * self.max_bucket_bytes / REQUEST_COPY_COUNT + self.max_waiting_bytes;
         let is_refused = size_bytes >= MIN_REFUSED_BODY_BYTES
-            && self.waiting.available_permits() < self.max_waiting_bytes / 2;
+            && (self.waiting.available_permits() < self.max_waiting_bytes / 2
+                || self.request_bytes.load(Ordering::Relaxed) >= max_request_bytes);
         if is_refused { Err(self.build_limit_error()) } else { Ok(()) }
     }
 
-    /// Returns the permits to hold while `call` runs, and subtracts the wait for them from `timeout`. A batch
+    /// Reserves the memory of `call`, and subtracts the wait for it from `timeout`. A batch
     /// counts toward the bucket of its last operation.
     pub async fn reserve_memory(
         &self,
         call: &Call,
         timeout: &mut Duration,
-    ) -> Result<Vec<OwnedSemaphorePermit>, Error> {
+    ) -> Result<CallReservation<'_>, Error> {
         let (mut bucket, mut request_bytes, mut size_bytes) = ("", 0, 0);
         for (name, owned_bytes, result_bytes) in call.iter_operations().map(estimate_memory) {
             bucket = name;
@@ -70,7 +91,7 @@ impl CallMemory {
             size_bytes += OPERATION_BYTES + REQUEST_COPY_COUNT * owned_bytes + result_bytes;
         }
         if size_bytes < MIN_RESERVED_BYTES {
-            return Ok(Vec::new());
+            return Ok(CallReservation::default());
         }
         // Boxed, so that the futures of small calls stay small.
         Box::pin(self.acquire_permits(bucket, request_bytes, size_bytes, timeout)).await
@@ -82,14 +103,16 @@ impl CallMemory {
         request_bytes: usize,
         size_bytes: usize,
         timeout: &mut Duration,
-    ) -> Result<Vec<OwnedSemaphorePermit>, Error> {
+    ) -> Result<CallReservation<'_>, Error> {
         let (start_time, permit_count) = (Instant::now(), size_bytes.min(self.max_bucket_bytes) as u32);
+        self.request_bytes.fetch_add(request_bytes, Ordering::Relaxed);
+        let mut reservation =
+            CallReservation { permits: Vec::new(), request: Some((&self.request_bytes, request_bytes)) };
         // A request above `max_waiting_bytes` can wait while no other does.
         let request_bytes = request_bytes.min(self.max_waiting_bytes);
-        let mut permits = Vec::new();
         for budget in [self.get_bucket_budget(bucket), self.total.clone()] {
             if let Ok(permit) = budget.clone().try_acquire_many_owned(permit_count) {
-                permits.push(permit);
+                reservation.permits.push(permit);
                 continue;
             }
             let _waiting =
@@ -97,12 +120,12 @@ impl CallMemory {
             // A call that starts later would likely time out after its work is done.
             let permit =
                 tokio::time::timeout_at(start_time + *timeout / 2, budget.acquire_many_owned(permit_count));
-            permits.push(
+            reservation.permits.push(
                 permit.await.map_err(|_| self.build_limit_error())?.expect("the semaphore is never closed"),
             );
         }
         *timeout = timeout.saturating_sub(start_time.elapsed());
-        Ok(permits)
+        Ok(reservation)
     }
 
     fn get_bucket_budget(&self, bucket: &str) -> Arc<Semaphore> {

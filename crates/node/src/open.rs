@@ -147,7 +147,7 @@ fn recover_node(
         checkpoints: Arc::default(),
         retained_sequences: (0..worker_count).map(|_| 0.into()).collect(),
         rebuild: Rebuild::load_state(&disk, !claims.list_starts().is_empty(), worker_count)?,
-        request_memory: Default::default(),
+        request_memory: zonemeta_objects::RequestMemory::new(settings.request_share_bytes),
     });
     let create_worker = |(index, (replicas, standbys))| {
         let mut context = create_context(liveness.get_view(), rng.random());

@@ -29,6 +29,8 @@ pub struct NodeSettings {
     pub min_replay_bytes: u64,
     /// Memory for entries that a follower still lacks. Beyond it, the follower needs a snapshot.
     pub retained_log_bytes: usize,
+    /// The argument of [`zonemeta_objects::RequestMemory::new`].
+    pub request_share_bytes: usize,
     /// Puts are refused when less is free. Defaults to 5% of the disk, up to 4 GiB. The node raises it to what its
     /// log, flushes and merges need.
     pub min_free_bytes: Option<u64>,
@@ -62,6 +64,7 @@ impl NodeSettings {
             checkpoint_bytes: 48 << 20,
             min_replay_bytes: 24 << 20,
             retained_log_bytes: 256 << 20,
+            request_share_bytes: zonemeta_objects::RequestMemory::DEFAULT_SHARE_BYTES,
             min_free_bytes: None,
             busy_message_count: 150,
             round_cost: 1024,

@@ -31,6 +31,13 @@ fn read_peak_memory_mib(pid: u32) -> usize {
     size_kib.parse::<usize>().unwrap() >> 10
 }
 
+fn assert_memory_limit(cluster: &DevCluster) {
+    for node in &cluster.nodes {
+        let peak_mib = read_peak_memory_mib(node.pid);
+        assert!(peak_mib < MEMORY_MIB, "node {} used {peak_mib} MiB; memory_mib is {MEMORY_MIB}", node.id);
+    }
+}
+
 /// Stores `record_count` records in a new bucket, and returns the batch that gets them.
 fn store_records(cluster: &DevCluster, record_count: usize, locations: &[Value]) -> Value {
     let client = cluster.connect_http(0);
@@ -60,10 +67,7 @@ fn stay_within_memory_limit_under_concurrent_batches() {
             scope.spawn(|| count_returned_records(&cluster, batch));
         }
     });
-    for node in &cluster.nodes {
-        let peak_mib = read_peak_memory_mib(node.pid);
-        assert!(peak_mib < MEMORY_MIB, "node {} used {peak_mib} MiB; memory_mib is {MEMORY_MIB}", node.id);
-    }
+    assert_memory_limit(&cluster);
 }
 
 #[test]
@@ -76,4 +80,29 @@ fn return_full_batch_of_largest_records_at_lowest_memory_limit() {
         12 => Ok(()),
         record_count => Err(format!("the batch returned {record_count} of 12 records")),
     });
+}
+
+#[test]
+fn stay_within_memory_limit_under_batches_of_puts_with_many_metadata_entries() {
+    let cluster = start_cluster();
+    let metadata = Value::from_iter((0..400).map(|index| (format!("{index:03x}"), "")));
+    let batches = [(); 3].map(|()| {
+        let bucket = cluster.connect_http(0).create_bucket();
+        let build_put = |index: usize| {
+            json!({
+                "bucket": bucket, "key": index.to_string(), "size": 0, "checksum": "", "locations": [],
+                "metadata": metadata,
+            })
+        };
+        json!({ "requests": (0..1000).map(build_put).collect::<Value>() })
+    });
+    std::thread::scope(|scope| {
+        for (index, batch) in batches.iter().enumerate().cycle().take(9) {
+            let client = cluster.connect_http(index / 2);
+            scope.spawn(move || {
+                wait_until(|| client.call_operation("batch_put_objects", batch.clone()).check_success())
+            });
+        }
+    });
+    assert_memory_limit(&cluster);
 }

@@ -128,7 +128,8 @@ impl<'a> TableCursor<'a> {
                 (extent.start, self.read_bytes(extent.start..end.max(extent.end))?)
             }
         };
-        self.chunk = Some((offset, chunk.clone()));
+        // A larger chunk is one block. A merge would keep it beside its plain form, for each of dozens of runs.
+        self.chunk = (chunk.len() <= CHUNK_BYTES).then(|| (offset, chunk.clone()));
         Ok(chunk.into_slice(extent.start - offset..extent.end - offset))
     }
 

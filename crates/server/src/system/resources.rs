@@ -21,10 +21,12 @@ const MIN_HUGE_PAGE_MEMORY_BYTES: usize = 1 << 30;
 /// Each worker after the first raises that limit by this, because each thread has pages of its own.
 const HUGE_PAGE_MEMORY_BYTES_PER_WORKER: usize = 256 << 20;
 /// Shares of the remaining memory. At worst five write buffers and twice the retained log exist at once, which
-/// leaves 3/16 for the page cache.
+/// leaves 3/16 for requests and the page cache.
 const CACHE_MEMORY_DIVISOR: usize = 4;
 const BUFFER_MEMORY_DIVISOR: usize = 16;
 const RETAINED_LOG_MEMORY_DIVISOR: usize = 8;
+/// The unit of the budgets of read results, replaced rows and directory caches.
+const REQUEST_MEMORY_DIVISOR: usize = 48;
 /// The unit of the budgets of HTTP and gRPC requests. It reaches its maximum at a limit of 1 GiB.
 const FRONTEND_MEMORY_DIVISOR: usize = 15;
 const MAX_FRONTEND_SHARE_BYTES: usize = 64 << 20;
@@ -74,6 +76,7 @@ pub(crate) fn limit_disk_use(settings: &mut NodeSettings, disk_bytes: u64) {
 
 fn limit_memory(settings: &mut NodeSettings, memory_bytes: usize) {
     settings.retained_log_bytes = settings.retained_log_bytes.min(memory_bytes / RETAINED_LOG_MEMORY_DIVISOR);
+    settings.request_share_bytes = settings.request_share_bytes.min(memory_bytes / REQUEST_MEMORY_DIVISOR);
     // The inverse of the write buffer size in `build_engine_options`.
     let max_checkpoint_bytes = memory_bytes / BUFFER_MEMORY_DIVISOR * 2 / 3;
     settings.checkpoint_bytes = settings.checkpoint_bytes.min(max_checkpoint_bytes as u64);
@@ -189,8 +192,10 @@ mod tests {
             let config = NodeConfig { memory_mib: Some(memory_mib), ..config };
             let settings = build_node_settings(&config);
             let options = build_engine_options(&config, &settings, 0);
-            let total_bytes =
-                options.cache_bytes + 5 * options.buffer_bytes + 2 * settings.retained_log_bytes;
+            let total_bytes = options.cache_bytes
+                + 5 * options.buffer_bytes
+                + 2 * settings.retained_log_bytes
+                + 8 * settings.request_share_bytes;
             assert!(total_bytes + RESERVED_MEMORY_BYTES < memory_mib << 20, "memory_mib={memory_mib}");
         }
     }

@@ -1,0 +1,47 @@
+# Batches of writes got nodes killed at 128 and 256 MiB
+
+**Found by** `scripts/check-memory`, in a model-run review of [the scaled budgets](batches-exceed-memory-limit.md).
+
+**Symptom.** Batches of puts with 230,000 metadata entries got a node killed in a 256 MiB cgroup, and at 128 MiB one caller sufficed. So did
+batches of deletes of records with 10,000 locations.
+
+| Cause | Fix |
+|---|---|
+| A 3 MB batch takes 23 MB once parsed. Its reservation was cut to its bucket's share, so several ran or waited at once | A large body is refused before parsing while the parsed requests, counted in full, exceed their share |
+| All writes of a batch started at once, each with copies in the client and on its leader | 2 MiB are in progress. The window grows while nothing is answered, as that of gets does |
+| The budgets of read results, replaced rows and directory caches were constants of 64 MiB together | They are shares of the limit |
+| A merge kept the stored and the plain form of a large block for each run | It keeps the plain form |
+
+**Result.** With 256 callers in 256 MiB cgroups, the batches of puts peak at 184 MiB, and those of deletes at 254. With one caller at 128 MiB, the
+puts peak at 99 MiB. Through an outage and a rebuild under three batch writers, no node was killed:
+
+| Cgroup | `worker_count` | Peak anonymous MiB: healthy | Outage | Rebuild |
+|---|--:|--:|--:|--:|
+| 256 MiB | 1 | 69 | 134 | 150 |
+| 256 MiB | 8, reduced to 2 | 80 | 152 | 181 |
+| 1 GiB | 1 | 233 | 565 | 587 |
+| 1 GiB | 8 | 224 | 552 | 654 |
+
+These are single runs on a busy machine, before the change to merges.
+
+**Cost.** A batch of over 2 MiB takes several round trips. If some of its shards are unavailable, its other writes can wait a few sixteenths of the timeout.
+
+**Tests.** `stay_within_memory_limit_under_batches_of_puts_with_many_metadata_entries` measured 218 MiB without the fix.
+`hold_one_copy_of_a_large_row_for_each_run_of_a_merge` measured 81 MiB for 40 runs.
+
+## Still open: deletes of the largest records at 128 MiB
+
+`scripts/check-memory --memory-mib 128 --callers 1 delete` still gets nodes killed. The expected failure is `storage/large_deletes_exceed_memory`.
+
+**Wrong guess:** the allocator. Sending blocks of 80 KiB and more to `mmap` changed the peak from 151 to 147 MiB, and the live heap alone reached 143.
+A heap profile at a peak of 100 MiB showed:
+
+| Use | MiB |
+|---|--:|
+| Table cursors: the plain block of each run | 31 to 42 |
+| The same blocks as stored, since removed | 13 to 15 |
+| The log's encoding buffers, which keep their largest size | 11 to 28 |
+| Entries, their log records and their frames | 10 to 30 |
+
+Merges and scans hold a block for each of up to 64 runs, and a table does not record its largest plain block. A bound needs that size, or
+values outside the blocks. Either changes the table format.
