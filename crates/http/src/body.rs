@@ -51,6 +51,11 @@ impl BodyReader {
         }
     }
 
+    /// Whether less than an eighth of [`MAX_REQUEST_COUNT`] remains. An unsent response keeps its request's permit.
+    pub fn are_permits_short(&self) -> bool {
+        self.request_permits.available_permits() < MAX_REQUEST_COUNT / 8
+    }
+
     /// Bytes are reserved as they arrive, so declaring a large `Content-Length` reserves nothing.
     pub async fn read_body(&self, mut body: Body) -> Result<BufferedBody<'_>, Failure> {
         let deadline = tokio::time::Instant::now() + self.timeout;

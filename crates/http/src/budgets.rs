@@ -24,6 +24,11 @@ pub fn initialize_budgets(share_bytes: usize) {
     });
 }
 
+/// Whether a budget that unsent responses hold is nearly exhausted.
+pub fn are_budgets_short() -> bool {
+    get_budgets().response_budget.is_short() || get_budgets().body_reader.are_permits_short()
+}
+
 pub(crate) fn get_budgets() -> &'static Budgets {
     BUDGETS.get().expect("the host calls initialize_budgets before the first request")
 }

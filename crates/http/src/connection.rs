@@ -25,6 +25,11 @@ const MAX_SMALL_RESPONSE_BYTES: usize = 16 << 10;
 const MAX_UNCOUNTED_BYTES: usize = 512;
 /// An HTTP/2 client can answer pings and still never open its window, so TCP's timeouts do not detect it.
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
+/// While the budgets are short, a connection is closed once it has taken no frame of a response for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// hyper takes the next frame of a response once it has sent most of the previous one, which shows progress.
+const MAX_FRAME_BYTES: usize = 256 << 10;
 /// After a queueing delay of zero, the next requests skip its system call for this long.
 const QUEUE_DELAY_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -45,6 +50,8 @@ struct UnsentResponses {
     next_number: u64,
     /// By response number, and so oldest first.
     deadlines: BTreeMap<u64, Instant>,
+    /// When the client last took a frame or had no unsent response. `None` while it has none.
+    progressed_at: Option<Instant>,
 }
 
 /// The body of a successful response.
@@ -97,16 +104,31 @@ impl Connection {
         })
     }
 
-    /// Returns once a response has been unsent for too long. The host must then close the connection.
-    pub async fn wait_for_send_timeout(&self) {
+    /// Returns once a response has been unsent for too long, or sooner if the client reads nothing while
+    /// `are_budgets_short`. The host must then close the connection.
+    pub async fn wait_for_send_timeout(&self, are_budgets_short: impl Fn() -> bool) {
         loop {
-            let oldest_deadline = self.unsent.lock().unwrap().deadlines.values().next().copied();
-            let deadline = oldest_deadline.unwrap_or_else(|| Instant::now() + SEND_TIMEOUT);
-            if deadline <= Instant::now() {
-                return;
-            }
-            tokio::time::sleep_until(deadline).await;
+            let now = Instant::now();
+            let times = {
+                let unsent = self.unsent.lock().unwrap();
+                unsent.deadlines.values().next().copied().zip(unsent.progressed_at)
+            };
+            let check_at = match times {
+                None => now + STALL_TIMEOUT,
+                Some((deadline, _)) if deadline <= now => return,
+                Some((_, progressed_at)) if progressed_at + STALL_TIMEOUT <= now && are_budgets_short() => {
+                    return;
+                }
+                Some((deadline, _)) => deadline.min(now + STALL_CHECK_INTERVAL),
+            };
+            tokio::time::sleep_until(check_at).await;
         }
+    }
+}
+
+impl UnsentResponses {
+    fn record_progress(&mut self) {
+        self.progressed_at = (!self.deadlines.is_empty()).then(Instant::now);
     }
 }
 
@@ -134,6 +156,12 @@ impl ResponseBudget {
         }
     }
 
+    /// Whether less than the share of one connection remains.
+    pub fn is_short(&self) -> bool {
+        self.unsent_bytes.load(Ordering::Relaxed)
+            > self.limit_bytes - self.limit_bytes / CONNECTION_BUDGET_DIVISOR
+    }
+
     pub fn check_capacity(&self, connection: &Connection) -> Result<(), Error> {
         let connection_limit_bytes = self.limit_bytes / CONNECTION_BUDGET_DIVISOR;
         let (scope, limit) = if connection.unsent.lock().unwrap().size_bytes >= connection_limit_bytes {
@@ -158,14 +186,28 @@ impl ResponseBudget {
         if data.len() > MAX_SMALL_RESPONSE_BYTES && is_read {
             self.check_capacity(&connection)?;
         }
-        let data = Some(Bytes::from_owner(UnsentBody::new(data, connection, self, permit)));
-        Ok(Body::new(ResponseFrames { data, build_trailers }))
+        let data = Some(Bytes::from_owner(UnsentBody::new(data, connection.clone(), self, permit)));
+        Ok(Body::new(ResponseFrames { data, build_trailers, connection, has_started: false }))
     }
 }
 
 struct ResponseFrames {
     data: Option<Bytes>,
     build_trailers: Option<fn() -> HeaderMap>,
+    connection: Arc<Connection>,
+    /// hyper may take the first frame although the client reads nothing.
+    has_started: bool,
+}
+
+impl ResponseFrames {
+    fn take_data(&mut self) -> Option<Bytes> {
+        let mut data = self.data.take()?;
+        if std::mem::replace(&mut self.has_started, true) {
+            self.connection.unsent.lock().unwrap().record_progress();
+        }
+        self.data = (data.len() > MAX_FRAME_BYTES).then(|| data.split_off(MAX_FRAME_BYTES));
+        Some(data)
+    }
 }
 
 impl HttpBody for ResponseFrames {
@@ -176,7 +218,7 @@ impl HttpBody for ResponseFrames {
         mut self: Pin<&mut Self>,
         _: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        let frame = self.data.take().map(Frame::data);
+        let frame = self.take_data().map(Frame::data);
         Poll::Ready(frame.or_else(|| Some(Frame::trailers(self.build_trailers.take()?()))).map(Ok))
     }
 
@@ -214,7 +256,9 @@ impl UnsentBody {
         let number = unsent.next_number;
         unsent.next_number += 1;
         unsent.size_bytes += data.len();
-        unsent.deadlines.insert(number, Instant::now() + SEND_TIMEOUT);
+        let now = Instant::now();
+        unsent.deadlines.insert(number, now + SEND_TIMEOUT);
+        unsent.progressed_at.get_or_insert(now);
         drop(unsent);
         UnsentBody { data, number, connection, budget, _permit: permit }
     }
@@ -232,11 +276,13 @@ impl Drop for UnsentBody {
         let mut unsent = self.connection.unsent.lock().unwrap();
         unsent.size_bytes -= self.data.len();
         unsent.deadlines.remove(&self.number);
+        unsent.record_progress();
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use http_body_util::BodyExt;
     use tokio::sync::Semaphore;
 
     use super::*;
@@ -294,14 +340,38 @@ mod tests {
         assert_eq!(budget.unsent_bytes.load(Ordering::Relaxed), 0);
     }
 
-    #[tokio::test]
-    #[should_panic(expected = "a connection without unread responses is refused")]
-    async fn known_issue_refuse_large_reads_while_other_connections_stall() {
+    #[tokio::test(start_paused = true)]
+    async fn admit_large_reads_after_closing_the_connections_that_stall() {
         let budget = &*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES)));
-        let _stalled_responses = [(); 4]
-            .map(|()| admit_bytes(budget, &build_connection(), MAX_CONNECTION_UNSENT_BYTES, true).unwrap());
+        for connection in [(); 4].map(|()| build_connection()) {
+            let response = admit_bytes(budget, &connection, MAX_CONNECTION_UNSENT_BYTES, true).unwrap();
+            tokio::spawn(async move {
+                connection.wait_for_send_timeout(|| budget.is_short()).await;
+                drop(response);
+            });
+        }
+        tokio::time::sleep(STALL_TIMEOUT + STALL_CHECK_INTERVAL).await;
         let result = admit_bytes(budget, &build_connection(), MAX_SMALL_RESPONSE_BYTES + 1, true);
         assert!(result.is_ok(), "a connection without unread responses is refused: {result:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keep_a_slow_connection_that_reads_while_the_budgets_are_short() {
+        let (budget, connection) =
+            (&*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES))), build_connection());
+        let mut response = admit_bytes(budget, &connection, 10 * MAX_FRAME_BYTES + 1, true).unwrap();
+        let read_response = async {
+            let mut size_bytes = 0;
+            while let Some(frame) = response.frame().await {
+                size_bytes += frame.unwrap().into_data().unwrap().len();
+                tokio::time::sleep(STALL_TIMEOUT / 2).await;
+            }
+            size_bytes
+        };
+        tokio::select! {
+            size_bytes = read_response => assert_eq!(size_bytes, 10 * MAX_FRAME_BYTES + 1),
+            () = connection.wait_for_send_timeout(|| true) => panic!("the connection is closed"),
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -309,10 +379,10 @@ mod tests {
         let (budget, connection) =
             (&*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES))), build_connection());
         _ = admit_bytes(budget, &connection, 1, true).unwrap();
-        tokio::time::timeout(3 * SEND_TIMEOUT, connection.wait_for_send_timeout()).await.unwrap_err();
+        tokio::time::timeout(3 * SEND_TIMEOUT, connection.wait_for_send_timeout(|| false)).await.unwrap_err();
         let _response = admit_bytes(budget, &connection, 1, true).unwrap();
         let queued_at = Instant::now();
-        connection.wait_for_send_timeout().await;
+        connection.wait_for_send_timeout(|| false).await;
         assert_eq!(queued_at.elapsed(), SEND_TIMEOUT);
     }
 }

@@ -27,7 +27,7 @@ use zonemeta_protocol::{Error, ErrorCode};
 
 use crate::body::BufferedBody;
 use crate::budgets::get_budgets;
-pub use crate::budgets::initialize_budgets;
+pub use crate::budgets::{are_budgets_short, initialize_budgets};
 pub use crate::call::{Call, execute_call};
 pub use crate::connection::Connection;
 use crate::connection::EncodedBody;

@@ -10,7 +10,7 @@ pub const NODE_SERVER_NAME: &str = "node.zonemeta.invalid";
 pub const IDENTITY_SUFFIX: &str = ".zonemeta.invalid";
 
 /// Each role may do everything that the roles before it may.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Role {
     ReadOnly,
     ReadWrite,

@@ -17,7 +17,7 @@ use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
 use zonemeta_client::Client;
 use zonemeta_http::{Connection, MetadataService, ResponseFuture};
-use zonemeta_transport::accept_stream;
+use zonemeta_transport::{Stream, accept_stream};
 
 use super::chunked_stream::ChunkedStream;
 use super::{Frontend, RequestWeight, load};
@@ -73,7 +73,8 @@ impl Frontend {
         grpc: MetadataService,
     ) {
         let (descriptor, remote_address) = (socket.as_raw_fd(), socket.remote_address);
-        let admission = self.admit_connection(socket, |socket| accept_stream(socket, self.get_tls()));
+        let admission =
+            self.admit_connection(socket, |socket| accept_stream(socket, self.get_tls()), Stream::get_role);
         let Some((stream, _permit)) = admission.await else { return };
         // A request that outlives `descriptor` has no caller, so its delay does not matter.
         let connection = Arc::new(Connection::new(
@@ -99,7 +100,7 @@ impl Frontend {
         let serving = builder.serve_connection(TokioIo::new(stream.clone()), service);
         let result = tokio::select! {
             result = stream.run_connection(serving) => result.unwrap_or_else(|error| Err(error.into())),
-            () = connection.wait_for_send_timeout() => Err("the client does not read a response".into()),
+            () = connection.wait_for_send_timeout(zonemeta_http::are_budgets_short) => Err("the client does not read a response".into()),
         };
         // The response to a malformed request is still in the buffer.
         _ = tokio::time::timeout(FLUSH_TIMEOUT, stream.flush_output()).await;

@@ -14,15 +14,15 @@ use std::sync::Arc;
 
 use prometheus_client::metrics::counter::Counter;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use zonemeta_client::{Client, ClientConfig};
-use zonemeta_transport::{TlsContext, TransportError};
+use zonemeta_transport::{Role, TlsContext, TransportError};
 
 pub(crate) use self::backlog::RequestWeight;
 pub(crate) use self::http::Monitored;
 pub(crate) use self::node::start_node_frontend;
 use crate::lifecycle::process::{build_runtime, exit_with_error, spawn_thread};
 use crate::monitoring::log_limiter::LogLimiter;
+use crate::network::connection_limit::{ConnectionLimit, ConnectionPermit};
 use crate::network::listener::{AcceptedSocket, accept_sockets};
 use crate::system::resources::compute_frontend_share;
 
@@ -46,7 +46,7 @@ pub(crate) struct FrontendThread {
 pub(crate) struct Frontend {
     pub threads: Vec<FrontendThread>,
     settings: FrontendSettings,
-    connection_permits: Semaphore,
+    connection_limit: Arc<ConnectionLimit>,
     log_limiter: LogLimiter,
 }
 
@@ -69,7 +69,7 @@ impl Frontend {
         };
         Ok(Arc::new(Frontend {
             threads: (0..settings.thread_count).map(start_thread).collect::<Result<_, _>>()?,
-            connection_permits: Semaphore::new(settings.max_connection_count),
+            connection_limit: ConnectionLimit::new(settings.max_connection_count),
             log_limiter: LogLimiter::default(),
             settings,
         }))
@@ -80,7 +80,7 @@ impl Frontend {
     }
 
     pub fn count_connections(&self) -> usize {
-        self.settings.max_connection_count - self.connection_permits.available_permits()
+        self.connection_limit.count_connections()
     }
 
     /// Runs `serve_connection` for each connection to `listener`, on the thread that has the fewest of them.
@@ -112,17 +112,15 @@ impl Frontend {
         &self,
         socket: AcceptedSocket,
         handshake: impl FnOnce(tokio::net::TcpStream) -> F,
-    ) -> Option<(T, SemaphorePermit<'_>)> {
+        get_role: fn(&T) -> Role,
+    ) -> Option<(T, ConnectionPermit)> {
         let remote_address = socket.remote_address;
         let connection = socket.run_handshake(handshake).await.inspect_err(|error| {
             self.settings.failed_handshakes.inc();
             self.log_limiter.log_connection_error(remote_address, error);
         });
         let connection = connection.ok()?;
-        let permit = self.connection_permits.try_acquire().inspect_err(|_| {
-            let limit = self.settings.max_connection_count;
-            self.log_limiter.log_warning(format_args!("closed a connection at the limit of {limit}"));
-        });
-        Some((connection, permit.ok()?))
+        let permit = self.connection_limit.acquire_permit((remote_address.ip(), get_role(&connection)));
+        Some((connection, permit.inspect_err(|reason| self.log_limiter.log_warning(reason)).ok()?))
     }
 }

@@ -3,19 +3,19 @@
 //! A TLS handshake costs as much processor time as dozens of requests. All of them run on one thread of background
 //! priority, which gets a quarter of a core that it shares with a saturated worker, and all of an idle one.
 
-use std::net::TcpListener;
+use std::net::{IpAddr, TcpListener};
 use std::sync::{Arc, Mutex};
 
 use prometheus_client::metrics::gauge::Gauge;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Runtime;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use zonemeta_protocol::{NodeId, NodeInfo};
 use zonemeta_transport::{
     DialOptions, FrameSocket, Role, TransportError, accept_frame_socket, dial_frame_socket,
 };
 
 use crate::host::Host;
+use crate::network::connection_limit::{Caller, ConnectionLimit, ConnectionPermit};
 use crate::network::listener::{AcceptedSocket, accept_sockets};
 
 /// The result of a handshake.
@@ -29,15 +29,19 @@ pub(crate) enum NewConnection {
 /// Counts one client connection until it is dropped.
 pub(crate) struct ClientPermit {
     connection_count: Gauge,
-    _share: Option<OwnedSemaphorePermit>,
+    _share: Option<ConnectionPermit>,
 }
 
 impl ClientPermit {
-    /// Returns `None` if `limit` is exhausted. Nodes take no share of it: each of their threads has a client.
-    fn acquire_permit(connection_count: &Gauge, limit: &Arc<Semaphore>, role: Role) -> Option<ClientPermit> {
-        let share = (role != Role::Node).then(|| limit.clone().try_acquire_owned()).transpose().ok()?;
+    /// Nodes take no share of `limit`: each of their threads has a client.
+    fn acquire_permit(
+        connection_count: &Gauge,
+        limit: &Arc<ConnectionLimit>,
+        caller: Caller,
+    ) -> Result<ClientPermit, String> {
+        let share = (caller.1 != Role::Node).then(|| limit.acquire_permit(caller)).transpose()?;
         connection_count.inc();
-        Some(ClientPermit { connection_count: connection_count.clone(), _share: share })
+        Ok(ClientPermit { connection_count: connection_count.clone(), _share: share })
     }
 }
 
@@ -58,7 +62,7 @@ pub(crate) fn start_handshake_thread() -> std::io::Result<Runtime> {
 
 /// Returns only if `listener` cannot be registered.
 pub(crate) async fn accept_connections(host: Arc<Host>, listener: TcpListener) -> anyhow::Result<()> {
-    let client_limit = Arc::new(Semaphore::new(host.process.max_client_count));
+    let client_limit = ConnectionLimit::new(host.process.max_client_count);
     let acceptor = Arc::new(Acceptor { host, client_limit, connection_counts: Mutex::default() });
     accept_sockets(&listener, |socket| {
         let (acceptor, remote_address) = (acceptor.clone(), socket.remote_address);
@@ -73,14 +77,14 @@ pub(crate) async fn accept_connections(host: Arc<Host>, listener: TcpListener) -
 
 struct Acceptor {
     host: Arc<Host>,
-    client_limit: Arc<Semaphore>,
+    client_limit: Arc<ConnectionLimit>,
     /// The connections accepted from each peer, and from all clients. Each origin gets the workers in turn.
     connection_counts: Mutex<FxHashMap<Option<NodeId>, usize>>,
 }
 
 impl Acceptor {
     async fn accept_connection(&self, socket: AcceptedSocket) -> Result<(), TransportError> {
-        let host = &self.host;
+        let (host, address) = (&self.host, socket.remote_address.ip());
         let socket = socket
             .run_handshake(|socket| async {
                 accept_frame_socket(socket, &host.build_hello(), host.process.tls.as_ref()).await
@@ -95,7 +99,7 @@ impl Acceptor {
                 return Ok(());
             }
             Some(peer_id) => self.admit_peer(peer_id, socket)?,
-            None => self.admit_client(socket)?,
+            None => self.admit_client(socket, address)?,
         };
         let mut counts = self.connection_counts.lock().unwrap();
         let count = counts.entry(origin).and_modify(|count| *count += 1).or_default();
@@ -112,17 +116,17 @@ impl Acceptor {
         Ok(NewConnection::AcceptedPeer(peer_id, socket))
     }
 
-    fn admit_client(&self, mut socket: FrameSocket) -> Result<NewConnection, TransportError> {
+    fn admit_client(
+        &self,
+        mut socket: FrameSocket,
+        address: IpAddr,
+    ) -> Result<NewConnection, TransportError> {
         let process = &self.host.process;
-        let (connection_count, max_count) = (&process.metrics.client_connections, process.max_client_count);
-        let Some(permit) =
-            ClientPermit::acquire_permit(connection_count, &self.client_limit, socket.remote_role)
-        else {
-            process
-                .log_limiter
-                .log_warning(format!("closed a client connection at the limit of {max_count}"));
-            return Err(TransportError::Closed);
-        };
+        let caller = (address, socket.remote_role);
+        let permit =
+            ClientPermit::acquire_permit(&process.metrics.client_connections, &self.client_limit, caller)
+                .inspect_err(|reason| process.log_limiter.log_warning(reason))
+                .map_err(|_| TransportError::Closed)?;
         // Without TLS a node's own client, which reports to the controller, looks like any other local process.
         if process.tls.is_none() {
             socket.remote_role = Role::Node;
@@ -157,8 +161,9 @@ mod tests {
 
     #[test]
     fn leave_the_whole_limit_to_clients_however_many_nodes_are_connected() {
-        let (connection_count, limit) = (Gauge::default(), Arc::new(Semaphore::new(2)));
-        let connect = |role| ClientPermit::acquire_permit(&connection_count, &limit, role);
+        let (connection_count, limit) = (Gauge::default(), ConnectionLimit::new(2));
+        let connect =
+            |role| ClientPermit::acquire_permit(&connection_count, &limit, ([10, 0, 0, 1].into(), role)).ok();
         let node_permits = [Role::Node; 3].map(connect);
         let client_permits = [Role::Administrator; 3].map(connect);
         assert!(node_permits.iter().all(Option::is_some));

@@ -1,6 +1,7 @@
 //! The TCP connections of the native protocol, from clients and between peers.
 
 pub(crate) mod client_connections;
+pub(crate) mod connection_limit;
 pub(crate) mod event_loop;
 pub(crate) mod frame_batch;
 pub(crate) mod handshakes;

@@ -41,8 +41,11 @@ impl Proxy {
         // The caller must be able to verify the cluster of everything that this connection will carry.
         let Some(&cluster_id) = self.cluster_id.get() else { return };
         let hello = Hello::new(Some(cluster_id), None);
-        let admission =
-            frontend.admit_connection(socket, |socket| accept(socket, &hello, frontend.get_tls()));
+        let admission = frontend.admit_connection(
+            socket,
+            |socket| accept(socket, &hello, frontend.get_tls()),
+            |stream| stream.remote_role,
+        );
         let Some((stream, _permit)) = admission.await else { return };
         let (responses, writer) = create_frame_queue(MAX_UNSENT_BYTES);
         let connection = CallerConnection {
