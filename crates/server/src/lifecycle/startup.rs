@@ -22,7 +22,7 @@ use crate::liveness::heartbeat_socket::bind_heartbeat_socket;
 use crate::monitoring::log_limiter::LogLimiter;
 use crate::monitoring::metrics::Metrics;
 use crate::network::listener::{bind_listener, resolve_listen_address};
-use crate::system::reserve_file::{create_reserve_file, release_reserve_if_full};
+use crate::system::reserve_file::{ReserveFileSystem, create_reserve_file};
 use crate::system::resources::{
     build_engine_options, build_node_settings, configure_allocator, limit_disk_use, lock_data_directory,
     raise_descriptor_limit,
@@ -88,23 +88,21 @@ fn open_and_serve(process: Arc<ProcessState>, sockets: NodeSockets, client: Clie
     }
     let directory = &process.config.data_directory;
     limit_disk_use(&mut settings, OsFileSystem.get_space(directory)?.total_bytes);
-    release_reserve_if_full(directory)?;
+    let fs = Arc::new(ReserveFileSystem::new(directory));
     let hash_seed = rand::random();
     let engine_options = build_engine_options(&process.config, &settings, hash_seed);
     process.metrics.set_worker_count(settings.worker_count);
     let open_engine = |path: &Path| {
-        let engine = TieredEngine::open(Arc::new(OsFileSystem), path, engine_options.clone())?;
+        let engine = TieredEngine::open(fs.clone(), path, engine_options.clone())?;
         let merge_thread_count = settings.worker_count.div_ceil(2);
         Ok(Arc::new(engine.start_threads(&process.scheduler, merge_thread_count)?) as Arc<dyn Engine>)
     };
     loop {
-        let open = || open_node(&settings, Arc::new(OsFileSystem), &open_engine, rand::random());
+        let open = || open_node(&settings, fs.clone(), &open_engine, rand::random());
         let opened = retry_read_errors(&process, open)
             .with_context(|| format!("cannot open data_directory {:?}", settings.data_directory))?;
         match opened {
-            None => {
-                Disk::abandon_unreadable(Arc::new(OsFileSystem), directory, settings.node_id, rand::random())?
-            }
+            None => Disk::abandon_unreadable(fs.clone(), directory, settings.node_id, rand::random())?,
             Some(Opened::Joining(joiner)) => join_cluster(joiner, &process, &sockets.listener)?,
             Some(Opened::Member(node)) => {
                 create_reserve_file(directory)

@@ -7,7 +7,7 @@ use zonemeta_node::Disk;
 use zonemeta_storage::StorageError;
 
 use crate::lifecycle::process::{exit_with_error, restart_process};
-use crate::system::reserve_file::release_reserve_file;
+use crate::system::reserve_file::has_reserve_file;
 
 pub(crate) struct Terminator {
     disk: Mutex<Disk>,
@@ -29,16 +29,16 @@ impl Terminator {
     pub fn handle_storage_error(&self, error: StorageError) -> ! {
         match error {
             StorageError::Corruption(_) => self.abandon_disk(&error.to_string()),
-            _ if error.is_out_of_space() && self.release_reserve() => restart_process(),
+            _ if error.is_out_of_space() && self.has_reserve() => {
+                tracing::error!(%error, "the disk is full; restarting with the space of the reserve file");
+                restart_process()
+            }
             _ => exit_with_error(error.into()),
         }
     }
 
-    /// Returns whether the reserve file existed. If so, other callers block until the process is replaced.
-    fn release_reserve(&self) -> bool {
-        let disk = self.disk.lock().unwrap();
-        let is_released = disk.get_disk_directory().parent().is_some_and(release_reserve_file);
-        is_released.then(|| std::mem::forget(disk)).is_some()
+    fn has_reserve(&self) -> bool {
+        self.disk.lock().unwrap().get_disk_directory().parent().is_some_and(has_reserve_file)
     }
 
     /// Stops the other threads, abandons the disk's contents and restarts the node, which then rejoins.
