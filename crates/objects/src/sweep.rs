@@ -3,7 +3,7 @@
 //! Outcome rows are ordered by key, not by time, so a pass reads them all. It is paced by the rate at which
 //! they are written, and does not start while few can have expired.
 
-use zonemeta_protocol::{Position, PositionRange, STRIPE_PREFIX_BYTES, get_uuid_time_ms};
+use zonemeta_protocol::{DiskFullness, Position, PositionRange, STRIPE_PREFIX_BYTES, get_uuid_time_ms};
 use zonemeta_replication::MachineContext;
 use zonemeta_storage::{RowReader, ScanEnd, ScanStep, StorageError, StorageResult};
 
@@ -17,6 +17,8 @@ use crate::tombstones::is_tombstone_key;
 const SCANNED_ROWS_PER_WRITTEN_ROW: usize = 4;
 /// Lets a pass finish after writes have stopped.
 const SCANNED_ROWS_PER_TICK: usize = 256;
+/// Replaces that while a voter's disk refuses puts, which then cannot pace the pass that frees their space.
+const FULL_DISK_SCANNED_ROWS_PER_TICK: usize = 16_384;
 const MAX_ROWS_PER_JOB: usize = 512;
 /// What a job costs at least, in rows, when tombstones end its scan early.
 const MIN_ROWS_PER_JOB: usize = 32;
@@ -113,7 +115,10 @@ impl ObjectMachine {
         }
         let applied = self.pipeline.get_applied_sequence();
         if let Some(pass) = self.sweep.pass.as_mut().filter(|pass| pass.start_sequence <= applied) {
-            pass.raise_budget(SCANNED_ROWS_PER_TICK);
+            pass.raise_budget(match context.disk_fullness {
+                DiskFullness::Available => SCANNED_ROWS_PER_TICK,
+                DiskFullness::Full | DiskFullness::Exhausted => FULL_DISK_SCANNED_ROWS_PER_TICK,
+            });
             pass.start_step(context, horizon_ms);
         }
     }

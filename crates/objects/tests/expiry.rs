@@ -133,6 +133,24 @@ fn sweep_keeps_up_with_the_write_rate() {
 }
 
 #[test]
+fn purge_expired_outcomes_within_seconds_while_a_disk_is_full() {
+    let mut shard = Shard::new();
+    for index in 0..30_000 {
+        let uuid = shard.generate_uuid();
+        shard.submit_request(build_delete(&index.to_string(), uuid));
+    }
+    shard.run_until_idle();
+    shard.responses.clear();
+    shard.disk_fullness = zonemeta_protocol::DiskFullness::Full;
+    shard.advance_time(RETENTION_MS - 10_000);
+    shard.run_ticks(5);
+    assert_eq!(shard.list_rows(OUTCOME_FAMILY).len(), 30_000);
+    shard.advance_time(RETENTION_MS / 4);
+    shard.run_ticks(5);
+    assert_eq!(shard.list_rows(OUTCOME_FAMILY).len(), 0);
+}
+
+#[test]
 fn idle_shard_proposes_once_a_minute_and_reads_nothing() {
     let mut shard = Shard::new();
     shard.put_object("key", &[]);
