@@ -20,7 +20,16 @@ good some that fit. A hard stop at the level of puts was rejected too: a wiped n
 **Result.** In one run, the node caught up within 10 s, and none of 150 writes was refused.
 
 **Cost.** A nearly full disk takes a full copy for over 16 MiB of changes. A disk that is too small for its replica still refuses puts during
-one attempt per hour, and during every attempt while another voter is down.
+one attempt per hour.
 
 **Tests.** `erase_the_old_rows_for_changes_that_would_take_the_space_of_puts`, `back_off_while_a_snapshot_does_not_fit`,
 `report_a_nearly_full_disk_and_free_a_discarded_staging_without_a_flush`. `keep_the_old_rows_beside_changes_while_only_the_sender_is_live` guards the condition.
+
+## While another voter is down
+
+Every attempt then filled the disk, 2 s apart. The receiver now records how much remained when the failed attempt first reached the level of puts. A later
+attempt stops there unless less remains, as it does once space is freed or a concurrent snapshot has ended.
+`leave_the_space_of_puts_to_them_after_a_needed_snapshot_has_not_fitted` measures 83 KB of chunks, and 224 KB without that.
+
+**Still open.** The first attempt, and one per hour, still refuse puts. Only an attempt shows that an upper estimate does not fit, so stopping it would be the hard stop
+that was rejected above. The expected failure is `known_issue_take_the_space_of_puts_in_the_first_attempt_of_a_snapshot_that_does_not_fit`.

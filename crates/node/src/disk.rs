@@ -2,7 +2,7 @@
 //!
 //! The log and the engine live in a subdirectory named after the disk ID. Abandoning a damaged disk is
 //! therefore one atomic write of a new ID, after which the node is a node with an empty disk. The suspect
-//! data stays until every replica has been rebuilt.
+//! data stays until every replica has been rebuilt, or can be and needs its space.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -256,7 +256,7 @@ impl Disk {
 
     pub(crate) fn remove_abandoned_directories(&self) -> StorageResult<()> {
         for path in self.list_abandoned_directories()? {
-            tracing::info!(path = %path.display(), "every replica is rebuilt; removing the abandoned data");
+            tracing::info!(path = %path.display(), "removing the abandoned data; every replica is rebuilt or has two intact sources");
             self.fs.remove_directory(&path)?;
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! Damaged blocks, full disks and large records.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -224,6 +225,55 @@ fn serve_reads_restart_and_regain_space_on_full_disks() {
         wait_until(|| client.put_object(&bucket, &key, content.clone()).check_success());
     }
     cluster.wait_until_replicated();
+}
+
+/// Appends to a file in each of `directories` until its disk is full.
+fn fill_disks(directories: &[PathBuf]) {
+    for directory in directories {
+        let mut file = fs::File::options().append(true).create(true).open(directory.join("filler")).unwrap();
+        while file.write_all(&[1; 64 << 10]).is_ok() {}
+    }
+}
+
+#[test]
+fn restart_and_serve_reads_while_another_program_keeps_filling_the_disks() {
+    let directory = tempfile::tempdir().unwrap();
+    let Some(disks) = SmallDisks::mount_in(directory.path(), 3) else {
+        return eprintln!("skipped: mounting a tmpfs needs root");
+    };
+    let (mut cluster, disks) = (DevCluster::start_in_directory(directory, 3), disks);
+    let client = cluster.connect_http(0);
+    let bucket = client.create_bucket();
+    let version = client.put_object(&bucket, "key", json!({})).expect_version();
+    for _ in 0..3 {
+        restart_nodes(&mut cluster, |_, _| fill_disks(&disks.0));
+        wait_until(|| {
+            fill_disks(&disks.0);
+            let client = cluster.connect_http(0);
+            client.send_request("GET", "/health", &[], b"")?.check_success()?;
+            client.get_object(&bucket, "key").check_success()
+        });
+        assert_eq!(cluster.connect_http(0).get_object(&bucket, "key").expect_version(), version);
+    }
+}
+
+#[test]
+fn rebuild_an_abandoned_disk_whose_data_leaves_no_space_for_a_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    let Some(_disks) = SmallDisks::mount_in(directory.path(), 3) else {
+        return eprintln!("skipped: mounting a tmpfs needs root");
+    };
+    let mut cluster = DevCluster::start_in_directory(directory, 3);
+    let (client, content) = (cluster.connect_http(0), generate_content());
+    let bucket = client.create_bucket();
+    let put_key = |index: usize| client.put_object(&bucket, &format!("key-{index}"), content.clone());
+    (0..2600).for_each(|index| _ = wait_until(|| put_key(index).check_success()));
+    cluster.kill_node(2);
+    flip_bit(&cluster.nodes[2].data_dir.join("identity"), |_| 0);
+    cluster.restart_node(2);
+    wait_until_ready(&cluster);
+    wait_until(|| put_key(2600).check_success());
+    cluster.run_cli(&["admin", "verify"]).expect_success();
 }
 
 /// Each zone has room for about 6,000 records, and repair would add half of the data to each surviving one.

@@ -2,11 +2,12 @@
 //!
 //! Its disk and its map may both omit shards in which it should vote. It therefore stays unready, across restarts, and
 //! keeps the data of abandoned disks, until every worker has all replicas of one map that the controller has confirmed.
+//! If that data leaves too little space, it is removed as soon as two other voters have the rows of each missing replica.
 
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use zonemeta_protocol::ShardDescriptor;
+use zonemeta_protocol::{DiskFullness, ShardDescriptor};
 use zonemeta_storage::StorageResult;
 
 use super::{NodeContext, Worker};
@@ -28,11 +29,20 @@ struct Progress {
     confirmed_version: Option<u64>,
     /// By worker, as of its latest tick: the version of its map, if it has all replicas of that map.
     complete_versions: Vec<Option<u64>>,
+    /// Likewise, if each replica that it lacks has two intact sources.
+    replaceable_versions: Vec<Option<u64>>,
+    /// Whether the abandoned data has to go before the rebuild ends.
+    removes_abandoned_data: bool,
 }
 
 impl Progress {
     fn new(worker_count: usize) -> Progress {
-        Progress { confirmed_version: None, complete_versions: vec![None; worker_count] }
+        Progress {
+            confirmed_version: None,
+            complete_versions: vec![None; worker_count],
+            replaceable_versions: vec![None; worker_count],
+            removes_abandoned_data: false,
+        }
     }
 }
 
@@ -60,9 +70,10 @@ impl NodeContext {
     /// Blocks.
     fn store_rebuild_state(&self) -> StorageResult<()> {
         let _guard = self.rebuild.marker_lock.lock().expect("a panic aborts the process");
-        let is_running = self.rebuild.is_running();
-        self.disk.store_rebuild_marker(is_running)?;
-        if is_running { Ok(()) } else { self.disk.remove_abandoned_directories() }
+        let removes_data =
+            self.rebuild.lock_progress().as_ref().map(|progress| progress.removes_abandoned_data);
+        self.disk.store_rebuild_marker(removes_data.is_some())?;
+        if removes_data.unwrap_or(true) { self.disk.remove_abandoned_directories() } else { Ok(()) }
     }
 }
 
@@ -106,16 +117,38 @@ impl Worker {
         let mut guard = self.node.rebuild.lock_progress();
         let Some(progress) = &mut *guard else { return };
         let version = self.context.map.version;
-        let is_complete = progress.confirmed_version.is_some_and(|confirmed| confirmed <= version)
+        let is_decidable = progress.confirmed_version.is_some_and(|confirmed| confirmed <= version)
+            && self.damage.span_count == 0;
+        let is_complete = is_decidable
             && self.readiness.has_all_voters
-            && self.damage.span_count == 0
             && self.iter_mapped_groups().all(|group| self.is_rebuilt(group));
         progress.complete_versions[self.index] = is_complete.then_some(version);
-        if progress.complete_versions.iter().all(|&other| other == Some(version)) {
+        progress.replaceable_versions[self.index] =
+            (is_decidable && self.are_missing_replicas_replaceable()).then_some(version);
+        let is_unanimous = |versions: &[Option<u64>]| versions.iter().all(|&other| other == Some(version));
+        if is_unanimous(&progress.complete_versions) {
             *guard = None;
-            drop(guard);
-            self.submit_rebuild_state();
+        } else if !progress.removes_abandoned_data
+            && self.context.view.disk.fullness != DiskFullness::Available
+            && is_unanimous(&progress.replaceable_versions)
+        {
+            progress.removes_abandoned_data = true;
+        } else {
+            return;
         }
+        drop(guard);
+        self.submit_rebuild_state();
+    }
+
+    fn are_missing_replicas_replaceable(&self) -> bool {
+        let has_sources = |group: &ShardDescriptor| {
+            self.shards.get(&group.id).is_some_and(|shard| {
+                // A shorter range has a child that the map lacks.
+                shard.replica.get_descriptor().range == group.range
+                    && shard.replica.has_two_intact_sources(&self.context)
+            })
+        };
+        self.iter_mapped_groups().all(|group| self.is_rebuilt(group) || has_sources(group))
     }
 
     fn is_rebuilt(&self, group: &ShardDescriptor) -> bool {

@@ -260,3 +260,40 @@ fn back_off_while_a_snapshot_does_not_fit() {
     cluster.wait_until("the node has caught up", |cluster| cluster.has_record(third, "key-399"));
     cluster.assert_recovery();
 }
+
+/// Returns the bytes of the chunks that are sent in the next `duration`.
+fn measure_chunk_bytes(cluster: &mut Cluster, duration: Duration) -> usize {
+    let rule = cluster.network.copy_packets(|header| header.kind == Kind::SnapshotChunk);
+    cluster.run_for(duration);
+    let size_bytes = cluster.network.get_packets(rule).iter().map(|packet| packet.bytes.len()).sum();
+    cluster.network.remove_rule(rule);
+    size_bytes
+}
+
+#[test]
+fn leave_the_space_of_puts_to_them_after_a_needed_snapshot_has_not_fitted() {
+    let (mut cluster, [_, second, third]) =
+        restart_with_staging_space(StagingSpace { nearly_full_bytes: 1 << 10, max_bytes: 16 << 10 });
+    cluster[second].power_off();
+    cluster.run_for(10 * SECOND);
+    let size_bytes = measure_chunk_bytes(&mut cluster, 20 * SECOND);
+    // Ten attempts that each fill the disk send over 200 KiB.
+    assert!(size_bytes < 140 << 10, "the chunks have {size_bytes} bytes");
+    let staging_space = Some(StagingSpace { nearly_full_bytes: 12 << 10, max_bytes: 1 << 20 });
+    cluster[third].disk.set_engine_faults(EngineFaults { staging_space, ..Default::default() });
+    cluster.wait_until("the node has caught up", |cluster| cluster.has_record(third, "key-399"));
+}
+
+#[test]
+#[should_panic(expected = "the first attempt has filled the disk")]
+fn known_issue_take_the_space_of_puts_in_the_first_attempt_of_a_snapshot_that_does_not_fit() {
+    const MAX_BYTES: usize = 16 << 10;
+    let (mut cluster, [_, second, _]) =
+        restart_with_staging_space(StagingSpace { nearly_full_bytes: 1 << 10, max_bytes: MAX_BYTES as u64 });
+    cluster[second].power_off();
+    let size_bytes = measure_chunk_bytes(&mut cluster, 2 * SECOND);
+    assert!(
+        size_bytes < MAX_BYTES,
+        "the first attempt has filled the disk with chunks of {size_bytes} bytes"
+    );
+}

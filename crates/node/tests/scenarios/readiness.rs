@@ -9,6 +9,9 @@ use zonemeta_storage::FileSystem;
 use crate::harness::*;
 use crate::moves::{move_to_new_node, start_move};
 
+/// Below the free space that puts need with the default settings.
+const FULL_DISK_BYTES: u64 = 32 << 20;
+
 fn count_disk_directories(cluster: &Cluster, node_id: NodeId) -> usize {
     let names = cluster[node_id].disk.fs.list_directory("/data".as_ref()).unwrap();
     names.iter().filter(|name| name.starts_with("disk-")).count()
@@ -43,6 +46,51 @@ fn keep_abandoned_data_until_replicas_of_confirmed_map_are_rebuilt() {
     finish_rebuild(&mut cluster, added);
     cluster
         .wait_until("the abandoned data is removed", |cluster| count_disk_directories(cluster, added) == 1);
+}
+
+/// The third node abandons its disk, and receives no chunk of `SHARD`.
+fn start_stalled_rebuild() -> (Cluster, [NodeId; 3]) {
+    let (mut cluster, nodes @ [.., third]) = Cluster::start_with(0, |settings| {
+        force_snapshots(settings);
+        settings.worker_count = 2;
+    });
+    cluster.put_values(SHARD, 30, 1);
+    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    cluster[third].get_node().unwrap().disk.abandon().unwrap();
+    cluster[third].cycle_power();
+    assert_unready(&mut cluster, third);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(count_disk_directories(&cluster, third), 2);
+    (cluster, nodes)
+}
+
+#[test]
+fn remove_abandoned_data_that_leaves_no_space_for_the_rebuild() {
+    let (mut cluster, [.., third]) = start_stalled_rebuild();
+    cluster[third].disk.fs.set_capacity(FULL_DISK_BYTES);
+    cluster
+        .wait_until("the abandoned data is removed", |cluster| count_disk_directories(cluster, third) == 1);
+    cluster[third].cycle_power();
+    assert_unready(&mut cluster, third);
+    finish_rebuild(&mut cluster, third);
+    cluster.assert_acknowledged_values();
+}
+
+#[test]
+fn keep_abandoned_data_on_a_full_disk_while_another_voter_is_down_or_empty() {
+    for is_wiped in [false, true] {
+        let (mut cluster, [_, second, third]) = start_stalled_rebuild();
+        if is_wiped {
+            cluster[second].wipe_disk();
+        } else {
+            cluster[second].power_off();
+        }
+        cluster.run_for(SECOND);
+        cluster[third].disk.fs.set_capacity(FULL_DISK_BYTES);
+        cluster.assert_throughout(10 * SECOND, "the abandoned data exists", |cluster| {
+            count_disk_directories(cluster, third) == 2
+        });
+    }
 }
 
 #[test]

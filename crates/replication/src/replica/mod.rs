@@ -109,6 +109,8 @@ pub struct Replica {
     leadership: Option<Leadership>,
     snapshot_receiver: Option<SnapshotReceiver>,
     snapshot_failures: snapshot_space::SnapshotFailures,
+    /// Also one that was refused.
+    latest_offer: Option<Box<crate::snapshot::SnapshotOffer>>,
     /// While the leader paces this replica, the size of the entries that it has not acknowledged yet.
     catch_up_bytes: Option<usize>,
     /// Every replica has the entries up to this index, so none will ask for them.
@@ -142,6 +144,7 @@ impl Replica {
             leadership: None,
             snapshot_receiver: None,
             snapshot_failures: Default::default(),
+            latest_offer: None,
             catch_up_bytes: None,
             replicated_index: 0,
             verification: None,

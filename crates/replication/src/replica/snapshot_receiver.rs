@@ -39,6 +39,7 @@ impl Replica {
             self.send_body(context, leader, Body::SnapshotEnd { snapshot_id });
             return Ok(());
         }
+        self.latest_offer = Some(Box::new(offer.clone()));
         let staged_entry = self.find_staged_entry(context);
         if self.commit_offered_entries(&offer)
             || offer.header.descriptor.range.end > self.header.descriptor.range.end
@@ -139,7 +140,7 @@ impl Replica {
         let receiver = self.snapshot_receiver.take_if(|receiver| receiver.session_id == session_id);
         let Some(mut receiver) = receiver else { return };
         if staging.is_none() {
-            self.handle_rejected_chunk(context);
+            self.handle_rejected_chunk(context, &receiver);
         }
         // Another leader may have sent entries since the offer.
         let is_usable = self.needs_snapshot(&receiver.offer) && !self.commit_offered_entries(&receiver.offer);

@@ -184,9 +184,11 @@ impl Replica {
             children: self.history.splits.iter().map(|(_, child)| child.clone()).collect(),
             round_count,
             sent_count: 0,
-            are_others_complete: self.header.membership.iter_voters().all(|voter| {
-                [to, self.header.replica_id].contains(&voter.id) || self.is_known_complete(voter.id)
-            }),
+            // A node does not report damage that no voter can repair.
+            are_others_complete: self.count_lost_spans() == 0
+                && self.header.membership.iter_voters().all(|voter| {
+                    [to, self.header.replica_id].contains(&voter.id) || self.is_known_complete(voter.id)
+                }),
         }
     }
 

@@ -30,6 +30,15 @@ pub(super) struct SnapshotFailures {
     failed_at: MonotonicTime,
     /// When the engine last rejected a chunk.
     exhausted_at: Option<MonotonicTime>,
+    /// The `SnapshotReceiver::excess_bytes` of that attempt.
+    exhausted_excess_bytes: Option<u64>,
+}
+
+impl SnapshotFailures {
+    /// Whether `receiver` needs at least as much of the space of puts as the attempt that did not fit.
+    fn is_repeated_by(&self, receiver: &SnapshotReceiver) -> bool {
+        self.exhausted_excess_bytes.is_some_and(|size_bytes| receiver.excess_bytes >= Some(size_bytes))
+    }
 }
 
 /// Iterates over the live voters other than the receiver of `offer`.
@@ -40,19 +49,34 @@ fn iter_other_voters<'a>(
     offer.header.membership.iter_voters().filter_map(|voter| Replica::find_live_member(context, voter))
 }
 
+/// A node with damaged rows reports that it is repairing.
+fn count_intact_voters(context: &ReplicaContext, offer: &SnapshotOffer) -> usize {
+    iter_other_voters(context, offer).filter(|peer| !peer.disk.is_repairing).count()
+}
+
 fn is_receiver_needed(context: &ReplicaContext, offer: &SnapshotOffer) -> bool {
     !offer.are_others_complete || iter_other_voters(context, offer).count() < 2
 }
 
 impl Replica {
+    /// Whether two other voters are live and have all rows, by the current leader's latest offer of a snapshot.
+    pub fn has_two_intact_sources(&self, context: &ReplicaContext) -> bool {
+        self.latest_offer.as_deref().is_some_and(|offer| {
+            offer.term == self.raft.get_term()
+                && offer.are_others_complete
+                && count_intact_voters(context, offer) >= 2
+        })
+    }
+
     pub(super) fn is_snapshot_postponed(&self, context: &ReplicaContext, offer: &SnapshotOffer) -> bool {
         let SnapshotFailures { count, failed_at, .. } = self.snapshot_failures;
         let max_exponent = if is_receiver_needed(context, offer) { 0 } else { MAX_BACKOFF_EXPONENT };
         count > 0 && context.now.monotonic < failed_at + MIN_BACKOFF * (1 << (count - 1).min(max_exponent))
     }
 
-    pub(super) fn handle_rejected_chunk(&mut self, context: &ReplicaContext) {
+    pub(super) fn handle_rejected_chunk(&mut self, context: &ReplicaContext, receiver: &SnapshotReceiver) {
         self.snapshot_failures.exhausted_at = Some(context.now.monotonic);
+        self.snapshot_failures.exhausted_excess_bytes = receiver.excess_bytes;
         self.postpone_snapshot(context);
     }
 
@@ -96,7 +120,8 @@ impl Replica {
             .exhausted_at
             .is_some_and(|time| context.now.monotonic - time < EXHAUSTION_INTERVAL)
             && last_spare_bytes.is_some_and(|spare_bytes| spare_bytes < remaining_bytes)
-            && !is_receiver_needed(context, &receiver.offer)
+            && (!is_receiver_needed(context, &receiver.offer)
+                || self.snapshot_failures.is_repeated_by(receiver))
         {
             self.postpone_snapshot(context);
         }
@@ -105,8 +130,7 @@ impl Replica {
 
     fn may_erase_rows(&self, context: &ReplicaContext, receiver: &SnapshotReceiver) -> bool {
         let offer = &receiver.offer;
-        // A node with damaged rows reports that it is repairing.
-        let intact_count = iter_other_voters(context, offer).filter(|peer| !peer.disk.is_repairing).count();
+        let intact_count = count_intact_voters(context, offer);
         let is_replaceable = match receiver.is_full_copy {
             Some(true) => intact_count >= 1,
             // These chunks build on the rows, which may include some that a sender can no longer read. A few changes,

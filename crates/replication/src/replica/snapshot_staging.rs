@@ -46,6 +46,8 @@ pub(super) struct SnapshotReceiver {
     pub is_full_copy: Option<bool>,
     /// From [`RowStaging::find_last_spare_bytes`].
     pub last_spare_bytes: Option<u64>,
+    /// The estimate of the remaining chunks when the disk was first nearly full.
+    pub excess_bytes: Option<u64>,
     replica_id: ReplicaId,
     staged_bases: Vec<RangeBase>,
     row_state: Option<RowState>,
@@ -79,6 +81,7 @@ impl SnapshotReceiver {
             is_installing: false,
             is_full_copy: None,
             last_spare_bytes: None,
+            excess_bytes: None,
             replica_id: progress.replica_id,
             staged_bases: progress.bases,
             row_state,
@@ -134,6 +137,7 @@ impl SnapshotReceiver {
     pub fn handle_chunks_staged(&mut self, context: &mut ReplicaContext, staging: Box<dyn RowStaging>) {
         let size_bytes = self.received_bytes - std::mem::replace(&mut self.staged_bytes, self.received_bytes);
         self.last_spare_bytes = staging.find_last_spare_bytes();
+        self.excess_bytes = self.excess_bytes.or(self.last_spare_bytes.and(self.remaining_bytes));
         (self.staging, self.staged_count) = (Some(staging), self.next_number);
         self.queue_acknowledgement(context, size_bytes as usize);
         self.start_job(context);
