@@ -32,6 +32,8 @@ pub struct ProbeReport {
     pub peer_id: NodeId,
     /// The age of the oldest, beyond what the round trip of heartbeats explains.
     pub delay: Duration,
+    /// The consecutive responses that took longer than the interval between probes, beyond that round trip.
+    pub late_count: u8,
     /// Whether no response at all arrives, so that the peer counts as down.
     pub is_unreachable: bool,
 }
@@ -42,6 +44,13 @@ struct ProbedPeer {
     /// Of the oldest probe after the latest that has a response.
     unanswered_tick: Option<u64>,
     response_tick: u64,
+    round_trip: Duration,
+    late_count: u8,
+}
+
+/// Returns the part of `tick_count` that the round trip of heartbeats does not explain.
+fn compute_delay(tick_count: u64, round_trip: Duration) -> Duration {
+    (HEARTBEAT_INTERVAL * tick_count as u32).saturating_sub(4 * round_trip)
 }
 
 #[derive(Default)]
@@ -62,6 +71,8 @@ impl Prober {
             sent_tick: tick,
             unanswered_tick: previous.and_then(|previous| previous.unanswered_tick).or(Some(tick)),
             response_tick: previous.map_or(tick, |previous| previous.response_tick),
+            round_trip: peer.round_trip,
+            late_count: previous.map_or(0, |previous| previous.late_count),
         };
         self.peers.insert(peer.node_id, probed);
         Some(Probe { worker_index, nonce, tick, is_response: false })
@@ -77,6 +88,10 @@ impl Prober {
         {
             peer.response_tick = self.tick;
             peer.unanswered_tick = (probe.tick < peer.sent_tick).then(|| probe.tick + TICKS_PER_PROBE);
+            let delay = compute_delay(self.tick.saturating_sub(probe.tick), peer.round_trip);
+            let is_late =
+                peer.unanswered_tick.is_some() && delay >= HEARTBEAT_INTERVAL * TICKS_PER_PROBE as u32;
+            peer.late_count = if is_late { peer.late_count.saturating_add(1) } else { 0 };
         }
         None
     }
@@ -92,18 +107,48 @@ impl Prober {
         self.peers.retain(|&peer_id, probed| {
             let peer = view.find_peer(peer_id).filter(is_heard);
             let Some(peer) = peer.filter(|peer| peer.incarnation == probed.incarnation) else { return false };
-            let measure_delay = |tick: u64| {
-                (HEARTBEAT_INTERVAL * self.tick.saturating_sub(tick) as u32)
-                    .saturating_sub(4 * peer.round_trip)
-            };
+            let measure_delay = |tick: u64| compute_delay(self.tick.saturating_sub(tick), peer.round_trip);
             reports.extend(probed.unanswered_tick.map(|tick| ProbeReport {
                 peer_id,
                 delay: measure_delay(tick),
+                late_count: probed.late_count,
                 is_unreachable: has_alternative
                     && measure_delay(tick.max(probed.response_tick)) >= RESPONSE_TIMEOUT,
             }));
             true
         });
         reports
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the highest `late_count` in 5 s. A probe is answered at the first tick for which `is_answered` holds with its age.
+    fn measure_late_count(round_trip_ms: u64, is_answered: impl Fn(u64, u64) -> bool) -> u8 {
+        let (now, round_trip) = (MonotonicTime::default(), Duration::from_millis(round_trip_ms));
+        let peer = PeerView { round_trip, ..PeerView::default() };
+        let (mut prober, mut pending, mut late_count) = (Prober::default(), Vec::new(), 0);
+        let view = LivenessView { peers: vec![peer.clone()], ..LivenessView::default() };
+        for tick in 1..=100 {
+            late_count = prober
+                .handle_tick(now, &view)
+                .iter()
+                .map(|report| report.late_count)
+                .fold(late_count, u8::max);
+            pending.extend(prober.take_due_probe(&peer, 0, 0));
+            for probe in pending.extract_if(.., |probe| is_answered(tick, tick - probe.tick)) {
+                prober.handle_probe(peer.node_id, Probe { is_response: true, ..probe }, 0);
+            }
+        }
+        late_count
+    }
+
+    #[test]
+    fn count_late_responses_of_standing_queue_but_not_of_pause_or_distance() {
+        assert_eq!(measure_late_count(0, |_, age| age >= 14), 9);
+        assert_eq!(measure_late_count(0, |tick, _| !(21..49).contains(&tick)), 0);
+        assert_eq!(measure_late_count(600, |_, age| age >= 14), 0);
     }
 }

@@ -191,7 +191,10 @@ impl Peer {
         } else {
             self.disconnected_workers.remove(&worker_index);
         }
-        let gap_count = report.map_or(0, |report| report.delay.div_duration_f64(PROBE_DELAY_PER_GAP) as u8);
+        // A standing queue can stay below the delay that rules out a pause.
+        let gap_count = report.map_or(0, |report| {
+            report.late_count.max(report.delay.div_duration_f64(PROBE_DELAY_PER_GAP) as u8)
+        });
         // Without the upper bound, a lasting delay would not renew a higher peak.
         let gap_count = gap_count.min(LOSSY_GAP_COUNT);
         if gap_count >= self.probe_gaps.0 || self.probe_gaps.1 <= now {

@@ -213,3 +213,42 @@ fn elect_nobody_when_one_of_two_survivors_pauses() {
     pause_repeatedly(&mut cluster, first);
     assert_eq!(cluster.list_served_terms(), terms);
 }
+
+/// Delays the workers' frames to `node_ids` by 0.8 to 0.9 s for 5 s, while every shard takes writes.
+fn queue_frames(cluster: &mut Cluster, node_ids: &[NodeId]) {
+    let mut rules = std::collections::VecDeque::new();
+    for value in 0..50 {
+        let (node_ids, start, interval) = (node_ids.to_vec(), cluster.time, 100 * MILLISECOND);
+        rules.push_back(cluster.network.hold_packets(move |header| {
+            node_ids.contains(&header.to)
+                && !matches!(header.kind, Kind::NodeHeartbeat | Kind::Keepalive)
+                && (start + STEP..=start + interval).contains(&header.sent_at)
+        }));
+        for shard in &cluster.get_map().shards {
+            cluster.submit_put(shard.nodes[0], shard.id, "pending", value);
+        }
+        cluster.run_for(interval);
+        if let Some(rule) = rules.pop_front_if(|_| value >= 8)
+            && !cluster.network.get_packets(rule).is_empty()
+        {
+            cluster.network.release_packets(rule);
+        }
+    }
+}
+
+#[test]
+fn move_leaders_from_node_behind_standing_queue() {
+    let (mut cluster, [leader, ..]) = Cluster::start();
+    queue_frames(&mut cluster, &[leader]);
+    assert!(cluster.find_leader(SHARD).is_some_and(|node_id| node_id != leader));
+}
+
+#[test]
+fn move_no_leader_while_every_node_is_behind_standing_queue() {
+    let (mut cluster, nodes) = Cluster::start();
+    let terms = cluster.list_served_terms();
+    queue_frames(&mut cluster, &nodes);
+    cluster.network.remove_all_rules();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.list_served_terms(), terms);
+}
