@@ -17,6 +17,7 @@ use super::{ChildReplica, Replica};
 use crate::log_record::EntryId;
 use crate::membership::{Member, Membership, Role};
 use crate::message::Body;
+use crate::quorum::QuorumRule;
 use crate::replica_rows::{AppliedState, INITIAL_ENTRY, ReplicaHeader};
 use crate::{ReplicaContext, row_keys};
 
@@ -54,10 +55,15 @@ impl Replica {
             replica_id: voter.id.0,
         };
         let list_voters = |excluded| membership.iter_half(excluded).map(identify_voter).collect();
-        let standby_rules = membership
-            .iter_quorum_rules()
-            .filter(|_| membership.are_standbys_voting())
-            .map(|rule| rule.iter_votes().map(|vote| vote.map(identify_voter).collect()).collect());
+        // Without the absent voter, the majority of the shared vote is both standbys.
+        let is_counted = |rule: QuorumRule, member: &Member| {
+            !(self.raft.needs_both_standbys() && rule.is_absent(member.id))
+        };
+        let standby_rules =
+            membership.iter_quorum_rules().filter(|_| membership.are_standbys_voting()).map(|rule| {
+                let votes = rule.iter_votes().map(|vote| vote.filter(move |member| is_counted(rule, member)));
+                votes.map(|vote| vote.map(identify_voter).collect()).collect()
+            });
         ReplicaInspection {
             replica_id: self.header.replica_id.0,
             descriptor: self.header.descriptor.clone(),

@@ -10,7 +10,9 @@ use zonemeta_storage::memory::MemoryEngine;
 
 use super::Replica;
 use crate::log_record::{EntryId, StoredEntry};
+use crate::membership::MembershipChange;
 use crate::message::Body;
+use crate::quorum::StandbyPhase;
 use crate::replica_rows::INITIAL_ENTRY;
 use crate::rollback::{LocalVoter, RollbackMessage};
 use crate::snapshot::{SnapshotChunk, SnapshotOffer};
@@ -160,4 +162,18 @@ fn survey_again_when_a_leader_has_replaced_the_entry_that_set_the_bound() {
     assert!(!deliver_answer(&mut context, 3, &[2]));
     context.now.monotonic = context.now.monotonic + Duration::from_secs(5);
     assert!(deliver_answer(&mut context, 1, &[2]));
+}
+
+#[test]
+fn report_both_standbys_as_needed_by_the_absent_voter_before_version_6() {
+    for (cluster_version, expected_count) in [(5, 2), (6, 3)] {
+        let (mut replica, context) = start_voter(3, &[]);
+        let (absent, nodes) = (replica.get_replica_id(), [4, 5].map(|id| (NodeId(id), DiskId(id.into()))));
+        let membership = &mut replica.header.membership;
+        membership.apply_change(MembershipChange::AddStandbys { absent, nodes });
+        membership.apply_change(MembershipChange::SetStandbyPhase(StandbyPhase::Voting));
+        replica.raft.set_membership(membership);
+        replica.raft.cluster_version = cluster_version;
+        assert_eq!(replica.inspect_replica(&context).standby_rules[0][2].len(), expected_count);
+    }
 }
