@@ -20,7 +20,12 @@ pub async fn print_status(session: &Session, arguments: &StatusArguments) -> Res
     let status = session.client.get_status().await?;
     let mut sections = vec![format_nodes(&status)];
     let shards: Vec<&ShardStatus> = iter_groups(&status)
-        .filter(|shard| arguments.shards || shard.leader.is_none() || shard.voters.len() < VOTER_COUNT)
+        .filter(|shard| {
+            arguments.shards
+                || shard.leader.is_none()
+                || shard.voters.len() < VOTER_COUNT
+                || !shard.awaited_nodes.is_empty()
+        })
         .collect();
     if !shards.is_empty() {
         sections.push(format_shards(&shards));

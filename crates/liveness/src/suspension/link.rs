@@ -170,13 +170,13 @@ impl Link {
         node_ids
     }
 
-    /// Returns one responsive node per zone, or none at all without the third zone: the node then has no quorum
-    /// that a suspension could serve.
+    /// Returns one responsive node per zone, or none at all with only one of the link's zones: the node then has no
+    /// quorum that a suspension could serve. With both, it can have one with standbys.
     fn choose_arbiters(&self, now: MonotonicTime, map: &ClusterMap) -> Vec<NodeId> {
         let find_zone = |node_id| map.find_node(node_id).map(|node| node.zone.as_str());
         let arbiters = self.list_responsive_nodes(now, map);
         let link_zones = [self.suspension.key.node_id, self.suspension.key.peer_id].map(find_zone);
-        if arbiters.keys().all(|&zone| link_zones.contains(&Some(zone))) {
+        if arbiters.len() < 2 && arbiters.keys().all(|&zone| link_zones.contains(&Some(zone))) {
             return Vec::new();
         }
         arbiters.into_values().collect()

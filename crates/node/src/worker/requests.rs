@@ -105,7 +105,7 @@ impl Worker {
             }
             RequestBody::GetReplicas { .. } => Ok(Reply::Replicas {
                 worker_count: self.node.settings.worker_count as u32,
-                replicas: self.list_replicas(self.context.now),
+                replicas: [self.list_replicas(self.context.now), self.list_waiting_replicas()].concat(),
                 peers: Box::new(self.observe_peers()),
             }),
         };

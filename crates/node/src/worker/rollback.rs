@@ -1,12 +1,13 @@
 //! Runs the node's link suspensions and the surveys of the worker's replicas. Worker 0 stores the suspensions and
 //! exchanges the messages with arbiters.
 
+use std::collections::BTreeSet;
 use std::sync::MutexGuard;
 
 use zonemeta_liveness::{
     ArbitrationMessage, KEEPALIVE_INTERVAL, StoredSuspensions, SuspensionKey, Suspensions,
 };
-use zonemeta_protocol::{NodeId, Rejection, Reply, ShardId};
+use zonemeta_protocol::{NodeId, Rejection, ReplicaStatus, Reply, ShardDescriptor, ShardId};
 use zonemeta_replication::LogRecord;
 
 use super::{NodeContext, Worker};
@@ -121,6 +122,25 @@ impl Worker {
         }
         tracing::warn!(node_id = node_id.0, "an operator has waived the wait for a node");
         Ok(Reply::Done)
+    }
+
+    /// Returns a status for each replica that the map gives this worker and that does not exist yet, while a link waits
+    /// for arbiters that are down. No other status names those.
+    pub(super) fn list_waiting_replicas(&self) -> Vec<ReplicaStatus> {
+        let arbiters = self.context.rollback.suspensions.links.iter().flat_map(|link| &link.awaited_arbiters);
+        let awaited_nodes: BTreeSet<NodeId> =
+            arbiters.copied().filter(|&id| self.context.view.find_live_peer(id).is_none()).collect();
+        let groups = self
+            .iter_mapped_groups()
+            .filter(|group| !awaited_nodes.is_empty() && !self.shards.contains_key(&group.id));
+        let build_status = |group: &ShardDescriptor| ReplicaStatus {
+            shard_id: group.id,
+            descriptor: group.clone(),
+            voters: group.nodes.clone(),
+            awaited_nodes: awaited_nodes.iter().copied().collect(),
+            ..ReplicaStatus::default()
+        };
+        groups.map(build_status).collect()
     }
 
     pub(super) fn update_suspensions(&mut self) {

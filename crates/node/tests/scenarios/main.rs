@@ -40,4 +40,5 @@ mod standby_rollbacks;
 mod standbys;
 mod tails;
 mod upgrades;
+mod waits;
 mod writes;

@@ -145,16 +145,19 @@ impl Replica {
         }
     }
 
-    /// Returns the nodes without which this replica cannot form a quorum with another live voter.
+    /// Returns the nodes without which this replica cannot form a quorum with another live voter, or reach a live member.
     pub fn list_awaited_nodes(&self, context: &ReplicaContext) -> Vec<NodeId> {
         let checks = &context.rollback;
         let mut node_ids: Vec<NodeId> = checks.iter_awaited_nodes(self.get_key()).collect();
+        // A leader brings this replica to its bound, and reports the waits of its standbys.
+        let is_following = self.election.get_bound_leader().is_some();
         let bound = checks.find_bound(self.get_key()).filter(|&bound| !self.has_reached_bound(bound));
-        node_ids.extend(bound.map(|bound| bound.source));
+        node_ids.extend(bound.filter(|_| !is_following).map(|bound| bound.source));
         // Without a leader, the candidate may be a voter whose addition this replica has missed.
-        let is_leaderless = self.leadership.is_none() && self.election.get_bound_leader().is_none();
+        let is_leaderless = self.leadership.is_none() && !is_following;
         let membership = &self.header.membership;
         if membership.are_standbys_voting()
+            && !is_following
             && self.has_live_quorum(context)
             && !self.is_serving(context, context.now.monotonic)
         {
@@ -163,8 +166,10 @@ impl Replica {
             node_ids.extend(voters.map(|voter| voter.id.get_node_id()));
         }
         let links = checks.suspensions.links.iter().filter(|link| {
-            let mut voters = self.header.membership.iter_quorum_members();
-            is_leaderless || voters.any(|voter| voter.id.get_node_id() == link.suspension.key.peer_id)
+            let peer_id = link.suspension.key.peer_id;
+            is_leaderless
+                || self.header.descriptor.has_replica_on(peer_id)
+                || membership.iter_quorum_members().any(|member| member.id.get_node_id() == peer_id)
         });
         node_ids.extend(links.flat_map(|link| &link.awaited_arbiters));
         node_ids.extend(checks.fenced_shards.get(&self.get_shard_id()).into_iter().flatten());

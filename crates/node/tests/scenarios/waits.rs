@@ -1,0 +1,243 @@
+//! The waits of docs/guarantees.md. Each `known_issue_` test asserts a failover within 10 s, and is expected to fail, but
+//! only after the status has named the nodes and their waiver has ended the wait. journal/necessary-waits.md has the proofs.
+
+use zonemeta_protocol::{NodeId, Reply, RequestBody, ShardId};
+
+use crate::harness::*;
+use crate::moves::{start_move, wait_for_move};
+use crate::standbys::*;
+use crate::tails::start_with_incomplete_node;
+
+/// Returns the nodes of [`SHARD`], and a spare node in the zone of each.
+fn start_six_nodes() -> (Cluster, [NodeId; 3], [NodeId; 3]) {
+    let (mut cluster, nodes) = Cluster::start();
+    let spares = nodes.map(|node_id| cluster.add_node(node_id));
+    cluster.put_value(SHARD, LOWER_KEY, 1);
+    (cluster, nodes, spares)
+}
+
+fn power_off_nodes(cluster: &mut Cluster, node_ids: &[NodeId]) {
+    node_ids.iter().for_each(|&node_id| cluster[node_id].power_off());
+}
+
+/// Waives the nodes that the running nodes report for the shard, and returns them.
+#[track_caller]
+fn waive_awaited_nodes(cluster: &mut Cluster, shard_id: ShardId) -> Vec<NodeId> {
+    let mut running_ids = cluster.list_node_ids();
+    running_ids.retain(|&node_id| !cluster[node_id].is_stopped());
+    let mut awaited_ids = Vec::new();
+    for &node_id in &running_ids {
+        let reply = cluster.call_worker(node_id, RequestBody::GetReplicas { worker_index: 0 });
+        let Ok(Reply::Replicas { replicas, worker_count: 1, .. }) = reply else { panic!("{reply:?}") };
+        let replicas = replicas.into_iter().filter(|replica| replica.shard_id == shard_id);
+        awaited_ids.extend(replicas.flat_map(|replica| replica.awaited_nodes));
+    }
+    awaited_ids.sort();
+    awaited_ids.dedup();
+    for &node_id in &awaited_ids {
+        for &running_id in &running_ids {
+            assert_eq!(cluster.call_worker(running_id, RequestBody::WaiveNode { node_id }), Ok(Reply::Done));
+        }
+    }
+    awaited_ids
+}
+
+#[track_caller]
+fn assert_no_wait(cluster: &mut Cluster) {
+    cluster.run_for(10 * SECOND);
+    let is_waiting = cluster.find_leader(SHARD).is_none();
+    let awaited_ids = waive_awaited_nodes(cluster, SHARD);
+    cluster.put_value(SHARD, LOWER_KEY, 9);
+    cluster.assert_acknowledged_values();
+    assert!(!is_waiting, "the shard waited for its named nodes {awaited_ids:?}");
+}
+
+#[test]
+#[should_panic(expected = "the shard waited for its named nodes")]
+fn known_issue_wait_when_voter_restarts_just_after_zone_loss() {
+    let (mut cluster, [first, second, _], spares) = start_six_nodes();
+    power_off_nodes(&mut cluster, &[first, spares[0]]);
+    cluster.run_for(300 * MILLISECOND);
+    cluster[second].cycle_power();
+    assert_no_wait(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "the shard waited for its named nodes")]
+fn known_issue_wait_when_zone_is_lost_just_after_voter_stopped() {
+    let (mut cluster, [first, second, _], spares) = start_six_nodes();
+    cluster[second].power_off();
+    cluster.run_for(300 * MILLISECOND);
+    power_off_nodes(&mut cluster, &[first, spares[0]]);
+    cluster.run_for(5 * SECOND);
+    cluster[second].power_on();
+    assert_no_wait(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "the shard waited for its named nodes")]
+fn known_issue_wait_when_zone_is_lost_before_returning_voter_is_ready() {
+    let (mut cluster, [first, second, _], spares) = start_six_nodes();
+    cluster[second].power_off();
+    cluster.run_for(4 * SECOND);
+    cluster.network.hold_messages(SHARD, Kind::Rollback);
+    cluster[second].power_on();
+    cluster.run_for(SECOND);
+    power_off_nodes(&mut cluster, &[first, spares[0]]);
+    cluster.network.remove_all_rules();
+    assert_no_wait(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "the shard waited for its named nodes")]
+fn known_issue_wait_when_only_arbiter_fails_while_voter_is_down() {
+    let (mut cluster, [first, second, _]) = Cluster::start();
+    cluster[second].power_off();
+    cluster.run_for(4 * SECOND);
+    cluster[first].power_off();
+    cluster[second].power_on();
+    assert_no_wait(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "the shard waited for its named nodes")]
+fn known_issue_wait_when_only_arbiter_fails_as_partition_ends() {
+    let (mut cluster, [first, second, third]) = Cluster::start();
+    cluster.network.cut_link(second, third);
+    cluster.run_for(4 * SECOND);
+    cluster[first].power_off();
+    cluster.network.remove_all_rules();
+    assert_no_wait(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "the shard waited for its named nodes")]
+fn known_issue_wait_when_zone_is_lost_just_after_move_that_voter_missed() {
+    let (mut cluster, [first, second, third], spares) = start_six_nodes();
+    cluster[second].power_off();
+    cluster.run_for(4 * SECOND);
+    start_move(&mut cluster, SHARD, third, spares[2]);
+    cluster.wait_until("the target votes", |cluster| {
+        cluster.find_replica(first, SHARD).unwrap().voters.contains(&spares[2])
+    });
+    power_off_nodes(&mut cluster, &[third, spares[2]]);
+    cluster[second].power_on();
+    assert_no_wait(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "the shard waited for its named nodes")]
+fn known_issue_wait_when_arbiter_fails_as_voter_restarts_during_outage() {
+    let (mut cluster, [first, second, _], spares) = start_six_nodes();
+    power_off_nodes(&mut cluster, &[first, spares[0]]);
+    cluster.run_for(5 * SECOND);
+    cluster[spares[1]].power_off();
+    cluster[second].cycle_power();
+    assert_no_wait(&mut cluster);
+}
+
+#[test]
+#[should_panic(expected = "the shard waited for its named nodes")]
+fn known_issue_wait_for_zone_that_failed_last() {
+    let (mut cluster, [first, second, _], spares) = start_six_nodes();
+    for zone in [[first, spares[0]], [second, spares[1]]] {
+        power_off_nodes(&mut cluster, &zone);
+        cluster.run_for(5 * SECOND);
+    }
+    [first, spares[0]].into_iter().for_each(|node_id| cluster[node_id].power_on());
+    assert_no_wait(&mut cluster);
+}
+
+/// Returns once the leader has been the only live voter for 6 s.
+fn start_with_single_voter() -> Outage {
+    let mut outage = start_with_standbys(|settings| {
+        (settings.worker_count, settings.replication.standby_delay) = (1, 12 * SECOND)
+    });
+    outage.cluster[outage.follower].power_off();
+    outage.cluster.run_for(6 * SECOND);
+    outage.cluster.put_values(SHARD, 5, 2);
+    outage
+}
+
+#[test]
+#[should_panic(expected = "the shard waited for its named nodes")]
+fn known_issue_wait_when_needed_standby_restarts() {
+    let Outage { mut cluster, standbys, .. } = start_with_single_voter();
+    cluster[standbys[1]].cycle_power();
+    assert_no_wait(&mut cluster);
+}
+
+/// No waiver ends this wait. The snapshot does.
+#[test]
+#[should_panic(expected = "the shard waited for a snapshot")]
+fn known_issue_grant_no_tail_after_leader_restarts_without_third_voter() {
+    let (mut cluster, [leader, successor, third]) = start_with_incomplete_node();
+    let delay = cluster.network.isolate_replica(SHARD, third);
+    cluster[successor].power_off();
+    cluster.run_for(4 * SECOND);
+    cluster[leader].cycle_power();
+    cluster.network.remove_rule(delay);
+    cluster.run_for(10 * SECOND);
+    let is_waiting = cluster.find_leader(SHARD).is_none();
+    cluster.network.remove_all_rules();
+    cluster.put_value(SHARD, "key", 1);
+    assert!(!is_waiting, "the shard waited for a snapshot");
+}
+
+#[test]
+fn serve_after_only_live_voter_restarts() {
+    let Outage { mut cluster, leader, .. } = start_with_single_voter();
+    cluster[leader].cycle_power();
+    assert_writable_within(&mut cluster, 2 * SECOND, 3);
+    assert_recovery_without_standbys(&mut cluster);
+}
+
+#[test]
+fn keep_writes_after_only_live_voter_is_rolled_back() {
+    for has_follower_returned in [false, true] {
+        let Outage { mut cluster, leader, follower, standbys, .. } = start_with_single_voter();
+        let old_disk = cluster[leader].disk.copy_image();
+        if has_follower_returned {
+            // The standbys still arbitrate, but witness nothing more.
+            cluster.network.hold_packets(move |header| {
+                standbys.iter().any(|&id| header.has_endpoint(id))
+                    && header.has_endpoint(leader)
+                    && header.kind != Kind::Arbitration
+            });
+            cluster[follower].power_on();
+            cluster.wait_until("the follower is ready", |cluster| cluster.is_ready(follower));
+        }
+        cluster.put_values(SHARD, 5, 3);
+        cluster[follower].power_off();
+        cluster[leader].replace_disk(old_disk);
+        cluster.network.remove_all_rules();
+        cluster.run_for(5 * SECOND);
+        assert_recovery_without_standbys(&mut cluster);
+    }
+}
+
+#[test]
+fn name_arbiter_for_which_the_target_of_a_move_waits() {
+    for is_suspended_by_target in [false, true] {
+        let (mut cluster, [leader, second, third]) = Cluster::start();
+        let target = cluster.add_node(second);
+        let delay = cluster.network.isolate_replica(SHARD, target);
+        start_move(&mut cluster, SHARD, second, target);
+        cluster.publish_descriptor(SHARD);
+        cluster.run_for(SECOND);
+        let suspending = if is_suspended_by_target { target } else { leader };
+        // Only `third` answers as an arbiter, and only to one end of the link.
+        cluster.network.hold_packets(move |header| {
+            header.kind == Kind::Arbitration
+                && !(header.has_endpoint(third) && header.has_endpoint(suspending))
+        });
+        let cut = cluster.network.cut_link(leader, target);
+        cluster.run_for(5 * SECOND);
+        cluster[third].power_off();
+        [cut, delay].into_iter().for_each(|rule| cluster.network.remove_rule(rule));
+        cluster.run_for(3 * SECOND);
+        assert!(cluster.read_descriptor(SHARD).pending_move.is_some());
+        assert_eq!(waive_awaited_nodes(&mut cluster, SHARD), [third]);
+        wait_for_move(&mut cluster, SHARD, second, target);
+    }
+}
