@@ -64,7 +64,11 @@ impl StatusTask {
                 .max_by_key(|descriptor| descriptor.generation)
         });
         context.router.merge_descriptors(latest.cloned().collect());
-        Ok(Some(Output::Status(self.build_status(&context.get_map()))))
+        let status = self.build_status(&context.get_map());
+        for shard in status.shards.iter().filter(|shard| shard.leader.is_none()) {
+            shard.voters.iter().for_each(|&node_id| self.survey.repeat_query(context, node_id, shard.id));
+        }
+        Ok((self.survey.unanswered_count == 0).then_some(Output::Status(status)))
     }
 
     fn queue_new_nodes(&mut self, context: &Context) {

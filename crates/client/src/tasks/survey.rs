@@ -1,6 +1,7 @@
 //! Asks nodes for their replicas, and for what they see of other nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use zonemeta_protocol::{NodeId, ReplicaStatus, Reply, RequestBody, ShardId};
@@ -21,6 +22,8 @@ pub(super) struct Survey {
     pub replicas: BTreeMap<ShardId, Vec<(NodeId, ReplicaStatus)>>,
     /// By each node that has answered, the number of its workers that have not.
     missing_worker_counts: BTreeMap<NodeId, u32>,
+    /// By each node of several workers that has answered, their number, until [`Survey::repeat_query`].
+    worker_counts: BTreeMap<NodeId, u32>,
     /// By each node that an answer names as a peer, whether any names it as live.
     pub peer_verdicts: BTreeMap<NodeId, bool>,
     /// The nodes whose own answer says that they cannot take part in commits.
@@ -35,6 +38,23 @@ impl Survey {
         self.query_worker(context, node_id, 0, SURVEY_OPTIONS.timeout * (1 << attempt_number));
     }
 
+    /// Asks all workers of the node again if none has listed the shard, which may have migrated from one that had yet
+    /// to answer to one that had answered. Does so once per node.
+    pub fn repeat_query(&mut self, context: &mut Context, node_id: NodeId, shard_id: ShardId) {
+        if self.has_all_answers(node_id)
+            && self.get_replicas(shard_id).iter().all(|(id, _)| *id != node_id)
+            && let Some(worker_count) = self.worker_counts.remove(&node_id)
+        {
+            self.query_workers(context, node_id, 0..worker_count);
+        }
+    }
+
+    fn query_workers(&mut self, context: &mut Context, node_id: NodeId, worker_indexes: Range<u32>) {
+        for worker_index in worker_indexes {
+            self.query_worker(context, node_id, worker_index, 4 * SURVEY_OPTIONS.timeout);
+        }
+    }
+
     fn query_worker(&mut self, context: &mut Context, node_id: NodeId, worker_index: u32, timeout: Duration) {
         self.unanswered_count += 1;
         let request = CallRequest::Node(node_id, RequestBody::GetReplicas { worker_index });
@@ -45,10 +65,9 @@ impl Survey {
         self.unanswered_count -= 1;
         let node_id = NodeId(tag as u16);
         let Ok(Reply::Replicas { worker_count, replicas, peers }) = result.reply else { return };
-        if !self.has_answer(node_id) {
-            for worker_index in 1..worker_count.min(MAX_WORKER_COUNT) {
-                self.query_worker(context, node_id, worker_index, 4 * SURVEY_OPTIONS.timeout);
-            }
+        if !self.has_answer(node_id) && worker_count > 1 {
+            self.worker_counts.insert(node_id, worker_count.min(MAX_WORKER_COUNT));
+            self.query_workers(context, node_id, 1..worker_count.min(MAX_WORKER_COUNT));
         }
         let missing_count = self.missing_worker_counts.entry(node_id).or_insert(worker_count);
         *missing_count = missing_count.saturating_sub(1);

@@ -199,3 +199,22 @@ fn reject_verification_of_unknown_shard() {
     }
     assert_eq!(harness.take_error().code, ErrorCode::InvalidArgument);
 }
+
+#[test]
+fn report_leader_that_migrates_to_a_surveyed_worker() {
+    let mut harness = Harness::new();
+    harness.submit(Operation::GetStatus);
+    let mut owner_index = 1;
+    while let Some(sent) = harness.wait_for_request() {
+        let RequestBody::GetReplicas { worker_index } = sent.request.body else { continue };
+        let has_replica = worker_index == if sent.node == 1 { owner_index } else { 0 };
+        let replicas = Vec::from_iter(has_replica.then(|| build_replica(1, 4, sent.node == 1, &[1, 2, 3])));
+        harness.answer(&sent, Ok(Reply::Replicas { peers: Box::default(), worker_count: 2, replicas }));
+        if sent.node == 1 {
+            owner_index = 0;
+        }
+    }
+    let Output::Status(status) = harness.take_output() else { panic!("expected Status") };
+    assert_eq!(status.shards.iter().map(|shard| shard.leader).collect::<Vec<_>>(), [Some(NodeId(1)), None]);
+    assert_eq!(status.shards[0].voters, [1, 2, 3].map(NodeId));
+}
