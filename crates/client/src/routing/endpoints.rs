@@ -99,12 +99,11 @@ impl Router {
         }
     }
 
-    /// Leaves a proxy at which an operation has timed out, because it may be cut off from that shard alone.
+    /// Leaves a proxy at which an operation has failed. It may be cut off from that shard, or its own path congested.
     pub(super) fn check_proxy_reply(&mut self, copy: RequestCopy, reply: &Reply) {
         if let Reply::Executed(result) = reply
             && let Err(error) = &**result
             && matches!(error.code, ErrorCode::RetryLater | ErrorCode::OutcomeUnknown)
-            && self.get_time() - copy.sent_at >= (self.calls[copy.call].deadline - copy.sent_at) / 2
         {
             self.leave_proxy(copy.peer);
         }

@@ -296,6 +296,7 @@ fn fetch_map_from_second_seed_when_first_is_silent() {
     let first = harness.take_request(8);
     let second = harness.wait_for_request().unwrap();
     assert_ne!(first.connection, second.connection);
+    assert_eq!(second.node, 9);
     harness.answer(&second, Ok(Reply::Map(Arc::new(build_map()))));
     harness.take_request(1);
     assert_eq!(harness.connections.values().collect::<Vec<_>>(), [&1]);

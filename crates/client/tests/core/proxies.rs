@@ -119,3 +119,13 @@ fn repeat_calls_in_progress_when_proxy_reports_that_it_is_cut_off() {
         );
     }
 }
+
+#[test]
+fn leave_proxy_whose_own_client_rejects_operations_at_once() {
+    let mut harness = connect_proxies(2);
+    (0..4).for_each(|_| harness.submit(build_get()));
+    let error = Error::new(ErrorCode::RetryLater, "the client's congestion window is full");
+    harness.answer_in_rounds(|_| Ok(Reply::Executed(Box::new(Err(error.clone())))));
+    harness.submit(build_get());
+    harness.take_request(2);
+}
