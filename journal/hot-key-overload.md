@@ -13,7 +13,7 @@ the same while a new leader loads its bucket table. The client sends a leader [o
 1,000 round trips, and most of it would have been rejected although it fits in the caller's 5 s.
 
 **Result,** one run each on a busy machine: 2,622 successes, 4,310 `retry_later` and no `outcome_unknown` from 10 to 20 s; and 10,556, 29,429 and 15.
-The cause of those 15 was not traced. The lone put took under 0.1 s.
+Those 15 had [another cause](write-sent-at-its-deadline.md). The lone put took under 0.1 s.
 
 **Elsewhere.** The one request per key that waits for its own read or for the previous commit has no deadline. It waits for no other request of the key.
 

@@ -14,6 +14,7 @@ use crate::options::{AttemptCounts, Options, RetryPolicy};
 use crate::timer_wheel::TimerKey;
 
 /// A request and its destination.
+#[derive(Debug)]
 pub(crate) enum CallRequest {
     AnyNode(RequestBody),
     Node(NodeId, RequestBody),
@@ -128,6 +129,8 @@ pub(super) struct Call {
     pub token_number: Option<u64>,
     /// Whether a copy that is no longer in `copies` may have been proposed.
     pub has_lost_copy: bool,
+    /// Whether a node's rejection for overload ends the call with [`Failure::Overloaded`].
+    pub is_repeated_by_owner: bool,
     /// Why the latest attempt failed.
     pub last_error: Option<Box<Error>>,
 }
@@ -164,6 +167,7 @@ impl Call {
             has_retry_token: true,
             token_number: None,
             has_lost_copy: false,
+            is_repeated_by_owner: false,
             last_error: None,
         }
     }
@@ -213,13 +217,15 @@ pub(crate) enum Failure {
     BucketDeleted,
     /// The error to report if no copy was executed.
     Error(Error),
+    /// Returns the request of a call that `is_repeated_by_owner`.
+    Overloaded(Error, Box<CallRequest>),
 }
 
 impl Failure {
     pub fn into_error(self) -> Error {
         match self {
             Failure::BucketDeleted => build_retry_later("the bucket was deleted".to_owned(), None),
-            Failure::Error(error) => error,
+            Failure::Error(error) | Failure::Overloaded(error, _) => error,
         }
     }
 }

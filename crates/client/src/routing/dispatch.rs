@@ -10,6 +10,7 @@ use zonemeta_protocol::{Error, MonotonicTime, Reply, Request, ShardRequest};
 use super::call::{Call, CallRequest, CallResult, Failure, Owner, Phase};
 use super::copies::RequestCopy;
 use super::router::Router;
+use crate::errors::build_retry_later;
 use crate::keys::{CallKey, PeerIndex, RouteKey};
 use crate::options::{Options, RetryPolicy};
 
@@ -21,6 +22,8 @@ const RESERVED_HOP_COUNT: u32 = 2;
 const MAX_HOLD_TIME: Duration = Duration::from_secs(1);
 /// Beyond this, a call abandons its oldest unanswered copy.
 const MAX_COPY_COUNT: usize = 4;
+/// The final part of a timeout in which no write is sent lasts at most the timeout divided by this.
+const TIMEOUT_PER_WRITE_MARGIN: u32 = 8;
 /// Long enough for a late reply on a congested path. The call is restarted while operations wait for it.
 const SHARED_CALL_OPTIONS: Options = Options::with_timeout(Duration::from_secs(10));
 
@@ -42,6 +45,13 @@ impl Router {
     pub fn start_shared_call(&mut self, request: CallRequest, owner: Owner) -> CallKey {
         self.core_context.budget.charge_tokens(1);
         self.start_call(request, SHARED_CALL_OPTIONS, owner)
+    }
+
+    /// Leaves it to the owner to repeat the call, if that is unfinished, after a node's rejection for overload.
+    pub fn return_rejected_request(&mut self, key: CallKey) {
+        if let Some(call) = self.calls.get_mut(key) {
+            call.is_repeated_by_owner = true;
+        }
     }
 
     /// Ends every call of the client's own with its current attempt.
@@ -68,10 +78,18 @@ impl Router {
     }
 
     pub(super) fn finish_call(&mut self, key: CallKey, reply: Result<Reply, Failure>) {
+        self.finish_call_with(key, |_| reply);
+    }
+
+    pub(super) fn finish_call_with(
+        &mut self,
+        key: CallKey,
+        build_reply: impl FnOnce(CallRequest) -> Result<Reply, Failure>,
+    ) {
         let call = self.remove_call(key).expect("a call finishes once");
         let shard_id = if let RouteKey::Shard(shard_id) = call.route_key { Some(shard_id) } else { None };
-        let result =
-            CallResult { reply, shard_id, is_ambiguous: call.is_ambiguous(), attempts: call.attempts };
+        let (is_ambiguous, attempts) = (call.is_ambiguous(), call.attempts);
+        let result = CallResult { reply: build_reply(call.request), shard_id, is_ambiguous, attempts };
         self.finished_calls.push_back((call.owner, result));
     }
 
@@ -138,6 +156,13 @@ impl Router {
             return;
         }
         self.calls[key].needs_admission = false;
+        if self.is_too_late_to_write(key, peer) {
+            let call = &mut self.calls[key];
+            let message = format!("the timeout of {:?} left no time to send the write", call.options.timeout);
+            let error =
+                call.last_error.take().map_or_else(|| build_retry_later(message, None), |error| *error);
+            return self.finish_call(key, Err(Failure::Error(error)));
+        }
         if self.needs_copy(key, peer) {
             let call = &mut self.calls[key];
             // The redials of removed nodes keep the budget empty, and only a new map ends them.
@@ -157,6 +182,17 @@ impl Router {
         }
         self.calls[key].next_peer = None;
         self.set_timer(key, Phase::Sent, attempt_deadline);
+    }
+
+    /// Returns whether a copy would probably turn a certain `retry_later` into `outcome_unknown`.
+    fn is_too_late_to_write(&self, key: CallKey, peer: PeerIndex) -> bool {
+        let call = &self.calls[key];
+        let remaining_time = call.deadline - self.get_time();
+        remaining_time < call.options.timeout / TIMEOUT_PER_WRITE_MARGIN
+            && remaining_time < self.peers.get_answer_timeout(&self.core_context, peer)
+            && call.options.retry == RetryPolicy::Backoff
+            && call.request.is_mutation()
+            && !call.is_ambiguous()
     }
 
     fn select_peer(&mut self, key: CallKey) -> Option<PeerIndex> {

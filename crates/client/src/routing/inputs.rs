@@ -240,7 +240,14 @@ impl Router {
     fn handle_overload(&mut self, copy: RequestCopy, retry_after_ms: u32) {
         self.finish_search(self.calls[copy.call].route_key);
         let now = self.get_time();
+        let message = format!("{} is overloaded", self.peers[copy.peer].address);
+        let error = build_retry_later(message, Some(retry_after_ms));
         let mut call = &mut self.calls[copy.call];
+        if call.is_repeated_by_owner {
+            call.attempts.record_failure(false);
+            return self
+                .finish_call_with(copy.call, |request| Err(Failure::Overloaded(error, request.into())));
+        }
         let hint = Duration::from_millis(retry_after_ms.into());
         if self.peers.are_proxies && (Rejection::Overloaded { retry_after_ms }) == PROXY_REFUSAL {
             call.reserve_retry_token(&mut self.core_context.budget);
@@ -260,8 +267,7 @@ impl Router {
         {
             self.rotate_peer(copy.call, copy.peer);
         }
-        let message = format!("{} is overloaded", self.peers[copy.peer].address);
-        self.fail_attempt(copy.call, build_retry_later(message, Some(retry_after_ms)), false, hint);
+        self.fail_attempt(copy.call, error, false, hint);
     }
 
     fn handle_attempt_timeout(&mut self, key: CallKey) {

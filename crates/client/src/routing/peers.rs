@@ -107,6 +107,10 @@ impl Peers {
         self.zones[self[index].zone_index].answered_at
     }
 
+    pub fn get_max_distance(&self) -> Duration {
+        self.zones.iter().map(|zone| zone.distance.get_distance(Duration::ZERO)).max().unwrap_or_default()
+    }
+
     /// Returns whether requests avoid the peer: it or its zone seems to have failed.
     pub fn is_suspect(&self, index: PeerIndex) -> bool {
         let peer = &self[index];

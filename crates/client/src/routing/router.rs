@@ -87,6 +87,11 @@ impl Router {
         self.peers.attempt_timeout = attempt_timeout;
     }
 
+    /// Returns the longest round trip to a zone that is known to include no queue.
+    pub fn get_max_distance(&self) -> Duration {
+        self.peers.get_max_distance()
+    }
+
     /// Describes why no seed endpoint has supplied the map.
     pub fn describe_seeds(&mut self) -> String {
         let seeds = self.routes.find_route(RouteKey::AnyNode).map_or(&[][..], |route| &route.members);

@@ -100,6 +100,12 @@ impl Context<'_> {
         self.progress.waiting_since = None;
     }
 
+    /// Like [`Context::start_call`], but a node's rejection for overload returns the request to the task.
+    pub fn start_returned_call(&mut self, tag: u32, request: CallRequest) {
+        self.start_call(tag, request);
+        self.router.return_rejected_request(*self.progress.calls.last().expect("a call has started"));
+    }
+
     pub fn cancel_calls(&mut self) {
         self.progress.cancel_calls(self.router);
         let own_key = self.key;

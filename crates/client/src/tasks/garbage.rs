@@ -15,8 +15,7 @@ use zonemeta_protocol::{
 
 use super::context::Context;
 use super::event::{Event, Step};
-use super::list::{expect_scan, start_scans};
-use super::scan_limit::ScanPermit;
+use super::scan_sender::ScanSender;
 use crate::errors::{build_no_such_bucket, build_outcome_unknown, build_protocol_error};
 use crate::keys::Source;
 use crate::listing::token::{decode_checked, describe_invalid_token, encode_checked, encode_token};
@@ -81,7 +80,7 @@ pub(crate) struct ListGarbageTask {
     /// The bucket of this page, and then the later ones.
     layouts: Vec<BucketLayout>,
     phase: Phase,
-    permit: ScanPermit,
+    scans: ScanSender,
 }
 
 enum Phase {
@@ -112,7 +111,7 @@ impl ListGarbageTask {
             request,
             layouts: Vec::new(),
             phase: Phase::ReadingCatalog,
-            permit: ScanPermit::default(),
+            scans: ScanSender::default(),
         }
     }
 
@@ -120,7 +119,7 @@ impl ListGarbageTask {
         match (event, &mut self.phase) {
             (Event::Catalog { entry, .. }, _) => self.phase = self.plan_page(&entry)?,
             (Event::CallFinished { tag, result }, Phase::Scanning(merge)) => {
-                merge.handle_scan(tag as u16, expect_scan(result)?)
+                self.scans.handle_result(merge, tag, result)?
             }
             (Event::CallFinished { tag, result }, Phase::Filtering { entries, unanswered_count, .. }) => {
                 *unanswered_count -= 1;
@@ -169,7 +168,7 @@ impl ListGarbageTask {
 
     fn advance_scans(&mut self, context: &mut Context) -> Result<(), Error> {
         let Phase::Scanning(merge) = &mut self.phase else { return Ok(()) };
-        start_scans(context, merge, &mut self.permit)?;
+        self.scans.start_scans(context, merge)?;
         let Some((entries, next_start)) = merge.take_entries() else { return Ok(()) };
         let entries: Vec<_> = entries
             .into_iter()

@@ -1,16 +1,15 @@
 //! One page of a listing.
 
-use zonemeta_protocol::{Error, KeySuffix, ListObjects, Reply, ScanKind, ScanResponse, ShardRequest};
+use zonemeta_protocol::{KeySuffix, ListObjects, ScanKind};
 
 use super::context::Context;
 use super::event::{Event, Step};
 use super::resolver::{BucketResolver, History};
-use super::scan_limit::ScanPermit;
-use crate::errors::build_protocol_error;
+use super::scan_sender::ScanSender;
 use crate::keys::Source;
 use crate::listing::ListingMerge;
 use crate::listing::repetition::DirectoryLevel;
-use crate::routing::call::{CallRequest, CallResult, Failure};
+use crate::routing::call::Failure;
 
 pub(crate) struct ListTask {
     request: ListObjects,
@@ -19,7 +18,7 @@ pub(crate) struct ListTask {
     resolver: BucketResolver,
     merge: Option<ListingMerge>,
     level: Option<DirectoryLevel>,
-    permit: ScanPermit,
+    scans: ScanSender,
     /// Whether a shard or the controller has confirmed that the bucket exists.
     is_bucket_confirmed: bool,
 }
@@ -34,7 +33,7 @@ impl ListTask {
             resolver,
             merge: None,
             level: None,
-            permit: ScanPermit::default(),
+            scans: ScanSender::default(),
             is_bucket_confirmed: false,
         }
     }
@@ -44,13 +43,14 @@ impl ListTask {
             (Event::CallFinished { tag, result }, Some(merge))
                 if !matches!(result.reply, Err(Failure::BucketDeleted)) =>
             {
-                merge.handle_scan(tag as u16, expect_scan(result)?);
-                self.is_bucket_confirmed = true;
+                self.is_bucket_confirmed |= result.reply.is_ok();
+                self.scans.handle_result(merge, tag, result)?;
             }
             (Event::DelayElapsed, Some(_)) => {}
             (event, _) => {
                 if self.merge.take().is_some() {
                     context.cancel_calls();
+                    self.scans = ScanSender::default();
                 }
                 self.is_bucket_confirmed = matches!(event, Event::Catalog { source: Source::Controller, .. });
                 if let Some(bucket) = self.resolver.handle_event(context, event)? {
@@ -73,7 +73,7 @@ impl ListTask {
 
     fn advance_merge(&mut self, context: &mut Context) -> Step {
         let Some(merge) = &mut self.merge else { return Ok(None) };
-        start_scans(context, merge, &mut self.permit)?;
+        self.scans.start_scans(context, merge)?;
         let Some(output) = merge.take_output() else { return Ok(None) };
         if let Some((level, count)) = self.level.zip(merge.repetition_count) {
             context.buckets.repetition_counts.record_count(level, count);
@@ -85,27 +85,5 @@ impl ListTask {
             return Ok(None);
         }
         Ok(Some(output))
-    }
-}
-
-/// The tag of each call is its stripe index.
-pub(super) fn start_scans(
-    context: &mut Context,
-    merge: &mut ListingMerge,
-    permit: &mut ScanPermit,
-) -> Result<(), Error> {
-    if !permit.acquire_scans(context, merge.count_unsent_scans())? {
-        return Ok(());
-    }
-    while let Some((stripe_index, scan)) = merge.poll_scan() {
-        context.start_call(stripe_index.into(), CallRequest::Positioned(ShardRequest::Scan(scan)));
-    }
-    Ok(())
-}
-
-pub(super) fn expect_scan(result: CallResult) -> Result<ScanResponse, Error> {
-    match result.reply.map_err(Failure::into_error)? {
-        Reply::Scan(response) => Ok(response),
-        _ => Err(build_protocol_error("Scan")),
     }
 }

@@ -18,6 +18,7 @@ mod purge;
 pub(crate) mod replies;
 mod resolver;
 mod scan_limit;
+mod scan_sender;
 mod split;
 mod status;
 mod survey;

@@ -12,7 +12,7 @@ use super::context::Context;
 use crate::errors::build_retry_later;
 
 /// A listing with up to this many scans per round is not counted.
-const MAX_UNCOUNTED_SCAN_COUNT: usize = 32;
+pub(super) const MAX_UNCOUNTED_SCAN_COUNT: usize = 32;
 const MAX_SCAN_COUNT: usize = 2048;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 

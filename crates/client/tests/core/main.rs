@@ -15,3 +15,4 @@ mod retries;
 mod shared_calls;
 mod status;
 mod traffic;
+mod wide_listings;

@@ -211,3 +211,18 @@ fn wait_for_a_slow_answer_of_a_responsive_leader_without_repeating_the_request()
     harness.answer(&slow, Ok(Reply::Record(None)));
     assert_eq!(harness.results.len(), 1);
 }
+
+#[test]
+fn report_retry_later_for_a_write_that_is_rejected_until_its_timeout() {
+    let settings = CoreSettings { has_retry_budget: false, ..build_settings() };
+    let mut harness = Harness::new_warm(settings, build_entry(&[], Some(1)));
+    for _ in 0..200 {
+        harness
+            .submit_with_options(build_put(None), Options::with_timeout(std::time::Duration::from_secs(1)));
+        while let Some(sent) = harness.wait_for_request() {
+            harness.advance_time(50);
+            harness.answer(&sent, Err(OVERLOADED));
+        }
+        assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+    }
+}
