@@ -27,7 +27,8 @@ seed's map, and that map's cluster ID for later connections.
 | Seed connections of any client | Those opened before the first map had no ID, and stayed usable. Pages of one map could come from two clusters. Fixed by the check after the handshake |
 | A node with an empty disk | It consented when removed nodes bootstrapped again, even if its own list also named the real members. It now ignores a new cluster that lacks one of its `[[nodes]]` (`join_no_new_cluster_that_lacks_a_configured_node`). If all of its `[[nodes]]` are empty, that is a bootstrap, and nothing on any of them says otherwise |
 
-[A proxy that starts while its cluster is down](proxy-starts-with-other-cluster.md) was fixed later.
+Two cases were fixed later: [a proxy that starts while its cluster is down](proxy-starts-with-other-cluster.md), and
+[a bootstrap beside running members](wiped-initial-nodes-bootstrap-again.md).
 
 **Cost.** A node answers `retry_later` until it has opened its disk and joined; before, it could forward requests through another seed
 while `/health` was 503. A hung endpoint delays a proxy's start by 1 s. A Rust client whose proxy is pointed at another cluster must be

@@ -4,6 +4,8 @@
 //! has consented to its current proposal, and a node that belongs to a cluster never consents. A node that
 //! consents to a new proposal changes its nonce, so an answer from an earlier coordinator, delayed while that
 //! one lost its disk, cannot start a second cluster.
+//!
+//! If every initial node has lost its disk, only the heartbeats of the nodes that were added later show the cluster.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,6 +15,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
+use zonemeta_liveness::Heartbeat;
 use zonemeta_protocol::{
     ClusterId, ClusterMap, DiskId, MIN_WIRE_VERSION, NodeId, NodeInfo, ShardDescriptor, VERSION_6,
 };
@@ -25,6 +28,8 @@ use crate::{NodeSettings, PeerFrame};
 pub const JOIN_INTERVAL: Duration = Duration::from_millis(100);
 /// In a larger cluster a node skips ticks. Each request can cost its receiver a connection and a copy of the map.
 const MAX_REQUESTS_PER_TICK: usize = 30;
+/// Ten heartbeat intervals.
+const HEARTBEAT_WAIT_TICK_COUNT: usize = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum JoinMessage {
@@ -100,9 +105,11 @@ pub struct Joiner {
     rng: SmallRng,
     nonce: u64,
     tick_count: usize,
-    /// False if the directory holds data without an identity. Then a cluster exists, and a new one would
-    /// erase that data.
+    /// False once a cluster is known to exist: the directory holds data without an identity, which a new cluster would
+    /// erase, or an added node has sent a heartbeat.
     may_bootstrap: bool,
+    /// The node takes part in no bootstrap until `tick_count` reaches this.
+    bootstrap_tick: usize,
     consent: Option<u64>,
     /// On the coordinator: the disks of the nodes that have consented.
     consents: BTreeMap<NodeId, DiskId>,
@@ -119,6 +126,7 @@ impl Joiner {
             tick_count: 0,
             rng,
             may_bootstrap,
+            bootstrap_tick: 0,
             consent: None,
             consents,
         })
@@ -127,6 +135,28 @@ impl Joiner {
     /// Once this is true, [`crate::open_node`] returns a member.
     pub fn is_joined(&self) -> bool {
         self.disk.identity.initial_cluster.is_some()
+    }
+
+    /// Postpones any bootstrap until the members of an existing cluster have had time to reach
+    /// [`Joiner::handle_heartbeat`]. Call before the first tick.
+    pub fn await_heartbeats(&mut self) {
+        self.bootstrap_tick = HEARTBEAT_WAIT_TICK_COUNT;
+    }
+
+    /// An initial node that is a member needs no rule, because it never consents.
+    pub fn handle_heartbeat(&mut self, &Heartbeat { cluster_id, from, to, .. }: &Heartbeat) {
+        let is_added = self.settings.initial_nodes.iter().all(|node| node.id != from);
+        if self.may_bootstrap && is_added && to == self.settings.node_id {
+            tracing::warn!(
+                "node {from} belongs to cluster {cluster_id} with this node, which therefore starts no new cluster. If no \
+                 node of [[nodes]] is a member any more, add node {from} there and restart this node"
+            );
+            (self.may_bootstrap, self.consent) = (false, None);
+        }
+    }
+
+    fn can_bootstrap(&self) -> bool {
+        self.may_bootstrap && self.tick_count >= self.bootstrap_tick
     }
 
     fn find_coordinator(&self) -> Option<NodeId> {
@@ -145,7 +175,7 @@ impl Joiner {
         let targets = self.find_coordinator().into_iter().chain([random_node]);
         let mut frames: Vec<_> =
             targets.filter(|&id| id != self.settings.node_id).map(|id| (id, self.build_request())).collect();
-        if self.may_bootstrap && self.find_coordinator() == Some(self.settings.node_id) {
+        if self.can_bootstrap() && self.find_coordinator() == Some(self.settings.node_id) {
             let pending_nodes = nodes.iter().filter(|node| !self.consents.contains_key(&node.id));
             frames.extend(
                 pending_nodes.map(|node| (node.id, JoinMessage::Proposal { nonce: self.nonce }.into_frame())),
@@ -168,14 +198,16 @@ impl Joiner {
         let (FrameBody::Join(message), false) = (frame.0, self.is_joined()) else { return Ok(Vec::new()) };
         match message {
             JoinMessage::Proposal { nonce }
-                if self.may_bootstrap && self.find_coordinator() == Some(from) =>
+                if self.can_bootstrap() && self.find_coordinator() == Some(from) =>
             {
                 if self.consent.replace(nonce) != Some(nonce) {
                     self.nonce = self.rng.random();
                 }
                 return Ok(vec![(from, self.build_request())]);
             }
-            JoinMessage::Request { disk_id, consent, .. } if consent == Some(self.nonce) => {
+            JoinMessage::Request { disk_id, consent, .. }
+                if self.may_bootstrap && consent == Some(self.nonce) =>
+            {
                 self.consents.insert(from, disk_id);
                 if self.settings.initial_nodes.iter().all(|node| self.consents.contains_key(&node.id)) {
                     self.bootstrap_cluster()?;

@@ -9,7 +9,7 @@ use zonemeta_server::NodeConfig;
 
 use crate::cluster::{DevCluster, get_shared_cluster};
 use crate::faults::BucketModel;
-use crate::http::HttpClient;
+use crate::http::{HttpClient, get_string};
 use crate::process::*;
 use crate::proxy::Proxy;
 
@@ -117,4 +117,31 @@ fn start_proxy_while_most_of_its_endpoints_are_down() {
         let output = run_command(build_command(PROGRAM).args(["status", "--endpoint", &proxy.address]));
         if output.stdout.contains(&cluster.nodes[0].address) { Ok(()) } else { Err(format!("{output:?}")) }
     });
+}
+
+#[test]
+fn start_no_second_cluster_after_all_initial_nodes_are_wiped() {
+    let (mut cluster, ports) = (DevCluster::start(3), PortRange::reserve());
+    let (directory, address) =
+        (cluster.get_directory().join("added"), format!("127.0.0.1:{}", ports.base_port));
+    let added = cluster.run_admin(&format!("add-node --output-dir {} a={address}", directory.display()));
+    let config_path = get_string(&added.expect_json()["node_configs"][0]);
+    let _node = ChildGuard(build_command(PROGRAM).args(["node", "--config", &config_path]).spawn().unwrap());
+    wait_until(|| {
+        let plan = cluster.run_admin("plan").expect_json();
+        let is_settled = plan["nodes"][3]["replica_count"].as_u64() > Some(0) && plan["move_count"] == 0;
+        if is_settled { Ok(()) } else { Err(plan.to_string()) }
+    });
+    (0..3).for_each(|index| cluster.kill_node(index));
+    for index in 0..3 {
+        fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
+    }
+    // No bootstrap is possible yet, so the heartbeat may take any time.
+    (0..2).for_each(|index| cluster.restart_node(index));
+    wait_until(|| {
+        let logs = [0, 1].map(|index| cluster.read_node_log(index)).concat();
+        if logs.contains("node 4 belongs to cluster") { Ok(()) } else { Err("no heartbeat of node 4".into()) }
+    });
+    cluster.restart_node(2);
+    assert_eq!(get_bucket_status(&cluster.nodes[2].http_address, "absent"), 503);
 }

@@ -142,3 +142,18 @@ fn stop_running_node_that_is_registered_in_another_zone() {
     cluster.send_directives(COORDINATOR, Directives { map_delta, ..Directives::default() });
     assert_zone_is_refused(&mut cluster, COORDINATOR);
 }
+
+#[test]
+#[should_panic(expected = "the initial nodes have started a second cluster")]
+fn known_issue_start_second_cluster_while_added_node_is_down() {
+    let (mut cluster, _) = Cluster::start();
+    let added = cluster.add_node(COORDINATOR);
+    cluster[added].power_off();
+    NODE_IDS.into_iter().for_each(|node_id| cluster[node_id].wipe_disk());
+    cluster.run_for(SECOND);
+    assert_eq!(
+        find_cluster_id(&cluster, COORDINATOR),
+        None,
+        "the initial nodes have started a second cluster"
+    );
+}

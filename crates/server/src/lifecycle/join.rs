@@ -1,6 +1,5 @@
 //! The phase before a node belongs to a cluster. It runs one event loop, on the calling thread.
 
-use std::net::TcpListener;
 use std::sync::Arc;
 
 use zonemeta_node::{Input, JOIN_INTERVAL, Joiner, WorkerAssignment};
@@ -8,6 +7,8 @@ use zonemeta_protocol::{MonotonicTime, Rejection, RequestBody, Response};
 use zonemeta_transport::read_monotonic_clock;
 
 use crate::host::{Host, ProcessState};
+use crate::lifecycle::member::NodeSockets;
+use crate::liveness::heartbeat_socket::{MAX_DATAGRAM_BYTES, MAX_DATAGRAMS_PER_ROUND};
 use crate::network::client_connections::OVERLOADED;
 use crate::network::event_loop::EventLoop;
 use crate::network::handshakes::{accept_connections, start_handshake_thread};
@@ -16,25 +17,37 @@ use crate::network::handshakes::{accept_connections, start_handshake_thread};
 pub(crate) fn join_cluster(
     joiner: Joiner,
     process: &Arc<ProcessState>,
-    listener: &TcpListener,
+    sockets: &NodeSockets,
 ) -> anyhow::Result<()> {
     tracing::info!("the disk is empty; waiting for the other nodes to form a cluster or admit this node");
     let host = Arc::new(Host::new(process.clone(), None, Arc::new(WorkerAssignment::new(1)))?);
     let handshakes = start_handshake_thread()?;
-    handshakes.spawn(accept_connections(host.clone(), listener.try_clone()?));
-    let result = exchange_frames(joiner, EventLoop::new(host, 0, handshakes.handle().clone())?);
+    handshakes.spawn(accept_connections(host.clone(), sockets.listener.try_clone()?));
+    let result = exchange_frames(joiner, sockets, EventLoop::new(host, 0, handshakes.handle().clone())?);
     // A pending name resolution must not delay the node.
     handshakes.shutdown_background();
     result
 }
 
-fn exchange_frames(mut joiner: Joiner, mut event_loop: EventLoop) -> anyhow::Result<()> {
+fn exchange_frames(
+    mut joiner: Joiner,
+    sockets: &NodeSockets,
+    mut event_loop: EventLoop,
+) -> anyhow::Result<()> {
     let (mut inputs, mut frames, mut tick_at) = (Vec::new(), Vec::new(), MonotonicTime::default());
+    let mut datagram = vec![0; MAX_DATAGRAM_BYTES];
+    joiner.await_heartbeats();
     while !joiner.is_joined() {
         event_loop.receive_inputs(tick_at, &mut inputs)?;
         let now = read_monotonic_clock();
         if now >= tick_at {
             tick_at = now + JOIN_INTERVAL;
+            for _ in 0..MAX_DATAGRAMS_PER_ROUND {
+                let Ok(size_bytes) = sockets.heartbeat_socket.recv(&mut datagram) else { break };
+                if let Some(heartbeat) = sockets.heartbeat_codec.decode_datagram(&datagram[..size_bytes]) {
+                    joiner.handle_heartbeat(&heartbeat);
+                }
+            }
             frames.extend(joiner.handle_tick());
         }
         for input in inputs.drain(..) {

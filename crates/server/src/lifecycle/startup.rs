@@ -103,7 +103,7 @@ fn open_and_serve(process: Arc<ProcessState>, sockets: NodeSockets, client: Clie
             .with_context(|| format!("cannot open data_directory {:?}", settings.data_directory))?;
         match opened {
             None => Disk::abandon_unreadable(fs.clone(), directory, settings.node_id, rand::random())?,
-            Some(Opened::Joining(joiner)) => join_cluster(joiner, &process, &sockets.listener)?,
+            Some(Opened::Joining(joiner)) => join_cluster(joiner, &process, &sockets)?,
             Some(Opened::Member(node)) => {
                 create_reserve_file(directory)
                     .with_context(|| format!("cannot reserve space in {directory:?}"))?;

@@ -21,9 +21,9 @@ use crate::liveness::peer_sender::PeerSender;
 use crate::liveness::receive_wait::ReceiveWait;
 use crate::network::listener::bind_socket;
 
-const MAX_DATAGRAM_BYTES: usize = 1 << 16;
+pub(crate) const MAX_DATAGRAM_BYTES: usize = 1 << 16;
 /// A flood of datagrams cannot keep the thread from sending its own.
-const MAX_DATAGRAMS_PER_ROUND: usize = 256;
+pub(crate) const MAX_DATAGRAMS_PER_ROUND: usize = 256;
 /// A wakeup per datagram would be most of an idle node's CPU time. The socket is also read before every round of
 /// heartbeats and every expiry, so this delays only the holder's knowledge of an extension.
 const RECEIVE_INTERVAL: Duration = Duration::from_millis(25);
