@@ -12,7 +12,10 @@
 
 **Elsewhere.** A standby that was full before it voted kept the leader waiting for it, without protection. The same rule now replaces it.
 
-**Remaining window.** A node that has not reached the controller since it was emptied, or since it restarted, still accepts a standby. The failure then also needs the leader's report to be lost, and its zone to fail within the 5 s in which it replaces the standby. Closing that needs the nodes' modes in the map.
+**After a restart** the node had forgotten that it was drained, until it reached the controller. It now keeps that in the empty file `drained`, which 0.2.0 ignores.
+`refuse_standby_on_decommissioning_node_that_restarted_without_controller` was an expected failure until then. A node that was resumed while it was down refuses standbys until its first report is answered.
+
+**Remaining window.** A node that has not reached the controller since it was emptied, or since it lost its disk, still accepts a standby. The failure then also needs the leader's report to be lost, and its zone to fail within the 5 s in which it replaces the standby. Closing that needs the nodes' modes in the map.
 
 **Cost.** In a zone of two nodes, draining one leaves the other's shards without new standbys. No format changes, but a standby refuses only from cluster version 6, because an earlier leader would wait for it. No quorum changes: these standbys have no vote yet.
 

@@ -27,6 +27,8 @@ const MAP_FILE_NAME: &str = "map";
 const CATALOG_FILE_NAME: &str = "catalog";
 const VERSION_FILE_NAME: &str = "cluster-version";
 const REBUILD_MARKER_NAME: &str = "rebuilding";
+/// Exists while the controller's latest directives say that the node is drained.
+pub(crate) const DRAIN_MARKER_NAME: &str = "drained";
 const DISK_DIRECTORY_PREFIX: &str = "disk-";
 
 declare_stored_types!("identity", [Identity]);
@@ -74,6 +76,24 @@ fn check_cluster_version(version: u32) -> StorageResult<u32> {
     })
 }
 
+/// The file is a CRC-32 of the rest, the format version and the encoded value.
+fn read_file<T: DeserializeOwned>(fs: &dyn FileSystem, path: &Path) -> StorageResult<T> {
+    let bytes = fs.read_file(path)?;
+    let (_, body) = bytes
+        .split_first_chunk()
+        .filter(|(checksum, body)| u32::from_le_bytes(**checksum) == crc32fast::hash(body))
+        .ok_or_else(|| StorageError::Corruption(format!("{} fails its checksum", path.display())))?;
+    let (version, encoded_value): (u32, _) = codec::decode_prefix(body)?;
+    if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
+        let message = format!(
+            "{} has version {version}; this build reads {MIN_FORMAT_VERSION} to {FORMAT_VERSION}",
+            path.display()
+        );
+        return Err(StorageError::UnsupportedFormat(message));
+    }
+    Ok(codec::decode(encoded_value)?)
+}
+
 impl Disk {
     /// A missing or corrupt identity file is replaced by one with the first of `random_ids`.
     pub(crate) fn open(
@@ -106,23 +126,8 @@ impl Disk {
         Ok(disk)
     }
 
-    /// The file is a CRC-32 of the rest, the format version and the encoded value.
     fn read_file<T: DeserializeOwned>(&self, name: &str) -> StorageResult<T> {
-        let path = self.directory.join(name);
-        let bytes = self.fs.read_file(&path)?;
-        let (_, body) = bytes
-            .split_first_chunk()
-            .filter(|(checksum, body)| u32::from_le_bytes(**checksum) == crc32fast::hash(body))
-            .ok_or_else(|| StorageError::Corruption(format!("{} fails its checksum", path.display())))?;
-        let (version, encoded_value): (u32, _) = codec::decode_prefix(body)?;
-        if !(MIN_FORMAT_VERSION..=FORMAT_VERSION).contains(&version) {
-            let message = format!(
-                "{} has version {version}; this build reads {MIN_FORMAT_VERSION} to {FORMAT_VERSION}",
-                path.display()
-            );
-            return Err(StorageError::UnsupportedFormat(message));
-        }
-        Ok(codec::decode(encoded_value)?)
+        read_file(&*self.fs, &self.directory.join(name))
     }
 
     fn write_file(&self, name: &str, value: &impl codec::Stored) -> StorageResult<()> {
@@ -221,6 +226,14 @@ impl Disk {
         Disk::open(fs, directory.into(), node_id, random_ids)?.abandon()
     }
 
+    /// Returns the cluster that the identity or the map in `directory` names, if either is readable. It writes nothing.
+    pub fn read_cluster_id(fs: &dyn FileSystem, directory: &Path) -> Option<ClusterId> {
+        let identity = read_file::<Identity>(fs, &directory.join(IDENTITY_FILE_NAME)).ok();
+        let initial_cluster = identity.and_then(|identity| identity.initial_cluster);
+        let read_map = || read_file::<ClusterMap>(fs, &directory.join(MAP_FILE_NAME)).ok();
+        initial_cluster.map(|cluster| cluster.map.cluster_id).or_else(|| Some(read_map()?.cluster_id))
+    }
+
     pub fn get_disk_id(&self) -> DiskId {
         self.identity.disk_id
     }
@@ -235,12 +248,20 @@ impl Disk {
     }
 
     pub(crate) fn has_rebuild_marker(&self) -> StorageResult<bool> {
-        Ok(self.fs.list_directory(&self.directory)?.iter().any(|name| name == REBUILD_MARKER_NAME))
+        self.has_marker(REBUILD_MARKER_NAME)
+    }
+
+    pub(crate) fn has_marker(&self, marker_name: &str) -> StorageResult<bool> {
+        Ok(self.fs.list_directory(&self.directory)?.iter().any(|name| name == marker_name))
     }
 
     pub(crate) fn store_rebuild_marker(&self, is_rebuilding: bool) -> StorageResult<()> {
-        let path = self.directory.join(REBUILD_MARKER_NAME);
-        match (self.has_rebuild_marker()?, is_rebuilding) {
+        self.store_marker(REBUILD_MARKER_NAME, is_rebuilding)
+    }
+
+    pub(crate) fn store_marker(&self, marker_name: &str, is_present: bool) -> StorageResult<()> {
+        let path = self.directory.join(marker_name);
+        match (self.has_marker(marker_name)?, is_present) {
             (false, true) => self.fs.replace_file(&path, &[])?,
             (true, false) => self.fs.remove_file(&path)?,
             _ => {}

@@ -13,7 +13,7 @@ use zonemeta_replication::{
 };
 use zonemeta_storage::{Engine, FileSystem, SharedLog, StorageError, StorageResult};
 
-use crate::disk::InitialCluster;
+use crate::disk::{DRAIN_MARKER_NAME, InitialCluster};
 use crate::join::verify_zone;
 use crate::worker::{NodeContext, Rebuild};
 use crate::{Disk, Joiner, LogWriter, NodeSettings, SharedMap, Worker, WorkerAssignment};
@@ -149,8 +149,10 @@ fn recover_node(
         rebuild: Rebuild::load_state(&disk, !claims.list_starts().is_empty(), worker_count)?,
         request_memory: zonemeta_objects::RequestMemory::new(settings.request_share_bytes),
     });
+    let is_drained = disk.has_marker(DRAIN_MARKER_NAME)?;
     let create_worker = |(index, (replicas, standbys))| {
         let mut context = create_context(liveness.get_view(), rng.random());
+        context.is_drained = is_drained;
         context.claims = claims.clone();
         Standbys::claim_archives(&standbys, &context);
         context.tombstones = tombstones.clone();

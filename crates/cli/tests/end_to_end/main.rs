@@ -25,3 +25,4 @@ mod process;
 mod proxy;
 mod recovery;
 mod tls;
+mod unreadable_disks;

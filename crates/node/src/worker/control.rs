@@ -14,6 +14,7 @@ use zonemeta_storage::StorageResult;
 
 use super::Worker;
 use crate::core_speed::CoreSpeedEstimator;
+use crate::disk::DRAIN_MARKER_NAME;
 use crate::effect::JobResult;
 use crate::join::verify_zone;
 use crate::shard::Shard;
@@ -40,6 +41,9 @@ pub(super) struct ControlLink {
     is_overloaded: bool,
     map_write_at: MonotonicTime,
     is_updating_map: Arc<AtomicBool>,
+    is_storing_drain: Arc<AtomicBool>,
+    /// The value that the latest job has stored.
+    stored_drain: Option<bool>,
 }
 
 /// A recovered shard serves only after a whole copy, and former voters trust the controller's map meanwhile.
@@ -184,6 +188,7 @@ impl Worker {
         self.discovery.controller_silent_since = now + report_delay;
         self.adopt_cluster_version(directives.cluster_version);
         self.context.is_drained = directives.is_drained;
+        self.store_drain();
         self.limit_repair_rate(directives.max_repair_bytes_per_second);
         self.follow_catalog(directives.catalog_version);
         if directives.map_version <= self.context.map.version {
@@ -204,6 +209,26 @@ impl Worker {
             self.handle_request(ConnectionId::LOCAL, request, 0, now)?;
         }
         Ok(())
+    }
+
+    /// A node that restarts without the controller must still refuse standbys. While an earlier job runs, the next
+    /// directives repeat this.
+    fn store_drain(&mut self) {
+        let (is_drained, is_storing) = (self.context.is_drained, self.control.is_storing_drain.clone());
+        if self.index != 0
+            || self.control.stored_drain == Some(is_drained)
+            || is_storing.swap(true, Ordering::AcqRel)
+        {
+            return;
+        }
+        self.control.stored_drain = Some(is_drained);
+        let node = self.node.clone();
+        let job = Job::new(false, move |_| {
+            node.disk.store_marker(DRAIN_MARKER_NAME, is_drained)?;
+            is_storing.store(false, Ordering::Release);
+            Ok(JobResult::Done)
+        });
+        self.effect_buffer.effects.push(Effect::Run(job));
     }
 
     /// Drops `update` while another is being applied. The next report or exchange repeats it.

@@ -1,28 +1,6 @@
 //! Open bugs of nodes. Each test asserts the promised behavior, and is expected to fail.
 
-use zonemeta_protocol::Directives;
-
 use crate::harness::*;
-use crate::standbys::{Outage, list_standbys, start_outage};
-
-#[test]
-#[should_panic(expected = "a standby votes on the decommissioning node")]
-fn known_issue_accept_standby_on_decommissioning_node_that_restarted_without_controller() {
-    let Outage { mut cluster, follower, .. } = start_outage(|settings| {
-        (settings.worker_count, settings.replication.standby_delay) = (1, 9 * SECOND)
-    });
-    // This shard prefers the second candidate.
-    let decommissioning = cluster.add_node(follower);
-    cluster.send_directives(decommissioning, Directives { is_drained: true, ..Directives::default() });
-    cluster.run_for(SECOND);
-    cluster.is_controller_silent = true;
-    cluster[decommissioning].cycle_power();
-    cluster.wait_until("the standbys vote", |cluster| !list_standbys(cluster).is_empty());
-    assert!(
-        !list_standbys(&cluster).contains(&decommissioning),
-        "a standby votes on the decommissioning node"
-    );
-}
 
 #[test]
 #[should_panic(expected = "a node that hears no peer is ready")]

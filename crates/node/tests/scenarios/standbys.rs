@@ -364,3 +364,24 @@ fn give_no_vote_to_standby_on_node_that_is_leaving_or_full() {
         assert_eq!(list_standbys(&cluster), standbys);
     }
 }
+
+#[test]
+fn refuse_standby_on_decommissioning_node_that_restarted_without_controller() {
+    let Outage { mut cluster, follower, .. } = start_outage(|settings| {
+        (settings.worker_count, settings.replication.standby_delay) = (1, 9 * SECOND)
+    });
+    // This shard prefers the second candidate.
+    let decommissioning = cluster.add_node(follower);
+    cluster.send_directives(
+        decommissioning,
+        zonemeta_protocol::Directives { is_drained: true, ..Default::default() },
+    );
+    cluster.run_for(SECOND);
+    cluster.is_controller_silent = true;
+    cluster[decommissioning].cycle_power();
+    cluster.wait_until("the standbys vote", |cluster| !list_standbys(cluster).is_empty());
+    assert!(
+        !list_standbys(&cluster).contains(&decommissioning),
+        "a standby votes on the decommissioning node"
+    );
+}

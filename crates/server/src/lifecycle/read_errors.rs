@@ -1,10 +1,11 @@
 //! Repeats a start that cannot read its disk, until it can or the peers can rebuild the node.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use zonemeta_client::{Client, ClientConfig};
-use zonemeta_node::can_rebuild_node;
-use zonemeta_storage::StorageResult;
+use zonemeta_node::{Disk, can_rebuild_node};
+use zonemeta_storage::{OsFileSystem, StorageResult};
 
 use crate::host::ProcessState;
 use crate::lifecycle::process::build_runtime;
@@ -37,6 +38,10 @@ pub(crate) fn retry_read_errors<T>(
 async fn check_peers(process: &ProcessState) -> anyhow::Result<bool> {
     let peers = process.config.nodes.iter().filter(|node| node.id != process.config.id);
     let endpoints = peers.map(|node| node.address.clone()).collect();
-    let client = Client::new(ClientConfig { tls: process.tls.clone(), ..ClientConfig::new(endpoints) })?;
+    // Another cluster at these addresses cannot rebuild this node.
+    let cluster_id =
+        Disk::read_cluster_id(&OsFileSystem, &process.config.data_directory).map(|id| Arc::new(id.into()));
+    let client =
+        Client::new(ClientConfig { tls: process.tls.clone(), cluster_id, ..ClientConfig::new(endpoints) })?;
     Ok(client.get_status().await.is_ok_and(|status| can_rebuild_node(&status, process.config.id)))
 }
