@@ -1,6 +1,6 @@
 # The waits that remain
 
-A model-run review went through every wait in the docs. It [removed one](only-live-voter-restart-waits.md), and [two](no-tail-after-handoff.md)
+A model-run review went through every wait in the docs. It removed those after a restart of [the only live voter](only-live-voter-restart-waits.md) or [a standby](standby-restart-waits.md), and [two](no-tail-after-handoff.md)
 [limits](tail-memory-limit.md) of tails. For each other, the reachable nodes have the same disks and messages in two executions. The first is harmless, and in the
 second, serving loses an acknowledged write w. Each second execution has only one rolled-back disk. The tests are in `waits.rs`, named `known_issue_wait_*`.
 
@@ -15,7 +15,7 @@ Voter A is unreachable. B and C run. A rollback by one log batch, which one dama
 | `when_zone_is_lost_just_after_move_that_voter_missed` | The new voter A dies before it has suspended its link to B | As in the second row |
 | `when_arbiter_fails_as_voter_restarts_during_outage` | B restarts intact. A majority of its suspension's arbiters is not reachable | A returned, cut off from the reachable nodes. The unreachable arbiters revoked, A and B committed w, and B was rolled back |
 | `for_zone_that_failed_last` | B's zone failed first, then A's, and B returns | B returned earlier, cut off from C's zone. A's own zone revoked the suspension, they committed w, and B was rolled back |
-| `when_needed_standby_restarts` | The absent voter and A are dead. Standby b restarts intact | Both are only cut off from the others. They elect A with b's vote and commit w with b, and b is rolled back. The remaining voter and both standbys then serve without w |
+| `when_needed_standby_restarts_just_after_second_failure` | The absent voter and A are dead. Standby b restarts intact, before it has suspended both links | Both are only cut off from the others. They elect A with b's vote and commit w with b, and b is rolled back. The remaining voter and both standbys then serve without w |
 
 `known_issue_grant_no_tail_after_leader_restarts_without_third_voter` is a wait for a snapshot, which needs no waiver. The restarted leader cannot tell whether it had granted
 the third voter a tail. If it had, a second tail would leave no pair without the leader that can reconstruct the rows.
@@ -28,7 +28,6 @@ They hold for the records that nodes keep today.
   it takes time. The windows could be shorter, at the price of suspending links at shorter hiccups.
 - **The only arbiter** is a [choice](old-disks.md#what-cannot-be-had): without that wait, no survivor could restart during an outage of three nodes.
 - **The zone that failed last** could be served by another protocol, in which the returning zone arbitrates too. It is not built.
-- **A restarted standby** could be covered by suspensions of its links to both voters. It has no link to the absent one.
 - **A restarted leader** could log the completeness of its followers. That is a new record on the path of every tail's grant.
 
 ## Waits that `status` did not name

@@ -63,7 +63,8 @@ impl Worker {
     }
 
     fn write_coverage(&mut self) {
-        let keys = self.context.record_coverage(self.shards.values().map(|shard| &shard.replica));
+        let keys =
+            self.context.record_coverage(self.shards.values().map(|shard| &shard.replica), &self.standbys);
         if self.suspension_log.covering_keys.is_empty() {
             self.suspension_log.covering_keys = keys;
             self.suspension_log.coverage_write_number =

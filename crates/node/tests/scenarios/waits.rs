@@ -148,21 +148,24 @@ fn known_issue_wait_for_zone_that_failed_last() {
     assert_no_wait(&mut cluster);
 }
 
-/// Returns once the leader has been the only live voter for 6 s.
+/// Returns once the leader has committed on the standbys for 6 s.
 fn start_with_single_voter() -> Outage {
     let mut outage = start_with_standbys(|settings| {
         (settings.worker_count, settings.replication.standby_delay) = (1, 12 * SECOND)
     });
     outage.cluster[outage.follower].power_off();
-    outage.cluster.run_for(6 * SECOND);
     outage.cluster.put_values(SHARD, 5, 2);
+    outage.cluster.run_for(6 * SECOND);
     outage
 }
 
 #[test]
 #[should_panic(expected = "the shard waited for its named nodes")]
-fn known_issue_wait_when_needed_standby_restarts() {
-    let Outage { mut cluster, standbys, .. } = start_with_single_voter();
+fn known_issue_wait_when_needed_standby_restarts_just_after_second_failure() {
+    let Outage { mut cluster, follower, standbys, .. } =
+        start_with_standbys(|settings| settings.worker_count = 1);
+    cluster[follower].power_off();
+    cluster.put_value(SHARD, LOWER_KEY, 2);
     cluster[standbys[1]].cycle_power();
     assert_no_wait(&mut cluster);
 }
@@ -189,6 +192,43 @@ fn serve_after_only_live_voter_restarts() {
     let Outage { mut cluster, leader, .. } = start_with_single_voter();
     cluster[leader].cycle_power();
     assert_writable_within(&mut cluster, 2 * SECOND, 3);
+    assert_recovery_without_standbys(&mut cluster);
+}
+
+#[test]
+fn serve_after_needed_standbys_restart() {
+    let Outage { mut cluster, leader, standbys, .. } = start_with_single_voter();
+    for (value, node_ids) in (3..).zip([&standbys[..1], &standbys[1..], &[leader, standbys[0], standbys[1]]])
+    {
+        node_ids.iter().for_each(|&node_id| cluster[node_id].cycle_power());
+        cluster.run_for(SECOND);
+        assert_writable_within(&mut cluster, 2 * SECOND, value);
+    }
+    assert_recovery_without_standbys(&mut cluster);
+}
+
+/// The old disk records suspensions that have ended since, and the two other voters have committed with the standby.
+#[test]
+fn rule_14_trusts_no_revoked_suspension_of_standby() {
+    let Outage { mut cluster, leader, follower, absent, standbys: [first, second] } =
+        start_with_single_voter();
+    cluster.network.hold_packets(move |header| {
+        let [from, to] = [header.from, header.to].map(|node_id| [leader, first].contains(&node_id));
+        from != to && header.kind != Kind::Arbitration
+    });
+    cluster.run_for(10 * STEP);
+    let old_disk = cluster[second].disk.copy_image();
+    cluster.is_waiving_nodes = true;
+    [follower, absent].into_iter().for_each(|node_id| cluster[node_id].power_on());
+    cluster.wait_for_failover(SHARD, leader);
+    cluster.put_value(SHARD, "key", 3);
+    cluster.is_waiving_nodes = false;
+    power_off_nodes(&mut cluster, &[follower, absent]);
+    cluster[second].replace_disk(old_disk);
+    cluster.network.remove_all_rules();
+    cluster.assert_throughout(8 * SECOND, "the former leader does not serve", |cluster| {
+        !cluster.find_replica(leader, SHARD).unwrap().is_serving
+    });
     assert_recovery_without_standbys(&mut cluster);
 }
 

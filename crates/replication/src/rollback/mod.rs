@@ -20,13 +20,13 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use zonemeta_liveness::{Suspension, SuspensionKey, SuspensionView};
-use zonemeta_protocol::{MonotonicTime, NodeId, PositionRange, ShardDescriptor, ShardId};
+use zonemeta_protocol::{MonotonicTime, NodeId, PositionRange, ShardDescriptor, ShardId, VERSION_6};
 
 pub(crate) use self::messages::RollbackMessage;
 use self::survey::Survey;
 pub(crate) use self::survey::{Bound, Configuration, DelegatedState, LogEnd, VoterState};
 use crate::membership::{Member, Membership};
-use crate::{LogRecord, Replica, ReplicaContext, ReplicaId};
+use crate::{LogRecord, Replica, ReplicaContext, ReplicaId, Standbys};
 
 pub(crate) type ReplicaKey = (ShardId, ReplicaId);
 
@@ -40,7 +40,7 @@ pub(crate) trait LocalVoter {
 }
 
 /// The replicas that were current during each suspension by this node, with their ranges. The children of their
-/// later splits are covered too.
+/// later splits are covered too. A standby has an empty range.
 pub type CoveredReplicas = BTreeMap<SuspensionKey, BTreeMap<ReplicaKey, PositionRange>>;
 
 /// What completed surveys have shown about shards at the start of the process. The workers of a node share it.
@@ -71,7 +71,8 @@ fn covers_replica(
     key: ReplicaKey,
     range: &PositionRange,
 ) -> bool {
-    covered.contains_key(&key) || covered.values().any(|parent| is_split_from(range, parent))
+    covered.contains_key(&key)
+        || !key.1.is_standby() && covered.values().any(|parent| is_split_from(range, parent))
 }
 
 /// The surveys of one worker. They also run for replicas that do not exist yet, which a rollback may have erased.
@@ -260,20 +261,27 @@ impl ReplicaContext {
         }
     }
 
-    /// Logs which of `replicas` are current during each suspension. The worker must have stopped sending to the
+    /// Logs which of `replicas` and `standbys` are current during each suspension. The worker must have stopped sending to the
     /// suspended peers. Returns the preferred suspensions that cover every replica that another of their link covers.
     pub fn record_coverage<'a>(
         &mut self,
         replicas: impl Iterator<Item = &'a Replica> + Clone,
+        standbys: &Standbys,
     ) -> Vec<SuspensionKey> {
         let keys: Vec<_> = self.rollback.suspensions.links.iter().map(|link| link.suspension.key).collect();
         for &key in &keys {
             let covered = self.rollback.logged_coverage.get(&key);
+            let is_new = |key: &ReplicaKey| covered.is_none_or(|covered| !covered.contains_key(key));
+            // The survey of 0.2.0 would take the suspension of one link for a voter's answer.
+            let standby_keys = standbys
+                .iter_current_keys(self)
+                .filter(|key| self.cluster_version >= VERSION_6 && is_new(key));
             let added: Vec<_> = replicas
                 .clone()
-                .filter(|replica| covered.is_none_or(|covered| !covered.contains_key(&replica.get_key())))
+                .filter(|replica| is_new(&replica.get_key()))
                 .filter(|replica| replica.is_current(self))
                 .map(|replica| (replica.get_key(), replica.build_configuration().unsplit_range))
+                .chain(standby_keys.map(|key| (key, PositionRange::default())))
                 .collect();
             self.rollback.logged_coverage.entry(key).or_default().extend(added.clone());
             if !added.is_empty() {

@@ -92,8 +92,10 @@ impl Survey {
     /// the replica, because it may still count what the replica has forgotten. `is_covered` selects the nodes to which
     /// the replica has sent nothing that its disk lacks.
     ///
-    /// A standby needs the answers of the voters with a whole vote, which also bound what other leaders have sent it. A
-    /// member on the same node shares the disk and the process, so its state proves nothing, and it counts nothing.
+    /// A standby needs the answers of the voters with a whole vote, which also bound what other leaders have sent it.
+    /// It can do without one only if every replica that has not answered is covered, and no quorum can have added
+    /// another unnoticed. A member on the same node shares the disk and the process, so its state proves nothing, and it
+    /// counts nothing.
     pub fn list_awaited_voters(
         &self,
         local_id: ReplicaId,
@@ -101,6 +103,15 @@ impl Survey {
         is_covered: impl Fn(NodeId) -> bool,
     ) -> Option<Vec<Member>> {
         let membership = &self.find_latest_configuration()?.membership;
+        let has_answered = |member: &Member| self.states.contains_key(&member.id);
+        let is_accounted = |member: &Member| {
+            let node_id = member.id.get_node_id();
+            has_answered(member) || node_id == local_id.get_node_id() || is_covered(node_id)
+        };
+        let is_silent = |member: &Member| member.id != local_id && !has_answered(member);
+        let may_use_coverage = !local_id.is_standby()
+            || membership.members.iter().all(is_accounted)
+                && !membership.iter_quorum_rules().any(|rule| rule.find_value(is_silent));
         let mut awaited = Vec::new();
         for rule in membership.iter_quorum_rules() {
             let is_local_member = rule.iter_members().any(|member| member.id == local_id);
@@ -108,9 +119,9 @@ impl Survey {
                 let node_id = member.id.get_node_id();
                 member.id == local_id
                     || !member.has_disk()
-                    || self.states.contains_key(&member.id)
+                    || has_answered(member)
                     || suspensions.waived_nodes.contains(&node_id)
-                    || is_local_member && !local_id.is_standby() && is_covered(node_id)
+                    || is_local_member && may_use_coverage && is_covered(node_id)
             };
             let has_unknown_quorum = rule.find_value(|member| member.id == local_id || !is_known(member));
             let may_have_led = |member: &Member| {
@@ -144,7 +155,49 @@ impl Survey {
 
 #[cfg(test)]
 mod tests {
+    use zonemeta_protocol::DiskId;
+
     use super::*;
+    use crate::membership::{MembershipChange, Role};
+    use crate::quorum::StandbyPhase;
+
+    /// Nodes 1 to 3 have the voters, of which the last is absent. Node 6 has a learner, and nodes 4 and 5 the standbys.
+    #[test]
+    fn accept_coverage_of_standby_only_if_no_unknown_replica_can_have_led() {
+        let (mut membership, disk_id) = (Membership::default(), DiskId(1));
+        let [_, _, absent] = [1, 2, 3].map(|id| membership.add_member(NodeId(id), disk_id, Role::Voter));
+        membership.add_member(NodeId(6), disk_id, Role::Learner);
+        membership.apply_change(MembershipChange::AddStandbys {
+            absent,
+            nodes: [4, 5].map(|id| (NodeId(id), disk_id)),
+        });
+        membership.apply_change(MembershipChange::SetStandbyPhase(StandbyPhase::Voting));
+        let configuration = Configuration {
+            commit_index: 1,
+            generation: 1,
+            membership: membership.clone(),
+            unsplit_range: PositionRange::default(),
+        };
+        let state = VoterState { configuration: Some(configuration), ..VoterState::default() };
+        for (answered, covered, expected) in [
+            (&[1, 4, 6][..], &[2, 3][..], true),
+            (&[1, 3, 6], &[2], true),
+            (&[1, 4, 6], &[2], false),
+            (&[1, 4], &[2, 3], false),
+            (&[1, 6], &[2, 3, 4], false),
+            (&[3, 4, 6], &[1, 2], false),
+        ] {
+            let ids = membership.members.iter().chain(&membership.standbys).map(|member| member.id);
+            let states =
+                ids.filter(|id| answered.contains(&id.get_node_id().0)).map(|id| (id, state.clone()));
+            let survey = Survey { states: states.collect(), ..Survey::default() };
+            let awaited =
+                survey.list_awaited_voters(membership.standbys[1].id, &SuspensionView::default(), |id| {
+                    covered.contains(&id.0)
+                });
+            assert_eq!(awaited.unwrap().is_empty(), expected, "answered={answered:?}, covered={covered:?}");
+        }
+    }
 
     #[test]
     fn prefer_recovered_configuration_to_longer_log_of_former_voter() {

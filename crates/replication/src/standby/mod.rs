@@ -18,7 +18,7 @@ use zonemeta_storage::StorageResult;
 pub(crate) use self::messages::{StandbyAppend, StandbyResponse};
 pub use self::voter::{Standby, StandbyHeader};
 use crate::message::Body;
-use crate::rollback::LocalVoter;
+use crate::rollback::{LocalVoter, ReplicaKey};
 use crate::{ReplicaContext, ReplicaId, ShardMessage};
 
 /// The standbys of one worker. A removed one stays as a tombstone, until a later one of its shard replaces it.
@@ -119,6 +119,13 @@ impl Standbys {
         self.by_shard
             .get(&shard_id)
             .is_some_and(|standby| standby.get_replica_id() == replica_id && !standby.is_removed())
+    }
+
+    pub(crate) fn iter_current_keys<'a>(
+        &'a self,
+        context: &'a ReplicaContext,
+    ) -> impl Iterator<Item = ReplicaKey> {
+        self.by_shard.values().filter(|standby| standby.is_current(context)).map(Standby::get_key)
     }
 
     pub fn iter_shard_ids(&self) -> impl Iterator<Item = ShardId> {

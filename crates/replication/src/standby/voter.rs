@@ -110,7 +110,7 @@ impl Standby {
         self.header.shard_id
     }
 
-    fn get_key(&self) -> ReplicaKey {
+    pub(super) fn get_key(&self) -> ReplicaKey {
         (self.header.shard_id, self.header.replica_id)
     }
 
@@ -120,6 +120,13 @@ impl Standby {
 
     pub(super) fn get_size_bytes(&self) -> usize {
         self.log.get_size_bytes()
+    }
+
+    /// Whether the records written so far cover everything that a rollback can have erased.
+    pub(super) fn is_current(&self, context: &ReplicaContext) -> bool {
+        let has_reached =
+            |bound: Bound| self.log.get_end() >= bound.log_end && self.vote_state.term >= bound.term;
+        !self.is_removed() && context.rollback.find_bound(self.get_key()).is_some_and(has_reached)
     }
 
     fn has_entries(&self) -> bool {
