@@ -58,7 +58,7 @@ pub struct ShardStatus {
     pub learners: Vec<NodeId>,
     /// While a voter is down: the nodes whose standbys let the shard lose one more node.
     pub standbys: Vec<NodeId>,
-    /// Without a leader: the down nodes that the shard waits for, to rule out a lost write.
+    /// The down nodes that the shard or one of its replicas waits for, to rule out a lost write.
     pub awaited_nodes: Vec<NodeId>,
     /// An upper estimate of what the leader has yet to copy to live replicas.
     pub repair_bytes: u64,

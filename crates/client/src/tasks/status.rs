@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::collections::{BTreeMap, VecDeque};
 
 use zonemeta_protocol::{
-    ClusterMap, ClusterStatus, Error, ErrorCode, NodeId, NodeStatus, Output, Position, RequestBody,
-    ShardDescriptor, ShardStatus,
+    ClusterMap, ClusterStatus, Error, ErrorCode, NodeId, NodeStatus, Output, Position, ReplicaStatus,
+    RequestBody, ShardDescriptor, ShardStatus,
 };
 
 use super::context::Context;
@@ -117,14 +117,17 @@ impl StatusTask {
             address: node.address.clone(),
             is_live: self.survey.is_live(node.id),
         });
+        let replicas = self.survey.replicas.values().flatten().map(|(_, replica)| replica);
+        let waiting = Vec::from_iter(replicas.filter(|replica| !replica.awaited_nodes.is_empty()));
         ClusterStatus {
             nodes: nodes.collect(),
-            controller: self.build_shard_status(&map.controller),
-            shards: map.shards.iter().map(|shard| self.build_shard_status(shard)).collect(),
+            controller: self.build_shard_status(&map.controller, &[]),
+            shards: map.shards.iter().map(|shard| self.build_shard_status(shard, &waiting)).collect(),
         }
     }
 
-    fn build_shard_status(&self, shard: &ShardDescriptor) -> ShardStatus {
+    /// `waiting` has the replicas of all shards that await a node. One that has missed a split blocks the child too.
+    fn build_shard_status(&self, shard: &ShardDescriptor, waiting: &[&ReplicaStatus]) -> ShardStatus {
         let replicas = self.survey.get_replicas(shard.id).iter();
         let leader = replicas
             .clone()
@@ -143,9 +146,17 @@ impl StatusTask {
                 !self.survey.has_all_answers(id) && self.survey.followed_leaders.contains(&(shard.id, id))
             })
         });
-        let waiting = self.survey.get_replicas(shard.id).iter().filter(|_| leader.is_none());
-        let awaited: BTreeSet<NodeId> =
-            waiting.flat_map(|(_, replica)| replica.awaited_nodes.clone()).collect();
+        let parents = waiting
+            .iter()
+            .copied()
+            .take_while(|_| leader.is_none())
+            .filter(|replica| replica.descriptor.range.contains(&shard.range.start));
+        let replicas = self.survey.get_replicas(shard.id).iter().map(|(_, replica)| replica).chain(parents);
+        // A replica that is cut off from its leader takes live nodes for down.
+        let awaited: BTreeSet<NodeId> = replicas
+            .flat_map(|replica| replica.awaited_nodes.clone())
+            .filter(|&id| leader.is_none() || !self.survey.is_live(id))
+            .collect();
         let (successor, awaited_nodes) = (shard.get_successor(leader), Vec::from_iter(awaited));
         ShardStatus {
             id: shard.id,

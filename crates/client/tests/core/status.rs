@@ -218,3 +218,24 @@ fn report_leader_that_migrates_to_a_surveyed_worker() {
     assert_eq!(status.shards.iter().map(|shard| shard.leader).collect::<Vec<_>>(), [Some(NodeId(1)), None]);
     assert_eq!(status.shards[0].voters, [1, 2, 3].map(NodeId));
 }
+
+#[test]
+fn name_waits_of_led_shards_and_of_missed_children() {
+    let mut harness = Harness::new();
+    harness.silent_nodes.insert(1);
+    harness.submit(Operation::GetStatus);
+    let mut stale_parent = build_replica(1, 3, false, &[1, 2, 3]);
+    stale_parent.descriptor.range.end = build_map().shards[1].range.end.clone();
+    stale_parent.awaited_nodes = vec![NodeId(1)];
+    while let Some(sent) = harness.wait_for_request() {
+        let replicas = match sent.node {
+            1 => continue,
+            2 => vec![stale_parent.clone()],
+            _ => vec![build_replica(1, 4, true, &[1, 2, 3]), build_replica(2, 4, false, &[1, 2, 3])],
+        };
+        harness.answer(&sent, Ok(Reply::Replicas { worker_count: 1, replicas, peers: Box::default() }));
+    }
+    let Output::Status(status) = harness.take_output() else { panic!("expected Status") };
+    let waits = Vec::from_iter(status.shards.into_iter().map(|shard| (shard.leader, shard.awaited_nodes)));
+    assert_eq!(waits, [(Some(NodeId(3)), vec![NodeId(1)]), (None, vec![NodeId(1)])]);
+}
