@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use tokio::task::JoinHandle;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
-use zonemeta_protocol::{ClusterId, Error, ErrorCode, Hello, MonotonicTime, Request, Response};
+use zonemeta_protocol::{
+    ClusterId, Error, ErrorCode, Hello, MonotonicTime, NodeId, Request, RequestBody, Response,
+};
 use zonemeta_transport::{
     DialOptions, FrameSocket, SocketBuffers, TlsContext, TransportError, dial_frame_socket, encode_frame,
 };
@@ -25,6 +27,8 @@ const RETAINED_BUFFER_BYTES: usize = 64 << 10;
 
 pub(crate) struct ConnectionSettings {
     pub address: String,
+    /// The node that is registered at `address`. `None` for a seed endpoint.
+    pub node_id: Option<NodeId>,
     /// Shared by all connections of the client.
     pub cluster_id: Arc<OnceLock<ClusterId>>,
     /// Whether the handshake may set `cluster_id`.
@@ -64,6 +68,21 @@ pub(crate) struct Connection {
     delay: Duration,
     capacity_bytes: usize,
     is_coalescing: bool,
+    node_id: Option<NodeId>,
+    /// Whether a request that [`is_node_specific`] has been queued.
+    requires_node_id: bool,
+}
+
+/// Whether `body` inspects or changes the node that receives it. No reply names its sender.
+fn is_node_specific(body: &RequestBody) -> bool {
+    matches!(
+        body,
+        RequestBody::GetReplicas { .. }
+            | RequestBody::InspectReplica { .. }
+            | RequestBody::RecoverReplica(_)
+            | RequestBody::RecoverOldRows(_)
+            | RequestBody::WaiveNode { .. }
+    )
 }
 
 impl Connection {
@@ -72,6 +91,8 @@ impl Connection {
         Connection {
             socket: None,
             is_coalescing: false,
+            node_id: settings.node_id,
+            requires_node_id: false,
             waker,
             pacer: RequestPacer::default(),
             output: Vec::new(),
@@ -90,6 +111,17 @@ impl Connection {
         }
     }
 
+    /// Another node may have taken over the address. It can serve all other requests, and may be the client's only
+    /// source of a newer map.
+    fn verify_node_id(&self, frames: &FrameSocket) -> Result<(), String> {
+        match self.node_id.zip(frames.remote_hello.node_id) {
+            Some((expected, remote)) if self.requires_node_id && remote != expected => {
+                Err(format!("the remote node_id is {remote}; expected {expected}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the time for [`Connection::write_due_requests`], if that is a new one. See
     /// [`RequestPacer::compute_delay`] for `is_concurrent`.
     pub fn queue_request(
@@ -99,6 +131,12 @@ impl Connection {
         is_concurrent: bool,
         min_interval_ms: u8,
     ) -> Result<Option<MonotonicTime>, Disconnect> {
+        if is_node_specific(&request.body) {
+            self.requires_node_id = true;
+            if self.socket.as_ref().is_some_and(|socket| self.verify_node_id(&socket.frames).is_err()) {
+                return Err(Disconnect::Lost);
+            }
+        }
         let blocked_bytes = self.socket.as_ref().map_or(0, |socket| socket.frames.count_queued_bytes());
         let start = self.output.len();
         if start + blocked_bytes >= self.capacity_bytes {
@@ -137,6 +175,7 @@ impl Connection {
             && let Poll::Ready(result) = Pin::new(task).poll(context)
         {
             let frames = result.map_err(|error| Disconnect::NeverConnected(error.to_string()))??;
+            self.verify_node_id(&frames).map_err(Disconnect::NeverConnected)?;
             let socket =
                 Socket::new(frames).map_err(|error| Disconnect::NeverConnected(error.to_string()))?;
             (self.dial, self.socket) = (None, Some(socket));

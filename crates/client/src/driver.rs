@@ -269,9 +269,11 @@ impl Driver {
     }
 
     fn open_connection(&mut self, connection: ConnectionId, address: String, node: Option<NodeInfo>) {
+        let node_id = node.as_ref().map(|node| node.id);
         let is_remote = node.zip(self.config.zone.as_ref()).is_some_and(|(node, zone)| node.zone != *zone);
         let settings = ConnectionSettings {
             address,
+            node_id,
             cluster_id: self.cluster_id.clone(),
             may_adopt_cluster: self.config.cluster_id.is_none(),
             tls: self.config.tls.clone(),

@@ -20,6 +20,8 @@ enum Behavior {
     Hang,
     /// Closes the connection at its first shard request.
     Close,
+    /// The node is down, and another one answers at its address.
+    ServeAsOtherNode,
 }
 
 /// Starts one node per behavior, in order of preference for leadership of the only shard.
@@ -41,11 +43,12 @@ async fn start_nodes(behaviors: &[Behavior]) -> ClientConfig {
     let controller = ShardDescriptor { id: ShardId::CONTROLLER, ..shard.clone() };
     let map =
         Arc::new(ClusterMap { cluster_id: ClusterId(1), version: 1, nodes, controller, shards: vec![shard] });
-    for (listener, &behavior) in listeners.into_iter().zip(behaviors) {
+    for ((listener, &behavior), node) in listeners.into_iter().zip(behaviors).zip(&map.nodes) {
+        let node_id = if behavior == Behavior::ServeAsOtherNode { NodeId(99) } else { node.id };
         let map = Arc::clone(&map);
         tokio::spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
-                tokio::spawn(serve_connection(socket, Arc::clone(&map), behavior));
+                tokio::spawn(serve_connection(socket, Arc::clone(&map), node_id, behavior));
             }
         });
     }
@@ -55,9 +58,10 @@ async fn start_nodes(behaviors: &[Behavior]) -> ClientConfig {
 async fn serve_connection(
     socket: TcpStream,
     map: Arc<ClusterMap>,
+    node_id: NodeId,
     behavior: Behavior,
 ) -> Result<(), TransportError> {
-    let hello = Hello::new(Some(map.cluster_id), None);
+    let hello = Hello::new(Some(map.cluster_id), Some(node_id));
     let mut connection = accept(socket, &hello, None).await?;
     let (sender, writer) = create_frame_queue(usize::MAX);
     let answer_requests = async {
@@ -88,6 +92,9 @@ fn build_reply(body: RequestBody, map: &Arc<ClusterMap>) -> Reply {
     let layout = BucketLayout::new(BucketId(1), 1);
     match body {
         RequestBody::Ping => Reply::Pong,
+        RequestBody::GetReplicas { .. } => {
+            Reply::Replicas { worker_count: 1, replicas: Vec::new(), peers: Box::default() }
+        }
         RequestBody::GetMap { .. } | RequestBody::GetShards { .. } => Reply::Map(Arc::clone(map)),
         RequestBody::GetCachedBucket { name } => {
             let bucket = BucketInfo::new(layout, Timestamp(0), 0);
@@ -156,6 +163,20 @@ async fn complete_each_pipelined_operation_once_after_client_is_dropped() {
 async fn fail_over_from_hung_and_closed_connections() {
     let client = Client::new(start_nodes(&[Behavior::Hang, Behavior::Close, Behavior::Serve]).await).unwrap();
     assert_eq!(client.put_object(build_put(7)).await.unwrap().version, 7);
+}
+
+#[tokio::test]
+async fn send_only_routed_requests_to_other_node_at_registered_address() {
+    let client = Client::new(start_nodes(&[Behavior::ServeAsOtherNode]).await).unwrap();
+    // The first round has no connection to the node yet.
+    for size in [1, 2] {
+        let body = Box::new(RequestBody::GetReplicas { worker_index: 0 });
+        let operation = Operation::CallNode { node_id: NodeId(1), body };
+        let error =
+            client.execute(operation, Options::with_timeout(Duration::from_secs(1))).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::RetryLater);
+        assert_eq!(client.put_object(build_put(size)).await.unwrap().version, size);
+    }
 }
 
 #[tokio::test]
