@@ -94,16 +94,17 @@ impl ControlMachine {
         report: LoadReport,
     ) -> Result<Directives, Error> {
         report.shards.iter().try_for_each(|(descriptor, _)| validate_descriptor(descriptor))?;
-        // A drain needs current reports until its node has stopped.
+        // A process stops instead of applying a registration in another zone than its own.
+        let has_applied_registration =
+            report.node.map(|node| node.map_version) >= self.topology.find_node_version(report.node_id);
+        // A drain needs current reports until its node has stopped, and an added node needs a plan.
         if self.topology.get_mode(report.node_id) == NodeMode::Drained
+            || (report.node.is_some() && !has_applied_registration)
             || report.shards.iter().any(|(descriptor, load)| is_shard_active(descriptor, *load))
         {
             self.planning.active_at = Some(now);
         }
         let report_delay = self.get_idle_delay(now);
-        // A process stops instead of applying a registration in another zone than its own.
-        let has_applied_registration =
-            report.node.map(|node| node.map_version) >= self.topology.find_node_version(report.node_id);
         let mut changes =
             Vec::from_iter(self.find_address_change(now, &report).filter(|_| has_applied_registration));
         if (has_applied_registration || self.measurements.has_reported(report.node_id))

@@ -318,6 +318,16 @@ fn report_rarely_only_while_a_large_cluster_is_idle() {
     assert_eq!(controller.send_report(1, 1, &[]).report_delay_ms, 0);
 }
 
+#[test]
+fn end_idle_delays_when_an_added_node_starts() {
+    let mut controller = Controller::new(120);
+    controller.fetch_status(build_addition(build_node(121, "1", "node121:7400")));
+    controller.run_ticks(25);
+    assert_eq!(controller.send_report(1, 1, &[]).report_delay_ms, 5050);
+    assert_eq!(controller.send_report(121, 1, &[]).report_delay_ms, 0);
+    assert_eq!(controller.send_report(1, 1, &[]).report_delay_ms, 0);
+}
+
 fn drain_node(controller: &mut Controller, node_id: NodeId) {
     let change = ClusterChange::SetNodeMode { node_ids: vec![node_id], mode: NodeMode::Drained };
     controller.fetch_status(PlacementRequest::ChangeCluster(change));
