@@ -5,10 +5,11 @@ groups:
   - name: zonemeta
     rules:
       - alert: ZonemetaShardsUnavailable
-        expr: sum(zonemeta_leaderless_replicas) > 0
+        # Only the controller notices a shard without a running voter, and only the nodes notice that of the controller.
+        expr: sum(zonemeta_leaderless_replicas) > 0 or sum(zonemeta_unreported_shards) > 0 or avg(zonemeta_controller_silent) > 0.5
         for: 15s
         labels: {severity: critical}
-        annotations: {summary: "{{ $value }} replicas know of no leader."}
+        annotations: {summary: "Some shards have no leader. `zonemeta status` lists them."}
       - alert: ZonemetaZoneDown
         expr: max by (zone) (up{job="zonemeta"}) == 0
         for: 30s

@@ -387,6 +387,10 @@ impl StateMachine for ControlMachine {
         Ok(())
     }
 
+    fn get_unreported_count(&self) -> usize {
+        self.planning.unreported_count
+    }
+
     fn handle_tick(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()> {
         self.start_loading(context);
         if matches!(self.load_state, LoadState::Loaded) {

@@ -158,6 +158,10 @@ impl Measurements {
         self.nodes.contains_key(&node_id)
     }
 
+    pub fn is_shard_reported(&self, now: MonotonicTime, shard_id: ShardId) -> bool {
+        self.shards.get(&shard_id).is_some_and(|shard| now - shard.reported_at < REPORT_TIMEOUT)
+    }
+
     pub fn is_warming_up(&self, now: MonotonicTime) -> bool {
         self.first_report_at.is_none_or(|time| now - time < WARM_UP_TIME)
     }

@@ -52,6 +52,8 @@ pub(crate) struct Planning {
     /// By shard and generation, when each planned split by size was first and last directed.
     size_split_times: BTreeMap<(ShardId, u64), (MonotonicTime, MonotonicTime)>,
     pub latest_plan: Vec<PlannedChange>,
+    /// The shards without a recent report, as of `planned_at`. It is 0 while a missing report means nothing yet.
+    pub unreported_count: usize,
     /// Since when each decommissioning node has been without a replica.
     empty_since: BTreeMap<NodeId, MonotonicTime>,
 }
@@ -231,6 +233,11 @@ impl ControlMachine {
             return;
         }
         self.planning.planned_at = now;
+        if !self.measurements.is_awaiting_first_reports(now) {
+            let groups = self.topology.get_map().iter_groups();
+            self.planning.unreported_count =
+                groups.filter(|group| !self.measurements.is_shard_reported(now, group.id)).count();
+        }
         let loads = self.measurements.iter_shards(now).filter_map(|(_, _, load)| load);
         let total_rate = loads.map(|load| f64::from(load.read_rate) + f64::from(load.write_rate)).sum();
         self.planning.load_trend.record_total_rate(now, total_rate);

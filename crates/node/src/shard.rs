@@ -91,6 +91,11 @@ impl Shard {
         self.is_leader() && self.replica.is_serving(context, context.now.monotonic)
     }
 
+    /// Returns 0 unless this replica leads the controller.
+    pub fn get_unreported_count(&self) -> usize {
+        self.service.as_ref().map_or(0, Service::get_unreported_count)
+    }
+
     /// Whether the shard holds no part of its worker's budgets.
     pub fn is_quiescent(&self) -> bool {
         let is_idle = |service: &Service| !service.has_callers() && service.proposal_samples.is_empty();

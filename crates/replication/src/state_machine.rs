@@ -135,6 +135,11 @@ pub trait StateMachine: Send {
         true
     }
 
+    /// Returns how many shards have recently had no leader that reports to this machine.
+    fn get_unreported_count(&self) -> usize {
+        0
+    }
+
     /// Called about once a second while a quorum supports the replica.
     fn handle_tick(&mut self, context: &mut MachineContext<'_>) -> StorageResult<()>;
 }

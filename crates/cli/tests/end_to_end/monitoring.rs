@@ -28,7 +28,11 @@ fn wait_for_dashboard(cluster: &DevCluster, expected_texts: &[&str]) {
 }
 
 fn fetch_metrics(cluster: &DevCluster) -> String {
-    let url = format!("http://{}/metrics", cluster.nodes[0].http_address);
+    fetch_node_metrics(cluster, 0)
+}
+
+fn fetch_node_metrics(cluster: &DevCluster, index: usize) -> String {
+    let url = format!("http://{}/metrics", cluster.nodes[index].http_address);
     run_command(build_command("curl").args(["--silent", "--noproxy", "*", &url])).expect_success()
 }
 
@@ -82,6 +86,26 @@ fn count_shards_whose_leader_has_lost_its_quorum() {
         if is_expected { Ok(()) } else { Err(placement.to_string()) }
     });
     wait_for_dashboard(&cluster, &[&format!("{lost_count} of 97 shards have no leader")]);
+}
+
+#[test]
+fn expose_shards_that_have_no_running_voter() {
+    let mut cluster = DevCluster::start(6);
+    // The controller keeps its voters on nodes 1 to 3.
+    [3, 4, 5].into_iter().for_each(|index| cluster.kill_node(index));
+    wait_until(|| {
+        let status = cluster.connect_http(0).call_operation("get_status", json!({})).check_success()?;
+        let lost_count =
+            get_array(&status["shards"]).iter().filter(|shard| shard["leader"].is_null()).count();
+        let metrics = [0, 1, 2].map(|index| fetch_node_metrics(&cluster, index)).concat();
+        let is_expected =
+            lost_count > 0 && metrics.contains(&format!("\nzonemeta_unreported_shards {lost_count}\n"));
+        if is_expected { Ok(()) } else { Err(format!("{lost_count} shards have no leader: {metrics}")) }
+    });
+    wait_for_metric(&cluster, "zonemeta_controller_silent", |value| value == 0.0);
+    [1, 2].into_iter().for_each(|index| cluster.kill_node(index));
+    wait_for_metric(&cluster, "zonemeta_controller_silent", |value| value == 1.0);
+    wait_for_metric(&cluster, "zonemeta_unreported_shards", |count| count == 0.0);
 }
 
 #[test]

@@ -107,6 +107,10 @@ impl Service {
         })
     }
 
+    pub fn get_unreported_count(&self) -> usize {
+        self.machine.get_unreported_count()
+    }
+
     pub fn has_callers(&self) -> bool {
         !self.callers.is_empty()
     }

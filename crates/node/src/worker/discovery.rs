@@ -57,7 +57,7 @@ impl Worker {
         }
     }
 
-    fn is_controller_silent(&self) -> bool {
+    pub(super) fn is_controller_silent(&self) -> bool {
         self.context.now.monotonic - self.discovery.controller_silent_since >= CONTROLLER_TIMEOUT
     }
 

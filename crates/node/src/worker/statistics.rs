@@ -1,6 +1,6 @@
 //! What a worker tells its host, for readiness and metrics.
 
-use zonemeta_protocol::Traffic;
+use zonemeta_protocol::{ShardId, Traffic};
 use zonemeta_replication::LeaderHint;
 use zonemeta_storage::DiskSpace;
 
@@ -29,6 +29,10 @@ pub struct WorkerStatistics {
     pub leaderless_count: u64,
     /// Shards that the worker leads, with a voter that is down or behind.
     pub under_replicated_count: u64,
+    /// On the controller's leader: the shards without a leader that reports. They may have no running voter.
+    pub unreported_count: u64,
+    /// Whether the worker's recent reports to the controller are unanswered.
+    pub is_controller_silent: bool,
     /// Since the start. The host counts rejections, because it makes some of them itself.
     pub traffic: Traffic,
     /// Since the start, indexed by [`AdmissionLimit`].
@@ -45,6 +49,8 @@ impl Worker {
         let count_shards = |is_counted: &dyn Fn(&Shard) -> bool| {
             self.shards.values().filter(|shard| is_counted(shard)).count() as u64
         };
+        let controller =
+            self.shards.get(&ShardId::CONTROLLER).filter(|shard| shard.is_serving(&self.context));
         WorkerStatistics {
             is_ready: self.context.view.is_started
                 && !self.is_isolated()
@@ -69,6 +75,8 @@ impl Worker {
             under_replicated_count: count_shards(&|shard| {
                 shard.is_leader() && !shard.replica.are_voters_caught_up()
             }),
+            unreported_count: controller.map_or(0, Shard::get_unreported_count) as u64,
+            is_controller_silent: self.is_controller_silent(),
             traffic: self.effect_buffer.traffic,
             rejection_counts: self.effect_buffer.rejection_counts,
             damaged_span_count: self.damage.span_count as u64,

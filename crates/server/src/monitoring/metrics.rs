@@ -42,6 +42,8 @@ pub(crate) struct Metrics {
     replicas: Gauge,
     leaderless_replicas: Gauge,
     under_replicated_shards: Gauge,
+    unreported_shards: Gauge,
+    controller_silent: Gauge,
     disk_total_bytes: Gauge,
     disk_available_bytes: Gauge,
     damaged_ranges: Gauge,
@@ -119,6 +121,11 @@ impl Metrics {
             ("disk_available_bytes", "Free space of the data directory's file system"),
         ]
         .map(|(name, help)| register_metric(&mut registry, name, help));
+        let [unreported_shards, controller_silent] = [
+            ("unreported_shards", "On the controller's leader, the shards without a leader that reports"),
+            ("controller_silent", "1 while the controller does not answer this node's reports"),
+        ]
+        .map(|(name, help)| register_metric(&mut registry, name, help));
         let damaged_ranges = register_metric(
             &mut registry,
             "damaged_ranges",
@@ -169,6 +176,8 @@ impl Metrics {
             replicas,
             leaderless_replicas,
             under_replicated_shards,
+            unreported_shards,
+            controller_silent,
             disk_total_bytes,
             disk_available_bytes,
             damaged_ranges,
@@ -212,6 +221,10 @@ impl Metrics {
             .inc_by(statistics.leaderless_count as i64 - previous.leaderless_count as i64);
         self.under_replicated_shards
             .inc_by(statistics.under_replicated_count as i64 - previous.under_replicated_count as i64);
+        self.unreported_shards.inc_by(statistics.unreported_count as i64 - previous.unreported_count as i64);
+        if worker_index == 0 {
+            self.controller_silent.set(statistics.is_controller_silent.into());
+        }
         for (index, label) in AdmissionLimit::LABELS.into_iter().enumerate() {
             let increase = statistics.rejection_counts[index] - previous.rejection_counts[index];
             self.admission_rejections.get_or_create(&[("limit", label)]).inc_by(increase);
