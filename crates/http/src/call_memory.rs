@@ -28,6 +28,10 @@ const REQUEST_COPY_COUNT: usize = 3;
 const STRIPE_CALL_BYTES: usize = 256 << 10;
 /// A page with locations and metadata, and the scans of one round.
 const CONTENT_PAGE_BYTES: usize = 10 << 20;
+/// `list_buckets` has no pages, and takes 250 bytes per bucket. This exceeds any bucket's share, so one runs at a time.
+const CATALOG_BYTES: usize = 1 << 30;
+/// No bucket has this name, so no other call waits behind `list_buckets`.
+const CATALOG_BUDGET_NAME: &str = "/";
 
 pub(crate) struct CallMemory {
     max_bucket_bytes: usize,
@@ -173,7 +177,8 @@ fn estimate_memory(operation: &Operation) -> (&str, usize, usize) {
             garbage_ids.len() * OPERATION_BYTES,
         ),
         Operation::DeleteBucket { bucket } => (bucket, 0, STRIPE_CALL_BYTES),
-        Operation::ListBuckets | Operation::GetStatus => ("", 0, CONTENT_PAGE_BYTES),
+        Operation::ListBuckets => (CATALOG_BUDGET_NAME, 0, CATALOG_BYTES),
+        Operation::GetStatus => ("", 0, CONTENT_PAGE_BYTES),
         _ => ("", 0, 0),
     }
 }
@@ -192,6 +197,19 @@ mod tests {
     use zonemeta_protocol::ListGarbage;
 
     use super::*;
+
+    #[tokio::test]
+    async fn run_one_listing_of_buckets_at_a_time() {
+        let memory = CallMemory::new(64 << 20);
+        let reserve_memory = async |operation: Operation| {
+            memory.reserve_memory(&operation.into(), &mut Duration::from_millis(2)).await
+        };
+        let first = reserve_memory(Operation::ListBuckets).await.unwrap();
+        assert_eq!(reserve_memory(Operation::ListBuckets).await.unwrap_err().code, ErrorCode::RetryLater);
+        assert!(reserve_memory(Operation::GetStatus).await.is_ok());
+        drop(first);
+        assert!(reserve_memory(Operation::ListBuckets).await.is_ok());
+    }
 
     #[tokio::test]
     async fn admit_other_buckets_while_one_has_exhausted_its_share() {
