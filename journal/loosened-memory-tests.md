@@ -8,3 +8,5 @@ limit. The script now also sends 230 entries in 851 requests, the most that fit.
 
 **`recovery.toml`** went from 384 to 512 MiB in `c685eda`, and later to 1,800 MiB with eight times the data. The original is back, unchanged, as
 `recovery-low-memory.toml`.
+
+In one run on a busy machine, no node was killed, the largest had 245 MiB, and 7 of 2.6 million operations failed. Its target of a p99 of 50 ms was missed.

@@ -7,7 +7,7 @@ use crate::codec::deserialize_truncated;
 use crate::limits::MAX_FILTERED_LOCATION_COUNT;
 use crate::{
     BucketLayout, BucketSignature, BucketState, ControlRequest, ListEntry, Location, Mutation, Position,
-    PositionRange, Reconfiguration, ScanKind, Uuid, WriteFailure, estimate_location_bytes,
+    PositionRange, Reconfiguration, RequestFences, ScanKind, Uuid, WriteFailure, estimate_location_bytes,
 };
 
 /// No deletion has this attempt. A request to fence it changes nothing, and only checks whether the bucket is empty.
@@ -167,6 +167,10 @@ impl ShardRequest {
             // The locations, and a B-tree of them whose nodes are at least half full.
             ShardRequest::Query { query: KeyQuery::FilterGarbage { locations, .. }, .. } => {
                 encoded_bytes.max(3 * estimate_location_bytes(locations))
+            }
+            // Its proposal has all fences of the name.
+            ShardRequest::Control(ControlRequest::FenceRequest { .. }) => {
+                encoded_bytes + RequestFences::MAX_UUID_COUNT * size_of::<Uuid>()
             }
             _ => encoded_bytes,
         }

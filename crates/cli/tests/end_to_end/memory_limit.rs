@@ -1,7 +1,10 @@
-//! Nodes with the lowest accepted `memory_mib`.
+//! Nodes with a low `memory_mib`.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
 use zonemeta_server::NodeConfig;
 
@@ -11,13 +14,13 @@ use crate::process::wait_until;
 
 const MEMORY_MIB: usize = 128;
 
-fn start_cluster() -> DevCluster {
+fn start_cluster(memory_mib: usize) -> DevCluster {
     let mut cluster = DevCluster::start(3);
     (0..3).for_each(|index| cluster.kill_node(index));
     for index in 0..3 {
         let path = cluster.get_directory().join(format!("node-{}/node.toml", index + 1));
         let config = NodeConfig::load(&path).unwrap();
-        let config = NodeConfig { memory_mib: Some(MEMORY_MIB), worker_count: Some(8), ..config };
+        let config = NodeConfig { memory_mib: Some(memory_mib), worker_count: Some(8), ..config };
         fs::write(&path, config.to_toml().unwrap()).unwrap();
         cluster.restart_node(index);
     }
@@ -31,10 +34,10 @@ fn read_peak_memory_mib(pid: u32) -> usize {
     size_kib.parse::<usize>().unwrap() >> 10
 }
 
-fn assert_memory_limit(cluster: &DevCluster) {
+fn assert_memory_limit(cluster: &DevCluster, memory_mib: usize) {
     for node in &cluster.nodes {
         let peak_mib = read_peak_memory_mib(node.pid);
-        assert!(peak_mib < MEMORY_MIB, "node {} used {peak_mib} MiB; memory_mib is {MEMORY_MIB}", node.id);
+        assert!(peak_mib < memory_mib, "node {} used {peak_mib} MiB; memory_mib is {memory_mib}", node.id);
     }
 }
 
@@ -56,7 +59,7 @@ fn count_returned_records(cluster: &DevCluster, batch: &Value) -> usize {
 
 #[test]
 fn stay_within_memory_limit_under_concurrent_batches() {
-    let cluster = start_cluster();
+    let cluster = start_cluster(MEMORY_MIB);
     let locations = vec![json!({ "volume_id": 1, "blob_id": "ab".repeat(8) }); 150];
     let batches = [(); 3].map(|()| {
         let batch = store_records(&cluster, 20, &locations);
@@ -67,12 +70,12 @@ fn stay_within_memory_limit_under_concurrent_batches() {
             scope.spawn(|| count_returned_records(&cluster, batch));
         }
     });
-    assert_memory_limit(&cluster);
+    assert_memory_limit(&cluster, MEMORY_MIB);
 }
 
 #[test]
 fn return_full_batch_of_largest_records_at_lowest_memory_limit() {
-    let cluster = start_cluster();
+    let cluster = start_cluster(MEMORY_MIB);
     let locations = vec![json!({ "volume_id": 1, "blob_id": "ab".repeat(64) }); 10_000];
     // The last record takes the batch past 16 MiB.
     let batch = store_records(&cluster, 12, &locations);
@@ -84,7 +87,7 @@ fn return_full_batch_of_largest_records_at_lowest_memory_limit() {
 
 #[test]
 fn stay_within_memory_limit_under_batches_of_puts_with_many_metadata_entries() {
-    let cluster = start_cluster();
+    let cluster = start_cluster(MEMORY_MIB);
     let metadata = Value::from_iter((0..400).map(|index| (format!("{index:03x}"), "")));
     let batches = [(); 3].map(|()| {
         let bucket = cluster.connect_http(0).create_bucket();
@@ -104,5 +107,26 @@ fn stay_within_memory_limit_under_batches_of_puts_with_many_metadata_entries() {
             });
         }
     });
-    assert_memory_limit(&cluster);
+    assert_memory_limit(&cluster, MEMORY_MIB);
+}
+
+#[test]
+fn stay_within_memory_limit_under_outcome_lookups_in_a_missing_bucket() {
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let cluster = start_cluster(2 * MEMORY_MIB);
+    for _ in 0..3 {
+        let connect = |index: usize| TcpStream::connect(&cluster.nodes[index % 3].http_address).unwrap();
+        let sockets = Vec::from_iter((0..5400).map(connect));
+        for mut socket in &sockets {
+            let body =
+                json!({ "request_id": zonemeta_client::generate_request_id("missing", "key") }).to_string();
+            let head =
+                format!("POST /v1/get_outcome HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}", body.len());
+            _ = socket.write_all(format!("{head}\r\n\r\n{body}").as_bytes());
+        }
+        // A node with a low `RLIMIT_NOFILE` closes some of them.
+        sockets.iter().for_each(|mut socket| _ = socket.read(&mut [0; 1024]));
+    }
+    assert_memory_limit(&cluster, 2 * MEMORY_MIB);
 }
