@@ -25,7 +25,7 @@
 
 - A standby's damaged block is not repaired, and at first [was erased](read-error-erases-standby-entries.md). A handoff then needs the other standby. After a restart, the standby takes its first remaining row for its base.
 - The simulator's latent damage leaves these new blocks out, because its rule that keeps one copy of each key intact cannot tell which keys an entry holds. The scenarios damage them.
-- Tails are still limited by memory, and are applied at once after their snapshot.
+- Tails were limited by memory, until they could [skip their archive](tail-memory-limit.md).
 - Archived entries are written twice, and merged like rows. Two row families and one log record are new, and are used only from cluster version 6.
 
 ## Tests

@@ -25,3 +25,7 @@ then wait as before. A damaged block of skipped entries is not repaired, as for 
 
 **Tests.** `commit_more_on_tail_than_its_memory_holds`, `hand_off_tail_that_exceeded_its_memory_limit`, and for step 4
 `keep_skipped_entries_that_the_log_still_has_at_a_start`. That one at first passed without step 4, because its packed records stayed below the limit.
+
+**On real processes,** with a disk of 32 MiB/s on a busy machine, no run stopped the hot shard at the limit any more. Four of six runs still failed the reproduction's check. Two had
+2.0 and 2.6 s without a write on two or three shards. In the one with metrics, the incomplete node led those shards and answered `retry_later` for write pressure, while its budget for flushes
+had fallen to 3.4 MB/s, below the rate of writes. That is not fixed. In the other two, two leaders returned to that node while its snapshot paused after a skip, which delayed no write.
