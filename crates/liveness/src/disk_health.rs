@@ -26,17 +26,22 @@ const PRESSURE_PENALTY: Duration = Duration::from_secs(10);
 /// doubles the penalty.
 const MIN_READ_PENALTY: Duration = Duration::from_secs(60);
 const MAX_READ_PENALTY: Duration = Duration::from_secs(960);
+/// Reads that are still slow after this much of their penalty are a fault. An overload would have reached the peers too.
+const MIN_READ_FAULT_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct DiskHealth {
     /// Whether the engine accepts no write, and neither flushes nor merges.
     pub is_stalled: bool,
+    /// Whether reads have stayed slow while most peers were fast. Lasts until the end of their penalty.
+    pub has_read_fault: bool,
     is_behind: bool,
     are_reads_slow: bool,
     rejecting_since: Option<MonotonicTime>,
     behind_since: Option<MonotonicTime>,
     behind_until: MonotonicTime,
     read_penalty: Duration,
+    read_penalty_started_at: MonotonicTime,
     read_penalty_until: MonotonicTime,
 }
 
@@ -58,9 +63,12 @@ impl DiskHealth {
                 let is_repeated = now - self.read_penalty_until < MAX_READ_PENALTY;
                 self.read_penalty = (2 * u32::from(is_repeated) * self.read_penalty)
                     .clamp(MIN_READ_PENALTY, MAX_READ_PENALTY);
+                (self.read_penalty_started_at, self.has_read_fault) = (now, false);
             }
             self.read_penalty_until = now + self.read_penalty;
+            self.has_read_fault |= now - self.read_penalty_started_at >= MIN_READ_FAULT_DURATION;
         }
+        self.has_read_fault &= now < self.read_penalty_until;
         self.are_reads_slow = are_slow || now < self.read_penalty_until;
     }
 
@@ -107,6 +115,22 @@ fn are_peers_below(peers: &[PeerView], pressure_percent: u8, min_count: usize) -
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn report_read_fault_only_while_the_last_peer_stays_fast() {
+        for (peer_slow_interval_s, expected) in [(u64::MAX, true), (3, false)] {
+            let (mut health, mut has_reported_fault) = (DiskHealth::default(), false);
+            let mut peers = [PeerView { is_live: true, ..PeerView::default() }];
+            for time_s in 1..20 {
+                peers[0].disk.is_slow = time_s % peer_slow_interval_s == 0;
+                health.update_reads(MonotonicTime::default() + Duration::from_secs(time_s), true, &peers);
+                has_reported_fault |= health.has_read_fault;
+            }
+            assert_eq!(has_reported_fault, expected, "peer_slow_interval_s={peer_slow_interval_s}");
+            health.update_reads(MonotonicTime::default() + 2 * MAX_READ_PENALTY, false, &peers);
+            assert!(!health.has_read_fault);
+        }
+    }
 
     #[test]
     fn start_no_stall_while_running_peer_rejects_writes_too() {

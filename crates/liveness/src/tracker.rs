@@ -263,6 +263,7 @@ impl Liveness {
             is_started: self.is_started(),
             generation: self.view.generation,
             is_stalled: self.is_stalled,
+            has_read_fault: self.disk.has_read_fault,
             is_draining: self.is_draining,
             is_lossy: self.network.is_lossy,
             is_congested: self.network.is_congested,

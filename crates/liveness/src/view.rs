@@ -79,6 +79,8 @@ pub struct LivenessView {
     pub generation: u64,
     /// Whether a worker, the log or the engine of this node is hung. Its heartbeats then make it down for all peers.
     pub is_stalled: bool,
+    /// Whether this node's reads have stayed slow while most peers were fast. `disk.is_slow` is then set too.
+    pub has_read_fault: bool,
     /// Whether this node is about to stop.
     pub is_draining: bool,
     /// Whether nearly all of this node's links lose packets or delay frames, so that the fault is its own.
@@ -103,6 +105,7 @@ impl LivenessView {
                 view.is_lossy,
                 view.is_congested,
                 view.disk.is_slow,
+                view.has_read_fault,
                 view.processor.shedding_level,
             )
         };

@@ -211,6 +211,35 @@ fn submit_gets(cluster: &mut Cluster, node_id: NodeId) {
 }
 
 #[test]
+fn move_leader_from_node_whose_reads_hang_while_third_voter_is_down() {
+    for survivor_sync_latency in [STEP, 120 * MILLISECOND] {
+        let (mut cluster, [leader, survivor, third]) = Cluster::start();
+        cluster.put_value(SHARD, "key", 1);
+        cluster[third].power_off();
+        cluster[survivor].conditions.sync_latency = survivor_sync_latency;
+        cluster.run_for(10 * SECOND);
+        set_read_latency(&mut cluster, leader, Duration::MAX);
+        submit_gets(&mut cluster, leader);
+        assert!(cluster.wait_for_failover(SHARD, leader) < 7 * SECOND);
+        cluster
+            .assert_throughout(90 * SECOND, "the survivor leads", |c| c.find_leader(SHARD) == Some(survivor));
+        cluster.put_value(SHARD, "key", 2);
+        cluster.assert_acknowledged_values();
+    }
+}
+
+#[test]
+fn keep_leader_through_short_read_stall_while_third_voter_is_down() {
+    let (mut cluster, [leader, _, third]) = Cluster::start();
+    cluster.put_value(SHARD, "key", 1);
+    cluster[third].power_off();
+    cluster.run_for(10 * SECOND);
+    set_read_latency(&mut cluster, leader, 4 * SECOND);
+    submit_gets(&mut cluster, leader);
+    cluster.assert_throughout(15 * SECOND, "the leader stays", |c| c.find_leader(SHARD) == Some(leader));
+}
+
+#[test]
 fn move_leader_once_while_two_nodes_read_slowly() {
     let (mut cluster, [first, second, _]) = Cluster::start();
     cluster.put_value(SHARD, "key", 1);

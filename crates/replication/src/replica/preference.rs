@@ -82,11 +82,12 @@ impl Replica {
     pub(super) fn list_transfer_targets(&self, context: &ReplicaContext) -> Vec<Member> {
         let ranked = self.rank_voters(context);
         let fast_count = ranked.iter().filter(|(rank, _)| !rank.is_slow).count();
-        // While every quorum includes a slow disk, a transfer would pause the shard and gain nothing.
         let has_fast_quorum = fast_count > self.header.descriptor.nodes.len() / 2;
-        if !has_fast_quorum && !self.must_transfer(context) {
-            return Vec::new();
-        }
+        // While every quorum includes a slow disk, a transfer would pause the shard and gain nothing. Slow reads are the
+        // exception, because a follower reads nothing.
+        let is_useful = |rank: &Rank| {
+            has_fast_quorum || self.must_transfer(context) || context.view.has_read_fault && !rank.is_slow
+        };
         let better = ranked.into_iter().take_while(|(_, voter)| voter.id != self.header.replica_id);
         let membership = &self.header.membership;
         better
@@ -96,7 +97,7 @@ impl Replica {
                     || voter.role == Role::Incoming
                         && membership.are_standbys_voting()
                         && self.must_transfer(context);
-                !rank.is_draining && may_lead && !membership.is_absent(voter.id)
+                is_useful(rank) && !rank.is_draining && may_lead && !membership.is_absent(voter.id)
             })
             .map(|(_, voter)| voter)
             .collect()
