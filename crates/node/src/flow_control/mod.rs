@@ -33,7 +33,8 @@ const INTERVAL_PER_QUEUEING_DELAY: u32 = 2;
 const MAX_NETWORK_INTERVAL: Duration = Duration::from_millis(72);
 /// Applies while either node queues on all its links. Its frames then compete with the clients' requests.
 const MAX_SHARED_QUEUE_INTERVAL: Duration = Duration::from_millis(200);
-/// That interval plus twice the queueing delay stays below this. Behind a longer queue, requests fail by their timeouts.
+/// That interval plus twice the delay that both nodes have stays below this, because requests would fail by their
+/// timeouts. A queue at one node alone is exempt: more frames would keep it from draining.
 const MAX_SHARED_QUEUE_LATENCY: Duration = Duration::from_millis(500);
 
 pub(crate) fn compute_cycle_interval(load: f64) -> Duration {
@@ -42,9 +43,10 @@ pub(crate) fn compute_cycle_interval(load: f64) -> Duration {
 
 /// Returns the lowest interval between frames to `peer`.
 pub(crate) fn compute_frame_interval(view: &LivenessView, peer: &PeerView) -> Duration {
+    let shared_delay = view.local_delay.min(peer.local_delay);
     let shared_queue_interval = (INTERVAL_PER_QUEUEING_DELAY * view.local_delay.max(peer.local_delay))
         .min(MAX_SHARED_QUEUE_INTERVAL)
-        .min(MAX_SHARED_QUEUE_LATENCY.saturating_sub(2 * peer.queueing_delay));
+        .min(MAX_SHARED_QUEUE_LATENCY.saturating_sub(2 * shared_delay));
     compute_network_interval(peer.queueing_delay).max(shared_queue_interval)
 }
 
@@ -89,9 +91,15 @@ mod tests {
 
     #[test]
     fn space_frames_furthest_behind_a_shared_queue_of_moderate_length() {
-        for (local_ms, peer_ms, expected_ms) in
-            [(10, 10, 20), (100, 0, 200), (0, 100, 200), (100, 100, 200), (600, 600, 72)]
-        {
+        for (local_ms, peer_ms, expected_ms) in [
+            (10, 10, 20),
+            (100, 0, 200),
+            (0, 100, 200),
+            (100, 100, 200),
+            (600, 600, 72),
+            (600, 0, 200),
+            (0, 600, 200),
+        ] {
             let [local_delay, peer_delay] = [local_ms, peer_ms].map(Duration::from_millis);
             let view = LivenessView { local_delay, ..LivenessView::default() };
             let queueing_delay = local_delay.max(peer_delay);
