@@ -48,7 +48,7 @@ impl Router {
         if self.window_waiters.is_empty()
             && (call.is_continuation() || window.find_send_time(now) == Some(now))
         {
-            self.rejection_times.remove(&call.route_key);
+            self.rejection_times.remove(&call.get_starvation_key());
             return false;
         }
         let bucket_id = call.request.get_bucket_id();
@@ -73,7 +73,7 @@ impl Router {
     fn replace_waiter(&mut self, bucket_id: BucketId, waiter: Waiter) -> Option<CallKey> {
         let now = self.get_time();
         let measure_starvation = |call: &Call| {
-            self.rejection_times.get(&call.route_key).map_or(Duration::ZERO, |&time| now - time)
+            self.rejection_times.get(&call.get_starvation_key()).map_or(Duration::ZERO, |&time| now - time)
         };
         let first = self.window_waiters.find_first_waiter(bucket_id)?;
         let replaced = self
@@ -113,14 +113,16 @@ impl Router {
                 Some(_) => {}
             }
             call.needs_admission = false;
-            self.rejection_times.remove(&call.route_key);
+            self.rejection_times.remove(&call.get_starvation_key());
             self.window_waiters.pop_waiter(ends_turn);
             self.start_attempt(key);
         }
     }
 
     pub(super) fn reject_call(&mut self, key: CallKey) {
-        self.rejection_times.entry(self.calls[key].route_key).or_insert(self.core_context.now.monotonic);
+        self.rejection_times
+            .entry(self.calls[key].get_starvation_key())
+            .or_insert(self.core_context.now.monotonic);
         let round_trip_ms = self.core_context.window.estimator.mean.round_trip.as_millis();
         let message = format!("the client's congestion window is full; the round trip is {round_trip_ms} ms");
         self.shed_call(key, message);

@@ -17,6 +17,8 @@ use crate::timer_wheel::TimerKey;
 #[derive(Debug)]
 pub(crate) enum CallRequest {
     AnyNode(RequestBody),
+    /// An operation for a proxy, with a hash of its key in place of the shard, which the client does not know.
+    Forwarded(u16, RequestBody),
     Node(NodeId, RequestBody),
     Shard(ShardId, ShardRequest),
     /// For the shard that contains the request's position.
@@ -31,7 +33,9 @@ impl CallRequest {
     pub(super) fn is_mutation(&self) -> bool {
         match self {
             CallRequest::Shard(_, request) | CallRequest::Positioned(request) => request.is_mutation(),
-            CallRequest::AnyNode(body) | CallRequest::Node(_, body) => body.is_mutation(),
+            CallRequest::AnyNode(body) | CallRequest::Forwarded(_, body) | CallRequest::Node(_, body) => {
+                body.is_mutation()
+            }
         }
     }
 
@@ -45,7 +49,7 @@ impl CallRequest {
 
     pub(super) fn get_route_key(&self, map: Option<&ClusterMap>, slot_index: &mut SlotIndex) -> RouteKey {
         match self {
-            CallRequest::AnyNode(_) => RouteKey::AnyNode,
+            CallRequest::AnyNode(_) | CallRequest::Forwarded(..) => RouteKey::AnyNode,
             CallRequest::Node(node_id, _) => RouteKey::Node(*node_id),
             CallRequest::Shard(shard_id, _) => RouteKey::Shard(*shard_id),
             CallRequest::Positioned(request) => {
@@ -58,7 +62,10 @@ impl CallRequest {
 
     pub(super) fn build_body(&self, route_key: RouteKey, is_relayed: bool, is_probe: bool) -> RequestBody {
         match (self, route_key) {
-            (CallRequest::AnyNode(body) | CallRequest::Node(_, body), _) => body.clone(),
+            (
+                CallRequest::AnyNode(body) | CallRequest::Forwarded(_, body) | CallRequest::Node(_, body),
+                _,
+            ) => body.clone(),
             (
                 CallRequest::Shard(_, request) | CallRequest::Positioned(request),
                 RouteKey::Shard(shard_id),
@@ -145,10 +152,8 @@ impl Call {
     ) -> Call {
         Call {
             needs_admission: options.retry == RetryPolicy::Backoff
-                && (matches!(
-                    request,
-                    CallRequest::Positioned(_) | CallRequest::AnyNode(RequestBody::Execute(_))
-                ) || matches!(owner, Owner::BucketLookup(_) | Owner::CatalogPrefetch)),
+                && (matches!(request, CallRequest::Positioned(_) | CallRequest::Forwarded(..))
+                    || matches!(owner, Owner::BucketLookup(_) | Owner::CatalogPrefetch)),
             request,
             route_key,
             owner,
@@ -195,6 +200,11 @@ impl Call {
         self.options.retry == RetryPolicy::Backoff
             && matches!(self.owner, Owner::Operation { is_first_call: true, .. })
             && !self.is_ambiguous()
+    }
+
+    /// Returns the key of `Router::rejection_times`.
+    pub fn get_starvation_key(&self) -> (RouteKey, u16) {
+        (self.route_key, if let CallRequest::Forwarded(key_hash, _) = self.request { key_hash } else { 0 })
     }
 
     pub fn is_waiting(&self) -> bool {

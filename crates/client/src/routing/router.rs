@@ -41,8 +41,8 @@ pub(crate) struct Router {
     pub(super) next_endpoint_probe_at: MonotonicTime,
     /// The client's own calls that may start another attempt.
     pub(super) shared_calls: BTreeSet<CallKey>,
-    /// For each route, when the window first rejected a call after it last admitted one.
-    pub(super) rejection_times: FxHashMap<RouteKey, MonotonicTime>,
+    /// For each route and forwarded key hash, when the window first rejected a call after it last admitted one.
+    pub(super) rejection_times: FxHashMap<(RouteKey, u16), MonotonicTime>,
     /// By `Call::token_number`.
     pub(super) token_waiters: BTreeMap<u64, CallKey>,
 }

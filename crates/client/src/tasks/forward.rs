@@ -1,6 +1,9 @@
 //! Sends a whole operation to a proxy, and to the next one if that fails.
 
+use std::hash::BuildHasher;
+
 use rand::RngExt;
+use rustc_hash::FxBuildHasher;
 use zonemeta_protocol::{
     ControlRequest, EncodedOperation, Error, ErrorCode, Operation, Output, PlacementRequest, Reply,
     RequestBody, RequestId, ShardRequest, build_uuid,
@@ -14,6 +17,9 @@ use crate::errors::{build_no_such_key, build_outcome_unknown, build_protocol_err
 use crate::options::Options;
 use crate::routing::call::{CallRequest, CallResult};
 
+/// Bounds what the window remembers about rejected keys.
+const KEY_HASH_COUNT: u16 = 4096;
+
 pub(super) fn forward_operation(operation: &mut Operation, context: &mut Context, event: Event) -> Step {
     if let Event::CallFinished { result, .. } = event {
         return convert_result(operation, result).map(Some);
@@ -25,8 +31,17 @@ pub(super) fn forward_operation(operation: &mut Operation, context: &mut Context
     let timeout = options.get_request_timeout();
     let options = Options { timeout, attempt_timeout: timeout, ..options };
     let body = RequestBody::Execute(EncodedOperation::new(operation));
-    context.start_call_with_options(0, CallRequest::AnyNode(body), options);
+    context.start_call_with_options(0, CallRequest::Forwarded(hash_key(operation), body), options);
     Ok(None)
+}
+
+/// Returns 0 for an operation that is neither a get nor a write to an object.
+fn hash_key(operation: &mut Operation) -> u16 {
+    let names = match operation {
+        Operation::GetObject { bucket, key } => Some((bucket.as_str(), key.as_str())),
+        operation => find_write_target(operation).map(|(bucket, key, _)| (bucket, key)),
+    };
+    names.map_or(0, |names| FxBuildHasher.hash_one(names) as u16 % KEY_HASH_COUNT)
 }
 
 /// Returns the bucket, the key and the request ID of a write to an object.

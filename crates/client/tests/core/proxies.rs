@@ -129,3 +129,30 @@ fn leave_proxy_whose_own_client_rejects_operations_at_once() {
     harness.submit(build_get());
     harness.take_request(2);
 }
+
+#[test]
+fn admit_every_key_of_a_periodic_burst_through_a_saturated_proxy() {
+    let (mut harness, mut request_counts) = (connect_proxies(1), [0; 24]);
+    let build_get = |index: usize| Operation::GetObject { bucket: BUCKET.into(), key: index.to_string() };
+    let bodies =
+        Vec::from_iter((0..24).map(|index| RequestBody::Execute(EncodedOperation::new(&build_get(index)))));
+    // The harness would answer pings without the queue.
+    harness.silent_nodes.insert(1);
+    for elapsed_ms in 0..90_000 {
+        for index in (0..24).filter(|_| elapsed_ms % 1000 == 0) {
+            harness.submit_with_options(build_get(index), build_options(500, 4, RetryPolicy::Backoff));
+        }
+        harness.advance_time(1);
+        // The queue grows with the requests in flight, and varies, unlike a distance.
+        let delay_ms = 60 + 20 * harness.requests.len() as u64 + elapsed_ms / 1000 % 3 * 10;
+        while let Some(sent) =
+            harness.requests.pop_front_if(|sent| sent.sent_at_ms + delay_ms <= harness.now_ms)
+        {
+            let index = bodies.iter().position(|body| *body == sent.request.body).unwrap();
+            request_counts[index] += u32::from(elapsed_ms >= 30_000);
+            harness.answer(&sent, Ok(Reply::Record(None)));
+        }
+    }
+    assert!(request_counts.iter().sum::<u32>() < 1200, "the window rejected too little: {request_counts:?}");
+    assert!(request_counts.iter().all(|&count| count >= 3), "{request_counts:?}");
+}

@@ -1,0 +1,17 @@
+# Through a saturated proxy, some shards stayed unwritable
+
+**Found by** the project's benchmark on 600 nodes, where a shard was unwritable for 51 s through saturated proxies. On one busy machine, nine nodes behind
+one proxy of one core lost a zone under 81,000 operations/s. Every shard accepted a write after 1.1 s, but one probe then failed for 7.5 s, each time with
+"the client's congestion window is full". 30 nodes behind two proxies had 2.1 s at 45,000 operations/s.
+
+**Cause.** The window admits [a shard that it has only rejected](starved-client-calls.md). A client of a proxy knows no shards, so all its calls counted as one,
+and a caller that repeats its requests in one order lost the same ones each time.
+
+**Fix.** Such a client applies the rule to 4,096 hashes of the bucket and key. Clients also [leave a proxy that rejects](proxy-rejects-at-once.md).
+
+**Cost.** One hash per forwarded operation.
+
+**Test.** `admit_every_key_of_a_periodic_burst_through_a_saturated_proxy`. Before, 17 of 24 keys got nothing through in 60 s.
+
+**Not repeated.** The runs on 600 nodes and at 5.5M operations/s need separate machines. The 2.7% of creates that the latter rejected met
+[write pressure](large-clusters.md), which is `retry_later` beyond the disks' capacity.
