@@ -39,3 +39,22 @@ The round trip passes TCP's retransmission timeout within 0.3 s, and the needles
 drain. The queue peaks at 9,000 packets, and settles at 3,100. Clients that always used one zone peaked at 5,100 and had no second
 without a success, but they would relay two thirds of all requests on a healthy network. One connection per client would need relays
 over two hops. Only the workload shows this: the client tests' network model has no Nagle's algorithm.
+
+## A second attempt
+
+TCP repeated about 6,500 segments in the surge: two for each direction of 1,620 connections, until its first long sample. Linux lets a socket lower its
+retransmission timeout, but not raise it. The peak therefore follows the connections in use, and nothing succeeds above about 6,500 packets.
+Runs on a machine with a load average over 100, most with frames three times the shared delay apart:
+
+| Attempt | Runs | Seconds without a success | Peak queue |
+|---|--:|---|---|
+| None | 1 | 4 | |
+| Only an idle client's timely answer ends the use of one zone; the nodes use Nagle's algorithm from the first relay | 2 | 2 and 4 | 8,200 and 9,600 |
+| And one zone as soon as a second request finds the first unanswered | 4 | 1 to 3 | 7,300 to 8,300 |
+| And that zone is the one of the unanswered request; with and without the nodes' rule, and frames 36 ms apart | 8 | None in seven, with 33 or more successes in the worst second; 1 in the other | 5,400 to 7,000 |
+
+The last variant nearly meets the requirement, but **was not kept**. An unanswered request more often means that its zone has failed, and the client would then send all
+its calls there for 5 s. Only a request to another zone tells the two apart, and that fourth connection is the difference between the last two rows.
+Not tried: telling them apart by a jump in the client's own request rate. Even the last variant timed out 36 to 52% of the operations.
+
+`test_immediate_retries_leave_no_second_without_a_success` is the expected failure.

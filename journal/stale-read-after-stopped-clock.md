@@ -67,3 +67,14 @@ Answering within 40 ms was not tried: by estimate, it needs an almost empty queu
 At `7ecefc1` both rules applied only while every node queued. `keep_serving_when_machines_run_out_of_packets`, in which single machines
 saturate, then fell to 89.8% against its limit of 90%, and five seeds of that run gave 68 to 93%. Applied to any node whose own links
 all queue, the rules give 94 to 97%; the heartbeats alone give 93 to 98%. Shorter-lived reports of congestion gave 70%.
+
+Later attempts on `congestion.toml`, whose burst fills the link, so that the windows reject the excess:
+
+| Frames while both nodes queue | Success |
+|---|---|
+| Unchanged | 98.7% |
+| Three times the delay | 99.0% |
+| 200 ms from a delay of 50 ms; of 40 ms | 98.9, 99.2 and 99.3%; 99.0, 99.2 and 99.2%, the first just below the target |
+
+None was kept. They miss the target in a third of the runs, and would delay every answer by up to 0.4 s after routes have become 40 ms longer.
+`test_congestion_fails_under_one_percent` is the expected failure.

@@ -1,3 +1,5 @@
+use rand::{RngExt, SeedableRng};
+
 use crate::harness::*;
 
 #[test]
@@ -224,5 +226,51 @@ fn report_retry_later_for_a_write_that_is_rejected_until_its_timeout() {
             harness.answer(&sent, Err(OVERLOADED));
         }
         assert_eq!(harness.take_error().code, ErrorCode::RetryLater);
+    }
+}
+
+#[test]
+fn finish_every_operation_by_its_timeout_whatever_the_nodes_answer() {
+    let operations = [
+        build_put(None),
+        build_put(Some(build_request_id())),
+        build_get(),
+        build_list(10),
+        Operation::GetOutcome { request_id: build_request_id() },
+        Operation::GetStatus,
+        Operation::ListBuckets,
+    ];
+    for seed in 0..300 {
+        let mut random = rand::rngs::Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut harness = if seed % 3 == 0 { Harness::new() } else { Harness::new_cold(build_settings()) };
+        harness.silent_nodes = (0..=3).filter(|_| random.random_bool(0.3)).collect();
+        let timeout_ms = random.random_range(1..10_000);
+        let options = Options::with_timeout(std::time::Duration::from_millis(timeout_ms));
+        for operation in operations.iter().cycle().take(4 * operations.len()) {
+            harness.submit_with_options(operation.clone(), options);
+        }
+        for _ in 0..=timeout_ms {
+            harness.advance_time(1);
+            let Some(sent) = harness.requests.pop_front_if(|_| random.random_bool(0.1)) else { continue };
+            let result = match (random.random_range(0..8), &sent.request.body) {
+                (0, _) => continue,
+                (1, _) => {
+                    harness.disconnect(sent.connection, Disconnect::Lost);
+                    continue;
+                }
+                (_, RequestBody::GetMap { .. }) if seed % 3 == 1 => Ok(Reply::Proxy),
+                (_, RequestBody::GetMap { .. }) => Ok(Reply::Map(build_map().into())),
+                (_, RequestBody::GetCachedBucket { .. }) => {
+                    Ok(Reply::CachedBucket(Some(build_entry(&[], Some(1)).into())))
+                }
+                (2, RequestBody::Shard(..)) => build_redirect(random.random_range(1..=4)),
+                (3, RequestBody::Shard(..)) => Err(Rejection::NotLeader { leader: None }),
+                (4, RequestBody::Shard(..)) => Err(Rejection::Indeterminate),
+                (5, RequestBody::Shard(..)) => Err(Rejection::WrongShard(Vec::new())),
+                _ => Err(Rejection::Overloaded { retry_after_ms: random.random_range(0..3000) }),
+            };
+            harness.answer(&sent, result);
+        }
+        assert_eq!(harness.results.len(), 4 * operations.len(), "seed={seed}");
     }
 }

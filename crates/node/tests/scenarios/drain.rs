@@ -72,3 +72,14 @@ fn report_damaged_voter_until_its_repair_from_version_6() {
         assert!(!is_reporting(&mut cluster));
     }
 }
+
+#[test]
+#[should_panic(expected = "exceeds the default timeout")]
+fn known_issue_exceed_default_timeout_during_drain_when_every_sync_takes_700_ms() {
+    let (mut cluster, [stopping, ..]) = Cluster::start_with(0, |settings| settings.shards_per_node = 4);
+    NODE_IDS.into_iter().for_each(|node_id| cluster[node_id].conditions.sync_latency = 700 * MILLISECOND);
+    cluster.write_for(20 * MILLISECOND, 3 * SECOND);
+    cluster[stopping].start_drain();
+    let max_latency = cluster.write_until(20 * MILLISECOND, |cluster| is_drained(cluster, stopping));
+    assert!(max_latency < 5 * SECOND, "max_latency={max_latency:?} exceeds the default timeout");
+}
