@@ -18,7 +18,8 @@ from that of a reverse proxy, and only an operator can point them at it.
 
 ## Cost
 
-A path-style endpoint such as `s3.localhost` is refused too.
+A path-style endpoint such as `gateway.localhost` is refused too. [s3-virtual-host-names.md](s3-virtual-host-names.md)
+corrects the set of names.
 
 ## Test
 

@@ -25,6 +25,7 @@ const MAX_PENDING_WRITE_COUNT: usize = 4096;
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(50);
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(500);
 
+#[derive(Clone)]
 pub struct Committer {
     client: Client,
     options: Options,

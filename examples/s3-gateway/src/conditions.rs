@@ -8,12 +8,24 @@ use zonemeta_protocol::{Condition, Record, Timestamp, WriteTarget};
 use crate::conversion::{convert_error, convert_time, format_etag};
 use crate::gateway::Gateway;
 
+/// See RFC 9110, section 8.8.3.2.
+#[derive(Clone, Copy, PartialEq)]
+enum Comparison {
+    /// For `If-Match`. A weak ETag never matches.
+    Strong,
+    /// For `If-None-Match`.
+    Weak,
+}
+
 /// s3s parses a list of ETags as one, whose value contains the inner quotes.
-fn matches_etag(condition: &ETagCondition, record: &Record) -> bool {
+fn matches_etag(condition: &ETagCondition, record: &Record, comparison: Comparison) -> bool {
+    let Some(list) = condition.as_etag() else { return true };
     let current = format_etag(&record.content.checksum);
-    condition
-        .as_etag()
-        .is_none_or(|list| list.value().split('"').step_by(2).any(|etag| etag == current.value()))
+    let first_prefix = if list.as_weak().is_some() { "W/" } else { "" };
+    let fields = Vec::from_iter([first_prefix].into_iter().chain(list.value().split('"')));
+    fields.as_chunks().0.iter().any(|&[prefix, etag]| {
+        etag == current.value() && (comparison == Comparison::Weak || !prefix.ends_with("W/"))
+    })
 }
 
 /// The conditions of a get, a head or a copy source.
@@ -29,14 +41,15 @@ impl ReadConditions {
     pub fn check_record(&self, record: &Record) -> S3Result<()> {
         // HTTP dates have whole seconds.
         let modified_at = convert_time(Timestamp(record.modified_at.0 / 1000 * 1000));
-        let is_unchanged = |etag: &Option<ETagCondition>, since: &Option<dto::Timestamp>| match etag {
-            Some(condition) => Some(matches_etag(condition, record)),
-            None => since.as_ref().map(|since| modified_at <= *since),
-        };
-        if is_unchanged(&self.if_match, &self.if_unmodified_since) == Some(false) {
+        let is_unchanged =
+            |etag: &Option<ETagCondition>, since: &Option<dto::Timestamp>, comparison| match etag {
+                Some(condition) => Some(matches_etag(condition, record, comparison)),
+                None => since.as_ref().map(|since| modified_at <= *since),
+            };
+        if is_unchanged(&self.if_match, &self.if_unmodified_since, Comparison::Strong) == Some(false) {
             return Err(s3_error!(PreconditionFailed, "If-Match or If-Unmodified-Since does not hold"));
         }
-        if is_unchanged(&self.if_none_match, &self.if_modified_since) == Some(true) {
+        if is_unchanged(&self.if_none_match, &self.if_modified_since, Comparison::Weak) == Some(true) {
             let etag = format_etag(&record.content.checksum).to_http_header();
             let mut error = s3_error!(NotModified);
             error.set_headers(etag.into_iter().map(|etag| (header::ETAG, etag)).collect());
@@ -91,7 +104,7 @@ impl Gateway {
             WriteCondition::IfAbsent => Condition::IfAbsent,
             WriteCondition::IfMatch(expected) => {
                 let record = self.client.get_object(bucket, key).await.map_err(convert_error)?;
-                if !matches_etag(&expected, &record) {
+                if !matches_etag(&expected, &record, Comparison::Strong) {
                     return Err(s3_error!(PreconditionFailed, "If-Match differs from the current ETag"));
                 }
                 Condition::IfVersion(record.version)

@@ -8,11 +8,12 @@ use crate::blob_store::BlobStore;
 use crate::buckets::VersioningCache;
 use crate::commit::Committer;
 
+#[derive(Clone)]
 pub struct Gateway {
     pub client: Client,
     pub blobs: Arc<BlobStore>,
     pub committer: Committer,
-    pub versioning_cache: VersioningCache,
+    pub versioning_cache: Arc<VersioningCache>,
     /// Whether `CreateBucket` creates versioned buckets.
     pub has_default_versioning: bool,
 }

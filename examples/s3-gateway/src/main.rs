@@ -5,6 +5,7 @@
 mod blob_store;
 mod body;
 mod buckets;
+mod bulk_deletion;
 mod collector;
 mod commit;
 mod conditions;

@@ -238,8 +238,12 @@ impl Gateway {
         })
     }
 
-    pub async fn handle_delete_objects(&self, input: DeleteObjectsInput) -> S3Result<DeleteObjectsOutput> {
-        let (bucket, Delete { objects, quiet }) = (&input.bucket, input.delete);
+    pub async fn handle_delete_objects(
+        &self,
+        bucket: &str,
+        deletion: Delete,
+    ) -> S3Result<DeleteObjectsOutput> {
+        let Delete { objects, quiet } = deletion;
         validate_range("the object count", objects.len(), 1, MAX_BATCH_ITEMS).map_err(convert_error)?;
         self.open_bucket(bucket).await?;
         let deletions = stream::iter(objects).map(|object| async move {

@@ -4,8 +4,9 @@
 //! operation therefore lists what it understands, and everything else is `NotImplemented`.
 
 use http::uri::Authority;
-use http::{HeaderMap, HeaderValue, header};
+use http::{HeaderMap, HeaderValue, Uri, header};
 use s3s::access::{S3Access, S3AccessContext};
+use s3s::auth::Credentials;
 use s3s::{S3Result, s3_error};
 
 use crate::xml::XmlBody;
@@ -26,29 +27,47 @@ const CONDITION_HEADERS: Names = "if-match if-none-match";
 const SOURCE_HEADERS: Names = "x-amz-copy-source x-amz-copy-source-if-match x-amz-copy-source-if-none-match \
     x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since";
 
+/// A shorter subdomain, as in `s3.localhost`, cannot name a bucket.
+const MIN_BUCKET_NAME_BYTES: usize = 3;
+
 pub struct RequestFilter;
 
 #[async_trait::async_trait]
 impl S3Access for RequestFilter {
     async fn check(&self, context: &mut S3AccessContext<'_>) -> S3Result<()> {
-        if context.credentials().is_none() {
-            return Err(s3_error!(AccessDenied, "the request has no signature"));
-        }
-        check_host(context.headers())?;
-        let query = context.uri().query().unwrap_or_default();
-        check_request(context.s3_op().name(), query, context.headers())?;
-        context
-            .extensions_mut()
-            .remove::<XmlBody>()
-            .map_or(Ok(()), |body| body.check_content(context.headers()))
+        let xml_body = context.extensions_mut().remove();
+        check_request(
+            context.s3_op().name(),
+            context.credentials(),
+            context.uri(),
+            context.headers(),
+            xml_body,
+        )
     }
 }
 
-/// Every `BUCKET.localhost` resolves to loopback, and s3s would take the first component of the key for the bucket.
+pub fn check_request(
+    operation: &str,
+    credentials: Option<&Credentials>,
+    uri: &Uri,
+    headers: &HeaderMap,
+    xml_body: Option<XmlBody>,
+) -> S3Result<()> {
+    if credentials.is_none() {
+        return Err(s3_error!(AccessDenied, "the request has no signature"));
+    }
+    check_host(headers)?;
+    check_names(operation, uri.query().unwrap_or_default(), headers)?;
+    xml_body.map_or(Ok(()), |body| body.check_content(operation, headers))
+}
+
+/// Every `BUCKET.localhost` and `BUCKET.localhost.localdomain` resolves to loopback, and s3s would take the first
+/// component of the key for the bucket.
 fn check_host(headers: &HeaderMap) -> S3Result<()> {
     let authority = headers.get(header::HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
-    let host = authority.as_ref().map_or("", Authority::host);
-    if host.trim_end_matches('.').to_ascii_lowercase().ends_with(".localhost") {
+    let host = authority.as_ref().map_or("", Authority::host).to_ascii_lowercase();
+    let subdomain = host.trim_end_matches('.').trim_end_matches(".localdomain").strip_suffix(".localhost");
+    if subdomain.is_some_and(|subdomain| subdomain.len() >= MIN_BUCKET_NAME_BYTES) {
         return Err(s3_error!(
             NotImplemented,
             "Host is {host:?}; expected a path-style URL, with the bucket in the path"
@@ -121,7 +140,7 @@ fn is_value_supported(name: &str, value: &HeaderValue) -> bool {
     }
 }
 
-fn check_request(operation: &str, query: &str, headers: &HeaderMap) -> S3Result<()> {
+fn check_names(operation: &str, query: &str, headers: &HeaderMap) -> S3Result<()> {
     let (parameter_names, header_names) = find_supported_names(operation)
         .ok_or_else(|| s3_error!(NotImplemented, "{operation} is not supported"))?;
     for (name, value) in form_urlencoded::parse(query.as_bytes()) {

@@ -13,6 +13,7 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
+use crate::bulk_deletion::BulkDeletionRoute;
 use crate::gateway::Gateway;
 use crate::request_filter::RequestFilter;
 use crate::xml::{MAX_XML_BODY_BYTES, call_service};
@@ -27,7 +28,8 @@ fn build_service(gateway: Gateway, authentication: SimpleAuth) -> S3Service {
     // s3s buffers a form upload in memory before it calls `RequestFilter`.
     config.post_object_max_file_size = 0;
     config.form_max_fields_size = 64 << 10;
-    let mut builder = S3ServiceBuilder::new(gateway);
+    let mut builder = S3ServiceBuilder::new(gateway.clone());
+    builder.set_route(BulkDeletionRoute(gateway));
     builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
     builder.set_auth(authentication);
     builder.set_access(RequestFilter);

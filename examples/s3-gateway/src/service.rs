@@ -1,4 +1,4 @@
-//! Routes each S3 operation to its handler. s3s answers all others with `NotImplemented`.
+//! Routes each S3 operation except `DeleteObjects` to its handler. s3s answers all others with `NotImplemented`.
 
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result};
@@ -64,10 +64,6 @@ impl S3 for Gateway {
 
     async fn delete_object(&self, request: S3Request<DeleteObjectInput>) -> Reply<DeleteObjectOutput> {
         self.handle_delete_object(request.input).await.map(S3Response::new)
-    }
-
-    async fn delete_objects(&self, request: S3Request<DeleteObjectsInput>) -> Reply<DeleteObjectsOutput> {
-        self.handle_delete_objects(request.input).await.map(S3Response::new)
     }
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Reply<ListObjectsOutput> {

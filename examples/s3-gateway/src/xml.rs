@@ -1,9 +1,11 @@
-//! Keeps s3s's handling of XML from changing a key.
+//! Keeps s3s's handling of XML from changing a key or dropping an element.
 
 use bytes::Bytes;
 use http::{HeaderMap, Method, header};
+use quick_xml::Reader;
+use quick_xml::events::Event;
 use s3s::service::S3Service;
-use s3s::{HttpError, HttpRequest, HttpResponse, S3Result, s3_error};
+use s3s::{Body, HttpError, HttpRequest, HttpResponse, S3Result, s3_error};
 
 use crate::body::{CHUNK_TIMEOUT, ExpectedChecksums};
 
@@ -15,20 +17,42 @@ pub const MAX_XML_BODY_BYTES: usize = 8 << 20;
 pub struct XmlBody(Bytes);
 
 impl XmlBody {
-    pub fn check_content(&self, headers: &HeaderMap) -> S3Result<()> {
-        let text = String::from_utf8_lossy(&self.0);
-        // s3s skips this element of `CreateBucketConfiguration`.
-        if text.contains("<Tags>") {
-            return Err(s3_error!(NotImplemented, "Tags are not supported"));
+    pub fn check_content(&self, operation: &str, headers: &HeaderMap) -> S3Result<()> {
+        ExpectedChecksums::verify_bytes(headers, &self.0)?;
+        let supported_names: &[&str] = match operation {
+            "CompleteMultipartUpload" => &["Part"],
+            "CreateBucket" => &["LocationConstraint"],
+            "DeleteObjects" => &["Object", "Quiet"],
+            "PutBucketVersioning" => &["MfaDelete", "Status"],
+            _ => return Ok(()),
+        };
+        let (mut reader, mut depth) = (Reader::from_reader(&*self.0), 0);
+        reader.config_mut().expand_empty_elements = true;
+        loop {
+            match reader.read_event().map_err(|error| s3_error!(MalformedXML, "{error}"))? {
+                Event::Start(element) => {
+                    depth += 1;
+                    let name = String::from_utf8_lossy(element.name().0);
+                    // s3s skips an unknown child of the root, and refuses an unknown element below that.
+                    if depth == 2 && !supported_names.contains(&&*name) {
+                        return Err(s3_error!(
+                            NotImplemented,
+                            "{operation} does not support the element {name:?}; expected one of {supported_names:?}"
+                        ));
+                    }
+                }
+                Event::End(_) => depth -= 1,
+                // s3s skips such a section like a comment, so a deletion would name another key.
+                Event::CData(_) => {
+                    return Err(s3_error!(
+                        NotImplemented,
+                        "CDATA sections are not supported; use character references"
+                    ));
+                }
+                Event::Eof => return Ok(()),
+                _ => {}
+            }
         }
-        // s3s skips such a section like a comment, so a deletion would name another key.
-        if text.contains("<![CDATA[") {
-            return Err(s3_error!(
-                NotImplemented,
-                "CDATA sections are not supported; use character references"
-            ));
-        }
-        ExpectedChecksums::verify_bytes(headers, &self.0)
     }
 }
 
@@ -43,19 +67,19 @@ async fn attach_xml_body(request: &mut HttpRequest) -> S3Result<()> {
     let path = urlencoding::decode_binary(request.uri().path().as_bytes());
     let has_key = path.splitn(3, |&byte| byte == b'/').nth(2).is_some_and(|key| !key.is_empty());
     if request.method() == Method::POST || (request.method() == Method::PUT && !has_key) {
-        let bytes =
-            tokio::time::timeout(CHUNK_TIMEOUT, request.body_mut().store_all_limited(MAX_XML_BODY_BYTES))
-                .await
-                .map_err(|_| s3_error!(RequestTimeout, "the body took over {CHUNK_TIMEOUT:?}"))?
-                .map_err(|error| {
-                    s3_error!(
-                        InvalidRequest,
-                        "cannot read a body of up to {MAX_XML_BODY_BYTES} bytes: {error}"
-                    )
-                })?;
+        let bytes = read_xml_body(request.body_mut()).await?;
         request.extensions_mut().insert(XmlBody(bytes));
     }
     Ok(())
+}
+
+pub async fn read_xml_body(body: &mut Body) -> S3Result<Bytes> {
+    tokio::time::timeout(CHUNK_TIMEOUT, body.store_all_limited(MAX_XML_BODY_BYTES))
+        .await
+        .map_err(|_| s3_error!(RequestTimeout, "the body took over {CHUNK_TIMEOUT:?}"))?
+        .map_err(|error| {
+            s3_error!(InvalidRequest, "cannot read a body of up to {MAX_XML_BODY_BYTES} bytes: {error}")
+        })
 }
 
 /// An XML parser turns a literal carriage return into a line feed. An object's content is a stream, so it has no `bytes`.

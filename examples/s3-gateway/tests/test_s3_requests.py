@@ -3,6 +3,7 @@
 import base64
 import io
 import urllib.request
+import uuid
 import zlib
 from http.client import HTTPConnection
 from xml.etree import ElementTree
@@ -58,6 +59,9 @@ def bucket(gateway):
         ("PUT", "/key", {"if-unmodified-since": "Mon, 01 Jan 2001 00:00:00 GMT"}, b"new", 501),
         ("PUT", "/key", {"host": "other-bucket.localhost:9000"}, b"new", 501),
         ("DELETE", "/key", {"host": "other-bucket.LOCALHOST."}, b"", 501),
+        ("PUT", "/key", {"host": "other-bucket.localhost.localdomain"}, b"new", 501),
+        ("PUT", "/key", {"host": "other-bucket.s3.localhost"}, b"new", 501),
+        ("POST", "?delete", {"host": "other-bucket.localhost"}, build_deletion("key"), 501),
         ("DELETE", "/key?annotation", {}, b"", 501),
         ("DELETE", "/key?versionid=1", {}, b"", 501),
         ("DELETE", "/key", {"if-none-match": "*"}, b"", 501),
@@ -65,6 +69,11 @@ def bucket(gateway):
         ("DELETE", "?metadataConfiguration", {}, b"", 501),
         ("POST", "?delete", {}, build_deletion("k<![CDATA[&]]>ey"), 501),
         ("POST", "?delete", {"x-amz-checksum-crc32": "AAAAAA=="}, build_deletion("key"), 400),
+        ("POST", "?delete", {"x-amz-content-sha256": "0" * 64}, build_deletion("key"), 400),
+        ("POST", "?delete", {"x-amz-mfa": "code"}, build_deletion("key"), 501),
+        ("POST", "?delete", {}, build_deletion("key").replace(b"<Object>", b"<object/><Object>"), 501),
+        ("POST", "?delete", {}, build_deletion("key") + b"<Delete/>", 400),
+        ("POST", "?delete", {}, build_deletion("key&#xD800;"), 400),
         ("PUT", "/key", CHUNKED | {"x-amz-decoded-content-length": "10"}, CHUNK + TRAILER, 400),
         ("PUT", "/key", CHUNKED, CHUNK + b"0\r\n\r\n", 400),
         ("PUT", "/key", CHUNKED | {"x-amz-trailer": "X-Amz-Checksum-Crc32"}, CHUNK.upper() + TRAILER, 400),
@@ -81,6 +90,61 @@ def test_bucket_with_tags_is_not_created(gateway):
     body = b"<CreateBucketConfiguration>" + tags + b"</CreateBucketConfiguration>"
     assert send_request(gateway, "PUT", "/tagged-bucket", body=body)[0] == 501
     assert send_request(gateway, "HEAD", "/tagged-bucket")[0] == 404
+
+
+@pytest.mark.parametrize("element", ["<Tags ><Tag/></Tags>", "<Bucket><Type>Directory</Type></Bucket>"])
+def test_bucket_with_unsupported_element_is_not_created(gateway, element):
+    path, body = f"/bucket-{uuid.uuid4()}", f"<CreateBucketConfiguration>{element}</CreateBucketConfiguration>"
+    assert send_request(gateway, "PUT", path, body=body.encode())[0] == 501
+    assert send_request(gateway, "HEAD", path)[0] == 404
+    body = body.replace(element, "<LocationConstraint>eu-west-1</LocationConstraint>")
+    assert send_request(gateway, "PUT", path, body=body.encode())[0] == 200
+
+
+def test_completion_with_unknown_element_keeps_the_upload_open(gateway, bucket):
+    upload = {"Bucket": bucket, "Key": "misspelled"}
+    upload["UploadId"] = gateway.s3.create_multipart_upload(**upload)["UploadId"]
+    etags = [gateway.s3.upload_part(**upload, PartNumber=number, Body=CONTENT)["ETag"] for number in (1, 2)]
+
+    def complete_upload(names):
+        parts = "".join(
+            f"<{name}><PartNumber>{index + 1}</PartNumber><ETag>{etags[index]}</ETag></{name}>"
+            for index, name in enumerate(names)
+        )
+        body = f"<CompleteMultipartUpload>{parts}</CompleteMultipartUpload>".encode()
+        return send_request(gateway, "POST", f"/{bucket}/misspelled?uploadId={upload['UploadId']}", body=body)[0]
+
+    assert complete_upload(["Part", "part"]) == 501
+    assert complete_upload(["Part", "Part"]) == 200
+    assert gateway.read_object(bucket, "misspelled") == CONTENT * 2
+
+
+@pytest.mark.parametrize("host", ["localhost:9000", "localhost.localdomain", "s3.localhost:9000", "s3.example.test"])
+def test_path_style_host_is_served(gateway, bucket, host):
+    assert send_request(gateway, "PUT", f"/{bucket}/host", {"host": host}, host.encode())[0] == 200
+    assert gateway.read_object(bucket, "host") == host.encode()
+
+
+def test_deletion_resolves_each_character_reference_once(gateway, bucket):
+    keys = ["references/\N{GRINNING FACE}<\N{GRINNING FACE}", "references/&#128512;", "references/\N{GRINNING FACE}"]
+    for key in keys:
+        gateway.s3.put_object(Bucket=bucket, Key=key)
+    for text in ["references/&#128512;&#60;&#x1F600;", "references/&amp;#128512;"]:
+        status, body = send_request(gateway, "POST", f"/{bucket}?delete", body=build_deletion(text))
+        assert status == 200
+        assert ElementTree.fromstring(body).findtext("{*}Deleted/{*}Key") == keys.pop(0)
+    assert [entry["Key"] for entry in gateway.s3.list_objects(Bucket=bucket, Prefix="references/")["Contents"]] == keys
+
+
+def test_weak_etag_matches_only_if_none_match(gateway, bucket):
+    etag, path = gateway.s3.put_object(Bucket=bucket, Key="key", Body=CONTENT)["ETag"], f"/{bucket}/key"
+    for etags in [f"W/{etag}", f'"00", W/{etag}']:
+        for method in ["GET", "PUT", "DELETE"]:
+            assert send_request(gateway, method, path, {"if-match": etags})[0] == 412
+        copy_headers = {"x-amz-copy-source": path, "x-amz-copy-source-if-match": etags}
+        assert send_request(gateway, "PUT", f"{path}-copy", copy_headers)[0] == 412
+        assert send_request(gateway, "GET", path, {"if-none-match": etags})[0] == 304
+    assert send_request(gateway, "GET", path, {"if-match": f'W/"00", {etag}'}) == (200, CONTENT)
 
 
 def test_chunked_and_managed_uploads_work(gateway, bucket):
