@@ -5,6 +5,8 @@ import json
 import random
 import socket
 import threading
+import time
+import types
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
@@ -59,6 +61,23 @@ def test_repeat_a_write_with_the_same_request_id(node):
     node.responses = [LOST, build_error("retry_later"), build_error("outcome_unknown"), WRITTEN]
     assert node.client.delete_object("photos", "key").version == 1
     assert len(node.bodies) == 4 and len({body["request_id"] for body in node.bodies}) == 1
+
+
+def test_keep_results_if_the_backoff_ends_after_the_deadline(node, monkeypatch):
+    # The process is suspended for 1,000 s in each backoff.
+    delays_s = []
+    clock = types.SimpleNamespace(sleep=delays_s.append, monotonic=lambda: time.monotonic() + 1000 * len(delays_s))
+    monkeypatch.setattr(zonemeta.retry, "time", clock)
+    node.responses = [{"results": [WRITTEN, build_error("outcome_unknown")]}]
+    written, error = node.client.batch_delete_objects([zonemeta.Delete("photos", key) for key in "ab"])
+    assert written.version == 1
+    assert (error.code, error.request_id) == ("outcome_unknown", node.bodies[0]["requests"][1]["request_id"])
+
+
+def test_send_no_timeout_above_the_limit_of_a_node(node):
+    node.responses = [{}]
+    zonemeta.Client([f"127.0.0.1:{node.server_port}"], timeout_s=900).create_bucket("photos")
+    assert node.bodies[0]["timeout_ms"] == 600_000
 
 
 @pytest.mark.parametrize(

@@ -48,13 +48,16 @@ def repeat_requests(
 ) -> None:
     """`send_attempt` takes the unfinished requests and the remaining time, and returns one result for each."""
     deadline = time.monotonic() + timeout_s
-    backoff_s = FIRST_BACKOFF_S
+    remaining_s, backoff_s = timeout_s, FIRST_BACKOFF_S
     while requests:
-        results = list(zip(requests, send_attempt(requests, deadline - time.monotonic()), strict=True))
+        results = list(zip(requests, send_attempt(requests, remaining_s), strict=True))
         requests = [request for request, result in results if request.record_result(result)]
         hint_ms = max(result.retry_after_ms if isinstance(result, Error) else 0 for _, result in results)
         delay_s = max(backoff_s, hint_ms / 1000) * random.uniform(1, 2)
         if not requests or time.monotonic() + delay_s >= deadline:
             return
         time.sleep(delay_s)
+        # A suspended or busy process sleeps longer than `delay_s`.
+        if (remaining_s := deadline - time.monotonic()) <= 0:
+            return
         backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)

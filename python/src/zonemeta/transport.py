@@ -15,6 +15,8 @@ from zonemeta.responses import decode_response
 
 # The node answers at `timeout_ms`, so only a silent node takes this much longer.
 RESPONSE_MARGIN_S = 0.25
+# A node refuses a higher `timeout_ms`.
+MAX_ATTEMPT_TIMEOUT_S = 600
 
 
 class Transport:
@@ -42,6 +44,7 @@ class Transport:
         """Returns the result of `decode_response`. A lost or invalid response is `outcome_unknown`."""
         index = self._index
         pool = self._pools[index]
+        timeout_s = min(timeout_s, MAX_ATTEMPT_TIMEOUT_S)
         data = msgspec.json.encode({**body, "timeout_ms": max(round(timeout_s * 1000), 1)})
         try:
             response = pool.post_request(f"/v1/{operation}", data, timeout_s + RESPONSE_MARGIN_S, connect_timeout_s)
