@@ -225,6 +225,14 @@ fn give_caller_the_lower_of_its_own_role_and_that_of_proxy() {
         let output = run_cli(&proxy.address, credentials, line);
         assert!(output.stderr.contains("permission_denied"), "{output:?}");
     }
+    // The deletion of a missing bucket needs only a read from the nodes, which the proxy's role permits.
+    run_cli(&proxy.address, "administrator", "bucket delete videos").expect_failure(7, "permission_denied");
+    let mut command = build_command("curl");
+    command.current_dir(directory.path().join("administrator")).args(CURL_CREDENTIALS);
+    command.args(["--silent", "--noproxy", "*", "--data", r#"{"bucket": "videos"}"#]);
+    let body =
+        run_command(command.arg(format!("https://{}/v1/delete_bucket", proxy.http_address))).expect_json();
+    assert_eq!(body["error"]["code"], "permission_denied", "{body}");
     for (credentials, expected_code) in
         [("read-only", json!("permission_denied")), ("read-write", json!(null))]
     {

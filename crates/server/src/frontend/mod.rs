@@ -79,6 +79,12 @@ impl Frontend {
         self.settings.client.tls.as_ref()
     }
 
+    /// Returns the lower of `caller_role` and this process's role. The nodes enforce the latter only on the requests
+    /// that an operation gets to send.
+    pub fn limit_role(&self, caller_role: Role) -> Role {
+        self.get_tls().map_or(caller_role, |tls| caller_role.min(tls.get_identity().get_role()))
+    }
+
     pub fn count_connections(&self) -> usize {
         self.connection_limit.count_connections()
     }

@@ -51,7 +51,7 @@ impl Proxy {
         let connection = CallerConnection {
             proxy: self.clone(),
             client,
-            role: stream.remote_role,
+            role: frontend.limit_role(stream.remote_role),
             responses: Arc::new(ResponseQueue(responses, self)),
             has_refused_command: false.into(),
         };
