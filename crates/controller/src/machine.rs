@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_range};
 use zonemeta_protocol::{
-    BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, Error,
+    BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, ERA_SHIFT, Error,
     MonotonicTime, NodeMode, Operation, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange,
     Rejection, Reply, ShardId, ShardRequest, SigningKey, VERSION_6, codec,
 };
@@ -320,7 +320,8 @@ impl ControlMachine {
 
     fn finish_loading(&mut self, context: &mut MachineContext<'_>, stored: StoredState) {
         self.settings = stored.settings;
-        self.change_count = stored.change_count;
+        // A recovery can lose changes, whose delayed copies must match no later count.
+        self.change_count = stored.change_count.max(self.catalog.counters.get_era() << ERA_SHIFT);
         self.cluster_version = self.cluster_version.max(stored.cluster_version.unwrap_or_default());
         (self.catalog.era, self.reconciliation.completed_era) = stored.eras;
         self.catalog.legacy_counters = stored.legacy_counters;

@@ -44,7 +44,7 @@ pub enum PlacementResponse {
     Status(PlacementStatus),
     Split(SplitProgress),
     Directives(Directives),
-    /// The number of executed [`PlacementRequest::ChangeClusterOnce`] requests. Since version 6.
+    /// Increases with each executed [`PlacementRequest::ChangeClusterOnce`], and with each recovery. Since version 6.
     ChangeCount(u64),
 }
 

@@ -207,3 +207,22 @@ fn known_issue_repeat_bucket_ids_of_recovery_that_no_running_node_knows() {
     });
     assert!(bucket_id > lost_id, "{bucket_id:?} repeats a lost bucket ID");
 }
+
+#[test]
+fn repeat_no_change_count_after_recovery() {
+    let mut controller = Controller::new(3);
+    let build_request = |change_count, mode| PlacementRequest::ChangeClusterOnce {
+        change_count,
+        change: ClusterChange::SetNodeMode { node_ids: vec![NodeId(1)], mode },
+    };
+    // The survivor has missed the change with count 0, and a copy of the one with count 1 is delayed.
+    recover_controller(&mut controller);
+    let response = controller.execute_request(PlacementRequest::GetChangeCount.into());
+    let Ok(ControlResponse::Placement(PlacementResponse::ChangeCount(change_count))) = response else {
+        panic!("{response:?}")
+    };
+    controller.execute_request(build_request(change_count, NodeMode::Active).into()).unwrap();
+    controller.change_leader(3);
+    let response = controller.execute_request(build_request(1, NodeMode::Drained).into());
+    assert_eq!(response, Ok(ControlResponse::Placement(PlacementResponse::ChangeCount(change_count + 1))));
+}
