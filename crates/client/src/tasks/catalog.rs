@@ -5,10 +5,12 @@ use std::sync::Arc;
 use zonemeta_protocol::limits::DEFAULT_STRIPE_COUNT;
 use zonemeta_protocol::{
     BucketOptions, BucketSummary, CatalogEntry, ControlRequest, ControlResponse, Error, ErrorCode, Output,
+    Reply,
 };
 
 use super::context::Context;
 use super::event::{Event, Step};
+use super::forward::forward_operation;
 use super::replies::{expect_control_response, expect_entry};
 use crate::errors::{build_outcome_unknown, build_protocol_error};
 use crate::routing::call::{CallRequest, CallResult};
@@ -20,7 +22,7 @@ pub(crate) enum CatalogTask {
         creation_token: u64,
         options: BucketOptions,
     },
-    /// Holds the buckets of the pages so far.
+    /// Holds the buckets of the pages so far. Only this task also runs in the client of a proxy.
     ListBuckets(Vec<BucketSummary>),
 }
 
@@ -30,6 +32,9 @@ impl CatalogTask {
             && let Some(output) = self.handle_result(context, result)?
         {
             return Ok(Some(output));
+        }
+        if context.router.is_proxied() {
+            return forward_operation(&mut self.build_request().into(), context, Event::Start);
         }
         context.start_call(0, CallRequest::from_control(self.build_request()));
         Ok(None)
@@ -86,8 +91,16 @@ fn check_creation(
     Err(Error::new(ErrorCode::BucketExists, format!("bucket {:?} already exists", entry.name)))
 }
 
+/// Accepts the answer of the controller or of a proxy.
 fn expect_entries(result: CallResult) -> Result<Vec<CatalogEntry>, Error> {
-    match expect_control_response(result.reply)? {
+    let reply = match result.reply {
+        Ok(Reply::Executed(answer)) => match (*answer)? {
+            Output::Reply(reply) => Ok(*reply),
+            _ => return Err(build_protocol_error("Reply")),
+        },
+        reply => reply,
+    };
+    match expect_control_response(reply)? {
         ControlResponse::Entries(entries) => Ok(entries),
         _ => Err(build_protocol_error("Entries")),
     }

@@ -145,7 +145,10 @@ impl Task {
 
     pub fn handle_event(&mut self, context: &mut Context, event: Event) -> Step {
         match self {
-            Task::Forward(operation) if context.router.is_proxied() => {
+            // The whole list can exceed the size limit of a response, so a proxy is asked for each page.
+            Task::Forward(operation)
+                if context.router.is_proxied() && !matches!(**operation, Operation::ListBuckets) =>
+            {
                 forward_operation(operation, context, event)
             }
             Task::Forward(operation) => {

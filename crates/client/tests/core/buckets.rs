@@ -275,3 +275,18 @@ fn run_few_listings_of_many_stripes_at_once_and_finish_all() {
     }
     assert!(harness.results.iter().all(|(result, _)| result.is_ok()));
 }
+
+#[test]
+fn list_buckets_through_proxy_in_pages() {
+    let mut harness = Harness::new_cold(CoreSettings::new(vec!["endpoint:1".into()]));
+    harness.submit(Operation::ListBuckets);
+    harness.answer_next(1, Ok(Reply::Proxy));
+    for (start_after, entries) in [("", vec![build_entry(&[], Some(1))]), (BUCKET, Vec::new())] {
+        let page = Output::Reply(Box::new(Reply::Control(Box::new(ControlResponse::Entries(entries)))));
+        let sent = harness.answer_next(1, Ok(Reply::Executed(Box::new(Ok(page)))));
+        let expected = ControlRequest::ListBuckets { start_after: start_after.into() }.into();
+        assert_eq!(sent.request.body, RequestBody::Execute(EncodedOperation::new(&expected)));
+    }
+    let Output::Buckets(buckets) = harness.take_output() else { panic!("expected Output::Buckets") };
+    assert_eq!(Vec::from_iter(buckets.iter().map(|bucket| &bucket.name)), [BUCKET]);
+}
