@@ -4,7 +4,7 @@
 
 **The gRPC batch of `scripts/check-memory`** went from 230 to 195 metadata entries per request in `2b77bc1`. The old case was wrong. Its 1,000 requests had
 235,000 fields, and a gRPC batch has been limited to 200,000 since `228ecd1`, so the node refused it before decoding. With 195 entries it has exactly that
-limit. The script now also sends 230 entries in 851 requests, the most that fit.
+limit. The script now also sends 230 entries in 851 requests, the most that fit. Both gRPC cases passed with 32 callers, at 291 MiB of 1 GiB.
 
 **`recovery.toml`** went from 384 to 512 MiB in `c685eda`, and later to 1,800 MiB with eight times the data. The original is back, unchanged, as
 `recovery-low-memory.toml`.

@@ -37,9 +37,9 @@ def run_with_timeout(command):
     ).returncode
 
 
-def run_workload(name, output_directory):
+def run_workload(name, output_directory, *extra_options):
     workload = Path(__file__).parents[2] / "workloads" / f"{name}.toml"
-    options = ["--output-dir", output_directory, "--probe-interval-ms", "1000"]
+    options = ["--output-dir", output_directory, "--probe-interval-ms", "1000", *extra_options]
     run_with_timeout([PROGRAM_DIRECTORY / "zonemeta-bench", "run", workload, *options])
     return json.loads((output_directory / "report.json").read_text())
 
@@ -63,3 +63,9 @@ def test_immediate_retries_leave_no_second_without_a_success(tmp_path):
     for row in run_workload("congestion-immediate", tmp_path)["seconds"]:
         success_counts[row["second"]] += row["succeeded"]
     assert min(success_counts.values()) > 0
+
+
+def test_rebuild_from_capped_disks_fails_under_one_per_mille(tmp_path):
+    report = run_workload("rebuild-capped-disks", tmp_path, "--nodes", "3", "--sample-keys", "512")
+    failover_end_s = report["faults"][0]["at_s"] + 2
+    assert min(window["success_ratio"] for window in report["windows"] if window["start_s"] >= failover_end_s) >= 0.999
