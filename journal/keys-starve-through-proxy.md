@@ -9,6 +9,8 @@ and a caller that repeats its requests in one order lost the same ones each time
 
 **Fix.** Such a client applies the rule to 4,096 hashes of the bucket and key. Clients also [leave a proxy that rejects](proxy-rejects-at-once.md).
 
+**Result.** The longest outage of the run on nine nodes was 0.8 s. The machine was less busy and the generator lagged by up to 30 s, so that proves little.
+
 **Cost.** One hash per forwarded operation.
 
 **Test.** `admit_every_key_of_a_periodic_burst_through_a_saturated_proxy`. Before, 17 of 24 keys got nothing through in 60 s.
