@@ -31,7 +31,8 @@ These are single runs on a busy machine, before the change to merges.
 
 ## Still open: deletes of the largest records at 128 MiB
 
-`scripts/check-memory --memory-mib 128 --callers 1 delete` still gets nodes killed. The expected failure is `storage/large_deletes_exceed_memory`.
+Deleting 256 such records peaks at 142 MiB, against 233 before, in the same time. In 128 MiB cgroups, the batches of deletes of `scripts/check-memory` got the
+nodes killed before the change to merges, and reached a resident size of 138 MiB after it. The expected failure is `storage/large_deletes_exceed_memory`.
 
 **Wrong guess:** the allocator. Sending blocks of 80 KiB and more to `mmap` changed the peak from 151 to 147 MiB, and the live heap alone reached 143.
 A heap profile at a peak of 100 MiB showed:

@@ -9,7 +9,7 @@ import os
 from local_cluster import Cluster, require, run_main, wait_until
 
 MEMORY_MIB = 128
-KEYS = [str(index) for index in range(128)]
+KEYS = [str(index) for index in range(256)]
 
 
 def main(is_control: bool) -> tuple[bool, str]:
@@ -24,13 +24,15 @@ def main(is_control: bool) -> tuple[bool, str]:
             require(wait_until(lambda: cluster.call(1, "put_object", **put)[0] == 200, 30), "cannot put a record")
 
         def delete_records() -> bool:
-            cluster.call(1, "batch_delete_objects", requests=[{"bucket": "photos", "key": key} for key in KEYS])
-            return cluster.call(1, "list_objects", bucket="photos")[1].get("objects") == []
+            results = cluster.call(1, "batch_delete_objects", requests=requests)[1].get("results")
+            if results is not None:
+                requests[:] = [request for request, result in zip(requests, results, strict=True) if "error" in result]
+            return not requests
 
-        for _ in range(2):
-            for key in KEYS:
-                put_record(key)
-            require(wait_until(delete_records, 60), "cannot delete the records")
+        for key in KEYS:
+            put_record(key)
+        requests = [{"bucket": "photos", "key": key} for key in KEYS]
+        require(wait_until(delete_records, 120), "cannot delete the records")
         peaks_mib = [cluster.read_memory_mib(node_id) for node_id in cluster.node_ids]
         return max(peaks_mib) <= MEMORY_MIB, f"peak MiB with memory_mib = {MEMORY_MIB}: {peaks_mib}"
 
