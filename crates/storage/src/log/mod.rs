@@ -113,11 +113,16 @@ impl SharedLog {
         let batch_bytes = self.encoder.blocks.len() as u64;
         let released_count = self.segments.count_released(self.durable_retained_sequence);
         let is_segment_full = self.write_offset > 0 && self.write_offset + batch_bytes > self.segment_bytes;
-        if is_segment_full {
-            self.rotate_segment(sequence, released_count > 0)?;
-        } else if released_count > MAX_SPARE_SEGMENT_COUNT {
+        let has_oversized_spare = self.segments.has_oversized_segment(released_count);
+        if has_oversized_spare || !is_segment_full && released_count > MAX_SPARE_SEGMENT_COUNT {
             // One file per batch bounds the latency of an append.
             self.segments.remove_oldest()?;
+        }
+        if is_segment_full {
+            self.rotate_segment(sequence, released_count > 0 && !has_oversized_spare)?;
+        }
+        if batch_bytes > self.segment_bytes {
+            self.segments.mark_last_oversized();
         }
         self.add_zero_fill(batch_bytes);
         self.file.write_at(self.write_offset, &self.encoder.blocks)?;

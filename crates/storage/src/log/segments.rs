@@ -1,5 +1,6 @@
 //! The files of a log. Each is named after the sequence of its first batch.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,6 +15,9 @@ pub struct SegmentDirectory {
     path: PathBuf,
     /// Ascending; released segments included.
     first_sequences: Vec<u64>,
+    /// The segments that may exceed the configured size, which includes those of earlier processes. Recycling one would
+    /// keep its space for good.
+    oversized_sequences: BTreeSet<u64>,
 }
 
 fn format_name(first_sequence: u64) -> String {
@@ -29,8 +33,11 @@ impl SegmentDirectory {
     /// Creates the directory and the first segment if they are missing.
     pub fn open(fs: Arc<dyn FileSystem>, path: &Path) -> io::Result<SegmentDirectory> {
         fs.create_directory(path)?;
-        let first_sequences = fs.list_directory(path)?.iter().filter_map(|name| parse_name(name)).collect();
-        let mut segments = SegmentDirectory { fs, path: path.to_owned(), first_sequences };
+        let first_sequences: Vec<u64> =
+            fs.list_directory(path)?.iter().filter_map(|name| parse_name(name)).collect();
+        let oversized_sequences = first_sequences.iter().copied().collect();
+        let mut segments =
+            SegmentDirectory { fs, path: path.to_owned(), first_sequences, oversized_sequences };
         if segments.first_sequences.is_empty() {
             segments.add_segment(1)?;
         }
@@ -65,6 +72,17 @@ impl SegmentDirectory {
         self.first_sequences.partition_point(|&first| first <= retained_sequence).saturating_sub(1)
     }
 
+    pub fn mark_last_oversized(&mut self) {
+        self.oversized_sequences.extend(self.first_sequences.last());
+    }
+
+    /// Whether any of the oldest `count` segments may exceed the configured size.
+    pub fn has_oversized_segment(&self, count: usize) -> bool {
+        self.oversized_sequences
+            .first()
+            .is_some_and(|sequence| self.first_sequences[..count].contains(sequence))
+    }
+
     /// The segment needs [`SegmentDirectory::sync_last_segment`].
     pub fn add_segment(&mut self, first_sequence: u64) -> io::Result<Box<dyn File>> {
         self.first_sequences.push(first_sequence);
@@ -81,6 +99,7 @@ impl SegmentDirectory {
     /// Needs no sync, because recovery skips a released segment that reappears.
     pub fn remove_oldest(&mut self) -> io::Result<()> {
         let oldest_sequence = self.first_sequences.remove(0);
+        self.oversized_sequences.remove(&oldest_sequence);
         self.fs.remove_file(&self.get_path(oldest_sequence))
     }
 }

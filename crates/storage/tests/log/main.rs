@@ -114,3 +114,24 @@ fn append_to_recycled_segments_on_full_disk() {
     fs.set_capacity(u64::MAX);
     assert!(log.append(&[]).is_err(), "a failed log stays failed");
 }
+
+#[test]
+fn free_space_of_released_segments_that_exceed_segment_size() {
+    for is_reopened in [false, true] {
+        let fs = MemoryFileSystem::default();
+        let (mut log, _) = open_log(&fs).unwrap();
+        for _ in 0..8 {
+            log.append(&[vec![1; 20 * OPTIONS.segment_bytes as usize].into()]).unwrap();
+        }
+        if is_reopened {
+            log = open_log(&fs).unwrap().0;
+        }
+        for _ in 0..12 {
+            log.release_before(log.get_position().sequence).unwrap();
+            log.append(&[]).unwrap();
+        }
+        let space = fs.get_space(Path::new(DIRECTORY)).unwrap();
+        let used_bytes = space.total_bytes - space.available_bytes;
+        assert!(used_bytes <= 10 * OPTIONS.segment_bytes, "the log takes {used_bytes} bytes");
+    }
+}
