@@ -13,3 +13,9 @@ calls, or when a replica names no leader and *all* other members are suspect. Wi
 **Cost.** A shard without any leader causes pings to its failed node, within the existing limits on dials.
 
 **Test.** `probe_leader_suspected_earlier_when_both_followers_name_no_leader`.
+
+## A second cycle
+
+In 1 of 2,000 further runs, a follower was cut off from a new leader and kept naming the former one, whose replica had moved away. That node named no leader, so the client
+returned to the first member of its route, which was the follower. From the fourth answer on, an answer without a leader now leads to a random responsive member.
+The follower's hint stays stale, because nothing reaches it from the leader. The test is `leave_cycle_between_follower_and_former_leader`.

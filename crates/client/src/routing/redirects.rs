@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rand::seq::IteratorRandom;
 use zonemeta_protocol::{Error, NodeId, ShardDescriptor};
 
 use super::call::CallRequest;
@@ -50,7 +51,18 @@ impl Router {
         let Some(route) = self.routes.find_effective_route(route_key) else {
             return self.start_hop(key, None);
         };
-        let next_peer = leader_peer.unwrap_or_else(|| route.select_next_peer(&self.peers, copy.peer));
+        let next_peer = leader_peer.unwrap_or_else(|| {
+            // A follower that is cut off from its leader can name the former one. A fixed order could then cycle between them.
+            let is_cycling = self.calls[key].hop_count > FOLLOWER_COUNT;
+            let others = route
+                .members
+                .iter()
+                .copied()
+                .filter(|&member| is_cycling && member != copy.peer && !self.peers.is_suspect(member));
+            others
+                .choose(&mut self.core_context.random)
+                .unwrap_or_else(|| route.select_next_peer(&self.peers, copy.peer))
+        });
         // A replica that is cut off names no leader, and the others may have been replaced.
         let is_stale = match leader {
             Some(_) => leader_peer.is_none_or(|peer| !route.members.contains(&peer)),

@@ -176,3 +176,19 @@ fn reach_third_voter_under_steady_load_while_both_others_are_silent() {
         assert!(has_reached_node, "no request reached node 3 with interval_ms={interval_ms}");
     }
 }
+
+/// Node 1 is cut off from the leader, and still names the former one, whose replica has moved away.
+#[test]
+fn leave_cycle_between_follower_and_former_leader() {
+    let map = build_map_after_replacement(2);
+    let mut harness = Harness::new();
+    let answer_get = |node, shard_id: ShardId| {
+        Some(match node {
+            1 => build_redirect(2),
+            2 => Err(Rejection::WrongShard(vec![map.shards[shard_id.0 as usize - 1].clone()])),
+            _ => Ok(Reply::Record(None)),
+        })
+    };
+    let error = run_operation(&mut harness, build_get(), &map, answer_get).unwrap_err();
+    assert_eq!(error.code, ErrorCode::NoSuchKey, "{error}");
+}
