@@ -31,11 +31,6 @@ impl ServiceQueue {
         self.busy_until.saturating_sub(time)
     }
 
-    /// Returns when the items that a speed limit has delayed are served.
-    pub fn get_backlog_end_time(&self) -> Nanos {
-        self.busy_until.min(self.limited_until)
-    }
-
     pub fn add_items(&mut self, time: Nanos, item_count: u64) {
         self.total_item_count += item_count;
         let start_time = self.busy_until.max(time);

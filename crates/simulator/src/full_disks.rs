@@ -11,24 +11,27 @@ use crate::world::{CheckResult, World};
 
 const BUCKET: &str = "filler";
 /// What each disk has free at the start of the phase.
-const FREE_BYTES: u64 = 6 << 20;
-/// As the server chooses it for a disk of that size.
-pub const SMALL_DISK_CHECKPOINT_BYTES: u64 = FREE_BYTES / 128;
+const FREE_SIZES_BYTES: [u64; 2] = [3 << 20, 6 << 20];
+const PUT_BYTES: usize = 16 << 10;
+/// docs/disk-faults.md assumes that the writes of [`MARGIN_TIME`] fit into this fraction of a disk.
+const MARGIN_DIVISOR: u64 = 12;
+const MARGIN_TIME: Nanos = SECOND / 10;
 const MAX_KEY_COUNT: usize = 10_000;
 const RECLAIM_TIMEOUT: Nanos = 20 * SECOND;
 
 impl World {
     pub fn run_full_disk_phase(&mut self) -> CheckResult {
-        if !self.random.draw_bool(0.01) {
+        if !self.random.draw_bool(0.03) {
             return Ok(());
         }
         self.faults.add_count("final_full_disks", 1);
-        self.scenario.has_small_disks = true;
+        let free_bytes = self.random.choose_item(&FREE_SIZES_BYTES);
+        self.scenario.small_disk_bytes = Some(free_bytes);
         self.restart_all_nodes()?;
         for machine in &self.machines {
             let space =
                 machine.disk.fs.get_space(DATA_DIRECTORY.as_ref()).map_err(|error| error.to_string())?;
-            machine.disk.fs.set_capacity(space.total_bytes - space.available_bytes + FREE_BYTES);
+            machine.disk.fs.set_capacity(space.total_bytes - space.available_bytes + free_bytes);
         }
         let creation = self.generate_bucket_creation(BUCKET);
         let _exists = self.execute_operation(creation)?;
@@ -64,8 +67,11 @@ impl World {
     }
 
     fn try_large_put(&mut self, key_index: usize) -> Result<bool, String> {
+        // A put takes space in the log and in a table.
+        let margin_bytes = self.scenario.small_disk_bytes.expect("the disks are small") / MARGIN_DIVISOR;
+        self.run_until(self.get_time() + MARGIN_TIME * 2 * PUT_BYTES as u64 / margin_bytes, |_| false)?;
         let content =
-            ObjectContent { locations: self.generate_large_locations(16 << 10), ..Default::default() };
+            ObjectContent { locations: self.generate_large_locations(PUT_BYTES), ..Default::default() };
         let (bucket, key) = (BUCKET.into(), key_index.to_string());
         self.try_write(Operation::PutObject(PutObject {
             bucket,
@@ -78,16 +84,11 @@ impl World {
 
     /// Returns whether the disks had room.
     fn try_write(&mut self, write: Operation) -> Result<bool, String> {
-        let deadline = self.get_time() + RECLAIM_TIMEOUT;
-        loop {
-            let Err(error) = self.execute_operation(write.clone())? else { return Ok(true) };
-            match error.code {
-                ErrorCode::InsufficientStorage => return Ok(false),
-                ErrorCode::RetryLater | ErrorCode::RequestExpired if self.get_time() < deadline => {
-                    self.run_until(self.get_time() + SECOND / 10, |_| false)?;
-                }
-                _ => return Err(format!("a write to small disks returned {error}")),
+        match self.execute_operation(write)? {
+            Err(error) if error.code != ErrorCode::InsufficientStorage => {
+                Err(format!("a write to small disks returned {error}"))
             }
+            result => Ok(result.is_ok()),
         }
     }
 
@@ -101,7 +102,7 @@ impl World {
             let garbage_ids: Vec<_> =
                 self.fetch_garbage(BUCKET)?.into_iter().map(|entry| entry.garbage_id).collect();
             if !garbage_ids.is_empty() {
-                self.try_write(Operation::AcknowledgeGarbage { bucket: BUCKET.into(), garbage_ids })?;
+                self.fetch_output(Operation::AcknowledgeGarbage { bucket: BUCKET.into(), garbage_ids })?;
             }
             self.run_until(self.get_time() + SECOND, |_| false)?;
         }

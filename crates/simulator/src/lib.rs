@@ -13,6 +13,7 @@ mod full_disks;
 mod health;
 mod invariants;
 mod large_cluster;
+mod lasting_faults;
 mod latent_damage;
 mod lease_faults;
 mod machine;

@@ -10,6 +10,7 @@ use zonemeta_storage::Engine;
 use crate::capacity::ServiceQueue;
 use crate::disk::VirtualDisk;
 use crate::random::Random;
+use crate::threads::ThreadEvent;
 use crate::time::{Clock, Nanos, SECOND, Wakeups};
 
 pub const MAX_WORKER_COUNT: usize = 2;
@@ -27,6 +28,8 @@ pub struct Machine {
     /// By worker. The items are its inputs and effects.
     pub processors: [ServiceQueue; MAX_WORKER_COUNT],
     pub conditions: Conditions,
+    /// The events of threads whose pause or hung disk has no end time yet.
+    pub blocked_events: Vec<ThreadEvent>,
 }
 
 /// The times at which a machine's faults end.
@@ -40,6 +43,8 @@ pub struct Conditions {
     pub disk_slow_until: Nanos,
     /// A process that starts before this time may see an I/O error, and report it later.
     pub disk_failing_until: Nanos,
+    /// A slow processor has postponed a worker to this time while an I/O error was expected.
+    pub io_error_postponed_until: Nanos,
     pub powered_off_until: Nanos,
     /// For the rest of the run.
     pub is_switched_off: bool,
@@ -117,6 +122,7 @@ impl Machine {
             process_start_time: 0,
             processors: Default::default(),
             conditions: Conditions::default(),
+            blocked_events: Vec::new(),
         }
     }
 
@@ -133,11 +139,9 @@ impl Machine {
             conditions.disk_hung_until,
             conditions.disk_slow_until,
             conditions.process_paused_until,
+            conditions.io_error_postponed_until,
         ];
-        let mut end_times = end_times
-            .into_iter()
-            .chain(conditions.workers_paused_until)
-            .chain(self.processors.iter().map(ServiceQueue::get_backlog_end_time));
+        let mut end_times = end_times.into_iter().chain(conditions.workers_paused_until);
         self.may_report_io_error() && end_times.any(|end_time| time <= end_time + MAX_IO_ERROR_DELAY)
     }
 

@@ -52,6 +52,10 @@ impl Operator {
         self.roles[node] == Role::Active
     }
 
+    pub fn request_change(&mut self, change: ClusterChange) {
+        self.changes.push_back(change);
+    }
+
     pub fn is_finished(&self) -> bool {
         self.changes.is_empty() && !self.roles.contains(&Role::Decommissioning)
     }

@@ -13,7 +13,7 @@ use crate::world::{CheckResult, World, get_node_index};
 const FAILOVER_TIMEOUT: Nanos = 10 * SECOND;
 const MAX_MESSAGE_DELAY: Nanos = 4 * SECOND;
 /// Survivors may restart once the lost zone has been silent for this long.
-const RESTART_DELAY: Nanos = 5 * SECOND;
+pub const RESTART_DELAY: Nanos = 5 * SECOND;
 
 impl World {
     pub fn run_zone_outage(&mut self) -> CheckResult {

@@ -5,14 +5,14 @@ use crate::network::{Channel, Link};
 use crate::time::{MILLISECOND, Nanos};
 use crate::world::World;
 
-const ALL_CHANNELS: [Channel; 2] = [Channel::Heartbeat, Channel::Data];
+pub const ALL_CHANNELS: [Channel; 2] = [Channel::Heartbeat, Channel::Data];
 
-fn list_links(channels: &[Channel], senders: &[usize], receivers: &[usize]) -> Vec<Link> {
+pub fn list_links(channels: &[Channel], senders: &[usize], receivers: &[usize]) -> Vec<Link> {
     let pairs = senders.iter().flat_map(|&from| receivers.iter().map(move |&to| (from, to)));
     pairs.flat_map(|(from, to)| channels.iter().map(move |&channel| Link { channel, from, to })).collect()
 }
 
-fn list_two_way_links(channels: &[Channel], left: &[usize], right: &[usize]) -> Vec<Link> {
+pub fn list_two_way_links(channels: &[Channel], left: &[usize], right: &[usize]) -> Vec<Link> {
     [list_links(channels, left, right), list_links(channels, right, left)].concat()
 }
 

@@ -36,7 +36,10 @@ impl World {
         if self.workload.outstanding_count == 0 {
             self.check_history()?;
         }
-        result.and_then(|()| self.run_full_disk_phase()).and_then(|()| self.run_quorum_loss_phase())
+        result
+            .and_then(|()| self.run_lasting_fault_phase())
+            .and_then(|()| self.run_full_disk_phase())
+            .and_then(|()| self.run_quorum_loss_phase())
     }
 
     fn schedule_first_events(&mut self) {

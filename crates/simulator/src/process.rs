@@ -182,6 +182,7 @@ impl World {
             self.activity.add_count("tails_before_a_stop", tails.sum());
         }
         machine.process_number += 1;
+        machine.blocked_events.clear();
         match kind {
             StopKind::Crash => self.reset_connections(node),
             StopKind::PowerLoss => {

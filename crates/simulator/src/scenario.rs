@@ -28,8 +28,8 @@ pub struct Scenario {
     pub shards_per_node: usize,
     /// Whether nodes keep the default settings instead of tiny ones.
     pub has_default_tunables: bool,
-    /// Set in the phase that fills the disks.
-    pub has_small_disks: bool,
+    /// Set in the phase that fills the disks: what each has free at its start.
+    pub small_disk_bytes: Option<u64>,
     pub initial_map: Option<Arc<ClusterMap>>,
     pub outcome_retention: Duration,
     pub standby_delay: Nanos,
@@ -88,7 +88,7 @@ impl Scenario {
             client_count: 2 + random.draw_index(3),
             shards_per_node: if initial_node_count == 3 { 1 + random.draw_index(2) } else { 1 },
             has_default_tunables: false,
-            has_small_disks: false,
+            small_disk_bytes: None,
             initial_map: None,
             outcome_retention: Duration::from_secs(random.choose_item(&[8, 3_600])),
             standby_delay: random.choose_item(&[
@@ -129,9 +129,14 @@ impl Scenario {
         }
     }
 
+    /// As the server chooses it for a small disk.
+    fn find_small_checkpoint_bytes(&self) -> Option<u64> {
+        self.small_disk_bytes.map(|disk_bytes| disk_bytes / 128)
+    }
+
     pub fn build_engine_options(&self, hash_seed: u64) -> EngineOptions {
-        if self.has_small_disks {
-            let buffer_bytes = crate::full_disks::SMALL_DISK_CHECKPOINT_BYTES * 3 / 2;
+        if let Some(checkpoint_bytes) = self.find_small_checkpoint_bytes() {
+            let buffer_bytes = checkpoint_bytes * 3 / 2;
             let (partition_bytes, buffer_bytes) = (2 * buffer_bytes, buffer_bytes as usize);
             return EngineOptions {
                 cache_bytes: 1 << 20,
@@ -174,8 +179,8 @@ impl Scenario {
             Duration::from_millis(random.choose_item(&[100, 1_000, 3_000]));
         settings.replication.standby_delay = Duration::from_nanos(self.standby_delay);
         settings.round_cost = random.choose_item(&[1, 8, 1024]);
-        if self.has_small_disks {
-            settings.checkpoint_bytes = crate::full_disks::SMALL_DISK_CHECKPOINT_BYTES;
+        if let Some(checkpoint_bytes) = self.find_small_checkpoint_bytes() {
+            settings.checkpoint_bytes = checkpoint_bytes;
             // A copy of one of these few shards would take a third of the disk.
             settings.retained_log_bytes = 16 << 20;
             settings.min_replay_bytes = 6 * settings.checkpoint_bytes;

@@ -1,7 +1,7 @@
 //! The failure of a survivor during a zone outage, once every shard has standbys.
 
 use zonemeta_node::Worker;
-use zonemeta_protocol::{Condition, ShardId};
+use zonemeta_protocol::{Condition, NodeId, ReplicaStatus, ShardId};
 
 use crate::faults::FaultEvent;
 use crate::health::Replicas;
@@ -19,6 +19,17 @@ const MAX_STANDBY_DELAY: Nanos = 2 * SECOND;
 const PROTECTION_TIMEOUT: Nanos = 15 * SECOND;
 /// The guaranteed time from the second failure until every shard accepts writes.
 const FAILOVER_TIMEOUT: Nanos = 5 * SECOND;
+
+/// Whether both surviving voters of a shard know of standbys on two other survivors.
+pub fn has_standbys(replicas: &[(NodeId, ReplicaStatus)], survivors: &[usize]) -> bool {
+    let is_survivor = |id| survivors.contains(&get_node_index(id));
+    let Some((_, leader)) = replicas.iter().find(|(_, status)| status.is_serving) else { return false };
+    let voters = replicas.iter().filter(|&&(id, _)| leader.voters.contains(&id) && is_survivor(id));
+    // A move within the lost zone cannot proceed, and changes no quorum.
+    leader.descriptor.pending_move.is_none_or(|pending| !is_survivor(pending.to))
+        && leader.standbys.iter().filter(|&&id| is_survivor(id) && !leader.voters.contains(&id)).count() == 2
+        && voters.filter(|(_, status)| status.standbys == leader.standbys).count() == 2
+}
 
 impl World {
     fn can_have_standbys(&self, lost_zone: usize) -> bool {
@@ -55,23 +66,9 @@ impl World {
         (0..self.machines.len()).filter(move |&node| self.iter_workers(node).any(has_standby))
     }
 
-    /// Whether both surviving voters of every shard know of standbys on two other survivors.
     fn is_protected(&self, replicas: &Replicas, survivors: &[usize]) -> bool {
         survivors.iter().all(|&node| self.is_node_ready(node))
-            && replicas.values().all(|replicas| {
-                let Some((_, leader)) = replicas.iter().find(|(_, status)| status.is_serving) else {
-                    return false;
-                };
-                let is_usable = |id| survivors.contains(&get_node_index(id)) && !leader.voters.contains(&id);
-                let voters = replicas.iter().filter(|(id, _)| leader.voters.contains(id));
-                // A move within the lost zone cannot proceed, and changes no quorum.
-                leader
-                    .descriptor
-                    .pending_move
-                    .is_none_or(|pending| !survivors.contains(&get_node_index(pending.to)))
-                    && leader.standbys.iter().filter(|&&id| is_usable(id)).count() == 2
-                    && voters.filter(|(_, status)| status.standbys == leader.standbys).count() == 2
-            })
+            && replicas.values().all(|replicas| has_standbys(replicas, survivors))
     }
 
     fn wait_for_standbys(&mut self, survivors: &[usize]) -> CheckResult {

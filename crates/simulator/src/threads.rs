@@ -55,7 +55,10 @@ impl World {
     /// A storage error stops the process.
     pub fn handle_thread_event(&mut self, node: usize, event: ThreadEvent) -> CheckResult {
         let resume_time = self.find_resume_time(node, &event);
-        if self.get_time() < resume_time {
+        if resume_time == Nanos::MAX {
+            self.machines[node].blocked_events.push(event);
+            return Ok(());
+        } else if self.get_time() < resume_time {
             let delay = self.random.draw_uniform(0..=MILLISECOND);
             self.schedule_thread_event(node, resume_time + delay, event);
             return Ok(());
@@ -64,6 +67,11 @@ impl World {
             && let busy_until = self.machines[node].processors[worker].busy_until
             && self.get_time() < busy_until
         {
+            let machine = &mut self.machines[node];
+            if machine.is_io_error_expected(self.queue.get_time()) {
+                let postponed_until = &mut machine.conditions.io_error_postponed_until;
+                *postponed_until = busy_until.max(*postponed_until);
+            }
             self.schedule_thread_event(node, busy_until, event);
             return Ok(());
         }
@@ -86,6 +94,19 @@ impl World {
             }
         };
         result.or_else(|error| self.handle_storage_error(node, error))
+    }
+
+    /// Ends the pauses and the hung disk of `node`.
+    pub fn resume_threads(&mut self, node: usize) {
+        let (time, conditions) = (self.queue.get_time(), &mut self.machines[node].conditions);
+        let end_times = [&mut conditions.process_paused_until, &mut conditions.disk_hung_until];
+        for end_time in end_times.into_iter().chain(&mut conditions.workers_paused_until) {
+            *end_time = time.min(*end_time);
+        }
+        for event in take(&mut self.machines[node].blocked_events) {
+            let time = self.draw_wakeup_time();
+            self.schedule_thread_event(node, time, event);
+        }
     }
 
     /// Returns when the thread that handles `event` is neither paused nor waiting for a hung disk.

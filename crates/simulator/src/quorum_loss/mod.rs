@@ -18,7 +18,7 @@ const DRAIN_TIMEOUT: Nanos = 10 * SECOND;
 
 impl World {
     pub fn run_quorum_loss_phase(&mut self) -> CheckResult {
-        if self.scenario.has_small_disks || !self.random.draw_bool(0.15) {
+        if self.scenario.small_disk_bytes.is_some() || !self.random.draw_bool(0.15) {
             return Ok(());
         }
         self.faults.add_count("final_quorum_loss", 1);
