@@ -41,4 +41,5 @@ mod standbys;
 mod tails;
 mod upgrades;
 mod waits;
+mod write_stalls;
 mod writes;
