@@ -25,8 +25,9 @@ const MAX_FAILURE_COUNT: usize = 3;
 const WRITE_TIMEOUT: Nanos = 10 * SECOND;
 /// From a failure until the repair is complete. The repair delays are 1 s.
 const REPAIR_TIMEOUT: Nanos = 60 * SECOND;
-/// A node that hangs sends healthy heartbeats for up to this long. Its outage starts with the last one.
-const MAX_DETECTION_TIME: Nanos = 4 * SECOND;
+/// A node that hangs sends healthy heartbeats for up to 4 s, and its outage starts with the last one. Until
+/// [`RESTART_DELAY`] later, a restart may wait for it, and the controller may still move a replica to it.
+const MIN_FAILURE_INTERVAL: Nanos = 4 * SECOND + RESTART_DELAY;
 /// Exceeds the duration of the phase.
 const MAX_LOAD_DURATION: Nanos = 1_000 * SECOND;
 /// Lowers the load, which bounds the cost of a long phase.
@@ -167,10 +168,8 @@ impl World {
             let is_zone_failing = !faults.has_lost_zone() && self.random.draw_bool(0.6);
             let nodes = if is_zone_failing { faults.list_zone_nodes(get_zone(node)) } else { vec![node] };
             self.fail_nodes(&nodes, faults);
-            let failure_time = self.get_time();
             self.wait_for_repair(faults)?;
             if self.random.draw_bool(0.3) {
-                self.run_until(failure_time + MAX_DETECTION_TIME + RESTART_DELAY, |_| false)?;
                 self.restart_healthy_nodes(faults);
                 self.wait_for_repair(faults)?;
             }
@@ -294,16 +293,16 @@ impl World {
 
     /// Every shard must accept writes meanwhile.
     fn wait_for_repair(&mut self, faults: &LastingFaults) -> CheckResult {
-        let (deadline, mut repaired_count) = (self.get_time() + REPAIR_TIMEOUT, 0);
+        let (start_time, mut repaired_count) = (self.get_time(), 0);
         self.write_to_every_shard()?;
-        while repaired_count < 3 {
+        while repaired_count < 3 || self.get_time() < start_time + MIN_FAILURE_INTERVAL {
             self.run_until(self.get_time() + SAMPLE_INTERVAL, |_| false)?;
             // Constant writes would hide what an idle shard fails to do.
             if self.random.draw_bool(0.15) {
                 self.write_to_every_shard()?;
             }
             let shard_ids = self.list_unrepaired_shards(faults);
-            if !shard_ids.is_empty() && self.get_time() > deadline {
+            if !shard_ids.is_empty() && self.get_time() > start_time + REPAIR_TIMEOUT {
                 let state = self.describe_unhealthy_state();
                 return Err(format!("no repair of shards {shard_ids:?} under lasting faults: {state}"));
             }
