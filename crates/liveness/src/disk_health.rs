@@ -83,15 +83,19 @@ impl DiskHealth {
             *since = since.or(Some(now)).filter(|_| holds);
             now - since.unwrap_or(now)
         };
-        // A peer's restart does not end a stall.
-        let min_peer_count = if self.is_stalled { 1 } else { MIN_PEER_COUNT };
         // Two stalled nodes would leave their common shards without a quorum, even for reads.
         let has_rejecting_peer = peers
             .iter()
             .any(|peer| peer.is_echoing(now) && peer.disk.write_pressure_percent >= REJECTING_PERCENT);
-        let is_rejecting = pressure_percent >= REJECTING_PERCENT
-            && (self.is_stalled || !has_rejecting_peer)
-            && are_peers_below(peers, REJECTING_PERCENT, min_peer_count);
+        // A stall outlasts the node's peers, and needs none, or the planner would give an empty node new replicas.
+        let is_fault = match self.is_stalled {
+            true => !has_rejecting_peer || are_peers_below(peers, REJECTING_PERCENT, 1),
+            false => {
+                peers.is_empty()
+                    || !has_rejecting_peer && are_peers_below(peers, REJECTING_PERCENT, MIN_PEER_COUNT)
+            }
+        };
+        let is_rejecting = pressure_percent >= REJECTING_PERCENT && is_fault;
         self.is_stalled = measure_duration(&mut self.rejecting_since, is_rejecting).min(engine_idle_time)
             >= ENGINE_STALL_TIMEOUT;
         let is_outlier =
@@ -129,6 +133,17 @@ mod tests {
             assert_eq!(has_reported_fault, expected, "peer_slow_interval_s={peer_slow_interval_s}");
             health.update_reads(MonotonicTime::default() + 2 * MAX_READ_PENALTY, false, &peers);
             assert!(!health.has_read_fault);
+        }
+    }
+
+    #[test]
+    fn stall_without_peers_and_stay_stalled_beside_silent_ones() {
+        let mut health = DiskHealth::default();
+        for time_s in 1..20 {
+            let peers = vec![PeerView::default(); time_s / 10];
+            let now = MonotonicTime::default() + Duration::from_secs(time_s as u64);
+            health.update_pressure(now, 125, Duration::MAX, &peers);
+            assert_eq!(health.is_stalled, time_s > 3, "time_s={time_s}");
         }
     }
 
