@@ -1,14 +1,22 @@
 //! `zonemeta admin upgrade`.
 
-use anyhow::Result;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use zonemeta_protocol::{ClusterChange, Error, Hello, NodePlacement};
+use zonemeta_protocol::{ClusterChange, Error, Hello, NodePlacement, VERSION_6};
 use zonemeta_transport::{DialOptions, dial};
 
-use crate::output::{print_json, print_line};
+use crate::output::{print_json, print_line, print_notice};
 use crate::session::Session;
 
 const MAX_CONCURRENT_DIALS: usize = 32;
+/// A node learns the version from the answer to its next report, or from a peer.
+const ADOPTION_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const IMPORT_NOTICE: &str = "\
+Existing buckets, and those that are created in the next five minutes, accept imports only with --restore-deleted.
+Wait that long before you restore an export.";
 
 #[derive(clap::Args)]
 pub struct UpgradeArguments {
@@ -22,8 +30,8 @@ pub async fn upgrade_cluster(session: &Session, arguments: &UpgradeArguments) ->
     let status = session.client.get_placement(None).await?;
     let previous_version = status.cluster_version;
     let version = status.nodes.iter().filter_map(|node| node.max_version).fold(previous_version, u32::max);
+    let options = DialOptions { tls: session.tls.clone(), ..DialOptions::default() };
     if version != previous_version {
-        let options = DialOptions { tls: session.tls.clone(), ..DialOptions::default() };
         let check_node = |node| check_running_build(node, version, &options);
         stream::iter(&status.nodes).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_DIALS, check_node).await?;
     }
@@ -32,6 +40,16 @@ pub async fn upgrade_cluster(session: &Session, arguments: &UpgradeArguments) ->
         true => session.client.get_placement(Some(change)).await?,
         false => session.client.change_cluster(change).await?,
     };
+    if !arguments.dry_run {
+        // The repetition of an interrupted command waits too.
+        let nodes = status.nodes.iter().filter(|node| node.is_live || version != previous_version);
+        let deadline = Instant::now() + ADOPTION_TIMEOUT;
+        let wait_for_node = |node| wait_for_adoption(node, version, &options, deadline);
+        stream::iter(nodes).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_DIALS, wait_for_node).await?;
+        if previous_version < VERSION_6 && version >= VERSION_6 {
+            print_notice(IMPORT_NOTICE);
+        }
+    }
     if session.is_json {
         print_json(&serde_json::json!({ "previous_version": previous_version, "version": version }))
     } else if version == previous_version {
@@ -55,6 +73,30 @@ async fn check_running_build(node: &NodePlacement, version: u32, options: &DialO
     Err(Error::invalid_argument(format!(
         "node {id} {problem}; expected every node to run with version {version}"
     )))
+}
+
+/// Until it returns, the shards that `node` leads follow the rules of the previous version.
+async fn wait_for_adoption(
+    node: &NodePlacement,
+    version: u32,
+    options: &DialOptions,
+    deadline: Instant,
+) -> Result<()> {
+    loop {
+        let hello = dial(&node.address, &Hello::new(None, None), options)
+            .await
+            .map(|connection| connection.remote_hello);
+        if hello.is_ok_and(|hello| hello.node_id == Some(node.id) && hello.cluster_version >= version) {
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "the cluster version is {version}, but node {} has not confirmed it within {ADOPTION_TIMEOUT:?}; repeat the \
+             command once that node is reachable",
+            node.id
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
 }
 
 #[cfg(test)]

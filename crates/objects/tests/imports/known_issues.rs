@@ -1,6 +1,6 @@
 //! Open bugs of imports. Each test asserts the promised behavior, and is expected to fail.
 
-use zonemeta_protocol::MIN_WIRE_VERSION;
+use zonemeta_protocol::{MIN_WIRE_VERSION, VERSION_6};
 
 use crate::bucket::ImportResult::Imported;
 use crate::bucket::*;
@@ -31,4 +31,18 @@ fn known_issue_undo_a_delete_of_the_previous_release_before_the_upgrade() {
     bucket.shard.change_leader();
     bucket.expire_outcomes();
     assert_ne!(bucket.import_version("key", &import), Imported, "the import undid the delete");
+}
+
+#[test]
+#[should_panic(expected = "a new bucket refuses the import")]
+fn known_issue_refuse_a_restore_just_after_the_upgrade() {
+    let mut bucket = Bucket::new(false, RESTORED_FLOOR);
+    for cluster_version in [MIN_WIRE_VERSION, VERSION_6] {
+        bucket.shard.cluster_version = cluster_version;
+        bucket.shard.run_ticks(1);
+    }
+    bucket.shard.advance_time(60_000);
+    bucket.created_at_s = (bucket.shard.now.wall_ms / 1000) as u32;
+    let result = bucket.import_version("key", &build_import(1, 1, 1, &[1]));
+    assert_eq!(result, Imported, "a new bucket refuses the import");
 }

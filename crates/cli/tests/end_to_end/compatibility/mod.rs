@@ -12,11 +12,13 @@ use std::process::Command;
 use jiff::Timestamp;
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use zonemeta_protocol::{Hello, WIRE_VERSION};
+use zonemeta_transport::{DialOptions, dial};
 
 use self::calls::Call;
 use crate::cluster::DevCluster;
 use crate::http::{HttpClient, get_string};
-use crate::process::run_command;
+use crate::process::{TIMEOUT, run_command, wait_until};
 
 const ARCHIVE_NAME: &str = "cluster.tar.gz";
 const CALLS_NAME: &str = "calls.jsonl";
@@ -139,4 +141,19 @@ fn open_the_fixture_of_each_release() {
     let has_current_version = fixtures.iter().any(|fixture| fixture.ends_with(env!("CARGO_PKG_VERSION")));
     assert!(has_current_version, "this version has no fixture; run scripts/write-fixture");
     fixtures.iter().for_each(|fixture| check_fixture(fixture));
+}
+
+#[tokio::test]
+async fn return_from_upgrade_only_once_every_node_uses_the_new_version() {
+    let cluster = start_cluster_at_version_5();
+    cluster.wait_until_replicated();
+    wait_until(|| {
+        let output = cluster.run_admin("upgrade");
+        if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+    let options = DialOptions { connect_timeout: TIMEOUT, handshake_timeout: TIMEOUT, ..Default::default() };
+    for node in &cluster.nodes {
+        let connection = dial(&node.address, &Hello::new(None, None), &options).await.unwrap();
+        assert_eq!(connection.remote_hello.cluster_version, WIRE_VERSION, "at {}", node.address);
+    }
 }

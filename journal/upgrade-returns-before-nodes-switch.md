@@ -1,0 +1,17 @@
+# An import just after `admin upgrade` undid the deletes of 0.2.0
+
+**Found by** an independent model-run review of [the fix to those imports](import-undoes-deletes-of-previous-release.md), on six processes. An import that
+directly followed the command restored all 50 deleted versions and exited with 0, in three of three runs. Five seconds later, it refused them.
+
+**Cause.** The command returned when the controller had committed the version. A node learns it with its next report, and follows the rules of version 5
+until then. The advice of `admin recover` to upgrade before writes resume had the same gap.
+
+**Fix.** The command waits until the handshake of every node shows the new version.
+
+**What remains.** A bucket that is created within five minutes after the command refuses imports too, although it has every tombstone: the shard
+compares its own clock with the bucket's creation time, and the released catalog entry has no field for the cluster version. The command says so.
+`known_issue_refuse_a_restore_just_after_the_upgrade` shows it.
+
+**Cost.** The command takes about one report interval longer.
+
+**Test.** `return_from_upgrade_only_once_every_node_uses_the_new_version`.
