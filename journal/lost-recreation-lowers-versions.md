@@ -32,4 +32,5 @@ later reach them. Shards that survive could report what they assigned, but they 
 **Cost.** A successor's imports of locations need `restore_deleted` from the lower version on.
 
 **Tests.** `assign_versions_above_lost_successor_of_bucket_with_imported_locations`, `keep_recreated_bucket_within_skip_of_next_recovery`,
-and `known_issue_lower_versions_when_recovery_loses_recreation_with_higher_floor`, expected to fail.
+and, expected to fail, `known_issue_lower_versions_when_recovery_loses_recreation_with_higher_floor` and
+`known_issue_lower_versions_when_recovery_loses_recreation_that_imported`.

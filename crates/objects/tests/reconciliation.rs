@@ -266,19 +266,35 @@ fn assign_revisions_above_import_that_replaced_relocated_record_after_recovery()
     }
 }
 
-#[test]
-fn assign_versions_above_lost_successor_of_bucket_with_imported_locations() {
-    let mut shard = Shard::new();
+fn report_counter_after_import_of_locations(shard: &mut Shard) -> u64 {
     let content = ObjectContent { locations: vec![build_location(1)], ..Default::default() };
     let record = Record { version: 1, revision: 1, modified_at: Timestamp(START_MS), content };
     let import = Mutation::Import(Box::new(ImportedVersion { record, ..Default::default() }));
     let uuid = shard.generate_uuid();
     get_version(shard.execute_request(build_write("key", uuid, Condition::None, import)));
     let report = shard.execute_request(build_state_change(1, Fenced));
-    let Ok(Reply::BucketState { version_counter: lost_base, .. }) = report else { panic!("{report:?}") };
+    let Ok(Reply::BucketState { version_counter, .. }) = report else { panic!("{report:?}") };
+    version_counter
+}
+
+#[test]
+fn assign_versions_above_lost_successor_of_bucket_with_imported_locations() {
+    let mut shard = Shard::new();
+    let lost_base = report_counter_after_import_of_locations(&mut shard);
     reconcile_shard(&mut shard, build_reconciliation_with_bucket(0, 1));
     let (_, version) = shard.put_object("key", &[]);
     assert!(version > lost_base + (1 << 36), "version is {version} and lost_base is {lost_base}");
+}
+
+/// The lost successor starts at the reported counter, and an import may exceed that by `MAX_IMPORTED_COUNTER`.
+#[test]
+#[should_panic(expected = "is below an import of the lost successor")]
+fn known_issue_lower_versions_when_recovery_loses_recreation_that_imported() {
+    let mut shard = Shard::new();
+    let lost_version = report_counter_after_import_of_locations(&mut shard) + limits::MAX_IMPORTED_COUNTER;
+    reconcile_shard(&mut shard, build_reconciliation_with_bucket(0, 1));
+    let (_, version) = shard.put_object("key", &[]);
+    assert!(version > lost_version, "version {version} is below an import of the lost successor");
 }
 
 /// The second survivor lacks writes that the first had, and no node tells it of the first recovery.
