@@ -9,7 +9,7 @@ cluster, which alone answered. The proxy served that one until its restart.
 is not ready and logs the others. It still starts with a single live node. Requiring all endpoints was rejected: one decommissioned node in the list would stop every start.
 
 **What remains.** If most endpoints belong to the other cluster and the rest are silent, the execution is that of a correct list with a few removed
-nodes. The command line and a direct client still use the first endpoint that answers.
+nodes. [The command line](command-uses-other-cluster.md) was fixed later, in part.
 
 **Cost.** A proxy does not start while half of its endpoints or more are silent and unregistered, for example after their decommission.
 

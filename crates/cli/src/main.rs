@@ -5,6 +5,7 @@ mod buckets;
 mod configure;
 mod dev;
 mod failure;
+mod identification;
 mod init;
 mod listing;
 mod membership;

@@ -1,6 +1,7 @@
 //! The options that all client commands share, and the client that they configure.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -12,6 +13,7 @@ use zonemeta_protocol::{Error, ErrorCode, Output};
 use zonemeta_transport::{TlsFiles, resolve_address};
 
 use crate::dev;
+use crate::identification::identify_cluster;
 use crate::output::{print_json, print_line, print_text};
 
 #[derive(clap::Args)]
@@ -55,8 +57,9 @@ impl ClientArguments {
 
 impl Session {
     pub async fn connect(arguments: &ClientArguments) -> Result<Session> {
-        let config = arguments.build_config()?;
+        let mut config = arguments.build_config()?;
         probe_endpoints(&config.core.endpoints, config.options.timeout).await?;
+        config.cluster_id = identify_cluster(&config).await?.map(|cluster_id| Arc::new(cluster_id.into()));
         Ok(Session {
             tls: config.tls.clone(),
             client: Client::new(config)?,

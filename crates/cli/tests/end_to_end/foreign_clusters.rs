@@ -145,3 +145,21 @@ fn start_no_second_cluster_after_all_initial_nodes_are_wiped() {
     cluster.restart_node(2);
     assert_eq!(get_bucket_status(&cluster.nodes[2].http_address, "absent"), 503);
 }
+
+#[test]
+fn run_command_only_in_cluster_of_most_endpoints() {
+    let (cluster, foreign) = (DevCluster::start(3), get_shared_cluster());
+    let bucket = foreign.connect_http(0).create_bucket();
+    let list_buckets = |nodes: &[_]| {
+        let endpoints =
+            nodes.iter().map(|&(cluster, index): &(&DevCluster, usize)| &*cluster.nodes[index].address);
+        let arguments =
+            ["bucket", "list", "--timeout", "60s", "--endpoint", &Vec::from_iter(endpoints).join(",")];
+        run_command(build_command(PROGRAM).args(arguments))
+    };
+    for _ in 0..10 {
+        let buckets = list_buckets(&[(&foreign, 0), (&cluster, 0), (&cluster, 1)]).expect_success();
+        assert!(!buckets.contains(&bucket), "the command used the other cluster");
+    }
+    list_buckets(&[(&foreign, 0), (&cluster, 0)]).expect_failure(2, "expected the nodes of one cluster");
+}
