@@ -167,27 +167,29 @@ impl Client {
         self.request_placement(PlacementRequest::GetStatus { change }).await
     }
 
-    /// Returns once the controller has recorded `change`. The resulting moves follow. From cluster version 6 on, no
-    /// copy of this or an earlier change takes effect afterwards.
+    /// Returns once the controller has recorded `change`. The resulting moves follow. From cluster version 6 on, it
+    /// is applied at most once, and no copy of this or an earlier change takes effect afterwards.
     pub async fn change_cluster(&self, change: ClusterChange) -> Result<PlacementStatus, Error> {
         let Some(mut change_count) = self.fetch_change_count().await? else {
             return self.request_placement(PlacementRequest::ChangeCluster(change)).await;
         };
-        let mut may_have_executed = false;
+        let token = rand::random();
         loop {
-            let request = PlacementRequest::ChangeClusterOnce { change_count, change: change.clone() };
-            match self.fetch_placement_response(request).await {
-                Ok(PlacementResponse::Status(status)) => return Ok(status),
-                // Another operator's change has raised the count, or another copy of this one.
-                Ok(PlacementResponse::ChangeCount(count)) => {
-                    (change_count, may_have_executed) = (count, true)
+            let request = PlacementRequest::ChangeClusterOnce { change_count, token, change: change.clone() };
+            let cause = match self.fetch_placement_response(request).await? {
+                PlacementResponse::Status(status) => return Ok(status),
+                // Another operator's change has used the count, so no copy of this request is ever executed.
+                PlacementResponse::ChangeCount(count) => {
+                    change_count = count;
+                    continue;
                 }
-                Ok(_) => return Err(build_outcome_unknown(&build_protocol_error("Status"), None)),
-                Err(error) if may_have_executed && error.code != ErrorCode::OutcomeUnknown => {
-                    return Err(build_outcome_unknown(&error, None));
-                }
-                Err(error) => return Err(error),
-            }
+                PlacementResponse::ChangeExpired => Error::new(
+                    ErrorCode::OutcomeUnknown,
+                    format!("the controller has no record of change_count {change_count}"),
+                ),
+                _ => build_protocol_error("Status"),
+            };
+            return Err(build_outcome_unknown(&cause, None));
         }
     }
 

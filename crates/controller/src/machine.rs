@@ -3,7 +3,7 @@
 //! Memory includes uncommitted changes. Every response waits until the proposals before it are applied, so
 //! none exposes one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_range};
@@ -25,6 +25,8 @@ use crate::rows::{self, Row, StoredState};
 use crate::topology::{MapChange, Topology};
 
 const MAX_PROPOSAL_BYTES: usize = 512 << 10;
+/// A request learns its outcome unless this many later changes have overtaken it.
+const MAX_CHANGE_TOKEN_COUNT: usize = 256;
 
 type Response = (ReplyId, Result<Reply, Rejection>);
 
@@ -65,6 +67,8 @@ pub struct ControlMachine {
     pub(crate) cluster_version: u32,
     /// See [`PlacementResponse::ChangeCount`].
     change_count: u64,
+    /// The tokens of the latest [`PlacementRequest::ChangeClusterOnce`] requests, by the count that each has used.
+    change_tokens: BTreeMap<u64, u64>,
     pub(crate) measurements: Measurements,
     pub(crate) planning: Planning,
     pub(crate) reconciliation: ReconciliationProgress,
@@ -100,6 +104,7 @@ impl ControlMachine {
             settings: ClusterSettings::default(),
             cluster_version,
             change_count: 0,
+            change_tokens: BTreeMap::new(),
             measurements: Measurements::default(),
             planning: Planning::default(),
             reconciliation: ReconciliationProgress::default(),
@@ -154,7 +159,7 @@ impl ControlMachine {
             PlacementRequest::ChangeCluster(change) => {
                 self.administer_cluster(context, reply_id, Some(change), false)?
             }
-            PlacementRequest::ChangeClusterOnce { change_count, change }
+            PlacementRequest::ChangeClusterOnce { change_count, token, change }
                 if change_count == self.change_count =>
             {
                 let cluster_version = self.cluster_version.max(context.cluster_version);
@@ -163,8 +168,22 @@ impl ControlMachine {
                 // Also after a change without effect: `admin resume` must stop an earlier command that timed out.
                 self.change_count += 1;
                 self.write_row(rows::encode_change_count(self.change_count));
+                self.change_tokens.insert(change_count, token);
+                if self.change_tokens.len() > MAX_CHANGE_TOKEN_COUNT {
+                    self.change_tokens.pop_first();
+                }
+                self.write_row(rows::encode_change_tokens(&self.change_tokens));
             }
-            PlacementRequest::ChangeClusterOnce { .. } | PlacementRequest::GetChangeCount => {
+            PlacementRequest::ChangeClusterOnce { change_count, token, .. } => {
+                match self.change_tokens.get(&change_count) {
+                    Some(&used) if used == token => {
+                        self.administer_cluster(context, reply_id, None, false)?
+                    }
+                    Some(_) => return Ok(Some(PlacementResponse::ChangeCount(self.change_count))),
+                    None => return Ok(Some(PlacementResponse::ChangeExpired)),
+                }
+            }
+            PlacementRequest::GetChangeCount => {
                 return Ok(Some(PlacementResponse::ChangeCount(self.change_count)));
             }
             PlacementRequest::SplitShard { bucket, key } => {
@@ -322,6 +341,7 @@ impl ControlMachine {
         self.settings = stored.settings;
         // A recovery can lose changes, whose delayed copies must match no later count.
         self.change_count = stored.change_count.max(self.catalog.counters.get_era() << ERA_SHIFT);
+        self.change_tokens = stored.change_tokens;
         self.cluster_version = self.cluster_version.max(stored.cluster_version.unwrap_or_default());
         (self.catalog.era, self.reconciliation.completed_era) = stored.eras;
         self.catalog.legacy_counters = stored.legacy_counters;

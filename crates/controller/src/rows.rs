@@ -1,5 +1,7 @@
 //! The controller's rows. All are in the shard family; the first byte of the suffix names the kind.
 
+use std::collections::BTreeMap;
+
 use zonemeta_protocol::{
     CatalogEntry, ClusterSettings, NodeMode, RequestFences, ShardId, codec, declare_stored_types,
 };
@@ -21,6 +23,7 @@ const CLUSTER_VERSION_KIND: u8 = 12;
 const ERAS_KIND: u8 = 16;
 const LEGACY_COUNTERS_KIND: u8 = 20;
 const CHANGE_COUNT_KIND: u8 = 24;
+const CHANGE_TOKENS_KIND: u8 = 25;
 
 /// A key and a value.
 pub(crate) type Row = (Vec<u8>, Vec<u8>);
@@ -30,6 +33,7 @@ pub(crate) struct StoredState {
     pub cluster_version: Option<u32>,
     pub legacy_counters: Counters,
     pub change_count: u64,
+    pub change_tokens: BTreeMap<u64, u64>,
     pub eras: (u64, u64),
     pub map_changes: Vec<(u64, MapChange)>,
     /// Without their signatures.
@@ -89,6 +93,10 @@ pub(crate) fn encode_change_count(change_count: u64) -> Row {
     (encode_row_key(CHANGE_COUNT_KIND, &[]), codec::encode_stored(&change_count))
 }
 
+pub(crate) fn encode_change_tokens(change_tokens: &BTreeMap<u64, u64>) -> Row {
+    (encode_row_key(CHANGE_TOKENS_KIND, &[]), codec::encode_stored(change_tokens))
+}
+
 pub(crate) fn encode_eras(catalog_era: u64, completed_era: u64) -> Row {
     (encode_row_key(ERAS_KIND, &[]), codec::encode_stored(&(catalog_era, completed_era)))
 }
@@ -106,6 +114,7 @@ pub(crate) fn load_state(reader: &dyn RowReader) -> StorageResult<StoredState> {
         cluster_version: load_rows(reader, CLUSTER_VERSION_KIND)?.pop(),
         legacy_counters: load_rows(reader, LEGACY_COUNTERS_KIND)?.pop().unwrap_or_default(),
         change_count: load_rows(reader, CHANGE_COUNT_KIND)?.pop().unwrap_or_default(),
+        change_tokens: load_rows(reader, CHANGE_TOKENS_KIND)?.pop().unwrap_or_default(),
         eras: load_rows(reader, ERAS_KIND)?.pop().unwrap_or_default(),
         map_changes: load_rows(reader, MAP_CHANGE_KIND)?,
         entries: decode_rows(reader, CATALOG_KIND, decode_entry)?,

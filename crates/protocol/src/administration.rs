@@ -22,9 +22,10 @@ pub enum PlacementRequest {
     Report(LoadReport),
     /// Returns `ChangeCount`. Requires [`crate::VERSION_6`].
     GetChangeCount,
-    /// If `change_count` is current, increments it, applies `change` and returns `Status`. Otherwise returns
-    /// `ChangeCount`, so no delayed copy has an effect. Requires [`crate::VERSION_6`].
-    ChangeClusterOnce { change_count: u64, change: ClusterChange },
+    /// If `change_count` is current, increments it, applies `change` and returns `Status`. Otherwise it has no effect,
+    /// and returns `Status` if a copy with the same random `token` has used `change_count`, `ChangeCount` if another
+    /// request has, or else `ChangeExpired`. Requires [`crate::VERSION_6`].
+    ChangeClusterOnce { change_count: u64, token: u64, change: ClusterChange },
 }
 
 impl From<PlacementRequest> for ControlRequest {
@@ -46,6 +47,8 @@ pub enum PlacementResponse {
     Directives(Directives),
     /// Increases with each executed [`PlacementRequest::ChangeClusterOnce`], and with each recovery. Since version 6.
     ChangeCount(u64),
+    /// The controller no longer knows which request has used the `change_count`. Since version 6.
+    ChangeExpired,
 }
 
 impl Reply {

@@ -494,8 +494,10 @@ fn end_the_plan_for_an_indivisible_shard_and_try_its_split_once_a_minute() {
 #[test]
 fn ignore_a_change_with_an_earlier_change_count() {
     let mut controller = Controller::new(3);
-    let build_request = |change_count, mode| PlacementRequest::ChangeClusterOnce {
+    let mut tokens = 0..;
+    let mut build_request = |change_count, mode| PlacementRequest::ChangeClusterOnce {
         change_count,
+        token: tokens.next().unwrap(),
         change: ClusterChange::SetNodeMode { node_ids: vec![NodeId(1)], mode },
     };
     // The second change has no effect, and still counts.
@@ -508,4 +510,23 @@ fn ignore_a_change_with_an_earlier_change_count() {
     }
     let status = controller.fetch_status(PlacementRequest::GetStatus { change: None });
     assert_eq!(status.nodes[0].mode, NodeMode::Active);
+}
+
+#[test]
+fn report_outcome_of_repeated_change_without_applying_it() {
+    let mut controller = Controller::new(3);
+    let build_request = |change_count, mode| PlacementRequest::ChangeClusterOnce {
+        change_count,
+        token: change_count + 1000,
+        change: ClusterChange::SetNodeMode { node_ids: vec![NodeId(1)], mode },
+    };
+    controller.fetch_status(build_request(0, NodeMode::Drained));
+    for change_count in 1..256 {
+        controller.fetch_status(build_request(change_count, NodeMode::Active));
+    }
+    controller.change_leader(3);
+    assert_eq!(controller.fetch_status(build_request(0, NodeMode::Drained)).nodes[0].mode, NodeMode::Active);
+    controller.fetch_status(build_request(256, NodeMode::Active));
+    let response = controller.execute_placement(build_request(0, NodeMode::Drained));
+    assert_eq!(response, Ok(PlacementResponse::ChangeExpired));
 }

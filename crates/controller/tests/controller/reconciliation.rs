@@ -213,6 +213,7 @@ fn repeat_no_change_count_after_recovery() {
     let mut controller = Controller::new(3);
     let build_request = |change_count, mode| PlacementRequest::ChangeClusterOnce {
         change_count,
+        token: change_count,
         change: ClusterChange::SetNodeMode { node_ids: vec![NodeId(1)], mode },
     };
     // The survivor has missed the change with count 0, and a copy of the one with count 1 is delayed.
@@ -224,5 +225,7 @@ fn repeat_no_change_count_after_recovery() {
     controller.execute_request(build_request(change_count, NodeMode::Active).into()).unwrap();
     controller.change_leader(3);
     let response = controller.execute_request(build_request(1, NodeMode::Drained).into());
+    assert_eq!(response, Ok(ControlResponse::Placement(PlacementResponse::ChangeExpired)));
+    let response = controller.execute_request(PlacementRequest::GetChangeCount.into());
     assert_eq!(response, Ok(ControlResponse::Placement(PlacementResponse::ChangeCount(change_count + 1))));
 }
