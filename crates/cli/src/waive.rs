@@ -2,9 +2,10 @@
 
 use anyhow::{Result, ensure};
 use futures_util::future;
-use zonemeta_client::Options;
-use zonemeta_protocol::{NodeId, Operation, Output, RequestBody};
+use zonemeta_client::recovery::send_waiver;
+use zonemeta_protocol::{NodeId, Output};
 
+use crate::recover::call_node;
 use crate::session::Session;
 use crate::status::{format_node_ids, iter_groups};
 
@@ -26,12 +27,10 @@ pub async fn waive_nodes(session: &Session, arguments: &WaiveArguments) -> Resul
             || iter_groups(&status).any(|shard| shard.awaited_nodes.contains(node_id));
         ensure!(is_down, "NODE_ID is {node_id}; expected a node of the cluster that is down");
     }
+    let call_node = async |node_id, body| call_node(session, node_id, body).await;
     for &node_id in &waived_ids {
-        let calls = status.nodes.iter().filter(|node| node.is_live).map(|node| {
-            let body = Box::new(RequestBody::WaiveNode { node_id });
-            session.client.execute(Operation::CallNode { node_id: node.id, body }, Options::default())
-        });
-        future::try_join_all(calls).await?;
+        let live_nodes = status.nodes.iter().filter(|node| node.is_live);
+        future::try_join_all(live_nodes.map(|node| send_waiver(&call_node, node.id, node_id))).await?;
     }
     session
         .print_result(Output::Done, &format!("no live node waits for node {}", format_node_ids(&waived_ids)))

@@ -9,7 +9,8 @@ use std::time::Duration;
 use tokio::task::JoinHandle;
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
 use zonemeta_protocol::{
-    ClusterId, Error, ErrorCode, Hello, MonotonicTime, NodeId, Request, RequestBody, Response,
+    ClusterId, Error, ErrorCode, Hello, MonotonicTime, NodeId, Rejection, Request, RequestBody, Response,
+    VERSION_6,
 };
 use zonemeta_transport::{
     DialOptions, FrameSocket, SocketBuffers, TlsContext, TransportError, dial_frame_socket, encode_frame,
@@ -71,6 +72,13 @@ pub(crate) struct Connection {
     node_id: Option<NodeId>,
     /// Whether a request that [`is_node_specific`] has been queued.
     requires_node_id: bool,
+    /// The requests for which [`requires_version_6`] holds, until the next [`Connection::poll_socket`] with a socket.
+    versioned_requests: Vec<Request>,
+}
+
+/// Whether `body` is sent at any cluster version, although a node of 0.2.0 would close the connection.
+fn requires_version_6(body: &RequestBody) -> bool {
+    matches!(body, RequestBody::GetOutageId { .. } | RequestBody::WaiveOutage { .. })
 }
 
 /// Whether `body` inspects or changes the node that receives it. No reply names its sender.
@@ -82,6 +90,8 @@ fn is_node_specific(body: &RequestBody) -> bool {
             | RequestBody::RecoverReplica(_)
             | RequestBody::RecoverOldRows(_)
             | RequestBody::WaiveNode { .. }
+            | RequestBody::GetOutageId { .. }
+            | RequestBody::WaiveOutage { .. }
     )
 }
 
@@ -93,6 +103,7 @@ impl Connection {
             is_coalescing: false,
             node_id: settings.node_id,
             requires_node_id: false,
+            versioned_requests: Vec::new(),
             waker,
             pacer: RequestPacer::default(),
             output: Vec::new(),
@@ -143,6 +154,11 @@ impl Connection {
             // The node has stopped reading.
             return Err(Disconnect::Lost);
         }
+        if requires_version_6(&request.body) {
+            self.versioned_requests.push(request.clone());
+            self.waker.wake_by_ref();
+            return Ok(None);
+        }
         encode_frame(request, &mut self.output);
         let size_bytes = self.output.len() - start;
         // A ping decides whether the node is suspect, so it never waits.
@@ -181,6 +197,18 @@ impl Connection {
             (self.dial, self.socket) = (None, Some(socket));
         }
         let Some(socket) = &mut self.socket else { return Ok(()) };
+        for request in self.versioned_requests.drain(..) {
+            let wire_version = socket.frames.remote_hello.wire_version;
+            if wire_version >= VERSION_6 {
+                let mut frame = Vec::new();
+                encode_frame(&request, &mut frame);
+                socket.frames.queue_frames(&frame);
+            } else {
+                let message =
+                    format!("the node's wire_version is {wire_version}; expected at least {VERSION_6}");
+                handle_response(Response::new(request.id, Err(Rejection::InvalidArgument(message))));
+            }
+        }
         let result = socket.read_responses(now, context, buffers, remaining_bytes, |response| {
             self.pacer.record_response(&response);
             handle_response(response);

@@ -22,6 +22,8 @@ enum Behavior {
     Close,
     /// The node is down, and another one answers at its address.
     ServeAsOtherNode,
+    /// Like release 0.2.0, closes the connection at a request of version 6.
+    ServeVersion5,
 }
 
 /// Starts one node per behavior, in order of preference for leadership of the only shard.
@@ -61,7 +63,8 @@ async fn serve_connection(
     node_id: NodeId,
     behavior: Behavior,
 ) -> Result<(), TransportError> {
-    let hello = Hello::new(Some(map.cluster_id), Some(node_id));
+    let wire_version = if behavior == Behavior::ServeVersion5 { 5 } else { WIRE_VERSION };
+    let hello = Hello { wire_version, ..Hello::new(Some(map.cluster_id), Some(node_id)) };
     let mut connection = accept(socket, &hello, None).await?;
     let (sender, writer) = create_frame_queue(usize::MAX);
     let answer_requests = async {
@@ -69,7 +72,8 @@ async fn serve_connection(
             let request: Request = connection.reader.read_message().await?;
             match (&request.body, behavior) {
                 (RequestBody::Shard(..), Behavior::Hang) => std::future::pending().await,
-                (RequestBody::Shard(..), Behavior::Close) => return Ok(()),
+                (RequestBody::Shard(..), Behavior::Close)
+                | (RequestBody::GetOutageId { .. }, Behavior::ServeVersion5) => return Ok(()),
                 (RequestBody::Shard(_, ShardRequest::Get { position }), _)
                     if *position == BucketLayout::new(BucketId(1), 1).locate_key(UNANSWERED_KEY) =>
                 {
@@ -92,6 +96,8 @@ fn build_reply(body: RequestBody, map: &Arc<ClusterMap>) -> Reply {
     let layout = BucketLayout::new(BucketId(1), 1);
     match body {
         RequestBody::Ping => Reply::Pong,
+        RequestBody::GetOutageId { .. } => Reply::OutageId(7),
+        RequestBody::WaiveNode { .. } | RequestBody::WaiveOutage { .. } => Reply::Done,
         RequestBody::GetReplicas { .. } => {
             Reply::Replicas { worker_count: 1, replicas: Vec::new(), peers: Box::default() }
         }
@@ -176,6 +182,26 @@ async fn send_only_routed_requests_to_other_node_at_registered_address() {
             client.execute(operation, Options::with_timeout(Duration::from_secs(1))).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::RetryLater);
         assert_eq!(client.put_object(build_put(size)).await.unwrap().version, size);
+    }
+}
+
+#[tokio::test]
+async fn send_unconditional_waiver_only_to_node_of_version_5() {
+    let client = Client::new(start_nodes(&[Behavior::Serve, Behavior::ServeVersion5]).await).unwrap();
+    let node_id = NodeId(3);
+    let expected_bodies =
+        [RequestBody::WaiveOutage { node_id, outage_id: 7 }, RequestBody::WaiveNode { node_id }];
+    for (receiver_id, expected_body) in (1..).map(NodeId).zip(expected_bodies) {
+        let last_body = std::cell::Cell::new(None);
+        let call_node = async |node_id, body: RequestBody| {
+            last_body.set(Some(body.clone()));
+            match client.execute(Operation::CallNode { node_id, body: Box::new(body) }, OPTIONS).await? {
+                Output::Reply(reply) => Ok(*reply),
+                output => panic!("{output:?}"),
+            }
+        };
+        zonemeta_client::recovery::send_waiver(&call_node, receiver_id, node_id).await.unwrap();
+        assert_eq!(last_body.take(), Some(expected_body));
     }
 }
 

@@ -144,6 +144,7 @@ fn recover_node(
         disk: disk.clone(),
         incarnation,
         suspensions: suspensions.into(),
+        contact_counts: Default::default(),
         checkpoints: Arc::default(),
         retained_sequences: (0..worker_count).map(|_| 0.into()).collect(),
         rebuild: Rebuild::load_state(&disk, !claims.list_starts().is_empty(), worker_count)?,

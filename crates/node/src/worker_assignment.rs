@@ -107,6 +107,8 @@ impl WorkerAssignment {
             | RequestBody::GetShards { .. }
             | RequestBody::ListCachedBuckets { .. }
             | RequestBody::WaiveNode { .. }
+            | RequestBody::GetOutageId { .. }
+            | RequestBody::WaiveOutage { .. }
             | RequestBody::GetCachedBucket { .. } => 0,
         }
     }

@@ -70,10 +70,11 @@ impl RequestBody {
             | RequestBody::GetCachedBucket { .. }
             | RequestBody::ListCachedBuckets { .. }
             | RequestBody::GetReplicas { .. } => Access::Read,
-            RequestBody::InspectReplica { .. } => Access::Inspect,
+            RequestBody::InspectReplica { .. } | RequestBody::GetOutageId { .. } => Access::Inspect,
             RequestBody::RecoverReplica(_)
             | RequestBody::RecoverOldRows(_)
-            | RequestBody::WaiveNode { .. } => Access::Administer,
+            | RequestBody::WaiveNode { .. }
+            | RequestBody::WaiveOutage { .. } => Access::Administer,
             RequestBody::ExchangeRegistry(_) => Access::Coordinate,
             RequestBody::Shard(_, request) => request.get_access(),
             RequestBody::Relay(_, request) => request.get_access(),

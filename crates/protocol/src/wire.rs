@@ -52,7 +52,8 @@ pub enum RequestBody {
     RecoverReplica(Box<RecoveryOrder>),
     /// From a node: its map without shards. Returns `Map`: the receiver's, likewise.
     ExchangeRegistry(Arc<ClusterMap>),
-    /// Returns `Done`. The receiver stops waiting for `node_id` to rule out a lost write.
+    /// Returns `Done`. The receiver stops waiting for `node_id` to rule out a lost write. A delayed copy does so in a
+    /// later outage too, so it is only for nodes and proxies of 0.2.0.
     WaiveNode {
         node_id: NodeId,
     },
@@ -69,6 +70,15 @@ pub enum RequestBody {
     Execute(crate::EncodedOperation),
     /// Returns `RecoveryStarted`, or `Done` without `other_voters`. Since version 6.
     RecoverOldRows(Box<crate::OldRowsOrder>),
+    /// Returns `OutageId`. Since version 6.
+    GetOutageId {
+        node_id: NodeId,
+    },
+    /// Like `WaiveNode`, but only while `outage_id` is current. Since version 6.
+    WaiveOutage {
+        node_id: NodeId,
+        outage_id: u64,
+    },
 }
 
 /// The most positions in a [`RequestBody::GetShards`].
@@ -173,6 +183,8 @@ pub enum Reply {
     /// A proxy's answer to `GetMap`: the client sends every operation as `Execute`.
     Proxy,
     Executed(Box<Result<crate::Output, crate::Error>>),
+    /// Changes when the receiver hears from the requested node, or restarts. Since version 6.
+    OutageId(u64),
 }
 
 /// Why a node did not answer a request. Except after `Indeterminate`, this copy of the request was not

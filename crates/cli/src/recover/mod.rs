@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use futures_util::{StreamExt, future, stream};
 use zonemeta_client::Options;
 use zonemeta_client::recovery::{
-    RecoveryDecision, RecoveryPlanner, build_reconciliation_probe, fetch_whole_map,
+    RecoveryDecision, RecoveryPlanner, build_reconciliation_probe, fetch_whole_map, send_waiver,
 };
 use zonemeta_protocol::{
     Error, ErrorCode, MIN_RECOVERY_SILENCE, NodeId, Operation, Output, Reply, RequestBody, ShardDescriptor,
@@ -86,7 +86,7 @@ async fn wait_for_reconciliation(session: &Session, report: &mut ShardReport) {
     }
 }
 
-async fn call_node(session: &Session, node_id: NodeId, body: RequestBody) -> Result<Reply, Error> {
+pub async fn call_node(session: &Session, node_id: NodeId, body: RequestBody) -> Result<Reply, Error> {
     let options = Options::with_timeout(session.timeout.unwrap_or_default().max(MIN_RECOVERY_SILENCE));
     match session.client.execute(Operation::CallNode { node_id, body: Box::new(body) }, options).await? {
         Output::Reply(reply) => Ok(*reply),
@@ -139,9 +139,11 @@ async fn execute_decision(
     if is_dry_run {
         return Ok(Outcome::Planned(summary));
     }
-    for (node_id, body) in plan.list_requests() {
-        call_node(session, node_id, body).await?;
+    let call_node = async |node_id, body| call_node(session, node_id, body).await;
+    for (voter_id, lost_id) in plan.list_waivers() {
+        send_waiver(&call_node, voter_id, lost_id).await?;
     }
+    call_node(plan.survivor, plan.build_order_request()).await?;
     let is_serving = wait_for_service(session, plan.survivor, plan.order.shard_id).await;
     Ok(if is_serving { Outcome::Reconciling(summary) } else { Outcome::Copying(summary) })
 }

@@ -12,6 +12,7 @@ use zonemeta_protocol::{
 };
 
 use self::survey::{Survey, list_missed_children};
+use crate::errors::build_protocol_error;
 
 /// Each answer is a whole map.
 const MAX_CONCURRENT_NODE_COUNT: usize = 16;
@@ -32,27 +33,43 @@ pub struct RecoveryPlan {
 }
 
 impl RecoveryPlan {
-    /// Returns the requests that execute the plan, each with its node, in the order in which they must be sent.
+    /// Returns each new voter with each node that it must waive before the survivor gets its order.
     ///
     /// A link between two of the new voters may be suspended, with lost nodes as its arbiters. It would never resume, so
     /// the voters first stop waiting for those nodes.
-    pub fn list_requests(&self) -> Vec<(NodeId, RequestBody)> {
+    pub fn list_waivers(&self) -> Vec<(NodeId, NodeId)> {
         let reachable = self.order.other_voters.iter().filter(|(_, disk_id)| disk_id.is_some());
-        let mut requests = Vec::new();
-        for voter_id in reachable.map(|&(id, _)| id).chain([self.survivor]) {
-            requests
-                .extend(self.lost_ids.iter().map(|&node_id| (voter_id, RequestBody::WaiveNode { node_id })));
-        }
+        let voter_ids = reachable.map(|&(id, _)| id).chain([self.survivor]);
+        voter_ids.flat_map(|voter_id| self.lost_ids.iter().map(move |&id| (voter_id, id))).collect()
+    }
+
+    /// Returns the request for `survivor` that starts the recovery.
+    pub fn build_order_request(&self) -> RequestBody {
         let other_voters = Some(self.order.other_voters.clone());
-        let body = match self.old_rows_descriptor.clone() {
+        match self.old_rows_descriptor.clone() {
             Some(descriptor) => {
                 RequestBody::RecoverOldRows(Box::new(OldRowsOrder { descriptor, other_voters }))
             }
             None => RequestBody::RecoverReplica(Box::new(self.order.clone())),
-        };
-        requests.push((self.survivor, body));
-        requests
+        }
     }
+}
+
+/// Makes `receiver_id` stop waiting for `node_id` in its current outage. No delayed copy has an effect in a later one,
+/// unless the receiver or the proxy is of 0.2.0.
+pub async fn send_waiver(
+    call_node: &impl AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>,
+    receiver_id: NodeId,
+    node_id: NodeId,
+) -> Result<(), Error> {
+    let body = match call_node(receiver_id, RequestBody::GetOutageId { node_id }).await {
+        Ok(Reply::OutageId(outage_id)) => RequestBody::WaiveOutage { node_id, outage_id },
+        Ok(_) => return Err(build_protocol_error("OutageId")),
+        // The receiver or the proxy cannot decode the request.
+        Err(error) if error.code == ErrorCode::InvalidArgument => RequestBody::WaiveNode { node_id },
+        Err(error) => return Err(error),
+    };
+    call_node(receiver_id, body).await.map(drop)
 }
 
 /// Plan all shards before executing any plan, because a replica does not answer inspections during its recovery.

@@ -72,6 +72,8 @@ pub(crate) struct NodeContext {
     pub disk: Disk,
     pub incarnation: Incarnation,
     pub suspensions: Mutex<Suspensions>,
+    /// By node, how often `suspensions` was told of a contact. It changes only while `suspensions` is locked.
+    pub contact_counts: Mutex<BTreeMap<NodeId, u64>>,
     pub rebuild: Rebuild,
     pub request_memory: zonemeta_objects::RequestMemory,
     pub checkpoints: Arc<CheckpointCounters>,

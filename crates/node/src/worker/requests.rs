@@ -88,7 +88,9 @@ impl Worker {
             RequestBody::RecoverReplica(order) => self.recover_replica(&order)?,
             RequestBody::RecoverOldRows(order) => self.recover_old_rows(&order)?,
             RequestBody::ExchangeRegistry(registry) => self.exchange_registry(registry),
-            RequestBody::WaiveNode { node_id } => self.waive_node(node_id),
+            RequestBody::WaiveNode { node_id } => self.waive_node(node_id, None),
+            RequestBody::GetOutageId { node_id } => Ok(Reply::OutageId(self.get_outage_id(node_id))),
+            RequestBody::WaiveOutage { node_id, outage_id } => self.waive_node(node_id, Some(outage_id)),
             RequestBody::InspectReplica { shard_id } => self.inspect_replica(shard_id),
             RequestBody::Ping => Ok(Reply::Pong),
             RequestBody::GetMap { start, max_shard_count } => {

@@ -1,7 +1,7 @@
 //! Runs the node's link suspensions and the surveys of the worker's replicas. Worker 0 stores the suspensions and
 //! exchanges the messages with arbiters.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::MutexGuard;
 
 use zonemeta_liveness::{
@@ -29,6 +29,10 @@ impl NodeContext {
     fn lock_suspensions(&self) -> MutexGuard<'_, Suspensions> {
         self.suspensions.lock().expect("a panic aborts the process")
     }
+
+    fn lock_contact_counts(&self) -> MutexGuard<'_, BTreeMap<NodeId, u64>> {
+        self.contact_counts.lock().expect("a panic aborts the process")
+    }
 }
 
 impl Worker {
@@ -38,6 +42,7 @@ impl Worker {
         let mut suspensions = self.node.lock_suspensions();
         for (id, sender) in self.senders.iter().filter(|(id, _)| !self.context.view.is_peer_down(now, *id)) {
             suspensions.record_contact(now, *id, sender.incarnation.nonce);
+            *self.node.lock_contact_counts().entry(*id).or_default() += 1;
         }
         let log = &mut self.suspension_log;
         if log.coverage_write_number <= log.synced_write_number {
@@ -108,10 +113,22 @@ impl Worker {
         self.update_suspensions();
     }
 
-    pub(super) fn waive_node(&mut self, node_id: NodeId) -> Result<Reply, Rejection> {
-        if node_id == self.context.node_id
-            || !self.node.lock_suspensions().waive_node(self.context.now.monotonic, node_id)
-        {
+    /// Changes with each event that ends a waiver of `node_id`: a contact, or this node's restart.
+    pub(super) fn get_outage_id(&self, node_id: NodeId) -> u64 {
+        let contact_count = self.node.lock_contact_counts().get(&node_id).copied().unwrap_or_default();
+        self.node.incarnation.nonce.wrapping_add(contact_count)
+    }
+
+    pub(super) fn waive_node(&mut self, node_id: NodeId, outage_id: Option<u64>) -> Result<Reply, Rejection> {
+        let mut suspensions = self.node.lock_suspensions();
+        if outage_id.is_some_and(|outage_id| outage_id != self.get_outage_id(node_id)) {
+            return Err(Rejection::InvalidArgument(format!(
+                "node_id is {node_id}, which is live or was live during the command, or node {} has restarted; \
+                 expected a node that is down",
+                self.context.node_id
+            )));
+        }
+        if node_id == self.context.node_id || !suspensions.waive_node(self.context.now.monotonic, node_id) {
             // A new peer has not had the time to answer.
             if self.context.view.find_peer(node_id).is_some_and(|peer| peer.incarnation.is_none()) {
                 return Err(Rejection::Overloaded {

@@ -211,6 +211,38 @@ fn waive_only_node_that_is_down() {
 }
 
 #[test]
+fn reject_waiver_of_earlier_outage() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    let prepare_waiver = |cluster: &mut Cluster, node_id| {
+        let reply = cluster.call_worker(third, RequestBody::GetOutageId { node_id });
+        let Ok(Reply::OutageId(outage_id)) = reply else { panic!("{reply:?}") };
+        RequestBody::WaiveOutage { node_id, outage_id }
+    };
+    let assert_rejection = |cluster: &mut Cluster, waiver| {
+        let result = cluster.call_worker(third, waiver);
+        assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "{result:?}");
+    };
+    cluster[successor].power_off();
+    cluster.run_for(SECOND);
+    let waiver = prepare_waiver(&mut cluster, successor);
+    (0..2).for_each(|_| assert_eq!(cluster.call_worker(third, waiver.clone()), Ok(Reply::Done)));
+    cluster[successor].cycle_power();
+    cluster.run_for(5 * SECOND);
+    cluster[successor].power_off();
+    cluster.run_for(SECOND);
+    assert_rejection(&mut cluster, waiver);
+
+    // The receiver's disk may have been restored during its restart.
+    cluster[leader].power_off();
+    cluster[third].cycle_power();
+    cluster.run_for(SECOND);
+    let waiver = prepare_waiver(&mut cluster, leader);
+    cluster[third].cycle_power();
+    cluster.run_for(SECOND);
+    assert_rejection(&mut cluster, waiver);
+}
+
+#[test]
 fn request_retry_of_waiver_while_new_peer_may_still_answer() {
     let (mut cluster, [leader, _, third]) = Cluster::start();
     cluster[leader].power_off();

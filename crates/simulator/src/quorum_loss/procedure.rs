@@ -90,7 +90,9 @@ impl World {
     fn execute_decision(&mut self, client: usize, decision: RecoveryDecision) -> Result<(), String> {
         let RecoveryDecision::Recover(plan) = decision else { return Ok(()) };
         tracing::info!("ordering {:?}", plan.order);
-        for (node_id, body) in plan.list_requests() {
+        let waivers = plan.list_waivers().into_iter();
+        let waivers = waivers.map(|(voter_id, node_id)| (voter_id, RequestBody::WaiveNode { node_id }));
+        for (node_id, body) in waivers.chain([(plan.survivor, plan.build_order_request())]) {
             if self.call_node(client, node_id, body)?.is_err() {
                 return Ok(());
             }
