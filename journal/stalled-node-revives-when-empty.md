@@ -11,3 +11,9 @@
 **Cost.** A stalled node stays down through the loss of all its peers, so it serves no reads with the first that returns.
 
 **Test.** `stall_without_peers_and_stay_stalled_beside_silent_ones`.
+
+## A burst on the peers
+
+In seed 7203 at `026646c`, two of a stalled node's four live peers rejected writes for a moment during a zone's outage. That ended the stall for 4.5 s, in which the node caught up and
+its shard released its standbys. The shard had no quorum once the stall returned. The peers' pressure must now last 3 s, so reads that need the node resume that much later.
+A longer overload can still cause this. The test is `end_stall_only_after_lasting_pressure_on_peers`.

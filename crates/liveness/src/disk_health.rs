@@ -38,6 +38,8 @@ pub(crate) struct DiskHealth {
     is_behind: bool,
     are_reads_slow: bool,
     rejecting_since: Option<MonotonicTime>,
+    /// Since when a running peer has rejected writes, and no majority of the live ones has accepted them.
+    overload_since: Option<MonotonicTime>,
     behind_since: Option<MonotonicTime>,
     behind_until: MonotonicTime,
     read_penalty: Duration,
@@ -87,9 +89,12 @@ impl DiskHealth {
         let has_rejecting_peer = peers
             .iter()
             .any(|peer| peer.is_echoing(now) && peer.disk.write_pressure_percent >= REJECTING_PERCENT);
+        let is_overload = has_rejecting_peer && !are_peers_below(peers, REJECTING_PERCENT, 1);
+        let overload_duration = measure_duration(&mut self.overload_since, is_overload);
         // A stall outlasts the node's peers, and needs none, or the planner would give an empty node new replicas.
         let is_fault = match self.is_stalled {
-            true => !has_rejecting_peer || are_peers_below(peers, REJECTING_PERCENT, 1),
+            // A burst on the peers would otherwise revive the node for long enough to release its standbys.
+            true => overload_duration < ENGINE_STALL_TIMEOUT,
             false => {
                 peers.is_empty()
                     || !has_rejecting_peer && are_peers_below(peers, REJECTING_PERCENT, MIN_PEER_COUNT)
@@ -144,6 +149,18 @@ mod tests {
             let now = MonotonicTime::default() + Duration::from_secs(time_s as u64);
             health.update_pressure(now, 125, Duration::MAX, &peers);
             assert_eq!(health.is_stalled, time_s > 3, "time_s={time_s}");
+        }
+    }
+
+    #[test]
+    fn end_stall_only_after_lasting_pressure_on_peers() {
+        let mut health = DiskHealth::default();
+        for time_s in 1..20 {
+            let now = MonotonicTime::default() + Duration::from_secs(time_s);
+            let mut peer = PeerView { is_live: true, echoed_at: now, ..PeerView::default() };
+            peer.disk.write_pressure_percent = if matches!(time_s, 6..8 | 12..) { 125 } else { 0 };
+            health.update_pressure(now, 125, Duration::MAX, &[peer.clone(), peer]);
+            assert_eq!(health.is_stalled, (4..15).contains(&time_s), "time_s={time_s}");
         }
     }
 
