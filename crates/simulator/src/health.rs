@@ -49,6 +49,10 @@ impl World {
     }
 
     pub fn update_health(&mut self, replicas: &Replicas) {
+        let served_shards = replicas.iter().filter(|(_, replicas)| has_leader(replicas));
+        self.invariants
+            .served_at
+            .extend(served_shards.map(|(&shard_id, _)| (shard_id, self.queue.get_time())));
         if self.invariants.map.is_none()
             || !self.iter_shards(replicas).all(|(_, replicas)| has_leader(replicas))
         {

@@ -24,6 +24,8 @@ pub struct Invariants {
     serving_terms: BTreeMap<ShardId, u64>,
     /// Whether every initial node has been ready. Until then, some shards have fewer than three copies.
     pub is_bootstrapped: bool,
+    /// By shard: the latest check at which it had a serving leader.
+    pub served_at: BTreeMap<ShardId, Nanos>,
     /// The latest check at which every shard had a serving leader.
     pub available_at: Nanos,
     /// The latest check at which, in addition, every node was ready and every shard had three voters.

@@ -11,6 +11,7 @@ use crate::world::{CheckResult, World, get_node_index};
 
 /// The guaranteed time from the loss of a zone until every shard accepts writes.
 const FAILOVER_TIMEOUT: Nanos = 10 * SECOND;
+const MAX_TRANSFER_TIME: Nanos = 200 * MILLISECOND;
 const MAX_MESSAGE_DELAY: Nanos = 4 * SECOND;
 /// Survivors may restart once the lost zone has been silent for this long.
 pub const RESTART_DELAY: Nanos = 5 * SECOND;
@@ -124,7 +125,14 @@ impl World {
             let voter_count = replicas.iter().filter(|(id, status)| status.voters.contains(id)).count();
             let may_wait = self.waits.may_wait(exposed, shard_id, &nodes)
                 && (voter_count < 2 || statuses().any(|status| status.awaited_nodes.iter().any(is_in_zone)));
-            if !may_wait && !statuses().any(|status| status.is_serving) {
+            // While another shard waits, this one may be in a transfer of leadership at the deadline.
+            let has_served = statuses().any(|status| status.is_serving)
+                || self
+                    .invariants
+                    .served_at
+                    .get(&shard_id)
+                    .is_some_and(|&time| self.get_time() - time < MAX_TRANSFER_TIME);
+            if !may_wait && !has_served {
                 return Err(format!("shard {shard_id} may not wait: {failure}"));
             }
         }
