@@ -218,6 +218,9 @@ impl Layout {
             {
                 runs.retain(|run| !is_input(run));
                 runs.splice(position..position, output);
+            } else if inputs.is_empty() {
+                // The output has no row here, but one of its blocks may span the partition, which prevents a join.
+                runs.extend(output);
             }
         }
     }

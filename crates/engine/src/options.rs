@@ -14,6 +14,9 @@ pub struct EngineOptions {
     pub partition_bytes: u64,
     /// The engine has between this many and twice as many partitions once it is large.
     pub partition_count: usize,
+    /// A merge with less input includes neighboring partitions up to this size, because each merge costs a file, a
+    /// sync and a pass over the layout.
+    pub combined_merge_bytes: u64,
     /// The tombstones and superseded rows that a scan skips before it returns; about a millisecond of work.
     pub max_skipped_count: usize,
     /// This many consecutive tombstones cause a merge of their key range.
@@ -34,6 +37,7 @@ impl Default for EngineOptions {
             block_bytes: 4000,
             partition_bytes: 64 << 20,
             partition_count: 128,
+            combined_merge_bytes: 1 << 20,
             max_skipped_count: 16_384,
             min_tombstone_span_count: 128,
             hash_seed: 0,
@@ -52,6 +56,7 @@ impl EngineOptions {
             block_bytes: 100,
             partition_bytes: 8 << 10,
             partition_count: 4,
+            combined_merge_bytes: 1 << 10,
             max_skipped_count: 8,
             min_tombstone_span_count: 4,
             hash_seed,

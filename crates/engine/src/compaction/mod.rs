@@ -31,7 +31,7 @@ pub struct MergePart {
 }
 
 pub enum Merge {
-    /// Adjacent partitions, in key order.
+    /// In key order. The partitions between two parts stay as they are.
     Parts(Vec<MergePart>),
     /// All runs of a partition, as far as most keys of the range turn out to be deleted.
     Tombstones(MergePart, TombstoneRange),

@@ -24,7 +24,7 @@ const UNUSED_DIVISOR: u64 = 16;
 const MIN_WASTE_BUFFER_COUNT: u64 = 4;
 /// While space is low, each may take only this fraction.
 const LOW_SPACE_WASTE_DIVISOR: u64 = 100;
-/// Range deletions and merges of tombstones add partitions. Above this multiple, small ones are merged.
+/// Snapshots, range deletions and merges of tombstones add partitions. Above this multiple, small ones are merged.
 const MAX_PARTITION_COUNT_FACTOR: usize = 4;
 
 struct Planner<'a> {
@@ -68,9 +68,11 @@ pub fn plan_merge(
             .or_else(|| plan_unused_merge(slack * planner.compute_allowance(UNUSED_DIVISOR)))
     };
     // The reverse must not happen either, because write pressure would stop the deletes that free space.
+    // Excess partitions go before tier merges, because each flush adds a run to every partition.
     Some(2)
         .filter(|_| !space.is_low || compute_merge_pressure(layout) == 0.0)
         .and_then(plan_space_merge)
+        .or_else(|| planner.plan_small_partition_merge().filter(has_room))
         .or_else(|| planner.plan_tier_merge().filter(has_room))
         .or_else(|| plan_space_merge(1))
         .or_else(|| planner.plan_partition_merge().filter(has_room))
@@ -160,6 +162,35 @@ impl Planner<'_> {
         self.create_part(index, 0..self.layout.get_partitions()[index].runs.len())
     }
 
+    /// Returns a merge of partition `index`, and of its neighbors while the input is within `combined_merge_bytes`.
+    /// `select_runs` returns the indexes of the runs to merge in a partition, which may be none, or `None` to
+    /// end the merge before that partition.
+    fn combine_parts(
+        &self,
+        index: usize,
+        select_runs: impl Fn(usize) -> Option<Range<usize>>,
+    ) -> Option<Merge> {
+        let mut parts = vec![self.create_part(index, select_runs(index)?)];
+        let max_bytes = self.options.combined_merge_bytes.min(self.space.spare_bytes);
+        let mut size_bytes = sum_run_bytes(&parts[0].inputs);
+        let partitions = self.layout.get_partitions();
+        let mut add_parts = |indexes: &mut dyn Iterator<Item = usize>| {
+            for index in indexes.take_while(|&index| !self.is_busy(index)) {
+                let Some(run_indexes) = select_runs(index) else { break };
+                let total_bytes = size_bytes + sum_run_bytes(&partitions[index].runs[run_indexes.clone()]);
+                if total_bytes > max_bytes {
+                    break;
+                }
+                size_bytes = total_bytes;
+                parts.extend((!run_indexes.is_empty()).then(|| self.create_part(index, run_indexes)));
+            }
+        };
+        add_parts(&mut (index + 1..partitions.len()));
+        add_parts(&mut (0..index).rev());
+        parts.sort_by(|left, right| left.range.start.cmp(&right.range.start));
+        Some(Merge::Parts(parts))
+    }
+
     /// Whether a merge could leave too little space for flushes, or to rewrite a whole table.
     fn is_space_critical(&self) -> bool {
         self.space.is_critical
@@ -178,9 +209,11 @@ impl Planner<'_> {
         let due_partitions = (0..self.layout.get_partitions().len())
             .filter(|&index| !self.is_busy(index))
             .map(|index| (index, get_mergeable_runs(self.layout, index)))
-            .filter_map(|(index, runs)| Some((Reverse(runs.len()), index, count_due_runs(runs)?)));
-        let (_, index, run_count) = due_partitions.min()?;
-        Some(Merge::Parts(vec![self.create_part(index, 0..run_count)]))
+            .filter_map(|(index, runs)| count_due_runs(runs).and(Some((Reverse(runs.len()), index))));
+        let (_, index) = due_partitions.min()?;
+        self.combine_parts(index, |index| {
+            Some(0..count_due_runs(get_mergeable_runs(self.layout, index)).unwrap_or(0))
+        })
     }
 
     /// Merges all runs of the partition with the highest share of superseded rows.
@@ -190,15 +223,16 @@ impl Planner<'_> {
         if garbage_bytes <= slack * self.compute_allowance(GARBAGE_DIVISOR) {
             return None;
         }
-        let compute_permille = |(index, runs): (usize, &[Run])| {
-            (partitions[index].garbage_bytes * 1000 / sum_run_bytes(runs).max(1), index)
+        let compute_permille = |index: usize| {
+            partitions[index].garbage_bytes * 1000 / sum_run_bytes(&partitions[index].runs).max(1)
         };
-        let (permille, index) = self.iter_available().map(compute_permille).max()?;
+        let (index, _) = self.iter_available().max_by_key(|&(index, _)| compute_permille(index))?;
         let divisor = if self.space.is_low { LOW_SPACE_WASTE_DIVISOR } else { GARBAGE_DIVISOR };
-        (permille * divisor >= 1000).then(|| Merge::Parts(vec![self.create_full_part(index)]))
+        let is_due = |index: usize| compute_permille(index) * divisor >= 1000 && self.is_available(index);
+        self.combine_parts(index, |index| is_due(index).then(|| 0..partitions[index].runs.len()))
     }
 
-    /// Rewrites a run of the table that frees the most space per byte written.
+    /// Rewrites runs of the table that frees the most space per byte written.
     fn plan_unused_merge(&self, allowance_bytes: u64) -> Option<Merge> {
         let tables = self.layout.list_tables();
         let count_unused_bytes =
@@ -206,7 +240,7 @@ impl Planner<'_> {
         if tables.values().map(count_unused_bytes).sum::<u64>() <= allowance_bytes {
             return None;
         }
-        // Each run takes a merge of its own, which costs at least a block.
+        // The merge of a run reads at least a block.
         let mut costs = std::collections::BTreeMap::<u64, u64>::new();
         for run in self.layout.iter_runs() {
             *costs.entry(run.table.get_id()).or_default() += run.size_bytes + self.options.block_bytes as u64;
@@ -216,20 +250,53 @@ impl Planner<'_> {
             .filter(|total| total.size_bytes <= self.space.spare_bytes && count_unused_bytes(total) > 0)
             .max_by_key(|total| count_unused_bytes(total) * 1000 / costs[&total.table.get_id()])?
             .table;
-        self.iter_available().find_map(|(index, runs)| {
+        // This merge skips no partition. A block that starts in a skipped one would count as unused again.
+        let select_runs = |index: usize| {
+            let runs = &self.layout.get_partitions()[index].runs;
             let run_index = runs.iter().position(|run| Arc::ptr_eq(&run.table, table))?;
             // Small runs are merged along, because each would otherwise become a file of its own.
             let max_bytes = 2 * runs[run_index].size_bytes + self.options.partition_bytes / 16;
             let end = (run_index + 1..=runs.len()).rfind(|&end| sum_run_bytes(&runs[..end]) <= max_bytes);
-            let run_indexes = end.map_or(run_index..run_index + 1, |end| 0..end);
-            Some(Merge::Parts(vec![self.create_part(index, run_indexes)]))
-        })
+            self.is_available(index).then(|| end.map_or(run_index..run_index + 1, |end| 0..end))
+        };
+        (0..self.layout.get_partitions().len()).find_map(|index| self.combine_parts(index, select_runs))
+    }
+
+    fn has_excess_partitions(&self) -> bool {
+        self.layout.get_partitions().len() > MAX_PARTITION_COUNT_FACTOR * self.options.partition_count
+    }
+
+    /// Merges the most adjacent partitions that fit `combined_merge_bytes` into one table, which lets the layout
+    /// join them.
+    fn plan_small_partition_merge(&self) -> Option<Merge> {
+        if !self.has_excess_partitions() {
+            return None;
+        }
+        let partitions = self.layout.get_partitions();
+        let max_bytes = self.options.combined_merge_bytes.min(self.options.partition_bytes / 4);
+        let (mut longest_indexes, mut start, mut size_bytes) = (0..0, 0, 0);
+        for (index, partition) in partitions.iter().enumerate() {
+            if !self.is_available(index) {
+                (start, size_bytes) = (index + 1, 0);
+                continue;
+            }
+            size_bytes += sum_run_bytes(&partition.runs);
+            while size_bytes > max_bytes {
+                size_bytes -= sum_run_bytes(&partitions[start].runs);
+                start += 1;
+            }
+            if index + 1 - start > longest_indexes.len() {
+                longest_indexes = start..index + 1;
+            }
+        }
+        (longest_indexes.len() > 1)
+            .then(|| Merge::Parts(longest_indexes.map(|index| self.create_full_part(index)).collect()))
     }
 
     /// Merges the smallest two neighbors into one table, which lets the layout join them.
     fn plan_partition_merge(&self) -> Option<Merge> {
         let partitions = self.layout.get_partitions();
-        if partitions.len() <= MAX_PARTITION_COUNT_FACTOR * self.options.partition_count {
+        if !self.has_excess_partitions() {
             return None;
         }
         let pairs =

@@ -255,3 +255,64 @@ fn warm_the_page_cache_with_uncached_chunks_up_to_half_of_the_memory() {
         );
     }
 }
+
+/// Installs a snapshot of each of `shard_count` shards, whose rows are in eight key ranges. A flush with a row in
+/// every installed range precedes each installation, and at most eight merges follow it. Returns the highest write
+/// pressure and partition count.
+fn install_small_shards(shard_count: u16, options: EngineOptions) -> (f64, usize) {
+    let open_engine = || {
+        let options = EngineOptions { buffer_bytes: 1 << 20, ..options.clone() };
+        TieredEngine::open(Arc::new(MemoryFileSystem::default()), DIRECTORY.as_ref(), options).unwrap()
+    };
+    let build_key =
+        |family: u8, shard: u16, row: u16| [&[family][..], &shard.to_be_bytes(), &row.to_be_bytes()].concat();
+    let put_rows = |engine: &TieredEngine, shards: &[u16], row: u16| {
+        write_rows(engine, |builder| {
+            for (family, &shard) in (1..=8).flat_map(|family| shards.iter().map(move |shard| (family, shard)))
+            {
+                builder.put_row(&build_key(family, shard, row), &row.to_be_bytes());
+            }
+        })
+    };
+    let (sender, receiver) = (open_engine(), open_engine());
+    let shards: Vec<u16> = shuffle_keys(0..shard_count.into()).map(|shard| shard as u16).collect();
+    put_rows(&sender, &shards, 0);
+    let (mut max_pressure, mut max_partition_count) = (0.0_f64, 0);
+    for (index, &shard) in shards.iter().enumerate() {
+        put_rows(&receiver, &shards[..index], index as u16);
+        receiver.flush().unwrap();
+        let spans: Vec<_> =
+            (1..=8).map(|family| (build_key(family, shard, 0), build_key(family, shard + 1, 0))).collect();
+        let build_span = |(start, end)| ExportSpan { start, end, first_sequence: None };
+        let mut export = sender.create_export();
+        export.select_spans(spans.iter().cloned().map(build_span).collect()).unwrap();
+        let mut staging = receiver.open_staging(shard.into(), spans);
+        while export.estimate_remaining_bytes().is_some() {
+            assert!(
+                export.read_chunks(1000, 8).unwrap().iter().all(|chunk| staging.add_chunk(chunk).unwrap())
+            );
+        }
+        staging.install_rows(&receiver, Default::default()).unwrap();
+        (0..8).for_each(|_| _ = receiver.run_merge(&mut |_| Ok(())).unwrap());
+        max_pressure = max_pressure.max(receiver.get_write_pressure().unwrap());
+        max_partition_count = max_partition_count.max(receiver.collect_statistics().partition_count);
+    }
+    let row_count = 8 * shards.len() * (shards.len() + 1) / 2;
+    assert_eq!(list_rows(&receiver).unwrap().len(), row_count);
+    (max_pressure, max_partition_count)
+}
+
+#[test]
+fn merge_the_runs_of_many_small_partitions_with_few_merges() {
+    let options = EngineOptions { partition_count: 10_000, ..EngineOptions::default() };
+    let (max_pressure, max_partition_count) = install_small_shards(100, options);
+    assert!(max_partition_count > 400, "max_partition_count={max_partition_count}");
+    assert_eq!(max_pressure, 0.0);
+}
+
+#[test]
+fn bound_the_partitions_that_snapshots_add_while_tier_merges_are_due() {
+    let (max_pressure, max_partition_count) = install_small_shards(200, EngineOptions::default());
+    assert!(max_partition_count <= 512, "max_partition_count={max_partition_count}");
+    assert_eq!(max_pressure, 0.0);
+}

@@ -11,6 +11,7 @@ use zonemeta_storage::{Engine, RowReader, ScanStep, StorageResult, WriteBatch, W
 
 pub const DIRECTORY: &str = "/engine";
 pub const ENCODED_SLASH: u8 = b'/' + 1;
+const MAX_BACKGROUND_STEP_COUNT: usize = 20_000;
 
 pub type Rows = Vec<[Vec<u8>; 2]>;
 
@@ -19,8 +20,12 @@ pub fn open_engine(fs: &MemoryFileSystem) -> StorageResult<TieredEngine> {
 }
 
 pub fn finish_background_work(engine: &TieredEngine) -> StorageResult<()> {
-    while engine.run_flush(&mut |_| Ok(()))? || engine.run_merge(&mut |_| Ok(()))? {}
-    Ok(())
+    for _ in 0..MAX_BACKGROUND_STEP_COUNT {
+        if !engine.run_flush(&mut |_| Ok(()))? && !engine.run_merge(&mut |_| Ok(()))? {
+            return Ok(());
+        }
+    }
+    panic!("background work is unfinished after {MAX_BACKGROUND_STEP_COUNT} flushes and merges");
 }
 
 pub fn write_rows(engine: &dyn Engine, build: impl FnOnce(&mut WriteBatchBuilder)) {
