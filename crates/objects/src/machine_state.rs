@@ -53,6 +53,14 @@ impl MachineState {
     }
 }
 
+/// Returns the state of a shard whose rows are all lost. Its time starts at the epoch, so its reconciliation assumes the
+/// highest age, and its versions exceed those of every earlier one.
+pub fn build_state_without_rows() -> Vec<u8> {
+    let mut time = ShardTime { now_ms: 1, start_ms: 1, ..ShardTime::default() };
+    time.wall.used_times = zonemeta_protocol::UsedTimes::UNKNOWN;
+    MachineState { time, ..MachineState::default() }.encode()
+}
+
 /// Returns `machine_state` with its counter above any version that `era_count` lost quorums can have assigned.
 pub fn skip_lost_values(machine_state: &[u8], era_count: u64) -> StorageResult<Vec<u8>> {
     let mut state = MachineState::decode(machine_state)?;

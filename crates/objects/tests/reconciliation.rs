@@ -329,3 +329,22 @@ fn increase_versions_across_reconciliations_whatever_the_clocks_show() {
         previous_version = version;
     }
 }
+
+#[test]
+fn assign_versions_above_those_of_old_shard_after_restart_without_rows() {
+    let mut shard = Shard::new();
+    shard.put_object("key", &[]);
+    shard.set_wall_clocks(100 * START_MS);
+    reconcile_shard(&mut shard, build_reconciliation_with_bucket(0, 1));
+    shard.set_wall_clocks(START_MS);
+    shard.change_leader();
+    let (_, lost_version) = shard.put_object("key", &[]);
+
+    let mut shard = Shard::new();
+    let state = zonemeta_objects::build_state_without_rows();
+    shard.machine_state = zonemeta_objects::skip_lost_values(&state, 1).unwrap().into();
+    recover_shard(&mut shard);
+    reconcile_shard(&mut shard, build_reconciliation_with_bucket(1, 1));
+    let (_, version) = shard.put_object("key", &[]);
+    assert!(version > lost_version, "version is {version} and lost_version is {lost_version}");
+}

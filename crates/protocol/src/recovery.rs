@@ -87,8 +87,10 @@ pub struct RecoveryOrder {
 pub struct OldRowsOrder {
     /// The latest that is known.
     pub descriptor: ShardDescriptor,
-    /// `None` only asks whether the node has such rows.
+    /// `None` only asks whether the node would execute the order.
     pub other_voters: Option<Vec<(NodeId, Option<DiskId>)>>,
+    /// Starts the shard without rows. A node refuses that if it has any in the shard's range.
+    pub is_empty: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -33,7 +33,7 @@ Otherwise stop all nodes, proxies and native clients, and then start them.";
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("mode").required(true))]
 pub struct RecoverArguments {
-    /// Recover only this shard; 0 is the controller [default: every shard without a leader]
+    /// Recover only this shard, and restart it empty if no node has its rows; 0 is the controller [default: every shard without a leader]
     #[arg(long, value_name = "ID")]
     shard: Option<u64>,
     /// Print what would be done and what may be lost, and change nothing
@@ -121,7 +121,11 @@ async fn plan_shards(
     let mut planner = RecoveryPlanner::connect_nodes(call_node, node_ids).await?;
     planner.merge_maps().await.map_err(anyhow::Error::msg)?;
     let shard_ids = shard_id.map_or_else(|| planner.list_leaderless_shards(), |shard_id| vec![shard_id]);
-    let plan_shard = async |shard_id| (shard_id, planner.plan_shard(shard_id).await);
+    let is_named = shard_id.is_some();
+    let plan_shard = async |shard_id| match planner.plan_shard(shard_id).await {
+        Ok(RecoveryDecision::NoSurvivor) if is_named => (shard_id, planner.plan_empty_shard(shard_id).await),
+        decision => (shard_id, decision),
+    };
     Ok(stream::iter(shard_ids).map(plan_shard).buffered(MAX_CONCURRENT_SHARD_COUNT).collect().await)
 }
 

@@ -23,6 +23,8 @@ pub struct Plan {
     pub start: Position,
     survivor: NodeId,
     last_log_index: u64,
+    /// Whether no node has rows of the shard, so that it restarts without any.
+    is_empty: bool,
     voters: Vec<NodeId>,
     /// Shards that were split from this one and have no replica of their own.
     children: Vec<ShardId>,
@@ -56,12 +58,13 @@ pub struct ShardReport {
 }
 
 impl Plan {
-    pub fn new(&RecoveryPlan { survivor, ref start, ref order, .. }: &RecoveryPlan) -> Plan {
+    pub fn new(&RecoveryPlan { survivor, ref start, ref order, is_empty, .. }: &RecoveryPlan) -> Plan {
         let children = order.missed_splits.iter().filter(|split| split.is_recovered);
         Plan {
             survivor,
             start: start.clone(),
             last_log_index: order.last_entry.1,
+            is_empty,
             voters: [survivor].into_iter().chain(order.other_voters.iter().map(|&(id, _)| id)).collect(),
             children: children.map(|split| split.child_id).collect(),
         }
@@ -69,6 +72,11 @@ impl Plan {
 
     fn format_source(&self) -> String {
         let (survivor, index, voters) = (self.survivor, self.last_log_index, format_node_ids(&self.voters));
+        if self.is_empty {
+            return format!(
+                "without any of its objects, because no node has them, with voters on nodes {voters}"
+            );
+        }
         format!("from node {survivor} at log index {index}, with voters on nodes {voters}")
     }
 }

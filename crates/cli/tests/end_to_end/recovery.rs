@@ -100,3 +100,27 @@ fn serve_no_old_data_after_hung_voters_of_recovered_shard_resume() {
         assert_eq!(cluster.connect_http(index).get_object(&bucket, "key").expect_version(), version);
     }
 }
+
+#[test]
+fn restart_named_shard_of_which_no_node_has_rows() {
+    let mut cluster = DevCluster::start(6);
+    cluster.wait_until_replicated();
+    let status = cluster.connect_http(0).call_operation("get_status", json!({})).expect_success();
+    let controller_voters = get_array(&status["controller"]["voters"]);
+    let shard = get_array(&status["shards"]).iter().find(|shard| {
+        let voters = get_array(&shard["voters"]);
+        voters.len() == 3 && voters.iter().filter(|voter| controller_voters.contains(voter)).count() <= 1
+    });
+    let shard = shard.expect("every shard has two of the controller's voters");
+    let indexes = get_array(&shard["voters"]).iter().map(|voter| voter.as_u64().unwrap() as usize - 1);
+    indexes.clone().for_each(|index| cluster.kill_node(index));
+    for index in indexes {
+        fs::remove_dir_all(&cluster.nodes[index].data_dir).unwrap();
+        cluster.restart_node(index);
+    }
+    wait_until(|| {
+        let output = cluster.run_admin(&format!("recover --accept-data-loss --shard {}", shard["id"]));
+        assert!(!output.stdout.contains("no_survivor"), "the shard cannot be restarted: {output:?}");
+        if output.exit_code == Some(0) { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+}

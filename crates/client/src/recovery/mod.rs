@@ -30,6 +30,8 @@ pub struct RecoveryPlan {
     lost_ids: Vec<NodeId>,
     /// Set if `survivor` has only old rows of this shard. `order` then has no replica and no entry.
     old_rows_descriptor: Option<ShardDescriptor>,
+    /// See [`OldRowsOrder::is_empty`].
+    pub is_empty: bool,
 }
 
 impl RecoveryPlan {
@@ -47,9 +49,11 @@ impl RecoveryPlan {
     pub fn build_order_request(&self) -> RequestBody {
         let other_voters = Some(self.order.other_voters.clone());
         match self.old_rows_descriptor.clone() {
-            Some(descriptor) => {
-                RequestBody::RecoverOldRows(Box::new(OldRowsOrder { descriptor, other_voters }))
-            }
+            Some(descriptor) => RequestBody::RecoverOldRows(Box::new(OldRowsOrder {
+                descriptor,
+                other_voters,
+                is_empty: self.is_empty,
+            })),
             None => RequestBody::RecoverReplica(Box::new(self.order.clone())),
         }
     }
@@ -240,7 +244,8 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
                 return Ok(RecoveryDecision::NoSurvivor);
             }
         }
-        let query = Box::new(OldRowsOrder { descriptor: descriptor.clone(), other_voters: None });
+        let query =
+            Box::new(OldRowsOrder { descriptor: descriptor.clone(), other_voters: None, is_empty: false });
         let calls =
             self.node_ids.iter().map(|&id| (self.call_node)(id, RequestBody::RecoverOldRows(query.clone())));
         let Some(index) = future::join_all(calls).await.iter().position(Result::is_ok) else {
@@ -248,6 +253,38 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         };
         let mut plan = self.build_plan(survey, self.node_ids[index], &descriptor)?;
         plan.old_rows_descriptor = Some(descriptor);
+        Ok(RecoveryDecision::Recover(plan))
+    }
+
+    /// Plans the restart without rows of an object shard, if every registered node confirms that it has none.
+    pub async fn plan_empty_shard(&self, shard_id: ShardId) -> Result<RecoveryDecision, String> {
+        // The nodes and the era of a shard of generation 0 are unknown.
+        let descriptor = self.map.shards.iter().find(|shard| shard.id == shard_id && shard.generation > 0);
+        let Some(descriptor) = descriptor else { return Ok(RecoveryDecision::NoSurvivor) };
+        if let Some(node) = self.map.nodes.iter().find(|node| !self.node_ids.contains(&node.id)) {
+            return Err(format!(
+                "no reachable node has a complete replica, and node {} does not answer; a restart without objects needs \
+                 every registered node",
+                node.id
+            ));
+        }
+        let query =
+            Box::new(OldRowsOrder { descriptor: descriptor.clone(), other_voters: None, is_empty: true });
+        let calls =
+            self.node_ids.iter().map(|&id| (self.call_node)(id, RequestBody::RecoverOldRows(query.clone())));
+        for (&node_id, result) in self.node_ids.iter().zip(future::join_all(calls).await) {
+            match result {
+                Ok(Reply::Done) => {}
+                Err(error) if error.code == ErrorCode::InvalidArgument => {
+                    return Ok(RecoveryDecision::NoSurvivor);
+                }
+                result => return Err(describe_failure(node_id, result)),
+            }
+        }
+        let voter = descriptor.nodes.iter().chain(&self.node_ids).find(|id| self.node_ids.contains(id));
+        let survey = self.survey_shard(shard_id).await?;
+        let mut plan = self.build_plan(&survey, *voter.ok_or("no node answers")?, descriptor)?;
+        (plan.old_rows_descriptor, plan.is_empty) = (Some(descriptor.clone()), true);
         Ok(RecoveryDecision::Recover(plan))
     }
 
@@ -269,7 +306,14 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
         let lost_ids =
             self.map.nodes.iter().map(|node| node.id).filter(|id| !survey.0.contains_key(id)).collect();
         let start = mapped.range.start.clone();
-        Ok(Box::new(RecoveryPlan { survivor, start, order, lost_ids, old_rows_descriptor: None }))
+        Ok(Box::new(RecoveryPlan {
+            survivor,
+            start,
+            order,
+            lost_ids,
+            old_rows_descriptor: None,
+            is_empty: false,
+        }))
     }
 
     /// Every node is asked, because the map may not know where the shard's replicas are.

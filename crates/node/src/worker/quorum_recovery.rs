@@ -82,13 +82,16 @@ impl Worker {
         if !context.view.is_started {
             return Ok(Err(RETRY_REJECTION));
         }
-        let message = format!("shard_id is {}; this node has no old rows of it", descriptor.id);
+        let problem = if order.is_empty { "may have rows in its range" } else { "has no old rows of it" };
+        let message = format!("shard_id is {}; this node {problem}", descriptor.id);
         let refusal = Ok(Err(Rejection::InvalidArgument(message)));
-        let Some(machine_state) = Replica::find_old_rows(context, local, descriptor) else { return refusal };
+        let Some(machine_state) = Replica::find_old_rows(context, local, order) else { return refusal };
         let Some(other_voters) = &order.other_voters else { return Ok(Ok(Reply::Done)) };
         if let Err(reason) = Replica::check_recovery_zones(context, descriptor, other_voters) {
             return Ok(Err(Rejection::InvalidArgument(reason)));
         }
+        let machine_state =
+            if order.is_empty { zonemeta_objects::build_state_without_rows().into() } else { machine_state };
         // The era of the rows is unknown.
         let machine_state =
             zonemeta_objects::skip_lost_values(&machine_state, descriptor.get_era() + 1)?.into();
@@ -102,18 +105,13 @@ impl Worker {
                 return Ok(Err(RETRY_REJECTION));
             }
         }
-        let replica = Replica::write_replica_of_old_rows(
-            context,
-            local,
-            descriptor,
-            other_voters,
-            machine_state,
-            builder,
-        )?;
+        let replica =
+            Replica::write_replica_of_old_rows(context, local, order, other_voters, machine_state, builder)?;
         let Some(replica) = replica else { return refusal };
         tracing::warn!(
             shard_id = descriptor.id.0,
-            "recovering a shard from the rows of an incomplete replica"
+            order.is_empty,
+            "recovering a shard without a complete replica"
         );
         if let Some(shard) = self.take_shard(descriptor.id) {
             shard.close(&mut self.effect_buffer);

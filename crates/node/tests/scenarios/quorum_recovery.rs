@@ -467,11 +467,29 @@ fn recover_child_from_voter_that_caught_up_with_its_parent_only() {
             other_voters.push((node_id, Some(inspect_node(&mut cluster, node_id, CHILD).disk_id)));
         }
         cluster.network.remove_all_rules();
-        let order = Box::new(OldRowsOrder { descriptor, other_voters: Some(other_voters) });
+        let order = Box::new(OldRowsOrder { descriptor, other_voters: Some(other_voters), is_empty: false });
         let reply = cluster.call_worker(survivor, RequestBody::RecoverOldRows(order));
         assert_eq!(reply, Ok(Reply::RecoveryStarted));
         assert!(put_version(&mut cluster, CHILD, "zz") > lost_version);
         cluster.assert_shard_recovery(CHILD);
+    }
+}
+
+#[test]
+fn refuse_empty_restart_on_node_with_any_rows_of_the_range() {
+    for is_split_forgotten in [false, true] {
+        let (mut cluster, child, survivor) = catch_up_without_child(is_split_forgotten);
+        let parent = cluster.read_descriptor(SHARD);
+        let empty_node = cluster.add_node(survivor);
+        cluster.run_for(3 * SECOND);
+        let [unknown_child, unknown_parent] =
+            [&child, &parent].map(|known| ShardDescriptor { id: ShardId(99), ..known.clone() });
+        for descriptor in [child, parent, unknown_child, unknown_parent] {
+            let order = Box::new(OldRowsOrder { descriptor, other_voters: None, is_empty: true });
+            let reply = cluster.call_worker(survivor, RequestBody::RecoverOldRows(order.clone()));
+            assert!(matches!(reply, Err(Rejection::InvalidArgument(_))), "{reply:?} to {order:?}");
+            assert_eq!(cluster.call_worker(empty_node, RequestBody::RecoverOldRows(order)), Ok(Reply::Done));
+        }
     }
 }
 
@@ -481,7 +499,7 @@ fn keep_old_rows_through_unrelated_damage_and_transient_read_errors() {
     let own_span = row_keys::iter_position_spans(&descriptor.range).next().unwrap();
     let unused_span = (vec![200], vec![201]);
     let list_span = (vec![row_keys::REPLICA_FAMILY, 0xFF], vec![row_keys::REPLICA_FAMILY + 1]);
-    let query = Box::new(OldRowsOrder { descriptor, other_voters: None });
+    let query = Box::new(OldRowsOrder { descriptor, other_voters: None, is_empty: false });
     let is_recoverable = |cluster: &mut Cluster| {
         cluster.call_worker(survivor, RequestBody::RecoverOldRows(query.clone())) == Ok(Reply::Done)
     };
@@ -652,7 +670,7 @@ fn keep_rows_of_missed_split_when_recovery_replaces_parent() {
     cluster[third].cycle_power();
     cluster.run_for(2 * SECOND);
     assert!(cluster.has_record(third, UPPER_KEY));
-    let query = Box::new(OldRowsOrder { descriptor, other_voters: None });
+    let query = Box::new(OldRowsOrder { descriptor, other_voters: None, is_empty: false });
     assert_eq!(cluster.call_worker(third, RequestBody::RecoverOldRows(query)), Ok(Reply::Done));
 }
 

@@ -27,6 +27,10 @@ impl OldRows {
         Some(machine_state.clone())
     }
 
+    pub fn overlaps_range(&self, range: &PositionRange) -> bool {
+        self.0.iter().any(|(kept, _)| kept.intersect(range).is_some())
+    }
+
     /// The caller erases or claims the rows of `range` with the same `builder`.
     pub fn remove_range(&mut self, range: &PositionRange, builder: &mut WriteBatchBuilder) {
         let overlapping = Vec::from_iter(self.0.extract_if(.., |(kept, _)| kept.intersect(range).is_some()));

@@ -5,11 +5,14 @@
 //! *era*, above any that the lost replicas can have used. Every earlier replica therefore counts as removed, and
 //! every map prefers the new descriptor.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_range};
 use zonemeta_protocol::{
-    DiskId, ERA_SHIFT, MIN_RECOVERY_SILENCE, MissedSplit, NodeId, NodeInspection, PositionRange,
-    RecoveryOrder, ReplicaInspection, ShardDescriptor, ShardId, StandbyInspection, VoterIdentity,
+    DiskId, ERA_SHIFT, MIN_RECOVERY_SILENCE, MissedSplit, NodeId, NodeInspection, OldRowsOrder,
+    PositionRange, RecoveryOrder, ReplicaInspection, ShardDescriptor, ShardId, StandbyInspection, VERSION_6,
+    VoterIdentity,
 };
 use zonemeta_storage::{StorageResult, WriteBatchBuilder, intersect_spans};
 
@@ -18,6 +21,7 @@ use crate::log_record::EntryId;
 use crate::membership::{Member, Membership, Role};
 use crate::message::Body;
 use crate::quorum::QuorumRule;
+use crate::range_claims::OldRows;
 use crate::replica_rows::{AppliedState, INITIAL_ENTRY, ReplicaHeader};
 use crate::{ReplicaContext, row_keys};
 
@@ -205,15 +209,17 @@ impl Replica {
             .collect())
     }
 
-    /// Returns the machine state for a recovery of `descriptor` from rows that belong to no complete replica. `local` is
-    /// the worker's replica of the shard. `descriptor` is untrusted input.
+    /// Returns the machine state for a recovery from rows that belong to no complete replica. It is empty for an order
+    /// that `is_empty`. `local` is the worker's replica of the shard. `order` is untrusted input.
     pub fn find_old_rows(
         context: &ReplicaContext,
         local: Option<&Replica>,
-        descriptor: &ShardDescriptor,
+        order: &OldRowsOrder,
     ) -> Option<Bytes> {
-        let ShardDescriptor { id, generation, range, next_id, nodes, .. } = descriptor;
-        let is_valid = (1..=MAX_INTEGER).contains(&id.0)
+        let ShardDescriptor { id, generation, range, next_id, nodes, .. } = &order.descriptor;
+        // Only the reconciliation of version 6 puts the versions of an empty shard above the lost ones.
+        let is_valid = (!order.is_empty || context.cluster_version >= VERSION_6)
+            && (1..=MAX_INTEGER).contains(&id.0)
             && *generation < MAX_ERA << ERA_SHIFT
             && nodes.len() == context.map.controller.nodes.len()
             && range.start < range.end
@@ -232,10 +238,18 @@ impl Replica {
                     && own_range.start == range.start
                     && own_range.end >= range.end
                     && !replica.has_leader_with_quorum(context);
-                replica.find_row_machine_state().filter(|_| is_usable)
+                let machine_state = if order.is_empty {
+                    let has_rows =
+                        !replica.applied.machine_state.is_empty() || replica.is_installation_running();
+                    (!has_rows).then(Bytes::new)
+                } else {
+                    replica.find_row_machine_state()
+                };
+                machine_state.filter(|_| is_usable)
             }
-            None if context.claims.has_claim(*id) => None,
-            None => context.claims.lock_old_rows().find_machine_state(range),
+            None => {
+                find_unclaimed_state(&context.claims.lock_ranges(), &context.claims.lock_old_rows(), order)
+            }
         }
     }
 
@@ -244,11 +258,12 @@ impl Replica {
     pub fn write_replica_of_old_rows(
         context: &ReplicaContext,
         local: Option<&Replica>,
-        descriptor: &ShardDescriptor,
+        order: &OldRowsOrder,
         other_voters: &[(NodeId, Option<DiskId>)],
         machine_state: Bytes,
         mut builder: WriteBatchBuilder,
     ) -> StorageResult<Option<ChildReplica>> {
+        let descriptor = &order.descriptor;
         let (shard_id, range) = (descriptor.id, &descriptor.range);
         let mut ranges = context.claims.lock_ranges();
         if let Some(replica) = local {
@@ -258,7 +273,7 @@ impl Replica {
             context.release_rows(remainder, replica.find_row_machine_state(), &mut builder);
         } else {
             let mut old_rows = context.claims.lock_old_rows();
-            if old_rows.find_machine_state(range).is_none() || ranges.contains_key(&shard_id) {
+            if find_unclaimed_state(&ranges, &old_rows, order).is_none() {
                 return Ok(None);
             }
             old_rows.remove_range(range, &mut builder);
@@ -271,6 +286,23 @@ impl Replica {
         ranges.insert(shard_id, range.clone());
         context.engine.write(&[builder.take_batch()])?;
         Ok(Some(ChildReplica::new(header, applied, shard_id)))
+    }
+}
+
+/// [`Replica::find_old_rows`] for a worker without a replica of the shard. `ranges` has the node's claims.
+fn find_unclaimed_state(
+    ranges: &BTreeMap<ShardId, PositionRange>,
+    old_rows: &OldRows,
+    order: &OldRowsOrder,
+) -> Option<Bytes> {
+    let ShardDescriptor { id, range, .. } = &order.descriptor;
+    if ranges.contains_key(id) {
+        None
+    } else if order.is_empty {
+        let is_claimed = ranges.values().any(|claim| claim.intersect(range).is_some());
+        (!is_claimed && !old_rows.overlaps_range(range)).then(Bytes::new)
+    } else {
+        old_rows.find_machine_state(range)
     }
 }
 
