@@ -9,7 +9,7 @@ locked every other out of a node with a limit of 256.
 
 **Fix.**
 
-- While either budget is nearly exhausted, a connection that has made no progress for 3 s is closed. Responses are passed to hyper in frames of 256 KiB, so a slow reader shows progress.
+- While either budget is nearly exhausted, a connection that has made no progress for 3 s is closed. The first measure of progress [closed slow readers too](slow-readers-closed-as-stalled.md).
 - One address and role may hold eight times the number of free connections ([`connection_limit.rs`](../crates/server/src/network/connection_limit.rs)), on nodes and proxies, on both interfaces.
 
 **Result.** Large reads were served again after 2.9 s, and the other caller connected.

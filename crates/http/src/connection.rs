@@ -25,11 +25,11 @@ const MAX_SMALL_RESPONSE_BYTES: usize = 16 << 10;
 const MAX_UNCOUNTED_BYTES: usize = 512;
 /// An HTTP/2 client can answer pings and still never open its window, so TCP's timeouts do not detect it.
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
-/// While the budgets are short, a connection is closed once it has taken no frame of a response for this long.
+/// While the budgets are short, a connection is closed once it has made no progress for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// hyper takes the next frame of a response once it has sent most of the previous one, which shows progress.
-const MAX_FRAME_BYTES: usize = 256 << 10;
+/// Delivering this much is progress, like finishing a response. Answers to HTTP/2 pings stay below it.
+const MIN_PROGRESS_BYTES: u64 = 256 << 10;
 /// After a queueing delay of zero, the next requests skip its system call for this long.
 const QUEUE_DELAY_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -50,7 +50,7 @@ struct UnsentResponses {
     next_number: u64,
     /// By response number, and so oldest first.
     deadlines: BTreeMap<u64, Instant>,
-    /// When the client last took a frame or had no unsent response. `None` while it has none.
+    /// When the client last made progress or had no unsent response. `None` while it has none.
     progressed_at: Option<Instant>,
 }
 
@@ -106,11 +106,26 @@ impl Connection {
 
     /// Returns once a response has been unsent for too long, or sooner if the client reads nothing while
     /// `are_budgets_short`. The host must then close the connection.
-    pub async fn wait_for_send_timeout(&self, are_budgets_short: impl Fn() -> bool) {
+    ///
+    /// `read_delivered_bytes` returns the total that the client's host has acknowledged. Writes to the socket do not show
+    /// a slow reader's progress, because the kernel accepts them megabytes apart.
+    pub async fn wait_for_send_timeout(
+        &self,
+        are_budgets_short: impl Fn() -> bool,
+        read_delivered_bytes: impl Fn() -> u64,
+    ) {
+        let mut counted_bytes = 0;
         loop {
             let now = Instant::now();
             let times = {
-                let unsent = self.unsent.lock().unwrap();
+                let mut unsent = self.unsent.lock().unwrap();
+                if !unsent.deadlines.is_empty()
+                    && let delivered_bytes = read_delivered_bytes()
+                    && delivered_bytes >= counted_bytes + MIN_PROGRESS_BYTES
+                {
+                    counted_bytes = delivered_bytes;
+                    unsent.record_progress();
+                }
                 unsent.deadlines.values().next().copied().zip(unsent.progressed_at)
             };
             let check_at = match times {
@@ -186,28 +201,14 @@ impl ResponseBudget {
         if data.len() > MAX_SMALL_RESPONSE_BYTES && is_read {
             self.check_capacity(&connection)?;
         }
-        let data = Some(Bytes::from_owner(UnsentBody::new(data, connection.clone(), self, permit)));
-        Ok(Body::new(ResponseFrames { data, build_trailers, connection, has_started: false }))
+        let data = Some(Bytes::from_owner(UnsentBody::new(data, connection, self, permit)));
+        Ok(Body::new(ResponseFrames { data, build_trailers }))
     }
 }
 
 struct ResponseFrames {
     data: Option<Bytes>,
     build_trailers: Option<fn() -> HeaderMap>,
-    connection: Arc<Connection>,
-    /// hyper may take the first frame although the client reads nothing.
-    has_started: bool,
-}
-
-impl ResponseFrames {
-    fn take_data(&mut self) -> Option<Bytes> {
-        let mut data = self.data.take()?;
-        if std::mem::replace(&mut self.has_started, true) {
-            self.connection.unsent.lock().unwrap().record_progress();
-        }
-        self.data = (data.len() > MAX_FRAME_BYTES).then(|| data.split_off(MAX_FRAME_BYTES));
-        Some(data)
-    }
 }
 
 impl HttpBody for ResponseFrames {
@@ -218,7 +219,7 @@ impl HttpBody for ResponseFrames {
         mut self: Pin<&mut Self>,
         _: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        let frame = self.take_data().map(Frame::data);
+        let frame = self.data.take().map(Frame::data);
         Poll::Ready(frame.or_else(|| Some(Frame::trailers(self.build_trailers.take()?()))).map(Ok))
     }
 
@@ -282,7 +283,6 @@ impl Drop for UnsentBody {
 
 #[cfg(test)]
 mod tests {
-    use http_body_util::BodyExt;
     use tokio::sync::Semaphore;
 
     use super::*;
@@ -346,7 +346,7 @@ mod tests {
         for connection in [(); 4].map(|()| build_connection()) {
             let response = admit_bytes(budget, &connection, MAX_CONNECTION_UNSENT_BYTES, true).unwrap();
             tokio::spawn(async move {
-                connection.wait_for_send_timeout(|| budget.is_short()).await;
+                connection.wait_for_send_timeout(|| budget.is_short(), || 0).await;
                 drop(response);
             });
         }
@@ -359,19 +359,16 @@ mod tests {
     async fn keep_a_slow_connection_that_reads_while_the_budgets_are_short() {
         let (budget, connection) =
             (&*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES))), build_connection());
-        let mut response = admit_bytes(budget, &connection, 10 * MAX_FRAME_BYTES + 1, true).unwrap();
-        let read_response = async {
-            let mut size_bytes = 0;
-            while let Some(frame) = response.frame().await {
-                size_bytes += frame.unwrap().into_data().unwrap().len();
-                tokio::time::sleep(STALL_TIMEOUT / 2).await;
-            }
-            size_bytes
+        let _response = admit_bytes(budget, &connection, MAX_CONNECTION_UNSENT_BYTES, true).unwrap();
+        let (start_time, reading_time) = (Instant::now(), 5 * STALL_TIMEOUT);
+        let read_delivered_bytes = || {
+            let step_count =
+                start_time.elapsed().min(reading_time).div_duration_f64(STALL_TIMEOUT / 2) as u64;
+            // The second term stands for answers to pings, which continue after the client has stopped reading.
+            step_count * MIN_PROGRESS_BYTES + 1000 * start_time.elapsed().as_secs()
         };
-        tokio::select! {
-            size_bytes = read_response => assert_eq!(size_bytes, 10 * MAX_FRAME_BYTES + 1),
-            () = connection.wait_for_send_timeout(|| true) => panic!("the connection is closed"),
-        }
+        connection.wait_for_send_timeout(|| true, read_delivered_bytes).await;
+        assert_eq!(start_time.elapsed(), reading_time + STALL_TIMEOUT);
     }
 
     #[tokio::test(start_paused = true)]
@@ -379,10 +376,12 @@ mod tests {
         let (budget, connection) =
             (&*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES))), build_connection());
         _ = admit_bytes(budget, &connection, 1, true).unwrap();
-        tokio::time::timeout(3 * SEND_TIMEOUT, connection.wait_for_send_timeout(|| false)).await.unwrap_err();
+        tokio::time::timeout(3 * SEND_TIMEOUT, connection.wait_for_send_timeout(|| false, || 0))
+            .await
+            .unwrap_err();
         let _response = admit_bytes(budget, &connection, 1, true).unwrap();
         let queued_at = Instant::now();
-        connection.wait_for_send_timeout(|| false).await;
+        connection.wait_for_send_timeout(|| false, || 0).await;
         assert_eq!(queued_at.elapsed(), SEND_TIMEOUT);
     }
 }

@@ -98,9 +98,12 @@ impl Frontend {
         let stream = ChunkedStream::new(stream.read_half, stream.write_half);
         let builder = configure_connection(stream.clone());
         let serving = builder.serve_connection(TokioIo::new(stream.clone()), service);
+        let send_timeout = connection.wait_for_send_timeout(zonemeta_http::are_budgets_short, || {
+            read_tcp_info(descriptor).tcpi_bytes_acked
+        });
         let result = tokio::select! {
             result = stream.run_connection(serving) => result.unwrap_or_else(|error| Err(error.into())),
-            () = connection.wait_for_send_timeout(zonemeta_http::are_budgets_short) => Err("the client does not read a response".into()),
+            () = send_timeout => Err("the client does not read a response".into()),
         };
         // The response to a malformed request is still in the buffer.
         _ = tokio::time::timeout(FLUSH_TIMEOUT, stream.flush_output()).await;
@@ -113,8 +116,14 @@ impl Frontend {
 /// Returns at most the time since the TCP socket `descriptor` last received data, and zero if it is closed. Unlike
 /// a timestamp taken here, it includes the time in the accept queue and in the receive buffer.
 fn read_queue_delay(descriptor: RawFd) -> Duration {
+    let delay_ms = read_tcp_info(descriptor).tcpi_last_data_recv;
+    Duration::from_millis(delay_ms.into()).saturating_sub(MAX_KERNEL_TICK)
+}
+
+/// All fields are zero if `descriptor` is closed.
+fn read_tcp_info(descriptor: RawFd) -> libc::tcp_info {
     // SAFETY: `tcp_info` holds only integers, and the kernel writes at most `size_bytes` of it.
-    let delay_ms = unsafe {
+    unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();
         let mut size_bytes = size_of::<libc::tcp_info>() as libc::socklen_t;
         libc::getsockopt(
@@ -124,9 +133,8 @@ fn read_queue_delay(descriptor: RawFd) -> Duration {
             (&raw mut info).cast(),
             &raw mut size_bytes,
         );
-        info.tcpi_last_data_recv
-    };
-    Duration::from_millis(delay_ms.into()).saturating_sub(MAX_KERNEL_TICK)
+        info
+    }
 }
 
 fn configure_connection(executor: ChunkedStream) -> auto::Builder<ChunkedStream> {
