@@ -9,7 +9,7 @@ two intact sources. That is the condition for [erasing outdated rows](catch-up-n
 heartbeats show them live and without damage. The rebuild's marker is stored first, so the node stays unready across a restart.
 
 **Elsewhere.** Heartbeats omit damage that no voter can repair. A leader with such damage now says in its offer that the other voters are not complete, which also keeps
-outdated rows from being erased. That was found by reading, and no test covers it.
+outdated rows from being erased. That [missed damage found after the offer](abandoned-last-copy-removed.md).
 
 **Cost.** The node's shards refuse puts from when the disk is full until each has been offered. Damage that no read has found yet does not prevent the removal. No format changed.
 

@@ -94,6 +94,20 @@ fn keep_abandoned_data_on_a_full_disk_while_another_voter_is_down_or_empty() {
 }
 
 #[test]
+fn keep_abandoned_data_on_a_full_disk_after_both_sources_find_damage_during_the_snapshot() {
+    let (mut cluster, [first, second, third]) = start_stalled_rebuild();
+    let span = row_keys::iter_position_spans(&cluster.read_descriptor(SHARD).range).last().unwrap();
+    for node_id in [first, second] {
+        cluster[node_id].disk.engines.borrow().values().for_each(|engine| engine.damage_span(span.clone()));
+    }
+    cluster.run_for(2 * SECOND);
+    cluster[third].disk.fs.set_capacity(FULL_DISK_BYTES);
+    cluster.assert_throughout(10 * SECOND, "the abandoned data exists", |cluster| {
+        count_disk_directories(cluster, third) == 2
+    });
+}
+
+#[test]
 fn continue_rebuild_after_restart_with_every_replica_of_stale_map() {
     let (mut cluster, [.., third]) = Cluster::start();
     let other_shard = cluster.get_map().shards[1].id;

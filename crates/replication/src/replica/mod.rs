@@ -109,7 +109,7 @@ pub struct Replica {
     leadership: Option<Leadership>,
     snapshot_receiver: Option<SnapshotReceiver>,
     snapshot_failures: snapshot_space::SnapshotFailures,
-    /// Also one that was refused.
+    /// Also one that was refused. `None` once a peer has asked for rows since.
     latest_offer: Option<Box<crate::snapshot::SnapshotOffer>>,
     /// While the leader paces this replica, the size of the entries that it has not acknowledged yet.
     catch_up_bytes: Option<usize>,

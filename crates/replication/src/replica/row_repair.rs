@@ -182,6 +182,10 @@ impl Replica {
         self.row_repair.damaged_since.is_some_and(|since| now - since >= MAX_DAMAGED_LEADER_TIME)
     }
 
+    pub(super) fn has_damaged_rows(&self) -> bool {
+        self.row_repair.damaged_since.is_some() || self.count_lost_spans() > 0
+    }
+
     /// Returns how many parts of [`Replica::repair_rows`] every other voter lacks too.
     pub fn count_lost_spans(&self) -> usize {
         let is_lost = |refusing_ids: &&BTreeSet<ReplicaId>| {
@@ -243,6 +247,8 @@ impl Replica {
     }
 
     pub(super) fn handle_row_request(&mut self, from: ReplicaId, request: RowRequest) {
+        // Once this replica has refused, the peer's heartbeats may omit its damage, which that offer predates.
+        self.latest_offer = None;
         self.row_repair.peer_request = Some((from, request));
     }
 

@@ -184,8 +184,8 @@ impl Replica {
             children: self.history.splits.iter().map(|(_, child)| child.clone()).collect(),
             round_count,
             sent_count: 0,
-            // A node does not report damage that no voter can repair.
-            are_others_complete: self.count_lost_spans() == 0
+            // A node does not report damage once it has learned that no voter can repair it.
+            are_others_complete: !self.has_damaged_rows()
                 && self.header.membership.iter_voters().all(|voter| {
                     [to, self.header.replica_id].contains(&voter.id) || self.is_known_complete(voter.id)
                 }),
