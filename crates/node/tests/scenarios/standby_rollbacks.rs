@@ -53,11 +53,16 @@ fn elect_no_incoming_voter_by_a_vote_that_a_standby_has_forgotten() {
     let incoming = cluster.add_node(follower);
     cluster.put_values(SHARD, 30, 2);
     // The absent voter votes, but never catches up, so the standbys stay.
-    cluster.network.hold_packets(move |header| {
-        header.to == absent && [Kind::Append, Kind::SnapshotOffer, Kind::Tail].contains(&header.kind)
-    });
+    cluster.run_for(SECOND);
     cluster[absent].power_on();
-    cluster.run_for(3 * SECOND);
+    cluster.wait_until("the absent voter has the log", |cluster| {
+        let [absent, leader] = [absent, leader].map(|id| Some(inspect_replica(cluster, id)?.last_entry));
+        absent == leader
+    });
+    cluster.network.hold_packets(move |header| {
+        header.has_endpoint(absent) && [Kind::Append, Kind::AppendResponse].contains(&header.kind)
+    });
+    cluster.run_for(SECOND);
 
     // Only the incoming voter learns that the joint configuration is committed. The leader forgets it.
     start_move(&mut cluster, SHARD, follower, incoming);
@@ -177,4 +182,73 @@ fn keep_write_of_returned_leader_whose_only_standby_is_rolled_back() {
         "the log that won ends at {last_entry:?}, before {committed_entry:?}"
     );
     assert_recovery_without_standbys(&mut cluster);
+}
+
+fn find_standby_entry(cluster: &Cluster, node_id: NodeId) -> Option<(u64, u64)> {
+    let mut standbys =
+        cluster[node_id].get_node()?.workers.iter().flat_map(|worker| worker.inspect_standbys());
+    standbys.find_map(|standby| (standby.shard_id == SHARD).then_some(standby.last_entry))
+}
+
+/// The leader sends an entry to one standby before its node suspends that link, and to the standby on its own node after.
+#[test]
+fn keep_write_that_leader_committed_with_rolled_back_standby_on_its_own_node() {
+    let Outage { mut cluster, leader, follower, absent, standbys: [first, shared] } =
+        start_with_standbys(|settings| settings.replication.standby_delay = 24 * SECOND);
+    cluster[follower].power_off();
+    cluster.put_values(SHARD, 30, 2);
+    start_move(&mut cluster, SHARD, follower, shared);
+    cluster.wait_until("the target has the rows", |cluster| cluster.get_applied_index(shared) > 0);
+    let index = cluster.get_applied_index(shared) + 2;
+    cluster.wait_until("the target is a voter", |cluster| cluster.get_applied_index(leader) >= index);
+    // No two voters become current, so the standbys stay.
+    cluster.network.hold_packets(move |header| header.from == shared && header.kind == Kind::AppendResponse);
+    cluster.run_for(SECOND);
+    cluster[absent].power_on();
+    cluster.wait_until("the absent voter has the log", |cluster| {
+        let [absent, leader] = [absent, leader].map(|id| Some(inspect_replica(cluster, id)?.last_entry));
+        absent == leader
+    });
+    cluster.network.hold_packets(move |header| {
+        header.has_endpoint(absent) && [Kind::Append, Kind::AppendResponse].contains(&header.kind)
+    });
+    cluster.run_for(SECOND);
+
+    // The new voter is elected while the survey of the standby on its node is incomplete.
+    let campaign_delay = cluster.network.hold_messages(SHARD, Kind::PreVote);
+    cluster[leader].cycle_power();
+    cluster.run_for(2 * SECOND);
+    cluster[shared].cycle_power();
+    cluster.network.hold_packets(move |header| header.from != shared && header.kind == Kind::PreVote);
+    cluster.network.remove_rule(campaign_delay);
+    let start = cluster.time;
+    cluster.wait_until("the new voter campaigns", |cluster| {
+        !cluster
+            .list_packets(start, |header| header.from == shared && header.kind == Kind::PreVote)
+            .is_empty()
+    });
+    let survey_delay =
+        cluster.network.hold_packets(move |header| header.to == shared && header.kind == Kind::Rollback);
+    cluster.wait_until("the new voter serves", |cluster| cluster.find_leader(SHARD) == Some(shared));
+    cluster.network.hold_packets(move |header| header.to == leader && header.kind == Kind::Append);
+    let request_id = cluster.submit_put(shared, SHARD, "key", 3);
+    cluster.run_for(3 * SECOND);
+    let entry = inspect_replica(&cluster, shared).map(|replica| replica.last_entry);
+    assert_eq!(find_standby_entry(&cluster, first), entry);
+    cluster[first].power_off();
+    cluster.run_for(3 * SECOND);
+    assert!(!cluster.has_response(request_id));
+    cluster.network.release_packets(survey_delay);
+    cluster.wait_until("the standby has the entry", |cluster| find_standby_entry(cluster, shared) == entry);
+    let old_disk = cluster[shared].disk.copy_image();
+    cluster.network.isolate_node(shared);
+    cluster.wait_for_commit(request_id);
+
+    cluster[shared].replace_disk(old_disk);
+    cluster.network.remove_all_rules();
+    cluster.network.hold_packets(move |header| header.from == shared && header.kind == Kind::PreVote);
+    cluster.run_for(5 * SECOND);
+    cluster[first].power_on();
+    cluster.network.remove_all_rules();
+    assert_eq!(cluster.get_value(SHARD, "key"), Some(3));
 }

@@ -95,7 +95,7 @@ impl Survey {
     /// A standby needs the answers of the voters with a whole vote, which also bound what other leaders have sent it.
     /// It can do without one only if every replica that has not answered is covered, and no quorum can have added
     /// another unnoticed. A member on the same node shares the disk and the process, so its state proves nothing, and it
-    /// counts nothing.
+    /// counts nothing. It is never covered: it may have committed with the standby what it had sent to a covered node before.
     pub fn list_awaited_voters(
         &self,
         local_id: ReplicaId,
@@ -104,10 +104,7 @@ impl Survey {
     ) -> Option<Vec<Member>> {
         let membership = &self.find_latest_configuration()?.membership;
         let has_answered = |member: &Member| self.states.contains_key(&member.id);
-        let is_accounted = |member: &Member| {
-            let node_id = member.id.get_node_id();
-            has_answered(member) || node_id == local_id.get_node_id() || is_covered(node_id)
-        };
+        let is_accounted = |member: &Member| has_answered(member) || is_covered(member.id.get_node_id());
         let is_silent = |member: &Member| member.id != local_id && !has_answered(member);
         let may_use_coverage = !local_id.is_standby()
             || membership.members.iter().all(is_accounted)
