@@ -117,8 +117,8 @@ impl StatusTask {
             address: node.address.clone(),
             is_live: self.survey.is_live(node.id),
         });
-        let replicas = self.survey.replicas.values().flatten().map(|(_, replica)| replica);
-        let waiting = Vec::from_iter(replicas.filter(|replica| !replica.awaited_nodes.is_empty()));
+        let replicas = self.survey.replicas.values().flatten();
+        let waiting = Vec::from_iter(replicas.filter(|(_, replica)| !replica.awaited_nodes.is_empty()));
         ClusterStatus {
             nodes: nodes.collect(),
             controller: self.build_shard_status(&map.controller, &[]),
@@ -126,8 +126,13 @@ impl StatusTask {
         }
     }
 
-    /// `waiting` has the replicas of all shards that await a node. One that has missed a split blocks the child too.
-    fn build_shard_status(&self, shard: &ShardDescriptor, waiting: &[&ReplicaStatus]) -> ShardStatus {
+    /// `waiting` has the replicas of all shards that await a node. One that has missed a split blocks the child on
+    /// its node too.
+    fn build_shard_status(
+        &self,
+        shard: &ShardDescriptor,
+        waiting: &[&(NodeId, ReplicaStatus)],
+    ) -> ShardStatus {
         let replicas = self.survey.get_replicas(shard.id).iter();
         let leader = replicas
             .clone()
@@ -146,15 +151,14 @@ impl StatusTask {
                 !self.survey.has_all_answers(id) && self.survey.followed_leaders.contains(&(shard.id, id))
             })
         });
-        let parents = waiting
-            .iter()
-            .copied()
-            .take_while(|_| leader.is_none())
-            .filter(|replica| replica.descriptor.range.contains(&shard.range.start));
-        let replicas = self.survey.get_replicas(shard.id).iter().map(|(_, replica)| replica).chain(parents);
+        let parents =
+            waiting.iter().copied().take_while(|_| leader.is_none()).filter(|(node_id, replica)| {
+                shard.has_replica_on(*node_id) && replica.descriptor.range.contains(&shard.range.start)
+            });
+        let replicas = self.survey.get_replicas(shard.id).iter().chain(parents);
         // A replica that is cut off from its leader takes live nodes for down.
         let awaited: BTreeSet<NodeId> = replicas
-            .flat_map(|replica| replica.awaited_nodes.clone())
+            .flat_map(|(_, replica)| replica.awaited_nodes.clone())
             .filter(|&id| leader.is_none() || !self.survey.is_live(id))
             .collect();
         let (successor, awaited_nodes) = (shard.get_successor(leader), Vec::from_iter(awaited));

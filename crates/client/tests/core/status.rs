@@ -239,3 +239,27 @@ fn name_waits_of_led_shards_and_of_missed_children() {
     let waits = Vec::from_iter(status.shards.into_iter().map(|shard| (shard.leader, shard.awaited_nodes)));
     assert_eq!(waits, [(Some(NodeId(3)), vec![NodeId(1)]), (None, vec![NodeId(1)])]);
 }
+
+/// The promise check accepts a shard without a leader if it names a lost node.
+#[test]
+fn name_no_wait_of_parent_on_node_without_the_child() {
+    let mut harness = Harness::new();
+    let mut map = build_map();
+    (map.version, map.shards[1].generation, map.shards[1].nodes) = (2, 2, [1, 3].map(NodeId).into());
+    harness.core.merge_map(harness.get_now(), map);
+    harness.silent_nodes.insert(1);
+    harness.submit(Operation::GetStatus);
+    let mut stale_parent = build_replica(1, 3, false, &[1, 2, 3]);
+    stale_parent.descriptor.range.end = build_map().shards[1].range.end.clone();
+    stale_parent.awaited_nodes = vec![NodeId(1)];
+    while let Some(sent) = harness.wait_for_request() {
+        let replicas = match sent.node {
+            1 => continue,
+            2 => vec![stale_parent.clone()],
+            _ => vec![build_replica(1, 4, true, &[1, 2, 3]), build_replica(2, 4, false, &[1, 3])],
+        };
+        harness.answer(&sent, Ok(Reply::Replicas { worker_count: 1, replicas, peers: Box::default() }));
+    }
+    let Output::Status(status) = harness.take_output() else { panic!("expected Status") };
+    assert_eq!((status.shards[1].leader, &status.shards[1].awaited_nodes[..]), (None, &[][..]));
+}
