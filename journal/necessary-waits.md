@@ -20,6 +20,8 @@ Voter A is unreachable. B and C run. A rollback by one log batch, which one dama
 `known_issue_grant_no_tail_after_leader_restarts_without_third_voter` is a wait for a snapshot, which needs no waiver. The restarted leader cannot tell whether it had granted
 the third voter a tail. If it had, a second tail would leave no pair without the leader that can reconstruct the rows.
 
+Two more waits come from an independent review: for [a decommissioned arbiter](decommissioned-arbiter-confirms.md), and for a standby [beside a replica](standby-beside-leader-forgets-write.md).
+
 ## What these arguments do not show
 
 They hold for the records that nodes keep today.
@@ -35,6 +37,6 @@ They hold for the records that nodes keep today.
 | Wait | Cause | Fix |
 |---|---|---|
 | A move's target, or a returning voter, waits for an arbiter | The status omitted the waits of a shard with a leader. A leader ignored its links to learners, and a target without a replica reported nothing | All three report it. A follower no longer names what its leader supplies |
-| The child of a split that a voter missed | That voter has only the parent | The child gets the nodes that this parent waits for |
+| The child of a split that a voter missed | That voter has only the parent | The child gets the nodes that this parent waits for. At first a parent on any node counted, which let the promise check excuse an unrelated wait (`name_no_wait_of_parent_on_node_without_the_child`) |
 
 The tests are `name_arbiter_for_which_the_target_of_a_move_waits` and `name_waits_of_led_shards_and_of_missed_children`.

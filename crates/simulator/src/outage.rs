@@ -93,16 +93,24 @@ impl World {
         Err(format!("no service without zone {lost_zone}: {}", self.describe_unhealthy_state()))
     }
 
-    /// A node that has missed an arbiter's decommission still waits for its revocation.
+    /// A link waits for the revocation of a decommissioned arbiter, also while every shard serves. A node that has missed
+    /// the decommission may wait for other reasons, and gets a waiver only while a shard is unavailable.
     pub fn waive_retired_nodes(&mut self, replicas: &Replicas) {
-        if self.get_time() < self.faults_end_time.max(self.invariants.available_at) + FAILOVER_TIMEOUT / 2 {
+        if self.get_time() < self.faults_end_time {
             return;
         }
+        let is_unavailable =
+            self.get_time() >= self.faults_end_time.max(self.invariants.available_at) + FAILOVER_TIMEOUT / 2;
+        let is_removed = |observer_id, id| {
+            let observer = self.machines[get_node_index(observer_id)].get_member();
+            observer.is_some_and(|member| member.map.get_map().find_node(id).is_none())
+        };
         let mut awaited = replicas
             .values()
             .flatten()
-            .flat_map(|(_, status)| &status.awaited_nodes)
-            .map(|&id| get_node_index(id));
+            .flat_map(|(observer_id, status)| status.awaited_nodes.iter().map(|&id| (*observer_id, id)))
+            .filter(|&(observer_id, id)| is_unavailable || is_removed(observer_id, id))
+            .map(|(_, id)| get_node_index(id));
         if let Some(node) = awaited.find(|&node| self.machines[node].conditions.is_switched_off) {
             self.activity.add_count("waivers_of_retired_nodes", 1);
             self.waive_node(node);

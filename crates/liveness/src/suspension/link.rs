@@ -41,11 +41,13 @@ pub(super) struct Link {
     verdicts: BTreeMap<NodeId, (Verdict, MonotonicTime)>,
     /// The arbiters that will never confirm the suspension again.
     revoked_arbiters: BTreeSet<NodeId>,
+    /// The arbiters that the revocation does not wait for. They may still confirm the suspension.
+    waived_arbiters: BTreeSet<NodeId>,
 }
 
 impl Link {
     pub fn new(suspension: Suspension, phase: Phase, now: MonotonicTime) -> Link {
-        let (verdicts, revoked_arbiters) = Default::default();
+        let (verdicts, revoked_arbiters, waived_arbiters) = Default::default();
         Link {
             suspension,
             phase,
@@ -55,6 +57,7 @@ impl Link {
             send_at: now,
             verdicts,
             revoked_arbiters,
+            waived_arbiters,
         }
     }
 
@@ -79,12 +82,15 @@ impl Link {
 
     /// `is_resuming` is whether every suspension of the link is ending.
     pub fn build_view(&self, is_resuming: bool) -> SuspendedLink {
-        let arbiters = self.suspension.arbiters.iter().copied();
-        let is_awaited = |id: &NodeId| is_resuming && !self.revoked_arbiters.contains(id);
         SuspendedLink {
             suspension: self.suspension.clone(),
-            awaited_arbiters: arbiters.filter(is_awaited).collect(),
+            awaited_arbiters: self.iter_awaited_arbiters().filter(|_| is_resuming).collect(),
         }
+    }
+
+    fn iter_awaited_arbiters(&self) -> impl Iterator<Item = NodeId> {
+        let arbiters = self.suspension.arbiters.iter().copied();
+        arbiters.filter(|id| !self.revoked_arbiters.contains(id) && !self.waived_arbiters.contains(id))
     }
 
     pub fn handle_verdict(&mut self, now: MonotonicTime, from: NodeId, verdict: Verdict) {
@@ -107,14 +113,15 @@ impl Link {
         }
     }
 
-    /// The peer has been down for `silence`. `is_lost` selects the nodes that will never answer.
+    /// The peer has been down for `silence`. `is_waived` selects the nodes that the link need not wait for.
     pub fn update_phase(
         &mut self,
         now: MonotonicTime,
         silence: Duration,
         map: &ClusterMap,
-        is_lost: impl Fn(NodeId) -> bool,
+        is_waived: impl Fn(NodeId) -> bool,
     ) {
+        let is_lost = |id| is_waived(id) || map.find_node(id).is_none();
         let cannot_confirm = |&&id: &&NodeId| {
             self.verdicts.get(&id).map_or_else(|| is_lost(id), |&(verdict, _)| verdict != Verdict::Held)
         };
@@ -134,8 +141,10 @@ impl Link {
                 self.start_revocation(now)
             }
             Phase::Revoking => {
-                self.revoked_arbiters.extend(self.suspension.arbiters.iter().filter(|&&id| is_lost(id)));
-                if self.revoked_arbiters.len() >= self.suspension.get_revocation_quorum() {
+                self.waived_arbiters.extend(self.suspension.arbiters.iter().filter(|&&id| is_waived(id)));
+                if self.revoked_arbiters.len() >= self.suspension.get_revocation_quorum()
+                    || self.iter_awaited_arbiters().next().is_none()
+                {
                     self.phase = Phase::Resumed;
                 }
             }

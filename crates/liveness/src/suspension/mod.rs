@@ -299,8 +299,10 @@ impl Suspensions {
             }
             let silence = self.heard_at.get(&peer_id).map_or(Duration::ZERO, |&time| now - time);
             let silence = if self.departing_peers.contains_key(&peer_id) { Duration::MAX } else { silence };
+            // A decommissioned arbiter may still run. It is needless only if the link has no peer to resume with.
+            let is_removed = |id| map.find_node(id).is_none() && view.find_peer(id).is_none();
             link.update_phase(now, silence, map, |id| {
-                self.waived_nodes.contains(&id) || map.find_node(id).is_none()
+                self.waived_nodes.contains(&id) || is_removed(id) && is_removed(peer_id)
             });
         }
         (0..self.links.len()).for_each(|index| self.replace_arbiters(now, index, map, may_overlap));

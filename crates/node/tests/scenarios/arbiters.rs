@@ -1,6 +1,6 @@
 //! The choice and the replacement of the arbiters of a suspension.
 
-use zonemeta_protocol::NodeId;
+use zonemeta_protocol::{MapDelta, NodeId, Reply, RequestBody};
 
 use crate::harness::*;
 
@@ -98,4 +98,64 @@ fn replace_only_arbiter_after_it_has_failed() {
     cluster.run_for(6 * SECOND);
     cluster[survivor].cycle_power();
     cluster.wait_until("the node is ready", |cluster| cluster.is_ready(survivor));
+}
+
+/// Only `node_id` learns that `removed_id` has been decommissioned.
+fn remove_node_from_map(cluster: &mut Cluster, node_id: NodeId, removed_id: NodeId) {
+    cluster[node_id].get_node().unwrap().map.update_map(|map| {
+        map.apply_delta(MapDelta {
+            version: map.version + 1,
+            removed_nodes: vec![removed_id],
+            ..MapDelta::default()
+        })
+    });
+}
+
+fn waive_node(cluster: &mut Cluster, node_id: NodeId, waived_id: NodeId) {
+    assert_eq!(cluster.call_worker(node_id, RequestBody::WaiveNode { node_id: waived_id }), Ok(Reply::Done));
+}
+
+/// The other arbiter must revoke the suspension, because the two would confirm it to the old disk.
+#[test]
+fn rule_14_trusts_no_suspension_whose_arbiter_was_decommissioned_or_waived() {
+    for exclude_arbiter in [remove_node_from_map, waive_node] {
+        let (mut cluster, [partner, restored, outdated], spare) = start_outage(true);
+        cluster.network.hold_packets(move |h| h.has_endpoint(outdated) && h.kind != Kind::Arbitration);
+        cluster.network.isolate_node(spare);
+        cluster.run_for(10 * STEP);
+        let old_disk = cluster[restored].disk.copy_image();
+        exclude_arbiter(&mut cluster, restored, spare);
+        cluster[partner].power_on();
+        cluster.run_for(2 * SECOND);
+        waive_node(&mut cluster, partner, outdated);
+        cluster.put_value(SHARD, "key", 2);
+        cluster[partner].power_off();
+        cluster[restored].replace_disk(old_disk);
+        cluster.network.remove_all_rules();
+        cluster.assert_throughout(4 * SECOND, "the shard has no leader", |c| c.find_leader(SHARD).is_none());
+        cluster[partner].power_on();
+        cluster.assert_acknowledged_values();
+    }
+}
+
+/// A decommissioned node may still run, and nothing could keep it from confirming the suspension.
+#[test]
+fn resume_link_whose_only_arbiter_was_decommissioned_only_after_waiver() {
+    let (mut cluster, _) = Cluster::start();
+    let [third, survivor, peer] = NODE_IDS;
+    let arbiter = cluster.add_node(third);
+    let rule = cluster.network.hold_packets(move |h| h.from == third && h.kind == Kind::Arbitration);
+    cluster[peer].power_off();
+    cluster.run_for(5 * SECOND);
+    cluster.network.remove_rule(rule);
+    cluster.network.cut_link(survivor, arbiter);
+    remove_node_from_map(&mut cluster, survivor, arbiter);
+    let start = cluster.time;
+    cluster[peer].power_on();
+    cluster.run_for(5 * SECOND);
+    let is_shard_message = |h: &Header| (h.from, h.to) == (survivor, peer) && h.shard_id.is_some();
+    assert_eq!(cluster.list_packets(start, is_shard_message).len(), 0);
+    assert_eq!(cluster.find_replica(survivor, SHARD).unwrap().awaited_nodes, [arbiter]);
+    waive_node(&mut cluster, survivor, arbiter);
+    cluster.wait_until("the peer is ready", |cluster| cluster.is_ready(peer));
 }

@@ -172,6 +172,9 @@ impl Replica {
                 || membership.iter_quorum_members().any(|member| member.id.get_node_id() == peer_id)
         });
         node_ids.extend(links.flat_map(|link| &link.awaited_arbiters));
+        // Only a waiver ends the wait for a decommissioned arbiter, and a standby or a move may need any link.
+        let arbiters = checks.suspensions.links.iter().flat_map(|link| &link.awaited_arbiters);
+        node_ids.extend(arbiters.filter(|&&id| context.map.find_node(id).is_none()));
         node_ids.extend(checks.fenced_shards.get(&self.get_shard_id()).into_iter().flatten());
         node_ids.retain(|&id| id != context.node_id && context.view.find_live_peer(id).is_none());
         node_ids.sort_unstable();
