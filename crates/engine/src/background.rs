@@ -118,7 +118,9 @@ impl Store {
 
     pub fn is_flush_due(&self) -> bool {
         let version = self.version.load();
+        // One write can exceed `buffer_bytes`. Its pressure may stop the next write, which would freeze its buffer.
         version.buffers.len() > 1
+            || version.buffers[0].get_size_bytes() > self.options.buffer_bytes
             || self.coordinator.requested_buffer_id.load(Ordering::Acquire) >= version.buffers[0].id
     }
 

@@ -149,6 +149,18 @@ fn estimate_the_size_of_buffered_and_stored_rows() {
     }
 }
 
+/// The pressure stops further writes, so none would freeze the buffer.
+#[test]
+fn flush_write_that_exceeds_a_buffer_without_a_further_write() {
+    let engine = open_engine(&MemoryFileSystem::default()).unwrap();
+    let value = vec![1; 6 * EngineOptions::create_for_tests(0).buffer_bytes];
+    write_rows(&engine, |builder| builder.put_row(&[1], &value));
+    assert!(engine.get_write_pressure().unwrap() > 1.0);
+    finish_background_work(&engine).unwrap();
+    assert_eq!(engine.get_write_pressure().unwrap(), 0.0);
+    assert_eq!(engine.get(&[1]).unwrap().unwrap(), value);
+}
+
 #[test]
 fn raise_write_pressure_while_background_work_is_behind() {
     let engine = open_engine(&MemoryFileSystem::default()).unwrap();
