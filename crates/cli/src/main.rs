@@ -8,6 +8,7 @@ mod failure;
 mod identification;
 mod init;
 mod listing;
+mod log_writer;
 mod membership;
 mod node;
 mod object_model;

@@ -8,6 +8,8 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 use zonemeta_server::NodeConfig;
 
+use crate::log_writer::LogWriter;
+
 #[derive(clap::Args)]
 pub struct NodeArguments {
     /// The node's TOML configuration
@@ -33,24 +35,25 @@ enum LogFormat {
 
 pub fn run_node(arguments: &NodeArguments) -> Result<()> {
     let config = NodeConfig::load(&arguments.config)?;
-    arguments.log.install_subscriber();
+    arguments.log.install_subscriber()?;
     zonemeta_server::run_node(config)
 }
 
 impl LogArguments {
     /// Logs to standard error, filtered by `RUST_LOG`.
-    pub fn install_subscriber(&self) {
+    pub fn install_subscriber(&self) -> Result<()> {
         let subscriber = tracing_subscriber::fmt()
             .with_env_filter(
                 EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy(),
             )
             .with_ansi(stderr().is_terminal())
-            .with_writer(stderr)
+            .with_writer(LogWriter::start()?)
             // The subscriber reports a failed write with `eprintln!`, which panics when the log's disk is full.
             .log_internal_errors(false);
         match self.log_format {
             LogFormat::Text => subscriber.init(),
             LogFormat::Json => subscriber.json().flatten_event(true).init(),
         }
+        Ok(())
     }
 }

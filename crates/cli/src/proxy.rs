@@ -55,7 +55,7 @@ pub fn run_proxy(arguments: ProxyArguments, client: &ClientArguments) -> Result<
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let (mut client, thread_count) = (client.build_config()?, threads.map_or(core_count, usize::from));
     (client.zone, client.zone_round_trip) = (testing_zone, Duration::from_micros(testing_zone_rtt_us.into()));
-    log.install_subscriber();
+    log.install_subscriber()?;
     zonemeta_server::run_proxy(ProxyConfig { client, listen_address, http_address, thread_count })
 }
 

@@ -1,5 +1,8 @@
 //! `zonemeta proxy`.
 
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 use rustix::process::Signal;
@@ -250,4 +253,18 @@ fn refuse_to_listen_beyond_loopback_without_credentials() {
     let mut command = build_command(PROGRAM);
     command.args(["proxy", "--endpoint", "unused.invalid:1", "--listen-address", "0.0.0.0:1"]);
     run_command(&mut command).expect_failure(1, "expected a loopback address");
+}
+
+#[test]
+fn serve_and_stop_while_standard_error_is_blocked() {
+    let cluster = get_shared_cluster();
+    let (_reader, mut writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(b"\n").is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let mut command = cluster.build_client_command(PROGRAM);
+    command.stderr(OwnedFd::from(writer));
+    let mut proxy = Proxy::spawn_process(command);
+    proxy.wait_for_health(200);
+    assert!(proxy.process.stop_with_signal(Signal::TERM).success());
 }
