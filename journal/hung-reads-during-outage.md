@@ -15,7 +15,7 @@ the slow disk. A follower reads nothing, so one fast voter is enough.
 **Not covered.** With ten sequential readers and a limit of five reads per second, the disk does not count as slow, with or without an outage. Up to a fifth of the gets then exceeded a timeout of 2 s.
 With 40 readers, the leaders moved within about 6 s.
 
-**Cost.** Requests that need the disk fail for about 5 s. The other voter then serves all reads of those shards. If it turns slow under them in a cluster of three, the leaders alternate between the two nodes, at least 5 s apart.
+**Cost.** Requests that need the disk fail for about 5 s. The other voter then serves all reads of those shards. If it turned slow under them, the leaders alternated between the two nodes, which was [fixed later](read-overload-alternates-leaders.md).
 
 **Tests.** `move_leader_from_node_whose_reads_hang_while_third_voter_is_down` fails without the fix. `keep_leader_through_short_read_stall_while_third_voter_is_down` and
 `report_read_fault_only_while_the_last_peer_stays_fast` cover the delay. On real processes, 0 of 5,754 gets failed in the same window.

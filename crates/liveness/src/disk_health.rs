@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::MonotonicTime;
 
-use crate::{PeerView, STALL_TIMEOUT};
+use crate::{PeerView, ReadFault, ReadState, STALL_TIMEOUT};
 
 /// From this pressure a leader paces its writes.
 const PACING_PERCENT: u8 = 50;
@@ -33,8 +33,11 @@ const MIN_READ_FAULT_DURATION: Duration = Duration::from_secs(3);
 pub(crate) struct DiskHealth {
     /// Whether the engine accepts no write, and neither flushes nor merges.
     pub is_stalled: bool,
-    /// Whether reads have stayed slow while most peers were fast. Lasts until the end of their penalty.
-    pub has_read_fault: bool,
+    /// Lasts until the end of the read penalty.
+    pub read_fault: Option<ReadFault>,
+    /// Whether a peer was slow at most [`MIN_READ_PENALTY`] before the read penalty started.
+    follows_slow_peer: bool,
+    peer_slow_at: Option<MonotonicTime>,
     is_behind: bool,
     are_reads_slow: bool,
     rejecting_since: Option<MonotonicTime>,
@@ -53,10 +56,14 @@ impl DiskHealth {
         self.is_behind || self.are_reads_slow
     }
 
-    pub fn update_reads(&mut self, now: MonotonicTime, are_slow: bool, peers: &[PeerView]) {
+    pub fn update_reads(&mut self, now: MonotonicTime, reads: ReadState, peers: &[PeerView]) {
+        let are_slow = reads != ReadState::Fast;
         let live_peers = peers.iter().filter(|peer| peer.is_live);
         let slow_count = live_peers.clone().filter(|peer| peer.disk.is_slow).count();
         let live_count = live_peers.count();
+        if slow_count > 0 {
+            self.peer_slow_at = Some(now);
+        }
         if slow_count == live_count {
             // The reads overload every disk. With a fast peer, ending the penalty would start transfers to this node.
             self.read_penalty_until = self.read_penalty_until.min(now);
@@ -65,12 +72,17 @@ impl DiskHealth {
                 let is_repeated = now - self.read_penalty_until < MAX_READ_PENALTY;
                 self.read_penalty = (2 * u32::from(is_repeated) * self.read_penalty)
                     .clamp(MIN_READ_PENALTY, MAX_READ_PENALTY);
-                (self.read_penalty_started_at, self.has_read_fault) = (now, false);
+                (self.read_penalty_started_at, self.read_fault) = (now, None);
+                self.follows_slow_peer = self.peer_slow_at.is_some_and(|time| now - time <= MIN_READ_PENALTY);
             }
             self.read_penalty_until = now + self.read_penalty;
-            self.has_read_fault |= now - self.read_penalty_started_at >= MIN_READ_FAULT_DURATION;
+            if now - self.read_penalty_started_at >= MIN_READ_FAULT_DURATION {
+                let is_overload = reads == ReadState::Delayed && self.follows_slow_peer;
+                let fault = if is_overload { ReadFault::Overload } else { ReadFault::Device };
+                self.read_fault = self.read_fault.max(Some(fault));
+            }
         }
-        self.has_read_fault &= now < self.read_penalty_until;
+        self.read_fault.take_if(|_| now >= self.read_penalty_until);
         self.are_reads_slow = are_slow || now < self.read_penalty_until;
     }
 
@@ -132,12 +144,16 @@ mod tests {
             let mut peers = [PeerView { is_live: true, ..PeerView::default() }];
             for time_s in 1..20 {
                 peers[0].disk.is_slow = time_s % peer_slow_interval_s == 0;
-                health.update_reads(MonotonicTime::default() + Duration::from_secs(time_s), true, &peers);
-                has_reported_fault |= health.has_read_fault;
+                health.update_reads(
+                    MonotonicTime::default() + Duration::from_secs(time_s),
+                    ReadState::Delayed,
+                    &peers,
+                );
+                has_reported_fault |= health.read_fault.is_some();
             }
             assert_eq!(has_reported_fault, expected, "peer_slow_interval_s={peer_slow_interval_s}");
-            health.update_reads(MonotonicTime::default() + 2 * MAX_READ_PENALTY, false, &peers);
-            assert!(!health.has_read_fault);
+            health.update_reads(MonotonicTime::default() + 2 * MAX_READ_PENALTY, ReadState::Fast, &peers);
+            assert_eq!(health.read_fault, None);
         }
     }
 

@@ -83,7 +83,7 @@ impl DiskCondition {
 }
 
 /// The state of a worker's read jobs, over the last seconds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ReadState {
     #[default]
     Fast,

@@ -36,7 +36,7 @@ struct WorkerHealth {
     /// The latest time at which both the worker and its log writes were making progress.
     progressed_at: Option<MonotonicTime>,
     disk: DiskCondition,
-    are_reads_slow: bool,
+    reads: ReadState,
     is_overloaded: bool,
 }
 
@@ -140,8 +140,10 @@ impl Liveness {
         self.workers[report.worker_index] = WorkerHealth {
             progressed_at: report.unsynced_since.or(Some(now.monotonic)),
             disk: report.disk,
-            are_reads_slow: report.reads == ReadState::Stalled
-                || report.reads == ReadState::Delayed && report.has_slow_device_reads,
+            reads: match report.reads {
+                ReadState::Delayed if !report.has_slow_device_reads => ReadState::Fast,
+                reads => reads,
+            },
             is_overloaded: report.is_overloaded,
         };
         self.engine_idle_time = report.engine_idle_time;
@@ -228,7 +230,7 @@ impl Liveness {
         self.disk.update_pressure(now, pressure_percent, self.engine_idle_time, &self.view.peers);
         self.disk.update_reads(
             now,
-            self.workers.iter().any(|worker| worker.are_reads_slow),
+            self.workers.iter().map(|worker| worker.reads).max().unwrap_or_default(),
             &self.view.peers,
         );
         let is_hung =
@@ -263,7 +265,7 @@ impl Liveness {
             is_started: self.is_started(),
             generation: self.view.generation,
             is_stalled: self.is_stalled,
-            has_read_fault: self.disk.has_read_fault,
+            read_fault: self.disk.read_fault,
             is_draining: self.is_draining,
             is_lossy: self.network.is_lossy,
             is_congested: self.network.is_congested,

@@ -6,6 +6,14 @@ use zonemeta_protocol::{MonotonicTime, NodeId};
 
 use crate::{DiskCondition, Incarnation, ProcessorCondition, SUPPORT_DURATION, WitnessList};
 
+/// Why a node's reads have stayed slow while most peers were fast.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ReadFault {
+    /// Reads finish, and became slow soon after a peer was. The cause may be the leaders that came from that peer.
+    Overload,
+    Device,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Support {
     pub epoch: u64,
@@ -79,8 +87,8 @@ pub struct LivenessView {
     pub generation: u64,
     /// Whether a worker, the log or the engine of this node is hung. Its heartbeats then make it down for all peers.
     pub is_stalled: bool,
-    /// Whether this node's reads have stayed slow while most peers were fast. `disk.is_slow` is then set too.
-    pub has_read_fault: bool,
+    /// If present, `disk.is_slow` is set too.
+    pub read_fault: Option<ReadFault>,
     /// Whether this node is about to stop.
     pub is_draining: bool,
     /// Whether nearly all of this node's links lose packets or delay frames, so that the fault is its own.
@@ -105,7 +113,7 @@ impl LivenessView {
                 view.is_lossy,
                 view.is_congested,
                 view.disk.is_slow,
-                view.has_read_fault,
+                view.read_fault,
                 view.processor.shedding_level,
             )
         };

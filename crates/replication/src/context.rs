@@ -112,6 +112,8 @@ pub struct ReplicaContext {
     pub(crate) congested_until: MonotonicTime,
     /// Each snapshot being sent holds a clone, so the reference count limits their number.
     pub(crate) snapshot_permit: Arc<()>,
+    /// The start time of each job that reads a snapshot, oldest first. The job holds a clone until it has run.
+    pub(crate) snapshot_read_times: Vec<Arc<MonotonicTime>>,
     shard_finder: ShardFinder,
 }
 
@@ -156,8 +158,15 @@ impl ReplicaContext {
             transfer_pacer: Pacer::default(),
             congested_until: MonotonicTime::default(),
             snapshot_permit: Arc::new(()),
+            snapshot_read_times: Vec::new(),
             shard_finder: ShardFinder::default(),
         }
+    }
+
+    /// Returns when the oldest unfinished read of a snapshot started, and forgets the finished ones.
+    pub fn find_oldest_snapshot_read(&mut self) -> Option<MonotonicTime> {
+        self.snapshot_read_times.retain(|time| Arc::strong_count(time) > 1);
+        self.snapshot_read_times.first().map(|time| **time)
     }
 
     pub fn find_mapped_shard(&self, shard_id: ShardId) -> Option<&ShardDescriptor> {

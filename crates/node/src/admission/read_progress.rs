@@ -9,6 +9,8 @@ use zonemeta_protocol::MonotonicTime;
 const MIN_JOB_COUNT: usize = 16;
 const SLOW_LATENCY: Duration = Duration::from_millis(500);
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(2);
+/// Such a read has a low priority, and waits for other background jobs.
+const SNAPSHOT_READ_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub(crate) struct ReadProgress {
@@ -21,6 +23,8 @@ pub(crate) struct ReadProgress {
     /// Whether a request has expired in a state machine's queue since `progressed_at`.
     has_blocked_request: bool,
     ticked_at: MonotonicTime,
+    /// The end of the latest pause.
+    resumed_at: MonotonicTime,
 }
 
 impl ReadProgress {
@@ -50,17 +54,20 @@ impl ReadProgress {
     /// Call at each tick. A late one shows that the process did not run, which is no evidence against the disk.
     pub fn exclude_pause(&mut self, now: MonotonicTime) {
         if now - std::mem::replace(&mut self.ticked_at, now) >= SLOW_LATENCY {
-            (self.progressed_at, self.fast_job_finished_at) = (now, now);
+            (self.progressed_at, self.fast_job_finished_at, self.resumed_at) = (now, now, now);
         }
     }
 
-    pub fn get_state(&self, now: MonotonicTime) -> ReadState {
+    /// `snapshot_read_at` is the start of the oldest unfinished read of a snapshot.
+    pub fn get_state(&self, now: MonotonicTime, snapshot_read_at: Option<MonotonicTime>) -> ReadState {
+        let blocks_snapshot =
+            snapshot_read_at.is_some_and(|time| now - time.max(self.resumed_at) >= SNAPSHOT_READ_TIMEOUT);
         // All requests of a shard wait for the one job that loads its buckets.
         let is_blocking = self.has_blocked_request && now - self.progressed_at >= MIN_SLOW_DURATION;
         let is_overdue = |time: MonotonicTime| {
             self.job_count >= MIN_JOB_COUNT && now - time.max(self.backlog_started_at) >= MIN_SLOW_DURATION
         };
-        if is_overdue(self.progressed_at) || is_blocking {
+        if is_overdue(self.progressed_at) || is_blocking || blocks_snapshot {
             ReadState::Stalled
         } else if is_overdue(self.fast_job_finished_at) {
             ReadState::Delayed

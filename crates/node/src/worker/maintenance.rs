@@ -118,6 +118,7 @@ impl Worker {
         let peers = self.take_peer_update();
         let probes = self.maintenance.prober.handle_tick(now, &self.context.view);
         probes.iter().for_each(|probe| self.send_due_probe(probe.peer_id));
+        let snapshot_read_at = self.context.find_oldest_snapshot_read();
         self.effect_buffer.effects.push(Effect::Report(WorkerReport {
             worker_index: self.index,
             log_sequence: self.log.get_sequence(),
@@ -133,7 +134,7 @@ impl Worker {
                 ..DiskCondition::default()
             },
             engine_idle_time: Duration::ZERO,
-            reads: self.effect_buffer.read_progress.get_state(now),
+            reads: self.effect_buffer.read_progress.get_state(now, snapshot_read_at),
             has_slow_device_reads: false,
             is_overloaded: self.requests.get_admission_filter().is_some(),
             senders: std::mem::take(&mut self.senders),

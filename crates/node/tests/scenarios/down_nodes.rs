@@ -228,6 +228,46 @@ fn move_leader_from_node_whose_reads_hang_while_third_voter_is_down() {
     }
 }
 
+/// Each disk can serve the reads of one node's shards, but not those of both.
+#[test]
+fn share_leaders_again_after_read_stall_while_third_voter_is_down() {
+    let (mut cluster, [first, second, third]) = Cluster::start_with(0, |settings| settings.worker_count = 1);
+    cluster.put_value(SHARD, "key", 1);
+    cluster[third].power_off();
+    cluster.run_for(10 * SECOND);
+    let count_leaders = |cluster: &Cluster| [first, second].map(|node_id| cluster.count_leaders(node_id));
+    let initial_counts = count_leaders(&cluster);
+    set_read_latency(&mut cluster, first, Duration::MAX);
+    submit_gets(&mut cluster, first);
+    cluster.wait_until("all leaders move", |cluster| cluster.count_leaders(first) == 0);
+    let run_reads = |cluster: &mut Cluster| {
+        for (node_id, initial_count) in [first, second].into_iter().zip(initial_counts) {
+            let is_overloaded = cluster.count_leaders(node_id) > initial_count;
+            set_read_latency(cluster, node_id, if is_overloaded { 700 * MILLISECOND } else { STEP });
+            cluster[node_id].conditions.are_reads_from_device = true;
+            submit_gets(cluster, node_id);
+        }
+        cluster.run_for(300 * MILLISECOND);
+    };
+    (0..40).for_each(|_| run_reads(&mut cluster));
+    for _ in 0..250 {
+        assert_eq!(count_leaders(&cluster), initial_counts, "at {:?}", cluster.time);
+        run_reads(&mut cluster);
+    }
+}
+
+#[test]
+fn rebuild_voter_although_snapshot_reads_of_leader_hang() {
+    let (mut cluster, [leader, _, third]) = Cluster::start_with(0, force_snapshots);
+    cluster.put_value(SHARD, "key", 1);
+    cluster.run_for(2 * SECOND);
+    cluster[leader].conditions.background_latency = Duration::MAX;
+    cluster[third].wipe_disk();
+    cluster.assert_throughout(10 * SECOND, "the leader stays", |c| c.find_leader(SHARD) == Some(leader));
+    cluster.wait_until("the voter is rebuilt", |cluster| cluster.is_ready(third));
+    cluster.assert_acknowledged_values();
+}
+
 #[test]
 fn keep_leader_through_short_read_stall_while_third_voter_is_down() {
     let (mut cluster, [leader, _, third]) = Cluster::start();

@@ -1,5 +1,6 @@
 //! Ranks the voters of a shard as leaders. Every replica ranks from the same heartbeats, so all usually agree.
 
+use zonemeta_liveness::ReadFault;
 use zonemeta_protocol::NodeId;
 
 use super::Replica;
@@ -85,8 +86,16 @@ impl Replica {
         let has_fast_quorum = fast_count > self.header.descriptor.nodes.len() / 2;
         // While every quorum includes a slow disk, a transfer would pause the shard and gain nothing. Slow reads are the
         // exception, because a follower reads nothing.
+        let own_rank =
+            ranked.iter().find(|(_, voter)| voter.id == self.header.replica_id).map(|&(rank, _)| rank);
+        let relieves_reads = |rank: &Rank| match context.view.read_fault {
+            Some(ReadFault::Device) => true,
+            // The other voter would be overloaded by the shards of both, and transfer them all again.
+            Some(ReadFault::Overload) => own_rank.is_some_and(|own| rank.preference < own.preference),
+            None => false,
+        };
         let is_useful = |rank: &Rank| {
-            has_fast_quorum || self.must_transfer(context) || context.view.has_read_fault && !rank.is_slow
+            has_fast_quorum || self.must_transfer(context) || relieves_reads(rank) && !rank.is_slow
         };
         let better = ranked.into_iter().take_while(|(_, voter)| voter.id != self.header.replica_id);
         let membership = &self.header.membership;

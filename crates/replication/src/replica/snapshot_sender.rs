@@ -95,7 +95,10 @@ impl SnapshotSender {
         let has_room = self.unacknowledged_chunks.len() + READ_CHUNK_COUNT <= WINDOW_CHUNK_COUNT;
         let Some(mut export) = self.export.take_if(|_| has_room) else { return };
         let (snapshot_id, chunk_bytes) = (self.offer.snapshot_id, context.settings.snapshot_chunk_bytes);
+        let started_at = Arc::new(context.now.monotonic);
+        context.snapshot_read_times.push(started_at.clone());
         let job: ReplicaJob = Box::new(move |_| {
+            let _started_at = started_at;
             spans.map_or(Ok(()), |spans| export.select_spans(spans))?;
             let chunks = export.read_chunks(chunk_bytes, READ_CHUNK_COUNT)?;
             let remainder = export.estimate_remaining_bytes().map(|size_bytes| (export, size_bytes));

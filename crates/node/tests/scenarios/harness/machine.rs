@@ -28,6 +28,8 @@ pub struct Conditions {
     pub worker_loads: Vec<f64>,
     pub sync_latency: Duration,
     pub read_latency: Duration,
+    /// Whether the scheduler takes `read_latency` for that of the device.
+    pub are_reads_from_device: bool,
     pub background_latency: Duration,
     pub wall_offset_ms: i64,
 }
@@ -92,6 +94,7 @@ impl Machine {
             worker_loads: Vec::new(),
             sync_latency: STEP,
             read_latency: STEP,
+            are_reads_from_device: false,
             background_latency: STEP,
             wall_offset_ms: 0,
         };
@@ -269,6 +272,10 @@ impl Machine {
         member.receive_packets(now, packets);
         member.run_liveness(now, time, network)?;
         member.run_log(now.monotonic, time, &self.conditions)?;
+        if self.conditions.are_reads_from_device && member.jobs.iter().any(|(_, _, job)| job.is_foreground())
+        {
+            member.scheduler.record_read(now.monotonic, self.conditions.read_latency);
+        }
         member.run_jobs(time, &self.conditions);
         if self.conditions.are_workers_paused {
             return Ok(());

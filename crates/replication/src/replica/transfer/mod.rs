@@ -149,7 +149,7 @@ impl Replica {
         let is_stable = peer.is_some_and(|peer| {
             // When all disks become slow at once, the target's latency shows it before its flag does.
             let is_target_suitable = match context.view.disk.is_slow {
-                true => context.view.has_read_fault || peer.disk.sync_latency <= CONGESTED_SYNC_LATENCY,
+                true => context.view.read_fault.is_some() || peer.disk.sync_latency <= CONGESTED_SYNC_LATENCY,
                 false => !peer.disk.is_repairing && now >= context.congested_until,
             };
             // With a voter down, a transfer that times out is followed by an election over the same queue.
