@@ -126,15 +126,22 @@ fn report_traffic_in_the_placement_status_and_the_metrics() {
     let cluster = get_shared_cluster();
     let client = cluster.connect_http(0);
     let bucket = client.create_bucket();
-    wait_until(|| {
+    let delete_keys = || {
         for number in 0..50 {
             client.call_operation("delete_object", json!({"bucket": bucket, "key": number.to_string()}));
         }
+    };
+    wait_until(|| {
+        delete_keys();
         let traffic = client.call_operation("get_placement", json!({})).check_success()?["traffic"].take();
         let has_writes = traffic["write_rate"].as_u64() > Some(0) && traffic["write_p99_us"].is_u64();
         if has_writes { Ok(()) } else { Err(traffic.to_string()) }
     });
-    wait_for_metric(&cluster, "zonemeta_write_seconds_count", |count| count > 0.0);
+    wait_for_metric(&cluster, "zonemeta_write_seconds_count", |count| {
+        // A node that has started late gets its leaders only after some seconds.
+        delete_keys();
+        count > 0.0
+    });
 }
 
 #[test]
