@@ -28,3 +28,7 @@ so the same merge was planned again. An empty partition now gets a run of the ou
 
 **Tests.** `merge_the_runs_of_many_small_partitions_with_few_merges` had a write pressure of 0.85 without the fix, and
 `bound_the_partitions_that_snapshots_add_while_tier_merges_are_due` had 1,599 partitions.
+
+**Rerun.** A copy of the check that splits eight times as often, with `--faults empty_disk --duration-s 100` on busy cores, had both violations again without the fix, at 2,745 partitions
+and 74 runs. With the fix it had none, and ended with 1,112 shards; no sample exceeded 523 partitions or 24 runs. In the unchanged round on 3 nodes, on cores of its own, the replacement
+ended, and the rebuilds took 14 to 27 s.
