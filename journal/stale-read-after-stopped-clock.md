@@ -48,6 +48,20 @@ workloads at a time on separate cores. The host starved the first run of `a15339
 | `congestion.toml` | Success | 100% | 98.6 to 98.7% | **Missed: 99%** |
 | | Lookup p50; write p50 | 5; 27 ms | 222 to 225; 224 to 227 ms | |
 
+Near capacity the cost is higher. These are three alternating runs each of `zone-loss.toml --seed 970 --sample-keys 16`, alone on the machine:
+
+| Operations/s per core | Commit | Worst write p99 | Worst lookup p99 | Lowest success in a window |
+|---|---|---|---|---|
+| 33,000 | `a15339d` | 29, 32 and 52 ms | 20 to 29 ms | 100% |
+| | `8692df4` | 35, 42 and 86 ms | 32 to 81 ms | 98.7 to 100% |
+| 40,000 | `a15339d` | 34, 37 and 40 ms | 21 to 23 ms | 99.98 to 100% |
+| | `f6efe23` | 64, 114 and 424 ms | 60 to 219 ms | 98.0 to 99.95% |
+| 40,000, on a host that withheld up to 248 processor seconds per run | `d390605`, this fix alone | 60, 66 and 113 ms | 47 to 94 ms | 99.4 to 100% |
+| | `d17ab71` | 45 and 78 ms; over 1% failed in the third | From 41 ms | 96.3 to 99.98% |
+
+The processor time per operation is the same, 17 µs at 40,000. The last two rows were meant to tell this fix's share from that of the later ones, but the host's noise
+hides the difference. The later commit transferred 14 to 17 leaders per run against 3 to 7, which was not investigated.
+
 ## Why congestion costs more
 
 The first guess was that the client's window took the round for a queue. It does not: it subtracts the node's service time. A packet
