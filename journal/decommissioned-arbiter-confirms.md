@@ -23,3 +23,5 @@ The simulator's operator now waives a switched-off node that a status names and 
 
 **Tests.** `rule_14_trusts_no_suspension_whose_arbiter_was_decommissioned_or_waived` and `resume_link_whose_only_arbiter_was_decommissioned_only_after_waiver` fail without the fix.
 On real processes, the link now waits, and the status names the arbiters.
+
+**Still open.** `known_issue_block_link_whose_only_arbiter_was_decommissioned` shows what remains, and is expected to fail.

@@ -19,3 +19,5 @@ so the client rejects the new ones by the version in the node's handshake. After
 
 **Tests.** `ignore_delayed_waiver_in_next_outage` replays the recorded bytes of the command, and failed before. `reject_waiver_of_earlier_outage` also covers
 the receiver's restart, and `send_unconditional_waiver_only_to_node_of_version_5` the old release.
+
+**Still open.** `known_issue_apply_delayed_unconditional_waiver_to_later_outage` shows what remains, and is expected to fail.

@@ -22,3 +22,5 @@ A client that keeps opening new stalled connections can still keep the budget fu
 **Tests.** `admit_other_callers_while_some_open_all_the_connections_that_they_can`, `keep_a_slow_connection_that_reads_while_the_budgets_are_short`, and
 `admit_large_reads_after_closing_the_connections_that_stall`. The last replaces an expected failure that demanded the admission at the instant of the stall, when a stalled
 connection cannot be told from one that reads. `refuse_only_large_reads_at_the_limits` requires the refusal at that instant.
+
+**Still open.** `known_issue_refuse_large_reads_while_a_client_keeps_opening_stalled_connections` shows what remains, and is expected to fail.

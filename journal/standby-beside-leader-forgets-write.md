@@ -15,3 +15,5 @@ and a leader on b's own node is neither.
 **Cost.** A standby that restarts on the target of the second voter's rebuild waits for that voter, as in 0.2.0. With two nodes per zone, that is the standby in the failed voter's zone, from the start of the rebuild.
 
 **Test.** `keep_write_that_leader_committed_with_rolled_back_standby_on_its_own_node`.
+
+**Still open.** `known_issue_wait_when_standby_restarts_on_target_of_rebuild` shows what remains, and is expected to fail.

@@ -356,6 +356,32 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "new stalled connections keep the budget full")]
+    async fn known_issue_refuse_large_reads_while_a_client_keeps_opening_stalled_connections() {
+        const READ_COUNT: usize = 100;
+        const INTERVAL: Duration = Duration::from_millis(70);
+        let budget = &*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES)));
+        let mut admitted_count = 0;
+        for _ in 0..READ_COUNT {
+            for connection in [(); 2].map(|()| build_connection()) {
+                if let Ok(response) = admit_bytes(budget, &connection, MAX_CONNECTION_UNSENT_BYTES, true) {
+                    tokio::spawn(async move {
+                        connection.wait_for_send_timeout(|| budget.is_short(), || 0).await;
+                        drop(response);
+                    });
+                }
+                tokio::time::sleep(INTERVAL).await;
+            }
+            let result = admit_bytes(budget, &build_connection(), MAX_SMALL_RESPONSE_BYTES + 1, true);
+            admitted_count += usize::from(result.is_ok());
+        }
+        assert!(
+            admitted_count >= READ_COUNT / 2,
+            "new stalled connections keep the budget full: {admitted_count} of {READ_COUNT} reads were admitted"
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn keep_a_slow_connection_that_reads_while_the_budgets_are_short() {
         let (budget, connection) =
             (&*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES))), build_connection());

@@ -76,3 +76,29 @@ impl ReadProgress {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether the state leaves `Fast` within a minute, with sequential readers and five reads per second.
+    fn detect_rate_limit(reader_count: u32) -> bool {
+        const READ_INTERVAL: Duration = Duration::from_millis(200);
+        let (mut progress, start) = (ReadProgress::default(), MonotonicTime::default());
+        (0..reader_count).for_each(|_| progress.start_job(start));
+        (1..=300).any(|read_count| {
+            let now = start + read_count * READ_INTERVAL;
+            progress.exclude_pause(now);
+            progress.finish_job(now, read_count.min(reader_count) * READ_INTERVAL);
+            progress.start_job(now);
+            progress.get_state(now, None) != ReadState::Fast
+        })
+    }
+
+    #[test]
+    #[should_panic(expected = "reads that take 2 s count as fast")]
+    fn known_issue_count_rate_limited_disk_as_fast_under_few_readers() {
+        assert!(detect_rate_limit(40));
+        assert!(detect_rate_limit(10), "reads that take 2 s count as fast");
+    }
+}

@@ -138,9 +138,8 @@ fn rule_14_trusts_no_suspension_whose_arbiter_was_decommissioned_or_waived() {
     }
 }
 
-/// A decommissioned node may still run, and nothing could keep it from confirming the suspension.
-#[test]
-fn resume_link_whose_only_arbiter_was_decommissioned_only_after_waiver() {
+/// Returns the node that has suspended a link, its stopped peer, and the arbiter.
+fn decommission_only_arbiter() -> (Cluster, [NodeId; 3]) {
     let (mut cluster, _) = Cluster::start();
     let [third, survivor, peer] = NODE_IDS;
     let arbiter = cluster.add_node(third);
@@ -150,6 +149,13 @@ fn resume_link_whose_only_arbiter_was_decommissioned_only_after_waiver() {
     cluster.network.remove_rule(rule);
     cluster.network.cut_link(survivor, arbiter);
     remove_node_from_map(&mut cluster, survivor, arbiter);
+    (cluster, [survivor, peer, arbiter])
+}
+
+/// A decommissioned node may still run, and nothing could keep it from confirming the suspension.
+#[test]
+fn resume_link_whose_only_arbiter_was_decommissioned_only_after_waiver() {
+    let (mut cluster, [survivor, peer, arbiter]) = decommission_only_arbiter();
     let start = cluster.time;
     cluster[peer].power_on();
     cluster.run_for(5 * SECOND);
@@ -158,4 +164,15 @@ fn resume_link_whose_only_arbiter_was_decommissioned_only_after_waiver() {
     assert_eq!(cluster.find_replica(survivor, SHARD).unwrap().awaited_nodes, [arbiter]);
     waive_node(&mut cluster, survivor, arbiter);
     cluster.wait_until("the peer is ready", |cluster| cluster.is_ready(peer));
+}
+
+#[test]
+#[should_panic(expected = "the link waited for a waiver")]
+fn known_issue_block_link_whose_only_arbiter_was_decommissioned() {
+    let (mut cluster, [survivor, peer, _]) = decommission_only_arbiter();
+    let start = cluster.time;
+    cluster[peer].power_on();
+    cluster.run_for(10 * SECOND);
+    let is_shard_message = |h: &Header| (h.from, h.to) == (survivor, peer) && h.shard_id.is_some();
+    assert!(!cluster.list_packets(start, is_shard_message).is_empty(), "the link waited for a waiver");
 }
