@@ -7,9 +7,9 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zonemeta_liveness::{
     DRIFT_MARGIN, DiskHistory, Heartbeat, Liveness, MAX_PEER_COUNT, PEER_RETENTION, PeerView,
-    SUPPORT_DURATION, WorkerReport,
+    SUPPORT_DURATION, Suspensions, WorkerReport,
 };
-use zonemeta_protocol::{ClusterId, DiskId, MonotonicTime, NodeId, Now};
+use zonemeta_protocol::{ClusterId, ClusterMap, DiskId, MonotonicTime, NodeId, NodeInfo, Now, VERSION_6};
 
 const HOLDER: usize = 0;
 const GRANTOR: usize = 1;
@@ -310,6 +310,29 @@ fn keep_peer_while_either_node_needs_it_and_reuse_no_epoch_after_dropping_it() {
     pair.nodes[HOLDER].needed_peers = needed_peers;
     pair.run_connected(1000);
     assert!(pair.find_held_epoch().is_some() && pair.find_held_epoch() != epoch);
+}
+
+/// journal/needless-suspension-blocks-standbys.md has the cause.
+#[test]
+#[should_panic(expected = "the holder seeks arbiters against a healthy peer")]
+fn known_issue_suspend_no_link_to_unneeded_peer_whose_retention_expires_first() {
+    let describe_node = |id| NodeInfo { id: NodeId(id), zone: format!("zone-{id}"), address: String::new() };
+    let map = ClusterMap { nodes: [1, 2, 3].map(describe_node).into(), ..ClusterMap::default() };
+    let mut suspensions = Suspensions::new(get_node_id(HOLDER), 1, 1, Default::default());
+    let mut pair = Pair::start();
+    pair.nodes[GRANTOR].needed_peers.clear();
+    // The grantor misses the last 3 s of the holder's need.
+    pair.run_for(3000, |heartbeat| (heartbeat.to == get_node_id(HOLDER)).then_some(1));
+    pair.nodes[HOLDER].needed_peers.clear();
+    pair.run_connected(PEER_RETENTION.as_millis() as u64 / 2);
+    for _ in 0..50 {
+        pair.run_connected(100);
+        let holder = &pair.nodes[HOLDER];
+        let now = holder.read_clocks(pair.time_ms).monotonic;
+        suspensions.update_links(now, &holder.liveness.get_view(), &map, VERSION_6);
+    }
+    assert!(pair.nodes[GRANTOR].liveness.get_view().peers.is_empty());
+    assert!(suspensions.take_messages().is_empty(), "the holder seeks arbiters against a healthy peer");
 }
 
 #[test]

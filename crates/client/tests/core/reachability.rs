@@ -192,3 +192,34 @@ fn leave_cycle_between_follower_and_former_leader() {
     let error = run_operation(&mut harness, build_get(), &map, answer_get).unwrap_err();
     assert_eq!(error.code, ErrorCode::NoSuchKey, "{error}");
 }
+
+/// Node 1 is down, and the other members name no leader after `hold_ms`. Each call has one attempt, like a load report.
+fn is_map_refreshed_by_single_attempts(hold_ms: u64) -> bool {
+    let mut harness = Harness::new();
+    harness.silent_nodes.insert(1);
+    run_operation(&mut harness, build_slot_read(0), &build_map(), |_, _| Some(Ok(Reply::Record(None))))
+        .unwrap();
+    for _ in 0..30 {
+        harness.submit_with_options(build_slot_read(0), Options { max_attempts: 1, ..Options::default() });
+        while let Some(sent) = harness.wait_for_request() {
+            match sent.request.body {
+                RequestBody::GetMap { .. } | RequestBody::GetShards { .. } => return true,
+                _ if sent.node == 1 => {}
+                _ => {
+                    harness.advance_time(hold_ms);
+                    harness.answer(&sent, Err(Rejection::NotLeader { leader: None }));
+                }
+            }
+        }
+        harness.results.clear();
+    }
+    false
+}
+
+/// journal/single-attempts-keep-stale-map.md has the cause.
+#[test]
+#[should_panic(expected = "the client keeps its stale map")]
+fn known_issue_refresh_map_when_each_single_attempt_ends_within_two_hops() {
+    assert!(is_map_refreshed_by_single_attempts(0));
+    assert!(is_map_refreshed_by_single_attempts(450), "the client keeps its stale map");
+}
