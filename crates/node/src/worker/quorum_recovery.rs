@@ -86,6 +86,14 @@ impl Worker {
         let message = format!("shard_id is {}; this node {problem}", descriptor.id);
         let refusal = Ok(Err(Rejection::InvalidArgument(message)));
         let Some(machine_state) = Replica::find_old_rows(context, local, order) else { return refusal };
+        // Abandoned data may have the last rows, and the restart would end the rebuild, which removes that data.
+        if order.is_empty {
+            let paths = self.node.disk.list_abandoned_directories();
+            if !paths.as_ref().is_ok_and(Vec::is_empty) {
+                tracing::warn!(?paths, "refusing to restart a shard empty until the abandoned data is moved");
+                return refusal;
+            }
+        }
         let Some(other_voters) = &order.other_voters else { return Ok(Ok(Reply::Done)) };
         if let Err(reason) = Replica::check_recovery_zones(context, descriptor, other_voters) {
             return Ok(Err(Rejection::InvalidArgument(reason)));

@@ -2,7 +2,7 @@
 
 use zonemeta_liveness::PEER_RETENTION;
 use zonemeta_node::NodeSettings;
-use zonemeta_protocol::{Directives, NodeId, ShardChange};
+use zonemeta_protocol::{Directives, NodeId, OldRowsOrder, Rejection, Reply, RequestBody, ShardChange};
 use zonemeta_replication::row_keys;
 use zonemeta_storage::FileSystem;
 
@@ -46,6 +46,23 @@ fn keep_abandoned_data_until_replicas_of_confirmed_map_are_rebuilt() {
     finish_rebuild(&mut cluster, added);
     cluster
         .wait_until("the abandoned data is removed", |cluster| count_disk_directories(cluster, added) == 1);
+}
+
+#[test]
+fn refuse_empty_restart_until_abandoned_data_is_moved_away() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    cluster.put_value(SHARD, "key", 1);
+    let descriptor = cluster.read_descriptor(SHARD);
+    cluster.network.hold_messages(SHARD, Kind::SnapshotOffer);
+    let disk = cluster[third].get_node().unwrap().disk.clone();
+    disk.abandon().unwrap();
+    cluster[third].cycle_power();
+    assert_unready(&mut cluster, third);
+    let order = Box::new(OldRowsOrder { descriptor, other_voters: None, is_empty: true });
+    let reply = cluster.call_worker(third, RequestBody::RecoverOldRows(order.clone()));
+    assert!(matches!(reply, Err(Rejection::InvalidArgument(_))), "reply is {reply:?}");
+    cluster[third].disk.fs.remove_directory(&disk.get_disk_directory()).unwrap();
+    assert_eq!(cluster.call_worker(third, RequestBody::RecoverOldRows(order)), Ok(Reply::Done));
 }
 
 /// The third node abandons its disk, and receives no chunk of `SHARD`.
