@@ -93,23 +93,27 @@ impl World {
         Err(format!("no service without zone {lost_zone}: {}", self.describe_unhealthy_state()))
     }
 
-    /// A link waits for the revocation of a decommissioned arbiter, also while every shard serves. A node that has missed
-    /// the decommission may wait for other reasons, and gets a waiver only while a shard is unavailable.
+    /// A link waits for the revocation of a decommissioned arbiter, also while every shard serves. Any other wait for a
+    /// retired node, such as that of a node that has missed the decommission, gets a waiver only while a shard is unavailable.
     pub fn waive_retired_nodes(&mut self, replicas: &Replicas) {
         if self.get_time() < self.faults_end_time {
             return;
         }
         let is_unavailable =
             self.get_time() >= self.faults_end_time.max(self.invariants.available_at) + FAILOVER_TIMEOUT / 2;
-        let is_removed = |observer_id, id| {
+        let is_removed_arbiter = |observer_id, id| {
             let observer = self.machines[get_node_index(observer_id)].get_member();
-            observer.is_some_and(|member| member.map.get_map().find_node(id).is_none())
+            observer.is_some_and(|member| {
+                let mut arbiters =
+                    member.workers.iter().flat_map(|thread| thread.worker.iter_awaited_arbiters());
+                member.map.get_map().find_node(id).is_none() && arbiters.any(|arbiter| arbiter == id)
+            })
         };
         let mut awaited = replicas
             .values()
             .flatten()
             .flat_map(|(observer_id, status)| status.awaited_nodes.iter().map(|&id| (*observer_id, id)))
-            .filter(|&(observer_id, id)| is_unavailable || is_removed(observer_id, id))
+            .filter(|&(observer_id, id)| is_unavailable || is_removed_arbiter(observer_id, id))
             .map(|(_, id)| get_node_index(id));
         if let Some(node) = awaited.find(|&node| self.machines[node].conditions.is_switched_off) {
             self.activity.add_count("waivers_of_retired_nodes", 1);

@@ -142,12 +142,18 @@ impl Worker {
         Ok(Reply::Done)
     }
 
+    /// Iterates over the arbiters whose revocation a link of this node waits for.
+    pub fn iter_awaited_arbiters(&self) -> impl Iterator<Item = NodeId> {
+        self.context.rollback.suspensions.links.iter().flat_map(|link| &link.awaited_arbiters).copied()
+    }
+
     /// Returns a status for each replica that the map gives this worker and that does not exist yet, while a link waits
     /// for arbiters that are down. No other status names those.
     pub(super) fn list_waiting_replicas(&self) -> Vec<ReplicaStatus> {
-        let arbiters = self.context.rollback.suspensions.links.iter().flat_map(|link| &link.awaited_arbiters);
-        let awaited_nodes: BTreeSet<NodeId> =
-            arbiters.copied().filter(|&id| self.context.view.find_live_peer(id).is_none()).collect();
+        let awaited_nodes: BTreeSet<NodeId> = self
+            .iter_awaited_arbiters()
+            .filter(|&id| self.context.view.find_live_peer(id).is_none())
+            .collect();
         let groups = self
             .iter_mapped_groups()
             .filter(|group| !awaited_nodes.is_empty() && !self.shards.contains_key(&group.id));

@@ -53,16 +53,11 @@ fn elect_no_incoming_voter_by_a_vote_that_a_standby_has_forgotten() {
     let incoming = cluster.add_node(follower);
     cluster.put_values(SHARD, 30, 2);
     // The absent voter votes, but never catches up, so the standbys stay.
-    cluster.run_for(SECOND);
-    cluster[absent].power_on();
-    cluster.wait_until("the absent voter has the log", |cluster| {
-        let [absent, leader] = [absent, leader].map(|id| Some(inspect_replica(cluster, id)?.last_entry));
-        absent == leader
-    });
     cluster.network.hold_packets(move |header| {
-        header.has_endpoint(absent) && [Kind::Append, Kind::AppendResponse].contains(&header.kind)
+        header.to == absent && [Kind::Append, Kind::SnapshotOffer, Kind::Tail].contains(&header.kind)
     });
-    cluster.run_for(SECOND);
+    cluster[absent].power_on();
+    cluster.run_for(3 * SECOND);
 
     // Only the incoming voter learns that the joint configuration is committed. The leader forgets it.
     start_move(&mut cluster, SHARD, follower, incoming);

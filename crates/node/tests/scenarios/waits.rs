@@ -148,12 +148,25 @@ fn known_issue_wait_for_zone_that_failed_last() {
     assert_no_wait(&mut cluster);
 }
 
-/// Returns once the leader has committed on the standbys for 6 s.
-fn start_with_single_voter() -> Outage {
+fn start_second_failure() -> Outage {
     let mut outage = start_with_standbys(|settings| {
         (settings.worker_count, settings.replication.standby_delay) = (1, 12 * SECOND)
     });
     outage.cluster[outage.follower].power_off();
+    outage
+}
+
+/// Returns directly after a write, once the leader has been the only live voter for 6 s.
+fn start_with_single_voter() -> Outage {
+    let mut outage = start_second_failure();
+    outage.cluster.run_for(6 * SECOND);
+    outage.cluster.put_values(SHARD, 5, 2);
+    outage
+}
+
+/// Returns once the leader has committed on the standbys for 6 s.
+fn start_with_restartable_standbys() -> Outage {
+    let mut outage = start_second_failure();
     outage.cluster.put_values(SHARD, 5, 2);
     outage.cluster.run_for(6 * SECOND);
     outage
@@ -197,7 +210,7 @@ fn serve_after_only_live_voter_restarts() {
 
 #[test]
 fn serve_after_needed_standbys_restart() {
-    let Outage { mut cluster, leader, standbys, .. } = start_with_single_voter();
+    let Outage { mut cluster, leader, standbys, .. } = start_with_restartable_standbys();
     for (value, node_ids) in (3..).zip([&standbys[..1], &standbys[1..], &[leader, standbys[0], standbys[1]]])
     {
         node_ids.iter().for_each(|&node_id| cluster[node_id].cycle_power());
@@ -211,7 +224,7 @@ fn serve_after_needed_standbys_restart() {
 #[test]
 fn rule_14_trusts_no_revoked_suspension_of_standby() {
     let Outage { mut cluster, leader, follower, absent, standbys: [first, second] } =
-        start_with_single_voter();
+        start_with_restartable_standbys();
     cluster.network.hold_packets(move |header| {
         let [from, to] = [header.from, header.to].map(|node_id| [leader, first].contains(&node_id));
         from != to && header.kind != Kind::Arbitration
