@@ -7,7 +7,7 @@ use std::sync::MutexGuard;
 use zonemeta_liveness::{
     ArbitrationMessage, KEEPALIVE_INTERVAL, StoredSuspensions, SuspensionKey, Suspensions,
 };
-use zonemeta_protocol::{NodeId, Rejection, ReplicaStatus, Reply, ShardDescriptor, ShardId};
+use zonemeta_protocol::{MonotonicTime, NodeId, Rejection, ReplicaStatus, Reply, ShardDescriptor, ShardId};
 use zonemeta_replication::LogRecord;
 
 use super::{NodeContext, Worker};
@@ -33,6 +33,11 @@ impl NodeContext {
     fn lock_contact_counts(&self) -> MutexGuard<'_, BTreeMap<NodeId, u64>> {
         self.contact_counts.lock().expect("a panic aborts the process")
     }
+
+    fn record_contact(&self, suspensions: &mut Suspensions, now: MonotonicTime, node_id: NodeId, nonce: u64) {
+        suspensions.record_contact(now, node_id, nonce);
+        *self.lock_contact_counts().entry(node_id).or_default() += 1;
+    }
 }
 
 impl Worker {
@@ -41,8 +46,7 @@ impl Worker {
         let now = self.context.now.monotonic;
         let mut suspensions = self.node.lock_suspensions();
         for (id, sender) in self.senders.iter().filter(|(id, _)| !self.context.view.is_peer_down(now, *id)) {
-            suspensions.record_contact(now, *id, sender.incarnation.nonce);
-            *self.node.lock_contact_counts().entry(*id).or_default() += 1;
+            self.node.record_contact(&mut suspensions, now, *id, sender.incarnation.nonce);
         }
         let log = &mut self.suspension_log;
         if log.coverage_write_number <= log.synced_write_number {
@@ -109,7 +113,13 @@ impl Worker {
         if message.is_confirmation() && !self.require_fence_answer(from) {
             return;
         }
-        self.node.lock_suspensions().handle_message(self.context.now.monotonic, from, message);
+        let (now, mut suspensions) = (self.context.now.monotonic, self.node.lock_suspensions());
+        // A node that is no peer sends no replication frame that would end its waiver. Only a peer's nonce is compared.
+        if self.context.view.find_peer(from).is_none() {
+            self.node.record_contact(&mut suspensions, now, from, 0);
+        }
+        suspensions.handle_message(now, from, message);
+        drop(suspensions);
         self.update_suspensions();
     }
 

@@ -286,3 +286,34 @@ fn keep_foreign_files_in_data_directory() {
     assert_eq!(cluster[third].exit_error, None);
     paths.iter().for_each(|path| assert_eq!(cluster[third].disk.fs.read_file(path).unwrap(), b"kept"));
 }
+
+/// The arbiter shares no shard with the survivor, so it sends only arbitration messages.
+#[test]
+fn end_waiver_of_arbiter_that_has_answered_since() {
+    let (mut cluster, _) = Cluster::start();
+    let [third, survivor, peer] = NODE_IDS;
+    let arbiter = cluster.add_node(third);
+    cluster[arbiter].power_off();
+    cluster.run_for(SECOND);
+    let reply = cluster.call_worker(survivor, RequestBody::GetOutageId { node_id: arbiter });
+    let Ok(Reply::OutageId(outage_id)) = reply else { panic!("{reply:?}") };
+    let waiver = RequestBody::WaiveOutage { node_id: arbiter, outage_id };
+    assert_eq!(cluster.call_worker(survivor, waiver.clone()), Ok(Reply::Done));
+    cluster[arbiter].power_on();
+    cluster.wait_until("the arbiter is ready", |cluster| cluster.is_ready(arbiter));
+
+    let rule = cluster.network.hold_packets(move |h| h.from == third && h.kind == Kind::Arbitration);
+    cluster[peer].power_off();
+    cluster.run_for(5 * SECOND);
+    cluster.network.remove_rule(rule);
+    cluster.network.cut_link(survivor, arbiter);
+    let start = cluster.time;
+    cluster[peer].power_on();
+    cluster.run_for(5 * SECOND);
+    let is_shard_message = |h: &Header| (h.from, h.to) == (survivor, peer) && h.shard_id.is_some();
+    assert_eq!(cluster.list_packets(start, is_shard_message).len(), 0);
+    let result = cluster.call_worker(survivor, waiver);
+    assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "{result:?}");
+    cluster.network.remove_all_rules();
+    cluster.wait_until("the peer is ready", |cluster| cluster.is_ready(peer));
+}
