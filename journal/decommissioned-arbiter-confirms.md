@@ -25,3 +25,5 @@ The simulator's operator now waives a switched-off node that a status names and 
 On real processes, the link now waits, and the status names the arbiters.
 
 **Still open.** `known_issue_block_link_whose_only_arbiter_was_decommissioned` shows what remains, and is expected to fail.
+The script of [returning-node-never-reports](returning-node-never-reports.md) now meets this wait: it replaces both peers of a stopped node. That node serves requests on its return,
+but is ready only after `admin waive` of the two. A decommission could end only once the node is no longer a needed arbiter; that has not been tried.
