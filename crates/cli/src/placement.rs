@@ -5,12 +5,12 @@ use std::fmt::Write;
 use std::time::Duration;
 
 use anyhow::Result;
-use zonemeta_protocol::{Blocker, ErrorCode, NodeMode, Output, PlacementStatus};
+use zonemeta_protocol::{Blocker, ErrorCode, NodeMode, Output, PlacementStatus, VERSION_6};
 
 use crate::objects::ObjectName;
 use crate::output::{escape_value, format_table_with_header, print_json, print_line, print_notice};
 use crate::session::Session;
-use crate::status::format_shard_id;
+use crate::status::{format_node_ids, format_shard_id};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The planner runs about once a second, so one status without work does not show that it has finished.
@@ -28,7 +28,32 @@ pub async fn print_plan(session: &Session, arguments: &PlanArguments) -> Result<
         true => wait_until_idle(session).await?,
         false => session.client.get_placement(None).await?,
     };
-    print_placement(session, &status)
+    print_placement(session, &status)?;
+    describe_arbiter_needs(session, &status).await?.iter().for_each(print_notice);
+    Ok(())
+}
+
+/// Returns a line for each node whose decommission waits because it is an arbiter.
+async fn describe_arbiter_needs(session: &Session, status: &PlacementStatus) -> Result<Vec<String>> {
+    let has_empty_node =
+        status.nodes.iter().any(|node| node.mode == NodeMode::Decommissioning && node.replica_count == 0);
+    if status.cluster_version < VERSION_6 || !has_empty_node {
+        return Ok(Vec::new());
+    }
+    let needs = match session.client.list_arbiter_needs().await {
+        Err(error) if error.code == ErrorCode::RetryLater => Vec::new(),
+        result => result?,
+    };
+    let mut node_ids = BTreeMap::<_, Vec<_>>::new();
+    needs.into_iter().for_each(|need| node_ids.entry(need.arbiter_id).or_default().push(need.node_id));
+    let format_line = |(arbiter_id, node_ids): (_, Vec<_>)| {
+        format!(
+            "Node {arbiter_id} is an arbiter of suspended links of node {}, and remains until it is replaced; \
+             if this lasts, restart or reconnect the nodes that are down",
+            format_node_ids(&node_ids)
+        )
+    };
+    Ok(node_ids.into_iter().map(format_line).collect())
 }
 
 pub async fn split_shard(session: &Session, name: ObjectName) -> Result<()> {
@@ -66,7 +91,7 @@ pub async fn wait_for_placement(
                 if complete_count == required_count {
                     return Ok(status);
                 }
-                description
+                [vec![description], describe_arbiter_needs(session, &status).await?].concat().join("\n")
             }
             Err(error) if error.code == ErrorCode::RetryLater => "waiting for the controller".to_owned(),
             Err(error) => return Err(error.into()),

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
 use zonemeta_protocol::{
-    BucketOptions, BucketSummary, ClusterChange, ClusterStatus, DeleteObject, Error, ErrorCode, ListObjects,
-    Operation, Outcome, Output, Page, PlacementRequest, PlacementResponse, PlacementStatus, PutObject,
-    Record, RequestId, ShardId, ShardVerification, VERSION_6, Written, build_uuid,
+    ArbiterNeed, BucketOptions, BucketSummary, ClusterChange, ClusterStatus, DeleteObject, Error, ErrorCode,
+    ListObjects, Operation, Outcome, Output, Page, PlacementRequest, PlacementResponse, PlacementStatus,
+    PutObject, Record, RequestId, ShardId, ShardVerification, VERSION_6, Written, build_uuid,
 };
 use zonemeta_transport::{read_clocks, read_monotonic_clock};
 
@@ -190,6 +190,17 @@ impl Client {
                 _ => build_protocol_error("Status"),
             };
             return Err(build_outcome_unknown(&cause, None));
+        }
+    }
+
+    /// Returns the decommissioning nodes that remain only as arbiters. Requires cluster version 6. Through a proxy of
+    /// 0.2.0, which cannot decode the request, the list is empty.
+    pub async fn list_arbiter_needs(&self) -> Result<Vec<ArbiterNeed>, Error> {
+        match self.fetch_placement_response(PlacementRequest::ListArbiterNeeds).await {
+            Ok(PlacementResponse::ArbiterNeeds(needs)) => Ok(needs),
+            Ok(_) => Err(build_protocol_error("ArbiterNeeds")),
+            Err(error) if error.code == ErrorCode::InvalidArgument => Ok(Vec::new()),
+            Err(error) => Err(error),
         }
     }
 

@@ -1,6 +1,7 @@
 //! The control state machine: node registry, shard map and bucket catalog.
 
 mod administration;
+mod arbiter_needs;
 mod cache;
 mod catalog;
 mod load_trend;

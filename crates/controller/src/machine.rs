@@ -9,12 +9,13 @@ use std::sync::Arc;
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_range};
 use zonemeta_protocol::{
     BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, ERA_SHIFT, Error,
-    MonotonicTime, NodeMode, Operation, PlacementRequest, PlacementResponse, PlacementStatus, PlannedChange,
-    Rejection, Reply, ShardId, ShardRequest, SigningKey, VERSION_6, codec,
+    MAX_NODE_COUNT, MonotonicTime, NodeMode, Operation, PlacementRequest, PlacementResponse, PlacementStatus,
+    PlannedChange, Rejection, Reply, ShardId, ShardRequest, SigningKey, VERSION_6, codec,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, ReplyId, StateMachine};
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
 
+use crate::arbiter_needs::ArbiterReports;
 use crate::catalog::Catalog;
 use crate::measurements::Measurements;
 use crate::pending_fences::PendingFences;
@@ -70,6 +71,7 @@ pub struct ControlMachine {
     /// The tokens of the latest [`PlacementRequest::ChangeClusterOnce`] requests, by the count that each has used.
     change_tokens: BTreeMap<u64, u64>,
     pub(crate) measurements: Measurements,
+    pub(crate) arbiter_reports: ArbiterReports,
     pub(crate) planning: Planning,
     pub(crate) reconciliation: ReconciliationProgress,
     resumptions: ResumptionSchedule,
@@ -106,6 +108,7 @@ impl ControlMachine {
             change_count: 0,
             change_tokens: BTreeMap::new(),
             measurements: Measurements::default(),
+            arbiter_reports: ArbiterReports::default(),
             planning: Planning::default(),
             reconciliation: ReconciliationProgress::default(),
             resumptions: ResumptionSchedule::default(),
@@ -188,6 +191,14 @@ impl ControlMachine {
             }
             PlacementRequest::SplitShard { bucket, key } => {
                 return Ok(Some(PlacementResponse::Split(self.request_split(now, &bucket, &key)?)));
+            }
+            PlacementRequest::ReportArbiters { node_id, arbiter_ids } => {
+                validate_range("the number of arbiter_ids", arbiter_ids.len(), 0, MAX_NODE_COUNT)?;
+                let decommissions = self.handle_arbiter_report(now, node_id, arbiter_ids);
+                return Ok(Some(PlacementResponse::Decommissions(decommissions)));
+            }
+            PlacementRequest::ListArbiterNeeds => {
+                return Ok(Some(PlacementResponse::ArbiterNeeds(self.list_arbiter_needs(now))));
             }
             PlacementRequest::Report(report) => {
                 return Ok(Some(PlacementResponse::Directives(self.handle_report(now, report)?)));

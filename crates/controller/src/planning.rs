@@ -26,7 +26,7 @@ const INDIVISIBLE_SHARD_TIME: Duration = Duration::from_secs(10);
 /// Writes may make it divisible, so the split is still tried at this interval.
 const INDIVISIBLE_SHARD_INTERVAL: Duration = Duration::from_secs(60);
 /// A decommissioned node stays registered for this long without a replica, so that a move to it that was
-/// directed earlier is reported first.
+/// directed earlier is reported first, and so is a suspension that has it as an arbiter.
 const REMOVAL_DELAY: Duration = Duration::from_secs(5);
 /// A cluster without requests or changes for this long is idle.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
@@ -55,7 +55,7 @@ pub(crate) struct Planning {
     /// The shards without a recent report, as of `planned_at`. It is 0 while a missing report means nothing yet.
     pub unreported_count: usize,
     /// Since when each decommissioning node has been without a replica.
-    empty_since: BTreeMap<NodeId, MonotonicTime>,
+    pub empty_since: BTreeMap<NodeId, MonotonicTime>,
 }
 
 impl Planning {
@@ -313,10 +313,14 @@ impl ControlMachine {
                 )
                 .for_each(|id| _ = empty_since.remove(&id));
         }
-        let removed = empty_since.extract_if(.., |_, &mut time| may_remove && now - time >= REMOVAL_DELAY);
+        self.planning.empty_since = empty_since;
+        let arbiter_ids =
+            BTreeSet::from_iter(self.list_arbiter_needs(now).iter().map(|need| need.arbiter_id));
+        let removed = self.planning.empty_since.extract_if(.., |id, &mut time| {
+            may_remove && now - time >= REMOVAL_DELAY && !arbiter_ids.contains(id)
+        });
         let changes = removed.map(|(id, _)| MapChange::RemovedNode(id)).collect();
         self.change_map(changes);
-        self.planning.empty_since = empty_since;
     }
 }
 

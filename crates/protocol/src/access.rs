@@ -124,14 +124,14 @@ impl ControlRequest {
             | ControlRequest::FinishDeletion { .. }
             | ControlRequest::PurgeBucket { .. } => Access::Administer,
             ControlRequest::Placement(request) => match **request {
-                PlacementRequest::GetStatus { change: None } | PlacementRequest::GetChangeCount => {
-                    Access::Read
-                }
+                PlacementRequest::GetStatus { change: None }
+                | PlacementRequest::GetChangeCount
+                | PlacementRequest::ListArbiterNeeds => Access::Read,
                 PlacementRequest::GetStatus { change: Some(_) } => Access::Inspect,
                 PlacementRequest::ChangeCluster(_)
                 | PlacementRequest::ChangeClusterOnce { .. }
                 | PlacementRequest::SplitShard { .. } => Access::Administer,
-                PlacementRequest::Report(_) => Access::Coordinate,
+                PlacementRequest::Report(_) | PlacementRequest::ReportArbiters { .. } => Access::Coordinate,
             },
         }
     }

@@ -26,6 +26,11 @@ pub enum PlacementRequest {
     /// and returns `Status` if a copy with the same random `token` has used `change_count`, `ChangeCount` if another
     /// request has, or else `ChangeExpired`. Requires [`crate::VERSION_6`].
     ChangeClusterOnce { change_count: u64, token: u64, change: ClusterChange },
+    /// Returns `Decommissions`. The suspended links of `node_id` need `arbiter_ids`, to confirm or to revoke. A node repeats
+    /// it every second while it has such links, or while a decommission is pending. Requires [`crate::VERSION_6`].
+    ReportArbiters { node_id: NodeId, arbiter_ids: Vec<NodeId> },
+    /// Returns `ArbiterNeeds`. Requires [`crate::VERSION_6`].
+    ListArbiterNeeds,
 }
 
 impl From<PlacementRequest> for ControlRequest {
@@ -49,6 +54,27 @@ pub enum PlacementResponse {
     ChangeCount(u64),
     /// The controller no longer knows which request has used the `change_count`. Since version 6.
     ChangeExpired,
+    /// Since version 6.
+    Decommissions(Decommissions),
+    /// Since version 6.
+    ArbiterNeeds(Vec<ArbiterNeed>),
+}
+
+/// What a node must know to choose its arbiters.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decommissions {
+    /// The controller's. The start of a decommission raises it.
+    pub map_version: u64,
+    pub is_any_pending: bool,
+    /// The decommissioning nodes that have no replica left.
+    pub leaving_ids: Vec<NodeId>,
+}
+
+/// `arbiter_id` stays registered, because a suspended link of `node_id` needs it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArbiterNeed {
+    pub arbiter_id: NodeId,
+    pub node_id: NodeId,
 }
 
 impl Reply {

@@ -282,6 +282,46 @@ fn remove_only_decommissioned_nodes_without_replicas() {
     );
 }
 
+/// Node 4 is decommissioned. Each second, node 2 reports it as an arbiter while `is_needed(time_s)` is `Some(true)`, and
+/// reports no arbiter while it is `Some(false)`. Returns the time of the removal.
+fn measure_arbiter_removal_s(is_arbiter_live: bool, is_needed: impl Fn(u32) -> Option<bool>) -> u32 {
+    let mut controller = Controller::new(3);
+    let (node_id, arbiter_id) = (NodeId(2), NodeId(4));
+    controller.fetch_status(build_addition(build_node(4, "0", "node4:7400")));
+    let change = ClusterChange::SetNodeMode { node_ids: vec![arbiter_id], mode: NodeMode::Decommissioning };
+    controller.fetch_status(PlacementRequest::ChangeCluster(change));
+    let groups: Vec<_> = build_map(3).iter_groups().cloned().collect();
+    for time_s in 1..100 {
+        controller.send_report(1, 1, &groups);
+        if is_arbiter_live {
+            controller.send_report(4, 100, &[]);
+        }
+        controller.run_ticks(1);
+        if controller.list_nodes().len() == 3 {
+            return time_s;
+        }
+        let Some(is_needed) = is_needed(time_s) else { continue };
+        let arbiter_ids = Vec::from_iter(is_needed.then_some(arbiter_id));
+        let result = controller.execute_placement(PlacementRequest::ReportArbiters { node_id, arbiter_ids });
+        let Ok(PlacementResponse::Decommissions(decommissions)) = result else { panic!("{result:?}") };
+        assert_eq!((decommissions.is_any_pending, decommissions.leaving_ids), (true, vec![arbiter_id]));
+        if is_arbiter_live {
+            let needs = Vec::from_iter(is_needed.then_some(ArbiterNeed { arbiter_id, node_id }));
+            let result = controller.execute_placement(PlacementRequest::ListArbiterNeeds);
+            assert_eq!(result, Ok(PlacementResponse::ArbiterNeeds(needs)));
+        }
+    }
+    panic!("node 4 is still registered");
+}
+
+#[test]
+fn remove_live_arbiter_only_once_no_running_node_needs_it() {
+    assert_eq!(measure_arbiter_removal_s(true, |_| Some(false)), 6);
+    assert_eq!(measure_arbiter_removal_s(true, |time_s| Some(time_s < 40)), 41);
+    assert_eq!(measure_arbiter_removal_s(true, |time_s| (time_s <= 20).then_some(true)), 30);
+    assert_eq!(measure_arbiter_removal_s(false, |_| Some(true)), 6);
+}
+
 #[test]
 fn count_down_time_from_the_last_report() {
     let mut controller = Controller::new(3);

@@ -29,6 +29,20 @@ pub(super) enum Phase {
     Resumed,
 }
 
+/// The nodes that can be arbiters.
+#[derive(Clone, Copy)]
+pub(super) struct Registry<'a> {
+    pub map: &'a ClusterMap,
+    /// The nodes that the controller removes as soon as they are no arbiters.
+    pub leaving_ids: &'a [NodeId],
+}
+
+impl Registry<'_> {
+    fn is_leaving(self, node_id: NodeId) -> bool {
+        self.leaving_ids.contains(&node_id) || self.map.find_node(node_id).is_none()
+    }
+}
+
 pub(super) struct Link {
     pub suspension: Suspension,
     pub phase: Phase,
@@ -88,7 +102,7 @@ impl Link {
         }
     }
 
-    fn iter_awaited_arbiters(&self) -> impl Iterator<Item = NodeId> {
+    pub fn iter_awaited_arbiters(&self) -> impl Iterator<Item = NodeId> {
         let arbiters = self.suspension.arbiters.iter().copied();
         arbiters.filter(|id| !self.revoked_arbiters.contains(id) && !self.waived_arbiters.contains(id))
     }
@@ -118,16 +132,16 @@ impl Link {
         &mut self,
         now: MonotonicTime,
         silence: Duration,
-        map: &ClusterMap,
+        registry: Registry<'_>,
         is_waived: impl Fn(NodeId) -> bool,
     ) {
-        let is_lost = |id| is_waived(id) || map.find_node(id).is_none();
+        let is_lost = |id| is_waived(id) || registry.map.find_node(id).is_none();
         let cannot_confirm = |&&id: &&NodeId| {
             self.verdicts.get(&id).map_or_else(|| is_lost(id), |&(verdict, _)| verdict != Verdict::Held)
         };
         match self.phase {
             Phase::Probing if now - self.created_at >= PROBE_DURATION && !self.verdicts.is_empty() => {
-                let arbiters = self.choose_arbiters(now, map);
+                let arbiters = self.choose_arbiters(now, registry);
                 if arbiters.len() > usize::from(silence < SINGLE_ARBITER_SILENCE_TIMEOUT) {
                     self.suspension.arbiters = arbiters;
                     (self.phase, self.send_at) = (Phase::Active, now);
@@ -152,12 +166,14 @@ impl Link {
         }
     }
 
-    pub fn has_better_arbiters(&self, now: MonotonicTime, map: &ClusterMap) -> bool {
+    pub fn has_better_arbiters(&self, now: MonotonicTime, registry: Registry<'_>) -> bool {
         if self.phase != Phase::Active || now < self.send_at {
             return false;
         }
-        let arbiters = self.choose_arbiters(now, map);
+        let arbiters = self.choose_arbiters(now, registry);
+        let is_dismissed = |id: &NodeId| registry.is_leaving(*id) && !arbiters.contains(id);
         (1..self.suspension.get_confirmation_quorum()).contains(&arbiters.len())
+            || !arbiters.is_empty() && self.suspension.arbiters.iter().any(is_dismissed)
             || arbiters.iter().any(|id| !self.suspension.arbiters.contains(id))
     }
 
@@ -166,9 +182,11 @@ impl Link {
         &self,
         now: MonotonicTime,
         map: &'a ClusterMap,
+        excluded_ids: &[NodeId],
     ) -> BTreeMap<&'a str, NodeId> {
         let is_responsive = |id: &&NodeId| {
-            self.verdicts.get(id).is_some_and(|&(_, received_at)| now - received_at < ARBITER_TIMEOUT)
+            !excluded_ids.contains(id)
+                && self.verdicts.get(id).is_some_and(|&(_, received_at)| now - received_at < ARBITER_TIMEOUT)
         };
         let mut node_ids = BTreeMap::new();
         for &node_id in self.suspension.arbiters.iter().chain(self.verdicts.keys()).filter(is_responsive) {
@@ -181,21 +199,23 @@ impl Link {
 
     /// Returns one responsive node per zone, or none at all with only one of the link's zones: the node then has no
     /// quorum that a suspension could serve. With both, it can have one with standbys.
-    fn choose_arbiters(&self, now: MonotonicTime, map: &ClusterMap) -> Vec<NodeId> {
+    /// Leaving nodes are chosen only if the others do not suffice.
+    fn choose_arbiters(&self, now: MonotonicTime, registry: Registry<'_>) -> Vec<NodeId> {
+        let Registry { map, leaving_ids } = registry;
         let find_zone = |node_id| map.find_node(node_id).map(|node| node.zone.as_str());
-        let arbiters = self.list_responsive_nodes(now, map);
         let link_zones = [self.suspension.key.node_id, self.suspension.key.peer_id].map(find_zone);
-        if arbiters.len() < 2 && arbiters.keys().all(|&zone| link_zones.contains(&Some(zone))) {
-            return Vec::new();
-        }
-        arbiters.into_values().collect()
+        let is_sufficient = |arbiters: &BTreeMap<&str, NodeId>| {
+            arbiters.len() >= 2 || arbiters.keys().any(|&zone| !link_zones.contains(&Some(zone)))
+        };
+        let mut choices = [leaving_ids, &[]].into_iter().map(|ids| self.list_responsive_nodes(now, map, ids));
+        choices.find(is_sufficient).unwrap_or_default().into_values().collect()
     }
 
     pub fn take_due_actions(
         &mut self,
         now: MonotonicTime,
         view: &LivenessView,
-        map: &ClusterMap,
+        Registry { map, leaving_ids }: Registry<'_>,
     ) -> Vec<(NodeId, Action)> {
         if now < self.send_at {
             return Vec::new();
@@ -215,7 +235,7 @@ impl Link {
         let unrevoked = arbiters.iter().filter(|id| !self.revoked_arbiters.contains(id));
         let mut actions: Vec<_> = unrevoked.map(|&id| (id, choose_action(id))).collect();
         if matches!(self.phase, Phase::Probing | Phase::Active) {
-            let responsive_nodes = self.list_responsive_nodes(now, map).into_values().collect();
+            let responsive_nodes = self.list_responsive_nodes(now, map, leaving_ids).into_values().collect();
             let candidates =
                 self.candidates.take_candidates(self.suspension.key, responsive_nodes, view, map).into_iter();
             actions.extend(candidates.filter(|id| !arbiters.contains(id)).map(|id| (id, Action::Query)));

@@ -23,7 +23,7 @@ use zonemeta_protocol::{ClusterMap, MonotonicTime, NodeId, VERSION_6};
 
 use self::arbiter::{Action, Arbiter, Verdict};
 use self::departure::{Departure, EXIT_TIMEOUT};
-use self::link::{Link, Phase};
+use self::link::{Link, Phase, Registry};
 use crate::{KEEPALIVE_INTERVAL, LivenessView};
 
 /// A peer is silent once it has been without contact and without a healthy heartbeat for this long.
@@ -159,6 +159,7 @@ pub struct Suspensions {
     queries: BTreeMap<SuspensionKey, SuspensionQuery>,
     confirmed_keys: BTreeSet<SuspensionKey>,
     waived_nodes: BTreeSet<NodeId>,
+    leaving_ids: Vec<NodeId>,
     messages: Vec<(NodeId, ArbitrationMessage)>,
 }
 
@@ -180,6 +181,7 @@ impl Suspensions {
             queries: BTreeMap::new(),
             confirmed_keys: BTreeSet::new(),
             waived_nodes: BTreeSet::new(),
+            leaving_ids: Vec::new(),
             messages: Vec::new(),
         }
     }
@@ -217,6 +219,16 @@ impl Suspensions {
         let is_silent = self.heard_at.get(&node_id).is_none_or(|&time| now - time >= 2 * KEEPALIVE_INTERVAL);
         self.waived_nodes.extend(is_silent.then_some(node_id));
         self.waived_nodes.contains(&node_id)
+    }
+
+    /// Makes the links replace the arbiters among `leaving_ids`, whose decommission waits for that.
+    pub fn set_leaving_nodes(&mut self, leaving_ids: Vec<NodeId>) {
+        self.leaving_ids = leaving_ids;
+    }
+
+    /// Returns the arbiters that must confirm or revoke a suspension, or `None` if no link has or seeks any.
+    pub fn list_needed_arbiters(&self) -> Option<BTreeSet<NodeId>> {
+        (!self.links.is_empty()).then(|| self.links.iter().flat_map(Link::iter_awaited_arbiters).collect())
     }
 
     /// Call repeatedly, until the key is among [`SuspensionView::confirmed_keys`] or no longer needed.
@@ -291,6 +303,8 @@ impl Suspensions {
                 self.add_link(now, peer_id, None);
             }
         }
+        let leaving_ids = self.leaving_ids.clone();
+        let registry = Registry { map, leaving_ids: &leaving_ids };
         for link in &mut self.links {
             let peer_id = link.suspension.key.peer_id;
             link.discard_down_candidates(now, view);
@@ -301,14 +315,14 @@ impl Suspensions {
             let silence = if self.departing_peers.contains_key(&peer_id) { Duration::MAX } else { silence };
             // A decommissioned arbiter may still run. It is needless only if the link has no peer to resume with.
             let is_removed = |id| map.find_node(id).is_none() && view.find_peer(id).is_none();
-            link.update_phase(now, silence, map, |id| {
+            link.update_phase(now, silence, registry, |id| {
                 self.waived_nodes.contains(&id) || is_removed(id) && is_removed(peer_id)
             });
         }
-        (0..self.links.len()).for_each(|index| self.replace_arbiters(now, index, map, may_overlap));
+        (0..self.links.len()).for_each(|index| self.replace_arbiters(now, index, registry, may_overlap));
         self.links.retain(|link| link.phase != Phase::Resumed);
         for index in 0..self.links.len() {
-            for (to, action) in self.links[index].take_due_actions(now, view, map) {
+            for (to, action) in self.links[index].take_due_actions(now, view, registry) {
                 self.send_message(to, self.links[index].suspension.key, self.nonce, Body::Request(action));
             }
         }
@@ -328,9 +342,15 @@ impl Suspensions {
     }
 
     /// Starts the successor of the suspension at `index`, or ends its predecessor.
-    fn replace_arbiters(&mut self, now: MonotonicTime, index: usize, map: &ClusterMap, may_overlap: bool) {
+    fn replace_arbiters(
+        &mut self,
+        now: MonotonicTime,
+        index: usize,
+        registry: Registry<'_>,
+        may_overlap: bool,
+    ) {
         let link = &self.links[index];
-        let (peer_id, is_outdated) = (link.suspension.key.peer_id, link.has_better_arbiters(now, map));
+        let (peer_id, is_outdated) = (link.suspension.key.peer_id, link.has_better_arbiters(now, registry));
         let is_overlapping = |other: &Link| other.suspension.key.peer_id == peer_id && !other.is_ending();
         let has_successor = self.links[index + 1..].iter().any(is_overlapping);
         let revoked_index = match self.links[..index].iter().position(is_overlapping) {

@@ -13,6 +13,7 @@ use zonemeta_protocol::{
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
+use super::rollback::ArbiterReporting;
 use crate::core_speed::CoreSpeedEstimator;
 use crate::disk::DRAIN_MARKER_NAME;
 use crate::effect::JobResult;
@@ -44,6 +45,7 @@ pub(super) struct ControlLink {
     is_storing_drain: Arc<AtomicBool>,
     /// The value that the latest job has stored.
     stored_drain: Option<bool>,
+    pub arbiters: ArbiterReporting,
 }
 
 /// A recovered shard serves only after a whole copy, and former voters trust the controller's map meanwhile.
@@ -79,6 +81,7 @@ impl Worker {
     /// Reports at each interval, and in between when the planner is waiting for the news.
     pub(super) fn tick_control(&mut self) {
         let now = self.context.now.monotonic;
+        self.report_arbiters();
         self.control.is_overloaded |= self.get_admission_filter().is_some();
         let leaders = self
             .shards
@@ -172,6 +175,9 @@ impl Worker {
         match *response {
             ControlResponse::Placement(PlacementResponse::Directives(directives)) => {
                 self.handle_directives(directives)?
+            }
+            ControlResponse::Placement(PlacementResponse::Decommissions(decommissions)) => {
+                self.handle_decommissions(decommissions)
             }
             ControlResponse::Entries(changes) => self.handle_catalog_changes(changes),
             _ => {}

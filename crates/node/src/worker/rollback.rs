@@ -3,11 +3,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::MutexGuard;
+use std::time::Duration;
 
 use zonemeta_liveness::{
     ArbitrationMessage, KEEPALIVE_INTERVAL, StoredSuspensions, SuspensionKey, Suspensions,
 };
-use zonemeta_protocol::{MonotonicTime, NodeId, Rejection, ReplicaStatus, Reply, ShardDescriptor, ShardId};
+use zonemeta_protocol::{
+    Decommissions, MonotonicTime, NodeId, PlacementRequest, Rejection, ReplicaStatus, Reply, ShardDescriptor,
+    ShardId, VERSION_6,
+};
 use zonemeta_replication::LogRecord;
 
 use super::{NodeContext, Worker};
@@ -23,6 +27,16 @@ pub(super) struct SuspensionLog {
     /// The suspensions that cover the worker's replicas once write `coverage_write_number` is synced.
     covering_keys: Vec<SuspensionKey>,
     coverage_write_number: u64,
+}
+
+const ARBITER_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Worker 0's exchange with the controller about arbiters that are being decommissioned.
+#[derive(Default)]
+pub(super) struct ArbiterReporting {
+    report_at: MonotonicTime,
+    /// The map's version at the latest answer, if no decommission was pending then.
+    idle_map_version: Option<u64>,
 }
 
 impl NodeContext {
@@ -150,6 +164,27 @@ impl Worker {
         }
         tracing::warn!(node_id = node_id.0, "an operator has waived the wait for a node");
         Ok(Reply::Done)
+    }
+
+    /// Call at each tick. The controller removes no live node that a report names.
+    pub(super) fn report_arbiters(&mut self) {
+        let (now, reporting) = (self.context.now.monotonic, &mut self.control.arbiters);
+        if self.index != 0 || self.context.cluster_version < VERSION_6 || now < reporting.report_at {
+            return;
+        }
+        let arbiter_ids = self.node.lock_suspensions().list_needed_arbiters();
+        if arbiter_ids.is_some() || reporting.idle_map_version < Some(self.context.map.version) {
+            reporting.report_at = now + ARBITER_REPORT_INTERVAL;
+            let (node_id, arbiter_ids) = (self.context.node_id, arbiter_ids.into_iter().flatten().collect());
+            let request = PlacementRequest::ReportArbiters { node_id, arbiter_ids };
+            self.effect_buffer.effects.push(Effect::RunOperation(request.into()));
+        }
+    }
+
+    pub(super) fn handle_decommissions(&mut self, decommissions: Decommissions) {
+        let Decommissions { map_version, is_any_pending, leaving_ids } = decommissions;
+        self.control.arbiters.idle_map_version = (!is_any_pending).then_some(map_version);
+        self.node.lock_suspensions().set_leaving_nodes(leaving_ids);
     }
 
     /// Iterates over the arbiters whose revocation a link of this node waits for.

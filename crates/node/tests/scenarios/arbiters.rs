@@ -139,7 +139,7 @@ fn rule_14_trusts_no_suspension_whose_arbiter_was_decommissioned_or_waived() {
 }
 
 /// Returns the node that has suspended a link, its stopped peer, and the arbiter.
-fn decommission_only_arbiter() -> (Cluster, [NodeId; 3]) {
+fn start_outage_with_only_arbiter() -> (Cluster, [NodeId; 3]) {
     let (mut cluster, _) = Cluster::start();
     let [third, survivor, peer] = NODE_IDS;
     let arbiter = cluster.add_node(third);
@@ -147,15 +147,15 @@ fn decommission_only_arbiter() -> (Cluster, [NodeId; 3]) {
     cluster[peer].power_off();
     cluster.run_for(5 * SECOND);
     cluster.network.remove_rule(rule);
-    cluster.network.cut_link(survivor, arbiter);
-    remove_node_from_map(&mut cluster, survivor, arbiter);
     (cluster, [survivor, peer, arbiter])
 }
 
-/// A decommissioned node may still run, and nothing could keep it from confirming the suspension.
+/// A node that was decommissioned while it was unreachable may still run, and nothing could keep it from confirming the suspension.
 #[test]
 fn resume_link_whose_only_arbiter_was_decommissioned_only_after_waiver() {
-    let (mut cluster, [survivor, peer, arbiter]) = decommission_only_arbiter();
+    let (mut cluster, [survivor, peer, arbiter]) = start_outage_with_only_arbiter();
+    cluster.network.cut_link(survivor, arbiter);
+    remove_node_from_map(&mut cluster, survivor, arbiter);
     let start = cluster.time;
     cluster[peer].power_on();
     cluster.run_for(5 * SECOND);
@@ -167,12 +167,38 @@ fn resume_link_whose_only_arbiter_was_decommissioned_only_after_waiver() {
 }
 
 #[test]
-#[should_panic(expected = "the link waited for a waiver")]
-fn known_issue_block_link_whose_only_arbiter_was_decommissioned() {
-    let (mut cluster, [survivor, peer, _]) = decommission_only_arbiter();
-    let start = cluster.time;
+fn resume_link_whose_only_arbiter_was_decommissioned_without_waiver() {
+    for is_survivor_restarted in [false, true] {
+        let (mut cluster, [survivor, peer, arbiter]) = start_outage_with_only_arbiter();
+        assert!(cluster.decommission_empty_nodes(&[arbiter], 5 * SECOND));
+        if is_survivor_restarted {
+            cluster[survivor].cycle_power();
+            cluster.wait_until("the survivor is ready", |cluster| cluster.is_ready(survivor));
+        }
+        cluster[peer].power_on();
+        cluster.wait_until("the peer is ready", |cluster| cluster.is_ready(peer));
+    }
+}
+
+/// The other arbiter of the link is the only one left, and suffices.
+#[test]
+fn drop_decommissioned_arbiter_that_has_no_replacement_in_its_zone() {
+    let (mut cluster, [_, survivor, _], spare) = start_outage(true);
+    assert!(cluster.decommission_empty_nodes(&[spare], 5 * SECOND));
+    cluster[survivor].cycle_power();
+    cluster.wait_until("the survivor is ready", |cluster| cluster.is_ready(survivor));
+    cluster.assert_acknowledged_values();
+}
+
+#[test]
+fn keep_leaving_arbiter_until_its_replacement_is_reachable() {
+    let (mut cluster, [survivor, peer, arbiter]) = start_outage_with_only_arbiter();
+    let rule = cluster.network.hold_packets(move |h| h.kind == Kind::Arbitration && !h.has_endpoint(arbiter));
+    assert!(!cluster.decommission_empty_nodes(&[arbiter], 10 * SECOND));
+    cluster[survivor].cycle_power();
+    cluster.wait_until("the survivor is ready", |cluster| cluster.is_ready(survivor));
+    cluster.network.remove_rule(rule);
+    assert!(cluster.decommission_empty_nodes(&[arbiter], 5 * SECOND));
     cluster[peer].power_on();
-    cluster.run_for(10 * SECOND);
-    let is_shard_message = |h: &Header| (h.from, h.to) == (survivor, peer) && h.shard_id.is_some();
-    assert!(!cluster.list_packets(start, is_shard_message).is_empty(), "the link waited for a waiver");
+    cluster.wait_until("the peer is ready", |cluster| cluster.is_ready(peer));
 }

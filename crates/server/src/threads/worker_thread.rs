@@ -165,5 +165,5 @@ impl WorkerDriver {
 fn is_load_report(operation: &Operation) -> bool {
     let Operation::CallShard { request, .. } = operation else { return false };
     let ShardRequest::Control(ControlRequest::Placement(request)) = &**request else { return false };
-    matches!(**request, PlacementRequest::Report(_))
+    matches!(**request, PlacementRequest::Report(_) | PlacementRequest::ReportArbiters { .. })
 }

@@ -1,12 +1,13 @@
 //! Changes to the nodes' maps. These machines have no client, so the scenario stands in for the controller.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zonemeta_node::{ConnectionId, Input, NodeSettings};
 use zonemeta_protocol::{
-    BucketId, BucketIdSet, CatalogSummary, ControlRequest, ControlResponse, Directives, MapDelta, NodeId,
-    NodeInfo, Operation, Output, PlacementResponse, Reconciliation, Reply, Request, RequestBody,
-    ShardDescriptor, ShardId, ShardRequest,
+    BucketId, BucketIdSet, CatalogSummary, ControlRequest, ControlResponse, Decommissions, Directives,
+    MapDelta, NodeId, NodeInfo, Operation, Output, PlacementRequest, PlacementResponse, Reconciliation,
+    Reply, Request, RequestBody, ShardDescriptor, ShardId, ShardRequest,
 };
 
 use super::machine::Machine;
@@ -28,9 +29,44 @@ impl Cluster {
 
     /// Answers a report of the node's first worker.
     pub fn send_directives(&mut self, node_id: NodeId, directives: Directives) {
-        let response = ControlResponse::Placement(PlacementResponse::Directives(directives));
+        self.send_placement_response(node_id, PlacementResponse::Directives(directives));
+    }
+
+    fn send_placement_response(&mut self, node_id: NodeId, response: PlacementResponse) {
+        let response = ControlResponse::Placement(response);
         let output = Output::Reply(Box::new(Reply::Control(Box::new(response))));
         self[node_id].send_input(0, Input::OperationResult(Ok(output)));
+    }
+
+    /// Announces that the nodes are leaving. As soon as the latest report of no other running node names one as an
+    /// arbiter, removes them from every map and stops them. Returns false if that takes longer than `timeout`.
+    pub fn decommission_empty_nodes(&mut self, leaving_ids: &[NodeId], timeout: Duration) -> bool {
+        let deadline = self.time + timeout;
+        let mut blocking_ids = BTreeSet::from_iter(self.list_node_ids());
+        blocking_ids.retain(|id| !self[*id].is_stopped() && !leaving_ids.contains(id));
+        self.machines.iter_mut().for_each(|machine| machine.operations.clear());
+        self.map_delta.version = self.get_map().version + 1;
+        let (map_version, is_any_pending) = (self.map_delta.version, true);
+        let decommissions = Decommissions { map_version, is_any_pending, leaving_ids: leaving_ids.to_vec() };
+        while !blocking_ids.is_empty() {
+            if self.time >= deadline {
+                return false;
+            }
+            self.run_step();
+            let operations = self.machines.iter_mut().flat_map(|machine| machine.operations.drain(..));
+            for (node_id, arbiter_ids) in Vec::from_iter(operations.filter_map(find_arbiter_report)) {
+                blocking_ids.remove(&node_id);
+                blocking_ids.extend(arbiter_ids.iter().any(|id| leaving_ids.contains(id)).then_some(node_id));
+                self.send_placement_response(
+                    node_id,
+                    PlacementResponse::Decommissions(decommissions.clone()),
+                );
+            }
+        }
+        self.map_delta.removed_nodes.extend(leaving_ids);
+        self.map_delta.version = self.get_map().version + 1;
+        leaving_ids.iter().for_each(|&node_id| self[node_id].power_off());
+        true
     }
 
     /// Registers and starts an empty node in the zone of `zone_member`, and waits until it is ready.
@@ -65,6 +101,13 @@ impl Cluster {
             self.map_delta.version = self.map_delta.version.max(map.version) + 1;
         }
     }
+}
+
+fn find_arbiter_report(operation: Operation) -> Option<(NodeId, Vec<NodeId>)> {
+    let Operation::CallShard { request, .. } = operation else { return None };
+    let ShardRequest::Control(ControlRequest::Placement(request)) = *request else { return None };
+    let PlacementRequest::ReportArbiters { node_id, arbiter_ids } = *request else { return None };
+    Some((node_id, arbiter_ids))
 }
 
 pub(super) fn update_map(machine: &Machine, delta: &MapDelta, is_controller_silent: bool) {
