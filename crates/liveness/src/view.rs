@@ -52,6 +52,9 @@ pub struct PeerView {
     pub echoed_at: MonotonicTime,
     /// The peer's wall clock minus the local monotonic clock.
     pub wall_offset_ms: i64,
+    /// Whether neither node has needed the other for [`SUPPORT_DURATION`], nor did the peer in its latest heartbeat.
+    /// It may then be silent without a fault, because its [`crate::PEER_RETENTION`] can expire before the local one.
+    pub is_unneeded: bool,
     /// Whether a second process sends heartbeats under the peer's ID. They are ignored.
     pub is_duplicated: bool,
     /// Whether the peer is about to stop.

@@ -312,10 +312,8 @@ fn keep_peer_while_either_node_needs_it_and_reuse_no_epoch_after_dropping_it() {
     assert!(pair.find_held_epoch().is_some() && pair.find_held_epoch() != epoch);
 }
 
-/// journal/needless-suspension-blocks-standbys.md has the cause.
 #[test]
-#[should_panic(expected = "the holder seeks arbiters against a healthy peer")]
-fn known_issue_suspend_no_link_to_unneeded_peer_whose_retention_expires_first() {
+fn suspend_no_link_to_unneeded_peer_whose_retention_expires_first() {
     let describe_node = |id| NodeInfo { id: NodeId(id), zone: format!("zone-{id}"), address: String::new() };
     let map = ClusterMap { nodes: [1, 2, 3].map(describe_node).into(), ..ClusterMap::default() };
     let mut suspensions = Suspensions::new(get_node_id(HOLDER), 1, 1, Default::default());
@@ -333,6 +331,23 @@ fn known_issue_suspend_no_link_to_unneeded_peer_whose_retention_expires_first() 
     }
     assert!(pair.nodes[GRANTOR].liveness.get_view().peers.is_empty());
     assert!(suspensions.take_messages().is_empty(), "the holder seeks arbiters against a healthy peer");
+}
+
+#[test]
+fn report_peer_whose_retention_expires_first_as_unneeded() {
+    let mut pair = Pair::start();
+    pair.nodes[GRANTOR].needed_peers.clear();
+    // The grantor misses the last 3 s of the holder's need.
+    pair.run_for(3000, |heartbeat| (heartbeat.to == get_node_id(HOLDER)).then_some(1));
+    let needed_peers = std::mem::take(&mut pair.nodes[HOLDER].needed_peers);
+    pair.run_connected(PEER_RETENTION.as_millis() as u64 - 1000);
+    assert!(pair.nodes[GRANTOR].liveness.get_view().peers.is_empty());
+    assert_eq!(pair.get_peer_view(HOLDER).node_id, get_node_id(GRANTOR));
+    assert!(pair.get_peer_view(HOLDER).is_unneeded);
+
+    pair.nodes[HOLDER].needed_peers = needed_peers;
+    pair.run_for(100, |_| None);
+    assert!(!pair.get_peer_view(HOLDER).is_unneeded);
 }
 
 #[test]

@@ -70,6 +70,8 @@ pub(crate) struct Peer {
     added_at: MonotonicTime,
     /// The latest time at which a replica on either side needed the other node.
     needed_at: MonotonicTime,
+    /// As of the peer's latest heartbeat.
+    is_needed_by_peer: bool,
     frame_received_at: MonotonicTime,
     /// The local workers whose frames do not reach the peer.
     disconnected_workers: BTreeSet<usize>,
@@ -92,6 +94,7 @@ impl Peer {
             outbound_gap_count: 0,
             added_at: now,
             needed_at: now,
+            is_needed_by_peer: false,
             frame_received_at: MonotonicTime::default(),
             disconnected_workers: BTreeSet::new(),
             probe_gaps: Default::default(),
@@ -159,7 +162,7 @@ impl Peer {
     }
 
     pub fn record_need(&mut self, now: MonotonicTime) {
-        self.needed_at = now;
+        (self.needed_at, self.view.is_unneeded) = (now, false);
     }
 
     pub fn is_retained(&self, now: MonotonicTime) -> bool {
@@ -169,6 +172,7 @@ impl Peer {
     pub fn check_deadlines(&mut self, now: MonotonicTime) {
         self.detector.check_deadline(now);
         self.view.is_duplicated = self.duplicates.is_duplicated(now);
+        self.view.is_unneeded = !self.is_needed_by_peer && now - self.needed_at >= SUPPORT_DURATION;
         if self.find_epoch_end().is_some_and(|end| end <= now) {
             self.grant = None;
         }
@@ -211,6 +215,7 @@ impl Peer {
         nonce: u64,
         grantor: Option<Grantor>,
     ) {
+        self.is_needed_by_peer = heartbeat.is_needed;
         self.check_deadlines(now);
         let incarnation = heartbeat.sender.incarnation;
         if !self.duplicates.admit_heartbeat(now, incarnation, heartbeat.echo)

@@ -295,9 +295,10 @@ impl Suspensions {
             now - announced_at < EXIT_TIMEOUT && incarnation.is_some_and(|known| known.nonce == nonce)
         });
         self.heard_at.retain(|&peer_id, _| view.find_peer(peer_id).is_some());
-        for (peer_id, heartbeat_time) in view.peers.iter().map(|peer| (peer.node_id, peer.heard_at)) {
-            let heard_at = heartbeat_time.max(*self.heard_at.entry(peer_id).or_insert(now));
-            if (now - heard_at >= SILENCE_TIMEOUT || self.departing_peers.contains_key(&peer_id))
+        for (peer_id, peer) in view.peers.iter().map(|peer| (peer.node_id, peer)) {
+            let heard_at = peer.heard_at.max(*self.heard_at.entry(peer_id).or_insert(now));
+            let is_silent = now - heard_at >= SILENCE_TIMEOUT && !peer.is_unneeded;
+            if (is_silent || self.departing_peers.contains_key(&peer_id))
                 && self.iter_peer_links(peer_id).all(|link| may_overlap && link.is_ending())
             {
                 self.add_link(now, peer_id, None);
@@ -410,6 +411,18 @@ impl Suspensions {
 mod tests {
     use super::*;
     use crate::PeerView;
+
+    #[test]
+    fn suspend_link_to_silent_peer_only_while_it_is_needed() {
+        let mut suspensions = Suspensions::new(NodeId(2), 1, 1, StoredSuspensions::default());
+        for (time_s, is_unneeded) in [(0, true), (2, true), (3, false)] {
+            let peers = vec![PeerView { node_id: NodeId(3), is_unneeded, ..PeerView::default() }];
+            let view = LivenessView { peers, ..LivenessView::default() };
+            let now = MonotonicTime::default() + Duration::from_secs(time_s);
+            suspensions.update_links(now, &view, &ClusterMap::default(), VERSION_6);
+            assert_eq!(suspensions.links.is_empty(), is_unneeded, "time_s={time_s}");
+        }
+    }
 
     #[test]
     fn accept_repeated_waiver_of_new_peer_until_contact() {
