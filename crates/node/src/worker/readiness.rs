@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zonemeta_liveness::PeerView;
@@ -13,13 +14,17 @@ use zonemeta_replication::{Replica, ReplicaId};
 
 use super::Worker;
 
+/// A node without replicas tries the voters of another shard at this interval, until one answers.
+const PEER_ROTATION_INTERVAL: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub(super) struct Readiness {
     pub has_all_voters: bool,
     pub controller_available_since: MonotonicTime,
-    /// While the node hears no other zone: the voters of the shards that the map has last given it.
+    /// While the node hears no other zone: the voters of the shards that the map gives it, or else of any one shard.
     pub expected_peers: BTreeSet<NodeId>,
-    /// The replicas that have been current voters in this process. A snapshot or a move does not undo that.
+    has_heard_other_zone: bool,
+    /// The replicas that have been current voters or targets of a move in this process. A snapshot or a move does not undo that.
     established_voters: FxHashMap<ShardId, ReplicaId>,
     /// The groups of `scanned_map` that have a replica on this node.
     mapped_groups: Vec<ShardDescriptor>,
@@ -32,7 +37,8 @@ impl Worker {
         self.update_mapped_groups();
         self.update_expected_peers();
         for (&shard_id, shard) in &self.shards {
-            if shard.replica.is_voter() && shard.replica.is_current(&self.context) {
+            let may_vote = shard.replica.is_voter() || self.may_be_promoted(&shard.replica);
+            if may_vote && shard.replica.is_current(&self.context) {
                 self.readiness.established_voters.insert(shard_id, shard.replica.get_replica_id());
             }
         }
@@ -65,7 +71,7 @@ impl Worker {
         };
         let mut reachable_peers = peers.iter().filter(|peer| !is_lost(peer)).peekable();
         match reachable_peers.peek() {
-            None => !peers.is_empty(),
+            None => peers.iter().any(|peer| !peer.is_unneeded),
             Some(_) => {
                 !reachable_peers.any(|peer| self.is_in_other_zone(peer))
                     && peers.iter().any(|peer| self.is_in_other_zone(peer))
@@ -87,19 +93,26 @@ impl Worker {
     /// A node that cannot exchange heartbeats never gets the replica that would give it peers. With these, it counts as
     /// isolated and unreachable, also after the planner has cancelled the moves to it.
     fn update_expected_peers(&mut self) {
-        let has_heard_peer = self
-            .context
-            .view
-            .peers
-            .iter()
-            .any(|peer| peer.incarnation.is_some() && self.is_in_other_zone(peer));
+        let (now, shards) = (self.context.now.monotonic, &self.context.map.shards);
+        let is_heard = |peer: &PeerView| peer.incarnation.is_some() && peer.is_echoing(now);
+        let hears_other_zone =
+            self.context.view.peers.iter().any(|peer| is_heard(peer) && self.is_in_other_zone(peer));
         let readiness = &mut self.readiness;
-        if has_heard_peer {
-            readiness.expected_peers.clear();
-        } else if !readiness.mapped_groups.is_empty() {
-            readiness.expected_peers =
-                readiness.mapped_groups.iter().flat_map(|group| &group.nodes).copied().collect();
-        }
+        readiness.has_heard_other_zone |= hears_other_zone;
+        let is_verified = readiness.has_heard_other_zone && readiness.expected_peers.is_empty();
+        let groups = if hears_other_zone || readiness.mapped_groups.is_empty() && is_verified {
+            &[]
+        } else if readiness.mapped_groups.is_empty() {
+            let rotation_count =
+                (now - MonotonicTime::default()).div_duration_f64(PEER_ROTATION_INTERVAL) as usize;
+            let index = (usize::from(self.context.node_id.0) + rotation_count) % shards.len();
+            &shards[index..=index]
+        } else {
+            &readiness.mapped_groups[..]
+        };
+        let expected_peers = groups.iter().flat_map(|group| &group.nodes).copied().collect();
+        self.context.are_peers_stale |= expected_peers != readiness.expected_peers;
+        readiness.expected_peers = expected_peers;
     }
 
     /// Iterates over the groups of which the map gives this worker a voter or a learner.
@@ -115,12 +128,21 @@ impl Worker {
         view.is_started && (is_supported || self.shards.is_empty())
     }
 
-    /// A replica's own descriptor decides whether it should vote, because the map may be older.
+    /// Whether the replica is the target of a move and has a log, so that it may be a voter without knowing it.
+    fn may_be_promoted(&self, replica: &Replica) -> bool {
+        let pending_move = replica.get_descriptor().pending_move;
+        pending_move.is_some_and(|pending| pending.to == self.context.node_id)
+            && replica.get_last_entry() != (0, 0)
+    }
+
+    /// A replica's own descriptor decides whether it should vote, because the map may be older. The target of a move
+    /// counts only until the worker has all voters: one that is created later has no survey left when it is promoted.
     fn is_voter_missing(&self) -> bool {
         let node_id = self.context.node_id;
         let is_incomplete = |replica: &Replica| {
             let descriptor = replica.get_descriptor();
-            descriptor.nodes.contains(&node_id)
+            (descriptor.nodes.contains(&node_id)
+                || !self.readiness.has_all_voters && self.may_be_promoted(replica))
                 && self.readiness.established_voters.get(&descriptor.id) != Some(&replica.get_replica_id())
         };
         self.iter_replicas().any(is_incomplete)
