@@ -52,6 +52,13 @@ impl LogStore {
         self.entries.range((index - self.base.index) as usize..)
     }
 
+    /// Returns the lowest index from `start_index` on after which the log is known to have no membership change.
+    pub fn find_change_horizon(&self, start_index: u64) -> u64 {
+        let start_index = start_index.clamp(self.base.index, self.get_last_index());
+        let entries = self.iter_entries_after(start_index).zip(start_index + 1..);
+        entries.filter(|(entry, _)| entry.is_membership_change).last().map_or(start_index, |(_, index)| index)
+    }
+
     /// Whether the entries at `indexes` have more than `max_bytes` of data, or are no longer all retained.
     pub fn exceeds_size(&self, indexes: Range<u64>, max_bytes: usize) -> bool {
         if indexes.start <= self.base.index {

@@ -220,6 +220,35 @@ fn serve_after_needed_standbys_restart() {
     assert_recovery_without_standbys(&mut cluster);
 }
 
+#[test]
+fn serve_and_finish_rebuild_after_standby_restarts_on_its_target() {
+    for has_rows in [false, true] {
+        let Outage { mut cluster, leader, follower, standbys: [_, target], .. } =
+            start_with_restartable_standbys();
+        // The target stays a learner.
+        let delay = cluster.network.hold_packets(move |header| match has_rows {
+            true => {
+                header.from == target
+                    && [Kind::AppendResponse, Kind::HeartbeatResponse].contains(&header.kind)
+            }
+            false => header.kind == Kind::SnapshotChunk,
+        });
+        start_move(&mut cluster, SHARD, follower, target);
+        cluster.run_for(2 * SECOND);
+        assert_writable_within(&mut cluster, 2 * SECOND, 3);
+        assert!(!cluster.find_replica(leader, SHARD).unwrap().voters.contains(&target));
+        // Its entry is uncommitted during the survey.
+        cluster[target].power_off();
+        cluster.submit_put(leader, SHARD, "pending", 1);
+        cluster[target].power_on();
+        cluster.run_for(SECOND);
+        assert_writable_within(&mut cluster, 2 * SECOND, 4);
+        cluster.network.remove_rule(delay);
+        wait_for_move(&mut cluster, SHARD, follower, target);
+        cluster.assert_acknowledged_values();
+    }
+}
+
 /// The old disk records suspensions that have ended since, and the two other voters have committed with the standby.
 #[test]
 fn rule_14_trusts_no_revoked_suspension_of_standby() {

@@ -22,6 +22,9 @@ impl LocalVoter for Replica {
             term: self.raft.get_term(),
             log_end: self.raft.get_log_end(),
             configuration: Some(self.build_configuration()),
+            change_horizon: Some(
+                self.raft.get_stored_log().find_change_horizon(self.raft.get_commit_index()),
+            ),
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::{DiskId, NodeId};
+use zonemeta_protocol::{DiskId, NodeId, VERSION_6};
 
 use super::{DelegatedState, LocalVoter, ReplicaKey, VoterState};
 use crate::message::Body;
@@ -14,8 +14,18 @@ const QUERY_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum RollbackMessage {
     Query(Query),
-    Answer { nonce: u64, state: VoterState, delegated_states: Vec<DelegatedState> },
+    Answer {
+        nonce: u64,
+        state: VoterState,
+        delegated_states: Vec<DelegatedState>,
+    },
     Delegation(DelegatedState),
+    /// Replaces `Answer` for a standby, which uses no delegated state. Requires [`VERSION_6`].
+    AnswerToStandby {
+        nonce: u64,
+        state: VoterState,
+        change_horizon: Option<u64>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +90,11 @@ impl ReplicaContext {
                     survey.delegated_states.retain(|id, _| !survey.states.contains_key(id));
                 }
             }
+            RollbackMessage::AnswerToStandby { nonce, state, change_horizon } => {
+                let (state, delegated_states) = (VoterState { change_horizon, ..state }, Vec::new());
+                let answer = RollbackMessage::Answer { nonce, state, delegated_states };
+                self.handle_rollback_message(local, key, from, answer);
+            }
             RollbackMessage::Delegation(delegated) => {
                 let subject = (key.0, delegated.suspension.key.peer_id, from.get_node_id());
                 // The earliest state of a suspension has the lowest bound.
@@ -113,7 +128,12 @@ impl ReplicaContext {
             None if self.may_have_left_shard(key, query) => return,
             None => VoterState::default(),
         };
-        let answer = RollbackMessage::Answer { nonce: query.nonce, state, delegated_states };
+        let (nonce, change_horizon) = (query.nonce, state.change_horizon);
+        let answer = if from.is_standby() && self.cluster_version >= VERSION_6 {
+            RollbackMessage::AnswerToStandby { nonce, state, change_horizon }
+        } else {
+            RollbackMessage::Answer { nonce, state, delegated_states }
+        };
         self.send_rollback_message(key, from, answer);
     }
 

@@ -16,7 +16,7 @@
 mod messages;
 mod survey;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use zonemeta_liveness::{Suspension, SuspensionKey, SuspensionView};
@@ -50,11 +50,17 @@ pub struct SurveyedShards {
     unsplit_ranges: Mutex<BTreeMap<ShardId, PositionRange>>,
     /// From the surveys of standbys.
     memberships: Mutex<BTreeMap<ShardId, Membership>>,
+    /// The local learners that had not been promoted, according to the survey of a standby.
+    learners: Mutex<BTreeSet<ReplicaKey>>,
 }
 
 impl SurveyedShards {
     fn lock_ranges(&self) -> MutexGuard<'_, BTreeMap<ShardId, PositionRange>> {
         self.unsplit_ranges.lock().expect("a panic aborts the process")
+    }
+
+    fn lock_learners(&self) -> MutexGuard<'_, BTreeSet<ReplicaKey>> {
+        self.learners.lock().expect("a panic aborts the process")
     }
 
     fn lock_memberships(&self) -> MutexGuard<'_, BTreeMap<ShardId, Membership>> {
@@ -190,23 +196,26 @@ impl RollbackChecks {
     fn list_awaited_voters(&self, key: ReplicaKey) -> Option<Vec<Member>> {
         let survey = self.surveys.get(&key)?;
         let range = survey.find_unsplit_range()?;
-        // A replica that was added after the start has never voted. It cannot ask the standby on its own node.
+        // A replica that was no voter before the start has never voted. It cannot ask the standby on its own node.
         if self
             .surveyed_shards
             .lock_memberships()
             .get(&key.0)
             .is_some_and(|known| !known.has_allocated(key.1))
+            || self.surveyed_shards.lock_learners().contains(&key)
         {
             return Some(Vec::new());
         }
-        let is_covered = |node_id| {
-            self.recovered_coverage.iter().any(|(suspension, replicas)| {
-                suspension.peer_id == node_id
-                    && self.suspensions.confirmed_keys.contains(suspension)
-                    && covers_replica(replicas, key, range)
-            })
-        };
-        survey.list_awaited_voters(key.1, &self.suspensions, is_covered)
+        survey.list_awaited_voters(key.1, &self.suspensions, |node_id| self.is_covered(key, range, node_id))
+    }
+
+    /// Whether the replica has sent `node_id` nothing that its disk lacks.
+    fn is_covered(&self, key: ReplicaKey, range: &PositionRange, node_id: NodeId) -> bool {
+        self.recovered_coverage.iter().any(|(suspension, replicas)| {
+            suspension.peer_id == node_id
+                && self.suspensions.confirmed_keys.contains(suspension)
+                && covers_replica(replicas, key, range)
+        })
     }
 
     pub(crate) fn iter_awaited_nodes(&self, key: ReplicaKey) -> impl Iterator<Item = NodeId> + use<> {
@@ -224,6 +233,12 @@ impl RollbackChecks {
         }
         if let Some(latest) = survey.find_latest_configuration().filter(|_| key.1.is_standby()) {
             self.surveyed_shards.lock_memberships().entry(key.0).or_insert_with(|| latest.membership.clone());
+            let is_covered = |node_id| self.is_covered(key, &latest.unsplit_range, node_id);
+            if survey.has_accounted_for_leaders(key.1, is_covered) {
+                let member_ids = latest.membership.members.iter().map(|member| member.id);
+                let local_ids = member_ids.filter(|id| id.get_node_id() == key.1.get_node_id());
+                self.surveyed_shards.lock_learners().extend(local_ids.map(|id| (key.0, id)));
+            }
         }
         self.bounds.insert(key, survey.compute_bound(now));
         self.completed_surveys.insert(key, survey);

@@ -7,7 +7,7 @@ use zonemeta_liveness::{Suspension, SuspensionKey, SuspensionView};
 use zonemeta_protocol::{ERA_SHIFT, MonotonicTime, NodeId, PositionRange};
 
 use crate::ReplicaId;
-use crate::membership::{Member, Membership};
+use crate::membership::{Member, Membership, Role};
 
 /// The term and the index of a log's last entry. The higher log is the more up to date.
 pub(crate) type LogEnd = (u64, u64);
@@ -20,6 +20,9 @@ pub(crate) struct VoterState {
     pub term: u64,
     pub log_end: LogEnd,
     pub configuration: Option<Configuration>,
+    /// The log has no membership change after this index. Only an answer to a standby carries it.
+    #[serde(skip)]
+    pub change_horizon: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +89,36 @@ impl Survey {
         ranges.min_by_key(|range| &range.end)
     }
 
+    /// Whether the standby `local_id` has an answer of, or sent nothing that its disk lacks to, every replica that can have
+    /// led it. That takes each member, and that no quorum can have added another unnoticed.
+    ///
+    /// A member on the same node shares the disk and the process, so its state proves nothing. It is never covered: it may
+    /// have committed with the standby what it had sent to a covered node before. It must therefore be a learner, and no
+    /// known log may hold a later membership change. One of those logs would hold its committed promotion.
+    pub fn has_accounted_for_leaders(
+        &self,
+        local_id: ReplicaId,
+        is_covered: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let Some(Configuration { membership, commit_index, .. }) = self.find_latest_configuration() else {
+            return false;
+        };
+        let has_answered = |member: &Member| self.states.contains_key(&member.id);
+        let is_settled =
+            |state: &VoterState| state.change_horizon.unwrap_or(state.log_end.1) <= *commit_index;
+        let is_accounted = |member: &Member| match member.id.get_node_id() {
+            node_id if node_id != local_id.get_node_id() => has_answered(member) || is_covered(node_id),
+            _ => {
+                member.role == Role::Learner
+                    && self.states.contains_key(&local_id)
+                    && self.states.values().all(is_settled)
+            }
+        };
+        let is_silent = |member: &Member| member.id != local_id && !has_answered(member);
+        membership.members.iter().all(is_accounted)
+            && !membership.iter_quorum_rules().any(|rule| rule.find_value(is_silent))
+    }
+
     /// Returns the voters whose state is still needed, or `None` while no membership is known.
     ///
     /// Each quorum must contain another member whose state is known. So must every voter be known that can have led
@@ -93,9 +126,7 @@ impl Survey {
     /// the replica has sent nothing that its disk lacks.
     ///
     /// A standby needs the answers of the voters with a whole vote, which also bound what other leaders have sent it.
-    /// It can do without one only if every replica that has not answered is covered, and no quorum can have added
-    /// another unnoticed. A member on the same node shares the disk and the process, so its state proves nothing, and it
-    /// counts nothing. It is never covered: it may have committed with the standby what it had sent to a covered node before.
+    /// It can do without one only if it [has accounted for them](Survey::has_accounted_for_leaders).
     pub fn list_awaited_voters(
         &self,
         local_id: ReplicaId,
@@ -104,11 +135,8 @@ impl Survey {
     ) -> Option<Vec<Member>> {
         let membership = &self.find_latest_configuration()?.membership;
         let has_answered = |member: &Member| self.states.contains_key(&member.id);
-        let is_accounted = |member: &Member| has_answered(member) || is_covered(member.id.get_node_id());
-        let is_silent = |member: &Member| member.id != local_id && !has_answered(member);
-        let may_use_coverage = !local_id.is_standby()
-            || membership.members.iter().all(is_accounted)
-                && !membership.iter_quorum_rules().any(|rule| rule.find_value(is_silent));
+        let may_use_coverage =
+            !local_id.is_standby() || self.has_accounted_for_leaders(local_id, &is_covered);
         let mut awaited = Vec::new();
         for rule in membership.iter_quorum_rules() {
             let is_local_member = rule.iter_members().any(|member| member.id == local_id);
@@ -193,6 +221,41 @@ mod tests {
                     covered.contains(&id.0)
                 });
             assert_eq!(awaited.unwrap().is_empty(), expected, "answered={answered:?}, covered={covered:?}");
+        }
+    }
+
+    /// Node 1 has the live voter, node 4 the other standby, and node 5 the local standby and the target of the rebuild.
+    #[test]
+    fn accept_coverage_of_standby_beside_learner_only_if_no_log_can_hold_its_promotion() {
+        let (mut membership, disk_id) = (Membership::default(), DiskId(1));
+        let [leader, failed, absent] =
+            [1, 2, 3].map(|id| membership.add_member(NodeId(id), disk_id, Role::Voter));
+        membership.apply_change(MembershipChange::AddStandbys {
+            absent,
+            nodes: [4, 5].map(|id| (NodeId(id), disk_id)),
+        });
+        membership.apply_change(MembershipChange::SetStandbyPhase(StandbyPhase::Voting));
+        let learner = membership.add_member(NodeId(5), disk_id, Role::Learner);
+        let ids = [leader, membership.standbys[0].id, membership.standbys[1].id];
+        let has_accounted = |membership: &Membership, change_horizons: [Option<u64>; 3]| {
+            let (membership, unsplit_range) = (membership.clone(), PositionRange::default());
+            let configuration =
+                Some(Configuration { commit_index: 10, generation: 1, membership, unsplit_range });
+            let state = VoterState { log_end: (1, 12), configuration, ..VoterState::default() };
+            let states = change_horizons.map(|change_horizon| VoterState { change_horizon, ..state.clone() });
+            let survey = Survey { states: ids.into_iter().zip(states).collect(), ..Survey::default() };
+            survey.has_accounted_for_leaders(ids[2], |id| [2, 3].contains(&id.0))
+        };
+        assert!(has_accounted(&membership, [Some(10); 3]));
+        for (index, change_horizon) in (0..3).flat_map(|index| [(index, Some(11)), (index, None)]) {
+            let mut change_horizons = [Some(10); 3];
+            change_horizons[index] = change_horizon;
+            assert!(!has_accounted(&membership, change_horizons), "change_horizons={change_horizons:?}");
+        }
+        for change in [MembershipChange::EnterJoint { learner, voter: failed }, MembershipChange::LeaveJoint]
+        {
+            membership.apply_change(change);
+            assert!(!has_accounted(&membership, [Some(10); 3]), "change={change:?}");
         }
     }
 

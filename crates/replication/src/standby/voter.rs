@@ -59,6 +59,7 @@ impl LocalVoter for Standby {
             term: self.vote_state.term,
             log_end: self.log.get_end(),
             configuration: Some(self.header.configuration.clone()),
+            change_horizon: Some(self.log.find_change_horizon(0)),
         }
     }
 }
