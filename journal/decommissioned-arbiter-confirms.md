@@ -24,6 +24,4 @@ The simulator's operator now waives a switched-off node that a status names and 
 **Tests.** `rule_14_trusts_no_suspension_whose_arbiter_was_decommissioned_or_waived` and `resume_link_whose_only_arbiter_was_decommissioned_only_after_waiver` fail without the fix.
 On real processes, the link now waits, and the status names the arbiters.
 
-**Still open.** `known_issue_block_link_whose_only_arbiter_was_decommissioned` shows what remains, and is expected to fail.
-The script of [returning-node-never-reports](returning-node-never-reports.md) now meets this wait: it replaces both peers of a stopped node. That node serves requests on its return,
-but is ready only after `admin waive` of the two. A decommission could end only once the node is no longer a needed arbiter; that has not been tried.
+**Since then,** a decommission [waits until the node is no needed arbiter](decommission-removes-needed-arbiter.md), so this wait takes a node that was down during the removal.
