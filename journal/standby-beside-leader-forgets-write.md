@@ -16,4 +16,4 @@ and a leader on b's own node is neither.
 
 **Test.** `keep_write_that_leader_committed_with_rolled_back_standby_on_its_own_node`.
 
-**Still open.** `known_issue_wait_when_standby_restarts_on_target_of_rebuild` shows what remains, and is expected to fail.
+**Since then,** [a learner is accepted](standby-beside-learner-waits.md) if no log can hold its promotion.

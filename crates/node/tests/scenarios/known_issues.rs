@@ -5,7 +5,6 @@ use zonemeta_replication::row_keys;
 use zonemeta_storage::FileSystem;
 
 use crate::harness::*;
-use crate::standbys::{Outage, assert_writable_within, start_with_standbys};
 
 #[test]
 #[should_panic(expected = "a node that hears no peer is ready")]
@@ -49,35 +48,6 @@ fn known_issue_refuse_burst_of_puts_that_exceeds_the_free_space_of_a_voter() {
     }
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster[third].exit_error, None, "a burst of puts stopped node {third}");
-}
-
-/// journal/ready-move-target-waits.md has the suspected cause.
-#[test]
-#[should_panic(expected = "no leader although the move's target was ready")]
-fn known_issue_report_restarted_move_target_as_ready_before_it_can_vote() {
-    let has_no_leader_after_failure = |&move_ms: &u32| {
-        let (mut cluster, [leader, _, source]) = Cluster::start();
-        let target = cluster.add_node(source);
-        crate::moves::start_move(&mut cluster, SHARD, source, target);
-        cluster.run_for(move_ms * MILLISECOND);
-        [source, target].into_iter().for_each(|node_id| cluster[node_id].power_off());
-        cluster.run_for(500 * MILLISECOND);
-        let survey_delay = cluster
-            .network
-            .hold_packets(move |header| header.kind == Kind::Rollback && header.has_endpoint(target));
-        [source, target].into_iter().for_each(|node_id| cluster[node_id].power_on());
-        cluster.run_for(2 * SECOND);
-        if !cluster.is_ready(source) || !cluster.is_ready(target) {
-            return false;
-        }
-        cluster[leader].power_off();
-        cluster.network.remove_rule(survey_delay);
-        cluster.run_for(10 * SECOND);
-        cluster.find_leader(SHARD).is_none()
-    };
-    let move_times_ms: Vec<u32> =
-        (0..30).chain((30..400).step_by(20)).filter(has_no_leader_after_failure).collect();
-    assert!(move_times_ms.is_empty(), "no leader although the move's target was ready: {move_times_ms:?}");
 }
 
 /// journal/unread-damage-removes-last-copy.md has the cause.
@@ -135,33 +105,4 @@ fn known_issue_apply_delayed_unconditional_waiver_to_later_outage() {
     _ = send_waivers(&mut cluster);
     cluster.run_for(10 * SECOND);
     assert!(cluster.find_leader(SHARD).is_none(), "the delayed waiver ended the wait of a later outage");
-}
-
-/// journal/standby-beside-leader-forgets-write.md has the cause.
-#[test]
-#[should_panic(expected = "the shard waited for the failed voter")]
-fn known_issue_wait_when_standby_restarts_on_target_of_rebuild() {
-    let Outage { mut cluster, follower, standbys: [_, target], .. } =
-        start_with_standbys(|settings| settings.replication.standby_delay = 12 * SECOND);
-    cluster[follower].power_off();
-    cluster.put_values(SHARD, 5, 2);
-    cluster.run_for(6 * SECOND);
-    // Before the rebuild, the same restart causes no wait.
-    cluster[target].cycle_power();
-    cluster.run_for(SECOND);
-    assert_writable_within(&mut cluster, 2 * SECOND, 3);
-
-    // The target stays a learner.
-    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
-    crate::moves::start_move(&mut cluster, SHARD, follower, target);
-    cluster.run_for(2 * SECOND);
-    assert_writable_within(&mut cluster, 2 * SECOND, 4);
-    cluster[target].cycle_power();
-    cluster.run_for(10 * SECOND);
-    let is_waiting = cluster.find_leader(SHARD).is_none();
-    cluster.network.remove_all_rules();
-    cluster[follower].power_on();
-    cluster.put_value(SHARD, "standby", 5);
-    cluster.assert_acknowledged_values();
-    assert!(!is_waiting, "the shard waited for the failed voter");
 }

@@ -323,3 +323,30 @@ fn name_arbiter_for_which_the_target_of_a_move_waits() {
         wait_for_move(&mut cluster, SHARD, second, target);
     }
 }
+
+#[test]
+fn report_restarted_move_target_as_ready_only_once_it_can_vote() {
+    let has_no_leader_after_failure = |&move_ms: &u32| {
+        let (mut cluster, [leader, _, source]) = Cluster::start();
+        let target = cluster.add_node(source);
+        start_move(&mut cluster, SHARD, source, target);
+        cluster.run_for(move_ms * MILLISECOND);
+        [source, target].into_iter().for_each(|node_id| cluster[node_id].power_off());
+        cluster.run_for(500 * MILLISECOND);
+        let survey_delay = cluster
+            .network
+            .hold_packets(move |header| header.kind == Kind::Rollback && header.has_endpoint(target));
+        [source, target].into_iter().for_each(|node_id| cluster[node_id].power_on());
+        cluster.run_for(2 * SECOND);
+        if !cluster.is_ready(source) || !cluster.is_ready(target) {
+            return false;
+        }
+        cluster[leader].power_off();
+        cluster.network.remove_rule(survey_delay);
+        cluster.run_for(10 * SECOND);
+        cluster.find_leader(SHARD).is_none()
+    };
+    let move_times_ms: Vec<u32> =
+        (0..30).chain((30..400).step_by(20)).filter(has_no_leader_after_failure).collect();
+    assert!(move_times_ms.is_empty(), "no leader although the move's target was ready: {move_times_ms:?}");
+}
