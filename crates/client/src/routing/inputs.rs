@@ -185,7 +185,7 @@ impl Router {
         // A proxy that the client has left still answers earlier calls.
         let selects_peer = is_from_leader && !self.is_proxied();
         if let Some(route) = self.routes.find_route(route_key).filter(|_| selects_peer) {
-            route.leader = copy.peer;
+            (route.leader, route.leaderless_answer_count) = (copy.peer, 0);
             route.last_success = Some((self.core_context.now.monotonic, copy.peer));
         }
         let call = &self.calls[copy.call];

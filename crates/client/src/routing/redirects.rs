@@ -48,6 +48,9 @@ impl Router {
         if !self.is_awaited(copy) {
             return;
         }
+        if let Some(route) = self.routes.find_route(route_key).filter(|_| leader.is_none()) {
+            route.leaderless_answer_count = route.leaderless_answer_count.saturating_add(1);
+        }
         let Some(route) = self.routes.find_effective_route(route_key) else {
             return self.start_hop(key, None);
         };
@@ -70,7 +73,9 @@ impl Router {
             None => {
                 let mut others = route.members.iter().filter(|&&member| member != copy.peer);
                 let is_suspect = |&member| self.peers.is_suspect(member);
-                match self.calls[key].hop_count < FOLLOWER_COUNT {
+                match self.calls[key].hop_count < FOLLOWER_COUNT
+                    && route.leaderless_answer_count <= FOLLOWER_COUNT
+                {
                     true => others.all(is_suspect),
                     false => others.any(is_suspect),
                 }

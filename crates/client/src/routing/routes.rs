@@ -24,13 +24,16 @@ pub(super) struct Route {
     pub leader: PeerIndex,
     /// When a request last succeeded, and at which peer.
     pub last_success: Option<(MonotonicTime, PeerIndex)>,
+    /// The answers without a leader since the latest success. A short call gets only a few of them.
+    pub leaderless_answer_count: u32,
     /// The start of the shard.
     pub start: Position,
 }
 
 impl Route {
     fn new(members: Vec<PeerIndex>) -> Option<Route> {
-        Some(Route { leader: *members.first()?, members, last_success: None, start: Position::default() })
+        let (leader, start) = (*members.first()?, Position::default());
+        Some(Route { leader, members, last_success: None, leaderless_answer_count: 0, start })
     }
 
     fn presume_leader(&mut self, leader: Option<PeerIndex>) {

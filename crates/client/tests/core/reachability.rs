@@ -216,10 +216,8 @@ fn is_map_refreshed_by_single_attempts(hold_ms: u64) -> bool {
     false
 }
 
-/// journal/single-attempts-keep-stale-map.md has the cause.
 #[test]
-#[should_panic(expected = "the client keeps its stale map")]
-fn known_issue_refresh_map_when_each_single_attempt_ends_within_two_hops() {
+fn refresh_map_when_each_single_attempt_ends_within_two_hops() {
     assert!(is_map_refreshed_by_single_attempts(0));
     assert!(is_map_refreshed_by_single_attempts(450), "the client keeps its stale map");
 }
