@@ -105,14 +105,14 @@ impl ConnectionId {
 }
 
 impl Worker {
-    fn find_live_nonce(&self, node_id: NodeId) -> Option<u64> {
-        Some(self.context.view.find_live_peer(node_id)?.incarnation?.nonce)
+    fn find_peer_nonce(&self, node_id: NodeId) -> Option<u64> {
+        Some(self.context.view.find_peer(node_id)?.incarnation?.nonce)
     }
 
     /// Returns the node and the nonce of the shard's leader, if this worker has a replica that follows one.
     pub(super) fn find_relay_target(&self, shard_id: ShardId) -> Option<(NodeId, u64)> {
         match self.shards.get(&shard_id)?.replica.get_leader_hint(&self.context) {
-            LeaderHint::Known(leader) => Some((leader, self.find_live_nonce(leader)?)),
+            LeaderHint::Known(leader) => Some((leader, self.find_peer_nonce(leader)?)),
             LeaderHint::Pending | LeaderHint::Unknown => None,
         }
     }
@@ -187,10 +187,11 @@ impl Worker {
         Ok(())
     }
 
-    /// Returns false for a request that may have arrived before, at this process or an earlier one.
+    /// Returns false for a request that may have arrived before, at this process or an earlier one. The follower need
+    /// not be live: one whose disk has failed still receives requests, and would wait for [`MAX_RELAY_TIME`].
     fn accept_relay_id(&mut self, from: NodeId, id: RelayId) -> bool {
         if id.leader_nonce != self.node.incarnation.nonce
-            || self.find_live_nonce(from) != Some(id.follower_nonce)
+            || self.find_peer_nonce(from) != Some(id.follower_nonce)
         {
             return false;
         }

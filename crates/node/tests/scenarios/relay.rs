@@ -1,6 +1,7 @@
 //! A follower serves a client that cannot reach the leader.
 
 use zonemeta_protocol::{Rejection, Reply, RequestBody, ShardRequest, WriteOutcome};
+use zonemeta_storage::memory::EngineFaults;
 
 use crate::harness::*;
 
@@ -81,4 +82,18 @@ fn ignore_duplicate_of_relayed_request_even_after_restart() {
         cluster.run_for(SECOND);
         assert!(cluster.list_packets(start, |header| header.kind == Kind::Relay).is_empty());
     }
+}
+
+/// The follower is down for the leader, but still follows it and names it to clients.
+#[test]
+fn relay_through_follower_whose_engine_accepts_no_write() {
+    let (mut cluster, [leader, _, third]) = Cluster::start();
+    cluster[third].disk.set_engine_faults(EngineFaults { write_pressure: 1.5, ..Default::default() });
+    cluster.run_for(5 * SECOND);
+    let get = cluster.build_get(SHARD, "key");
+    assert_eq!(
+        cluster.call_node(third, SHARD, get.clone()),
+        Err(Rejection::NotLeader { leader: Some(leader) })
+    );
+    assert_eq!(cluster.call_worker(third, RequestBody::Relay(SHARD, get.into())), Ok(Reply::Record(None)));
 }
