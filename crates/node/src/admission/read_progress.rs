@@ -5,7 +5,7 @@ use std::time::Duration;
 use zonemeta_liveness::ReadState;
 use zonemeta_protocol::MonotonicTime;
 
-/// Fewer slow jobs may be long scans.
+/// Fewer slow jobs, at once or in a row, may be long scans.
 const MIN_JOB_COUNT: usize = 16;
 const SLOW_LATENCY: Duration = Duration::from_millis(500);
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(2);
@@ -20,6 +20,8 @@ pub(crate) struct ReadProgress {
     /// The latest time at which a job finished, or none was outstanding.
     progressed_at: MonotonicTime,
     fast_job_finished_at: MonotonicTime,
+    /// The jobs that have finished since the latest fast one, pause, or [`MIN_SLOW_DURATION`] without a job.
+    slow_job_count: usize,
     /// Whether a request has expired in a state machine's queue since `progressed_at`.
     has_blocked_request: bool,
     ticked_at: MonotonicTime,
@@ -30,6 +32,9 @@ pub(crate) struct ReadProgress {
 impl ReadProgress {
     pub fn start_job(&mut self, now: MonotonicTime) {
         if self.job_count == 0 {
+            if now - self.progressed_at >= MIN_SLOW_DURATION {
+                self.slow_job_count = 0;
+            }
             self.progressed_at = now;
         }
         self.job_count += 1;
@@ -42,8 +47,9 @@ impl ReadProgress {
         self.job_count -= 1;
         self.has_blocked_request = false;
         self.progressed_at = now;
+        self.slow_job_count += 1;
         if latency < SLOW_LATENCY {
-            self.fast_job_finished_at = now;
+            (self.fast_job_finished_at, self.slow_job_count) = (now, 0);
         }
     }
 
@@ -55,6 +61,7 @@ impl ReadProgress {
     pub fn exclude_pause(&mut self, now: MonotonicTime) {
         if now - std::mem::replace(&mut self.ticked_at, now) >= SLOW_LATENCY {
             (self.progressed_at, self.fast_job_finished_at, self.resumed_at) = (now, now, now);
+            self.slow_job_count = 0;
         }
     }
 
@@ -67,9 +74,12 @@ impl ReadProgress {
         let is_overdue = |time: MonotonicTime| {
             self.job_count >= MIN_JOB_COUNT && now - time.max(self.backlog_started_at) >= MIN_SLOW_DURATION
         };
+        let has_slow_sequence = self.job_count > 0
+            && self.slow_job_count >= MIN_JOB_COUNT
+            && now - self.fast_job_finished_at >= MIN_SLOW_DURATION;
         if is_overdue(self.progressed_at) || is_blocking || blocks_snapshot {
             ReadState::Stalled
-        } else if is_overdue(self.fast_job_finished_at) {
+        } else if is_overdue(self.fast_job_finished_at) || has_slow_sequence {
             ReadState::Delayed
         } else {
             ReadState::Fast
@@ -96,9 +106,25 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "reads that take 2 s count as fast")]
-    fn known_issue_count_rate_limited_disk_as_fast_under_few_readers() {
-        assert!(detect_rate_limit(40));
-        assert!(detect_rate_limit(10), "reads that take 2 s count as fast");
+    fn detect_rate_limit_from_any_reader_count_that_makes_reads_slow() {
+        for (reader_count, expected) in [(40, true), (10, true), (3, true), (2, false)] {
+            assert_eq!(detect_rate_limit(reader_count), expected, "reader_count={reader_count}");
+        }
+    }
+
+    #[test]
+    fn count_no_slow_jobs_across_fast_job_or_idle_time() {
+        for has_fast_jobs in [false, true] {
+            let (mut progress, mut now) = (ReadProgress::default(), MonotonicTime::default());
+            for job_count in 1..100 {
+                progress.start_job(now);
+                assert_eq!(progress.get_state(now, None), ReadState::Fast, "has_fast_jobs={has_fast_jobs}");
+                let is_break = job_count % 10 == 0;
+                let latency = if is_break && has_fast_jobs { Duration::ZERO } else { SLOW_LATENCY };
+                now = now + latency;
+                progress.finish_job(now, latency);
+                now = now + MIN_SLOW_DURATION * u32::from(is_break && !has_fast_jobs);
+            }
+        }
     }
 }
