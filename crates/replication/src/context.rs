@@ -96,7 +96,7 @@ pub struct ReplicaContext {
     pub log_write_number: u64,
     /// Elections won by this worker's replicas, including transfers.
     pub election_count: u64,
-    /// Leadership transfers that this worker's replicas have started.
+    /// Leadership transfers to this worker's replicas. The last ones that a stopping node orders would never be scraped.
     pub transfer_count: u64,
     /// Tails that this worker's replicas have started.
     pub tail_count: u64,

@@ -17,7 +17,7 @@ pub struct WorkerStatistics {
     pub is_drained: bool,
     /// Elections won since the start, including transfers.
     pub election_count: u64,
-    /// Leadership transfers ordered since the start.
+    /// Those of them that a leader ordered.
     pub transfer_count: u64,
     /// Times since the start that a replica began to commit entries before it had its rows.
     pub tail_count: u64,

@@ -24,6 +24,30 @@ fn stop_drained_node_without_failing_or_delaying_writes() {
     cluster.assert_acknowledged_values();
 }
 
+/// The counters of a stopping node end before their next scrape, and its transfers would count as unplanned elections.
+#[test]
+fn count_transfers_on_the_nodes_that_win_them() {
+    let (mut cluster, [stopping, successor, third]) =
+        Cluster::start_with(0, |settings| settings.shards_per_node = 4);
+    let count_unplanned_elections = |cluster: &Cluster, node_ids: &[NodeId]| {
+        cluster.sum_statistic(node_ids, |statistics| statistics.election_count) as i64
+            - cluster.sum_statistic(node_ids, |statistics| statistics.transfer_count) as i64
+    };
+    let initial_count = count_unplanned_elections(&cluster, &[successor, third]);
+    cluster[stopping].start_drain();
+    cluster.write_until(5 * MILLISECOND, |cluster| is_drained(cluster, stopping));
+    assert_eq!(count_unplanned_elections(&cluster, &[successor, third]), initial_count);
+
+    cluster[stopping].cycle_power();
+    cluster.wait_until("the leaders return", |c| {
+        c.count_leaders(stopping) == c.count_preferred_leaders(stopping)
+    });
+    let leader_count = cluster.count_leaders(stopping) as i64;
+    cluster[stopping].power_off();
+    cluster.run_for(2 * SECOND);
+    assert_eq!(count_unplanned_elections(&cluster, &[successor, third]), initial_count + leader_count);
+}
+
 #[test]
 fn move_no_leader_to_draining_node() {
     let (mut cluster, [leader, successor, third]) =

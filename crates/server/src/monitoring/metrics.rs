@@ -156,7 +156,7 @@ impl Metrics {
             refused_heartbeats: register_counter("refused_heartbeats", "Forged or malformed heartbeats"),
             log_bytes: register_counter("log_bytes", "Size of the records appended to the log"),
             elections: register_counter("elections", "Elections that this node won, including transfers"),
-            transfers: register_counter("transfers", "Leadership transfers that this node ordered"),
+            transfers: register_counter("transfers", "Leadership transfers to this node"),
             worker_migrations: register_counter(
                 "worker_migrations",
                 "Shards moved between this node's workers",

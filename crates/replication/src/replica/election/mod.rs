@@ -176,9 +176,11 @@ impl Replica {
         if self.election.vote_responses.is_empty() || self.has_unsynced_writes() {
             return false;
         }
+        let is_transfer = self.election.transfer_term == Some(self.raft.get_term());
         for (from, message) in std::mem::take(&mut self.election.vote_responses) {
             self.step_raft(context, from, message);
         }
+        context.transfer_count += u64::from(is_transfer && self.raft.get_role() == RaftRole::Leader);
         self.raft.has_ready()
     }
 
@@ -213,6 +215,7 @@ impl Replica {
     ) {
         if message.term == self.raft.get_term() && !self.header.is_installing {
             self.election.end_binding();
+            self.election.transfer_term = Some(message.term + 1);
             self.step_raft(context, from, message);
             self.delay_campaign(context);
         }

@@ -46,6 +46,8 @@ pub(crate) struct Election {
     phase: Phase,
     /// The latest leader that has sent a message and no release, with its term.
     pub(super) latest_leader: Option<(ReplicaId, u64)>,
+    /// The term for which a leader has last ordered this replica to campaign.
+    pub(super) transfer_term: Option<u64>,
     /// A candidate's latest response from each voter. They wait until its own vote is synced.
     pub(super) vote_responses: BTreeMap<ReplicaId, RaftMessage>,
 }

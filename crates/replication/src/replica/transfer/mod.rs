@@ -136,7 +136,6 @@ impl Replica {
                 deadline: self.compute_phase_deadline(context),
             });
             self.raft.send_transfer_order(target);
-            context.transfer_count += 1;
         }
     }
 
