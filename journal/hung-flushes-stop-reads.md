@@ -12,6 +12,6 @@ which moves the leaders of the shards that have two fast voters.
 **Other places.** A hung log or worker stalls a node whatever its peers do, as in 0.2.0. A dead peer does not prevent a stall, because standbys replace a second voter only if it is down. Its common shards
 serve no reads unless they have standbys.
 
-**Cost.** The replicas of a node that is only slow are not rebuilt. The common shards accept no writes, even if they have standbys, until one of the two nodes recovers or stops.
+**Cost.** The replicas of a node that is only slow are not rebuilt. The common shards accept no writes until one of the two nodes recovers or stops. [A later fix](second-write-stall-keeps-leaders.md) exempts nodes whose shards have a quorum without both.
 
 **Test.** `start_no_stall_while_running_peer_rejects_writes_too`.

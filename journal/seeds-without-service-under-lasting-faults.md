@@ -1,10 +1,11 @@
-# Three seeds have no service for 10 s under lasting faults (open)
+# Seeds without service for 10 s under lasting faults
 
-**Found by** the simulator. Of seeds 0 to 9,999 at `238b642`, these and [three others](needless-suspension-blocks-standbys.md) fail. The observations are from the traces.
-No fix was attempted, and the only tests are the seeds on that commit.
+**Found by** the simulator, among seeds 0 to 9,999 at `1402eba`. Any change to the code alters what a seed does, so each cause has a scripted test.
 
-| Seed | Faults | Observation |
-|---|---|---|
-| 4133 | One voter is cut off, and then the leader's engine accepts no write | A new leader served after 2.5 s. The client did not reach it: it sent the request to both failed voters, and a relay through the stalled one took 3 s to fail |
-| 5609 | 60% packet loss at one of three nodes | One shard's new leader was elected after 4 s, and applied its first entry 2.4 s later. The client's last attempts timed out |
-| 7203 | Four of the nodes have failed, and a voter restarts about 3 s after its promotion | It waits for the shard's failed voter, and the shard has no leader. This may be a [listed wait](../docs/guarantees.md#when-a-shard-waits), which that phase does not allow |
+| Seed | Cause |
+|---|---|
+| 4133 | [A leader dropped the requests that a stalled follower relayed](relay-from-stalled-follower.md) |
+| 5609 | [Commits waited for a lossy voter](commits-wait-for-lossy-voter.md) |
+| 7203 | An arbiter whose disk hung still answered queries, so it was not replaced. It fell silent when the restart of a voter changed its stored state, and that voter's survey needed it |
+
+**Wrong guess.** That 7203 was a listed wait after a promotion.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::MonotonicTime;
 
-use crate::{PeerView, ReadFault, ReadState, STALL_TIMEOUT};
+use crate::{DiskCondition, PeerView, ReadFault, ReadState, STALL_TIMEOUT};
 
 /// From this pressure a leader paces its writes.
 const PACING_PERCENT: u8 = 50;
@@ -20,6 +20,8 @@ const MIN_PEER_COUNT: usize = 2;
 const MIN_SLOW_DURATION: Duration = Duration::from_secs(2);
 /// A flush or a merge ends with several syncs, during which it writes nothing.
 const ENGINE_STALL_TIMEOUT: Duration = STALL_TIMEOUT.saturating_mul(2);
+/// An overload ends a stall only after a peer with the same fault has had the time to stall too.
+const MIN_OVERLOAD_DURATION: Duration = ENGINE_STALL_TIMEOUT.saturating_add(STALL_TIMEOUT);
 /// The disk stays slow for this long after its pressure has fallen below [`PACING_PERCENT`].
 const PRESSURE_PENALTY: Duration = Duration::from_secs(10);
 /// A follower reads nothing, so only the return of its leaders shows whether reads are fast again. Each failed return
@@ -28,6 +30,12 @@ const MIN_READ_PENALTY: Duration = Duration::from_secs(60);
 const MAX_READ_PENALTY: Duration = Duration::from_secs(960);
 /// Reads that are still slow after this much of their penalty are a fault. An overload would have reached the peers too.
 const MIN_READ_FAULT_DURATION: Duration = Duration::from_secs(3);
+
+impl DiskCondition {
+    pub fn is_rejecting_writes(&self) -> bool {
+        self.write_pressure_percent >= REJECTING_PERCENT
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct DiskHealth {
@@ -91,25 +99,26 @@ impl DiskHealth {
         now: MonotonicTime,
         pressure_percent: u8,
         engine_idle_time: Duration,
+        is_needed_for_quorum: bool,
         peers: &[PeerView],
     ) {
         let measure_duration = |since: &mut Option<MonotonicTime>, holds: bool| {
             *since = since.or(Some(now)).filter(|_| holds);
             now - since.unwrap_or(now)
         };
-        // Two stalled nodes would leave their common shards without a quorum, even for reads.
-        let has_rejecting_peer = peers
-            .iter()
-            .any(|peer| peer.is_echoing(now) && peer.disk.write_pressure_percent >= REJECTING_PERCENT);
+        let has_rejecting_peer =
+            peers.iter().any(|peer| peer.is_echoing(now) && peer.disk.is_rejecting_writes());
         let is_overload = has_rejecting_peer && !are_peers_below(peers, REJECTING_PERCENT, 1);
         let overload_duration = measure_duration(&mut self.overload_since, is_overload);
         // A stall outlasts the node's peers, and needs none, or the planner would give an empty node new replicas.
         let is_fault = match self.is_stalled {
             // A burst on the peers would otherwise revive the node for long enough to release its standbys.
-            true => overload_duration < ENGINE_STALL_TIMEOUT,
+            true => overload_duration < MIN_OVERLOAD_DURATION,
+            // Two stalled nodes would leave their common shards without a quorum, even for reads, unless those have standbys.
             false => {
                 peers.is_empty()
-                    || !has_rejecting_peer && are_peers_below(peers, REJECTING_PERCENT, MIN_PEER_COUNT)
+                    || !(has_rejecting_peer && is_needed_for_quorum)
+                        && are_peers_below(peers, REJECTING_PERCENT, MIN_PEER_COUNT)
             }
         };
         let is_rejecting = pressure_percent >= REJECTING_PERCENT && is_fault;
@@ -163,7 +172,7 @@ mod tests {
         for time_s in 1..20 {
             let peers = vec![PeerView::default(); time_s / 10];
             let now = MonotonicTime::default() + Duration::from_secs(time_s as u64);
-            health.update_pressure(now, 125, Duration::MAX, &peers);
+            health.update_pressure(now, 125, Duration::MAX, true, &peers);
             assert_eq!(health.is_stalled, time_s > 3, "time_s={time_s}");
         }
     }
@@ -175,8 +184,8 @@ mod tests {
             let now = MonotonicTime::default() + Duration::from_secs(time_s);
             let mut peer = PeerView { is_live: true, echoed_at: now, ..PeerView::default() };
             peer.disk.write_pressure_percent = if matches!(time_s, 6..8 | 12..) { 125 } else { 0 };
-            health.update_pressure(now, 125, Duration::MAX, &[peer.clone(), peer]);
-            assert_eq!(health.is_stalled, (4..15).contains(&time_s), "time_s={time_s}");
+            health.update_pressure(now, 125, Duration::MAX, true, &[peer.clone(), peer]);
+            assert_eq!(health.is_stalled, (4..17).contains(&time_s), "time_s={time_s}");
         }
     }
 
@@ -191,7 +200,7 @@ mod tests {
             for time_s in 1..10 {
                 let now = MonotonicTime::default() + Duration::from_secs(time_s);
                 peers.iter_mut().skip(usize::from(!is_running)).for_each(|peer| peer.echoed_at = now);
-                health.update_pressure(now, 125, Duration::MAX, &peers);
+                health.update_pressure(now, 125, Duration::MAX, true, &peers);
             }
             assert_eq!(health.is_stalled, expected, "is_live={is_live}, is_running={is_running}");
         }

@@ -103,6 +103,8 @@ pub struct WorkerReport {
     pub disk: DiskCondition,
     /// The time since a flush or a merge last asked to write.
     pub engine_idle_time: Duration,
+    /// Whether a shard of the worker has no quorum of other nodes that accept writes. Set only while this one accepts none.
+    pub is_needed_for_quorum: bool,
     pub reads: ReadState,
     /// Whether a recent read has waited long for the device. Delayed jobs may otherwise lack processor time.
     pub has_slow_device_reads: bool,

@@ -36,6 +36,7 @@ struct WorkerHealth {
     /// The latest time at which both the worker and its log writes were making progress.
     progressed_at: Option<MonotonicTime>,
     disk: DiskCondition,
+    is_needed_for_quorum: bool,
     reads: ReadState,
     is_overloaded: bool,
 }
@@ -140,6 +141,7 @@ impl Liveness {
         self.workers[report.worker_index] = WorkerHealth {
             progressed_at: report.unsynced_since.or(Some(now.monotonic)),
             disk: report.disk,
+            is_needed_for_quorum: report.is_needed_for_quorum,
             reads: match report.reads {
                 ReadState::Delayed if !report.has_slow_device_reads => ReadState::Fast,
                 reads => reads,
@@ -227,7 +229,8 @@ impl Liveness {
 
     fn update_local_health(&mut self, now: MonotonicTime) {
         let pressure_percent = self.get_disk_condition().write_pressure_percent;
-        self.disk.update_pressure(now, pressure_percent, self.engine_idle_time, &self.view.peers);
+        let is_needed = self.workers.iter().any(|worker| worker.is_needed_for_quorum);
+        self.disk.update_pressure(now, pressure_percent, self.engine_idle_time, is_needed, &self.view.peers);
         self.disk.update_reads(
             now,
             self.workers.iter().map(|worker| worker.reads).max().unwrap_or_default(),

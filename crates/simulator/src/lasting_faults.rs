@@ -68,7 +68,6 @@ struct LastingFaults {
     /// The active nodes that have not failed.
     healthy_nodes: Vec<usize>,
     blocked_links: Vec<Link>,
-    has_stalled_node: bool,
 }
 
 impl LastingFaults {
@@ -141,7 +140,7 @@ impl World {
         self.queue.schedule_after(0, Event::SubmitOperations);
         self.queue.schedule_after(0, Event::Reconfigure);
         let reconfiguration_interval = self.scenario.reconfiguration_interval;
-        let mut faults = LastingFaults { healthy_nodes, blocked_links: Vec::new(), has_stalled_node: false };
+        let mut faults = LastingFaults { healthy_nodes, blocked_links: Vec::new() };
         self.run_failures(&mut faults)?;
 
         self.end_lasting_faults(&faults);
@@ -189,12 +188,7 @@ impl World {
     }
 
     fn fail_nodes(&mut self, nodes: &[usize], faults: &mut LastingFaults) {
-        // Several nodes that accept no write are an overload, and do not count as down.
-        let may_stall = nodes.len() == 1 && !faults.has_stalled_node;
-        let mut kinds = FAILURE_KINDS.to_vec();
-        kinds.retain(|(_, kind)| may_stall || !matches!(kind, FailureKind::WriteStall));
-        let (name, kind) = self.random.choose_item(&kinds);
-        faults.has_stalled_node |= matches!(kind, FailureKind::WriteStall);
+        let (name, kind) = self.random.choose_item(&FAILURE_KINDS);
         let node_ids: Vec<u16> = nodes.iter().map(|&node| get_node_id(node).0).collect();
         tracing::info!("FAULT {name} of nodes {node_ids:?}");
         self.faults.add_count(name, 1);

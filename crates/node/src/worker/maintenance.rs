@@ -134,6 +134,8 @@ impl Worker {
                 ..DiskCondition::default()
             },
             engine_idle_time: Duration::ZERO,
+            is_needed_for_quorum: self.context.view.disk.is_rejecting_writes()
+                && self.iter_replicas().any(|replica| replica.is_needed_for_quorum(&self.context)),
             reads: self.effect_buffer.read_progress.get_state(now, snapshot_read_at),
             has_slow_device_reads: false,
             is_overloaded: self.requests.get_admission_filter().is_some(),

@@ -23,7 +23,11 @@ fn start_without_leases() -> (Cluster, [NodeId; 3]) {
     (cluster, nodes)
 }
 
-fn lose_heartbeats(cluster: &mut Cluster, probability: f64, is_selected: impl Fn(&Header) -> bool + 'static) {
+pub fn lose_heartbeats(
+    cluster: &mut Cluster,
+    probability: f64,
+    is_selected: impl Fn(&Header) -> bool + 'static,
+) {
     let rng = RefCell::new(SmallRng::seed_from_u64(1));
     cluster.network.hold_packets(move |header| {
         header.kind == Kind::NodeHeartbeat && is_selected(header) && rng.borrow_mut().random_bool(probability)

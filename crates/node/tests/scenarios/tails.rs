@@ -4,6 +4,7 @@ use zonemeta_protocol::NodeId;
 
 use crate::catch_up::restart_after_missed_writes;
 use crate::harness::*;
+use crate::slow_networks::lose_heartbeats;
 
 /// The third node has returned, and none of the rows that it missed reach it.
 pub fn start_with_incomplete_node() -> (Cluster, [NodeId; 3]) {
@@ -35,6 +36,19 @@ fn commit_on_incomplete_voter_when_either_other_voter_fails() {
         cluster[nodes[failed_index]].power_on();
         cluster.assert_recovery();
     }
+}
+
+/// The lossy voter stays live, but none of its acknowledgements arrives.
+#[test]
+fn commit_on_incomplete_voter_when_complete_follower_loses_packets() {
+    let (mut cluster, [_, lossy, third]) = start_with_incomplete_node();
+    lose_heartbeats(&mut cluster, 0.2, move |header| header.has_endpoint(lossy));
+    cluster.network.hold_packets(move |header| header.kind == Kind::AppendResponse && header.from == lossy);
+    cluster.run_for(2 * SECOND);
+    assert_writable_within_two_seconds(&mut cluster, 1);
+    cluster.network.remove_all_rules();
+    cluster.wait_until("the voter is complete", |cluster| cluster.has_record(third, "tail"));
+    cluster.assert_recovery();
 }
 
 #[test]

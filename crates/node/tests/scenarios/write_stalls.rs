@@ -5,10 +5,8 @@ use zonemeta_storage::memory::EngineFaults;
 use crate::harness::*;
 use crate::standbys::wait_for_standbys;
 
-/// journal/second-write-stall-keeps-leaders.md has the cause.
 #[test]
-#[should_panic(expected = "the failover took")]
-fn known_issue_fail_over_from_second_node_whose_engine_accepts_no_write() {
+fn fail_over_from_second_node_whose_engine_accepts_no_write() {
     let (mut cluster, [leader, follower, third]) =
         Cluster::start_with(0, |settings| settings.replication.standby_delay = 3 * SECOND);
     let standbys = [leader, follower].map(|node_id| cluster.add_node(node_id));
@@ -19,4 +17,19 @@ fn known_issue_fail_over_from_second_node_whose_engine_accepts_no_write() {
     cluster[leader].disk.set_engine_faults(faults);
     let failover_time = cluster.wait_for_failover(SHARD, leader);
     assert!(failover_time < 5 * SECOND, "the failover took {failover_time:?}");
+    cluster.put_value(SHARD, "key", 2);
+    cluster.assert_throughout(10 * SECOND, "both are down", |c| !c.is_ready(leader) && !c.is_ready(third));
+}
+
+#[test]
+fn serve_reads_on_second_node_whose_engine_accepts_no_write_without_standbys() {
+    let (mut cluster, [leader, follower, third]) =
+        Cluster::start_with(0, |settings| settings.replication.standby_delay = 60 * SECOND);
+    cluster.put_value(SHARD, "key", 1);
+    for node_id in [third, leader] {
+        cluster[node_id].disk.set_engine_faults(EngineFaults { write_pressure: 1.5, ..Default::default() });
+        cluster.run_for(6 * SECOND);
+    }
+    assert!(cluster.is_ready(leader) && cluster.is_ready(follower));
+    assert_eq!(cluster.get_value(SHARD, "key"), Some(1));
 }

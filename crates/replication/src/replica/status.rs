@@ -41,6 +41,12 @@ impl Replica {
         (peer.incarnation?.disk_id == member.disk_id).then_some(peer)
     }
 
+    /// Whether the member is live, and does not lose packets while this node loses none.
+    pub(super) fn is_member_reliable(context: &ReplicaContext, member: &Member) -> bool {
+        Self::find_live_member(context, member)
+            .is_some_and(|peer| !peer.is_lossy || peer.granted_epoch.is_some())
+    }
+
     /// Like [`Replica::find_live_member`], but includes a standby on this replica's own node.
     pub(super) fn is_member_reachable(context: &ReplicaContext, member: &Member) -> bool {
         Self::find_live_member(context, member).is_some()
@@ -79,6 +85,15 @@ impl Replica {
                 || context.view.find_live_peer(member.id.get_node_id()).is_some()
                 || Self::is_member_reachable(context, member)
         })
+    }
+
+    /// Whether this replica votes, and the live members on other nodes that accept writes are no quorum.
+    pub fn is_needed_for_quorum(&self, context: &ReplicaContext) -> bool {
+        let membership = &self.header.membership;
+        membership.iter_voters().any(|voter| voter.id == self.header.replica_id)
+            && !membership.find_quorum_value(|member| {
+                Self::find_live_member(context, member).is_some_and(|peer| !peer.disk.is_rejecting_writes())
+            })
     }
 
     /// Returns the term and the index of the last entry.

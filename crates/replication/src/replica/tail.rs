@@ -11,6 +11,7 @@
 //!
 //! Standbys can commit an entry with one voter, so the leader must then also know that a second voter has it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -175,9 +176,14 @@ impl Replica {
     /// Returns the live voter that commits wait for, if it is far behind and the third voter allows a tail.
     fn find_tail_follower(&self, context: &ReplicaContext) -> Option<&Follower> {
         let leadership = self.leadership.as_ref()?;
-        let is_live = |follower: &&Follower| Self::find_live_member(context, &follower.member).is_some();
+        // A follower that is down has the lowest rank, and a lossy one the next.
+        let rank_follower = |follower: &Follower| {
+            Self::find_live_member(context, &follower.member)
+                .map(|_| Self::is_member_reliable(context, &follower.member))
+        };
         let mut voters = leadership.followers.iter().filter(|follower| follower.member.role != Role::Learner);
-        let (follower, third) = (voters.clone().find(is_live)?, voters.find(|voter| !is_live(voter))?);
+        let follower = voters.clone().min_by_key(|voter| Reverse(rank_follower(voter)))?;
+        let third = voters.find(|voter| rank_follower(voter) < rank_follower(follower))?;
         let (raft, id) = (&self.raft, follower.member.id);
         let is_far_behind = || {
             follower.catch_up.needs_snapshot()

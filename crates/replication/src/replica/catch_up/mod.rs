@@ -22,7 +22,9 @@ impl Replica {
         }
         let has_current_quorum = leadership.followers.iter().all(|follower| !follower.catch_up.is_lagging())
             || self.header.membership.find_voter_majority_value(|member| {
-                leadership.find_follower(member.id).is_none_or(|follower| !follower.catch_up.is_lagging())
+                leadership.find_follower(member.id).is_none_or(|follower| {
+                    !follower.catch_up.is_lagging() && Self::is_member_reliable(context, member)
+                })
             });
         for follower in &mut leadership.followers {
             if !has_current_quorum {
