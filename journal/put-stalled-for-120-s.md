@@ -8,3 +8,5 @@
 **No call outlives its timeout.** By reading, each phase of a call and each wait of an operation has a timer at or before the deadline.
 `finish_every_operation_by_its_timeout_whatever_the_nodes_answer` checks that for puts, gets, listings, outcome lookups and `status`, with and without a proxy, against 300 random
 sequences of silence, resets, redirects and rejections. It passed without a change.
+
+A later audit found [waits outside the deadline](calls-outlive-their-timeout.md) in the Python client. Its name resolution could block a put for minutes, but nothing shows that this run used it.

@@ -173,6 +173,26 @@ def test_limit_the_connection_attempt_of_a_bucket_change(node, monkeypatch):
         return create_connection(address, timeout_s)
 
     monkeypatch.setattr(socket, "create_connection", time_out_once)
+    monkeypatch.setattr(zonemeta.connection_pool, "time", types.SimpleNamespace(monotonic=lambda: 0))
     node.responses = [{}]
     node.client.create_bucket("photos")
     assert timeouts_s[0] == 50
+
+
+@pytest.mark.parametrize("timeout_s", [0.1, 10])
+def test_wait_for_silent_nodes_no_longer_than_the_timeout(monkeypatch, timeout_s):
+    delays_s = []
+
+    def time_out(_pool, _path, _body, response_timeout_s, _connect_timeout_s):
+        delays_s.append(response_timeout_s)
+        raise TimeoutError
+
+    clock = types.SimpleNamespace(sleep=delays_s.append, monotonic=lambda: sum(delays_s))
+    monkeypatch.setattr(zonemeta.retry, "time", clock)
+    monkeypatch.setattr(zonemeta.connection_pool.ConnectionPool, "post_request", time_out)
+    client = zonemeta.Client(["node.invalid:1"], timeout_s=timeout_s)
+    for call in [lambda: client.delete_object("photos", "key"), lambda: client.delete_bucket("photos")]:
+        delays_s.clear()
+        with pytest.raises(zonemeta.OutcomeUnknown):
+            call()
+        assert sum(delays_s) <= timeout_s + 1e-9

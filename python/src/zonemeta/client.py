@@ -14,6 +14,8 @@ from zonemeta.retry import Request, repeat_requests
 from zonemeta.transport import Transport
 from zonemeta.types import Location
 
+MAX_RESPONSE_MARGIN_S = 0.25
+
 T = TypeVar("T")
 PageType = TypeVar("PageType", bound=types.Page)
 
@@ -57,8 +59,10 @@ class Client:
         attempt_timeout_s: float = 2,
         pool_size: int = 32,
     ) -> None:
-        self._transport = Transport(endpoints, credentials, pool_size)
-        self._timeout_s = timeout_s
+        # The node answers at `timeout_ms`, so only a silent node takes this much longer.
+        response_margin_s = min(MAX_RESPONSE_MARGIN_S, timeout_s / 4)
+        self._transport = Transport(endpoints, credentials, pool_size, response_margin_s)
+        self._timeout_s = timeout_s - response_margin_s
         self._attempt_timeout_s = attempt_timeout_s
 
     def close(self) -> None:

@@ -14,6 +14,8 @@ from urllib.parse import urlsplit
 
 import httptools
 
+from zonemeta.resolver import Address, Resolver
+
 RECEIVE_BYTES = 64 << 10
 MAX_RESPONSE_BYTES = 256 << 20
 CALL_ID_HEADER = "zonemeta-call-id"
@@ -53,7 +55,8 @@ class ConnectionPool:
         if not url.hostname or not endpoint.isprintable():
             raise ValueError(f"endpoint is {endpoint!r}; expected HOST:PORT")
         self.endpoint = endpoint
-        self._address = (url.hostname, url.port or (443 if context else 80))
+        self._host = url.hostname
+        self._resolver = Resolver(url.hostname, url.port or (443 if context else 80))
         self._context = context
         self._max_idle_count = max_idle_count
         # Each with the PID that opened it. `append` and `pop` are atomic.
@@ -102,14 +105,32 @@ class ConnectionPool:
         return None
 
     def _open_connection(self, timeout_s: float) -> socket.socket:
+        deadline = time.monotonic() + timeout_s
         try:
-            connection = socket.create_connection(self._address, timeout_s)
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            if self._context is None:
+            with contextlib.ExitStack() as cleanup:
+                connection = cleanup.enter_context(connect_socket(self._resolver.resolve_host(timeout_s), deadline))
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                if self._context is not None:
+                    set_deadline(connection, deadline)
+                    connection = self._context.wrap_socket(connection, server_hostname=self._host)
+                cleanup.pop_all()
                 return connection
-            return self._context.wrap_socket(connection, server_hostname=self._address[0])
         except OSError as error:
             raise ConnectError(str(error)) from error
+
+
+def connect_socket(addresses: list[Address], deadline: float) -> socket.socket:
+    """Tries `addresses` in order, each with an equal share of the remaining time."""
+    error = OSError("the host has no address")
+    for index, (*_, address) in enumerate(addresses):
+        try:
+            # Unlike `address[0]`, this has the scope of an IPv6 address.
+            host = socket.getnameinfo(address, socket.NI_NUMERICHOST | socket.NI_NUMERICSERV)[0]
+            timeout_s = compute_remaining_time(deadline) / (len(addresses) - index)
+            return socket.create_connection((host, address[1]), timeout_s)
+        except OSError as latest_error:
+            error = latest_error
+    raise error
 
 
 def is_readable(connection: socket.socket) -> bool:
@@ -118,10 +139,14 @@ def is_readable(connection: socket.socket) -> bool:
     return bool(selector.select(0))
 
 
-def set_deadline(connection: socket.socket, deadline: float) -> None:
+def compute_remaining_time(deadline: float) -> float:
     if (remaining_s := deadline - time.monotonic()) <= 0:
         raise TimeoutError("timed out")
-    connection.settimeout(remaining_s)
+    return remaining_s
+
+
+def set_deadline(connection: socket.socket, deadline: float) -> None:
+    connection.settimeout(compute_remaining_time(deadline))
 
 
 def read_response(connection: socket.socket, deadline: float) -> Response:

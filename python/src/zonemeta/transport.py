@@ -13,8 +13,6 @@ from zonemeta.connection_pool import ConnectError, ConnectionPool
 from zonemeta.errors import OutcomeUnknown, RetryLater, build_error
 from zonemeta.responses import decode_response
 
-# The node answers at `timeout_ms`, so only a silent node takes this much longer.
-RESPONSE_MARGIN_S = 0.25
 # A node refuses a higher `timeout_ms`.
 MAX_ATTEMPT_TIMEOUT_S = 600
 
@@ -22,7 +20,13 @@ MAX_ATTEMPT_TIMEOUT_S = 600
 class Transport:
     """Keeps to one node, chosen at random, until an attempt on it fails."""
 
-    def __init__(self, endpoints: Sequence[str], credentials: str | os.PathLike[str] | None, pool_size: int) -> None:
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        credentials: str | os.PathLike[str] | None,
+        pool_size: int,
+        response_margin_s: float,
+    ) -> None:
         if isinstance(endpoints, str) or not endpoints or any("/" in endpoint for endpoint in endpoints):
             raise ValueError(f"endpoints is {endpoints!r}; expected a list of HOST:PORT")
         context = None
@@ -33,6 +37,7 @@ class Transport:
         self._pools = [ConnectionPool(endpoint, context, pool_size) for endpoint in endpoints]
         random.shuffle(self._pools)
         self._index = 0
+        self._response_margin_s = response_margin_s
 
     def close(self) -> None:
         for pool in self._pools:
@@ -47,7 +52,9 @@ class Transport:
         timeout_s = min(timeout_s, MAX_ATTEMPT_TIMEOUT_S)
         data = msgspec.json.encode({**body, "timeout_ms": max(round(timeout_s * 1000), 1)})
         try:
-            response = pool.post_request(f"/v1/{operation}", data, timeout_s + RESPONSE_MARGIN_S, connect_timeout_s)
+            response = pool.post_request(
+                f"/v1/{operation}", data, timeout_s + self._response_margin_s, connect_timeout_s
+            )
             result = decode_response(body, response.status, response.body)
         except ConnectError as error:
             result = build_error("retry_later", f"cannot connect to {pool.endpoint}: {error}")
