@@ -1,15 +1,16 @@
 //! Reads request bodies in bounded time and memory.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::http::StatusCode;
 use http_body_util::BodyExt;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use zonemeta_protocol::limits::MAX_REQUEST_BYTES;
 use zonemeta_protocol::{Error, ErrorCode};
 
 use crate::failure::Failure;
+use crate::shared_budget::{CallerUsage, Reservation, SharedBudget};
 
 /// The smallest budget. One body of the maximum size does not exclude another.
 const MIN_BUDGET_BYTES: usize = 2 * MAX_REQUEST_BYTES;
@@ -24,19 +25,18 @@ const MAX_DISCARDED_BYTES: usize = 16 * MAX_REQUEST_BYTES;
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
-pub struct BufferedBody<'a> {
+pub(crate) struct BufferedBody<'a> {
     pub bytes: Vec<u8>,
     /// The body's share of the memory budget.
-    pub reservation: Option<SemaphorePermit<'a>>,
+    pub reservation: Reservation<'a>,
     /// One of [`MAX_REQUEST_COUNT`].
-    pub permit: SemaphorePermit<'a>,
+    pub permit: Reservation<'a>,
 }
 
-pub struct BodyReader {
-    /// One permit per byte.
-    budget: Semaphore,
-    budget_bytes: usize,
-    request_permits: Semaphore,
+pub(crate) struct BodyReader {
+    /// In bytes.
+    budget: SharedBudget,
+    request_permits: SharedBudget,
     timeout: Duration,
 }
 
@@ -44,27 +44,31 @@ impl BodyReader {
     pub fn new(budget_bytes: usize) -> BodyReader {
         let budget_bytes = budget_bytes.max(MIN_BUDGET_BYTES);
         BodyReader {
-            budget: Semaphore::new(budget_bytes),
-            budget_bytes,
-            request_permits: Semaphore::new(MAX_REQUEST_COUNT),
+            budget: SharedBudget::new(budget_bytes, MAX_REQUEST_BYTES, |caller| &caller.body_bytes),
+            request_permits: SharedBudget::new(MAX_REQUEST_COUNT, 0, |caller| &caller.request_count),
             timeout: READ_TIMEOUT,
         }
     }
 
-    /// Whether less than an eighth of [`MAX_REQUEST_COUNT`] remains. An unsent response keeps its request's permit.
+    /// Whether at most an eighth of [`MAX_REQUEST_COUNT`] remains. An unsent response keeps its request's permit.
     pub fn are_permits_short(&self) -> bool {
-        self.request_permits.available_permits() < MAX_REQUEST_COUNT / 8
+        self.request_permits.get_total() >= MAX_REQUEST_COUNT - MAX_REQUEST_COUNT / 8
     }
 
     /// Bytes are reserved as they arrive, so declaring a large `Content-Length` reserves nothing.
-    pub async fn read_body(&self, mut body: Body) -> Result<BufferedBody<'_>, Failure> {
+    pub async fn read_body(
+        &self,
+        caller: &Arc<CallerUsage>,
+        mut body: Body,
+    ) -> Result<BufferedBody<'_>, Failure> {
         let deadline = tokio::time::Instant::now() + self.timeout;
-        let result = tokio::time::timeout_at(deadline, self.buffer_body(&mut body)).await.map_err(|_| {
-            Error::invalid_argument(format!(
-                "request body is incomplete after the timeout of {:?}",
-                self.timeout
-            ))
-        })?;
+        let result =
+            tokio::time::timeout_at(deadline, self.buffer_body(caller, &mut body)).await.map_err(|_| {
+                Error::invalid_argument(format!(
+                    "request body is incomplete after the timeout of {:?}",
+                    self.timeout
+                ))
+            })?;
         if result.is_err() {
             // The first error stands whether or not the rest of the body arrives in time.
             let _ = tokio::time::timeout_at(deadline, discard_body(&mut body)).await;
@@ -77,36 +81,32 @@ impl BodyReader {
         _ = tokio::time::timeout(self.timeout, discard_body(&mut body)).await;
     }
 
-    async fn buffer_body(&self, body: &mut Body) -> Result<BufferedBody<'_>, Failure> {
+    async fn buffer_body(
+        &self,
+        caller: &Arc<CallerUsage>,
+        body: &mut Body,
+    ) -> Result<BufferedBody<'_>, Failure> {
         validate_size(body.size_hint().lower())?;
-        let permit = self.request_permits.try_acquire().map_err(|_| {
-            Error::new(
-                ErrorCode::RetryLater,
-                format!("requests in progress reached the limit of {MAX_REQUEST_COUNT}"),
-            )
+        let mut permit = self.request_permits.create_reservation(caller);
+        permit.raise_amount(1).map_err(|(scope, limit)| {
+            let message = format!("requests in progress of this {scope} reached the limit of {limit}");
+            Error::new(ErrorCode::RetryLater, message)
         })?;
-        let mut buffer = Vec::new();
-        let mut reservation: Option<SemaphorePermit> = None;
+        let (mut buffer, mut reservation) = (Vec::new(), self.budget.create_reservation(caller));
         while let Some(chunk) = read_chunk(body).await? {
             let size_bytes = buffer.len() + chunk.len();
             validate_size(size_bytes as u64)?;
-            let reserved_bytes = reservation.as_ref().map_or(0, SemaphorePermit::num_permits);
-            if let missing_bytes @ 1.. = size_bytes.saturating_sub(UNRESERVED_BYTES + reserved_bytes) {
-                let mut permits = self.reserve_bytes(missing_bytes)?;
-                reservation.into_iter().for_each(|earlier| permits.merge(earlier));
-                reservation = Some(permits);
-            }
+            reservation.raise_amount(size_bytes.saturating_sub(UNRESERVED_BYTES)).map_err(
+                |(scope, limit)| {
+                    let message = format!(
+                        "request bodies in progress of this {scope} reached the limit of {limit} bytes"
+                    );
+                    Error::new(ErrorCode::RetryLater, message)
+                },
+            )?;
             buffer.extend_from_slice(&chunk);
         }
         Ok(BufferedBody { bytes: buffer, reservation, permit })
-    }
-
-    fn reserve_bytes(&self, byte_count: usize) -> Result<SemaphorePermit<'_>, Error> {
-        self.budget.try_acquire_many(byte_count as u32).map_err(|_| {
-            let message =
-                format!("request bodies in progress reached the limit of {} bytes", self.budget_bytes);
-            Error::new(ErrorCode::RetryLater, message)
-        })
     }
 }
 
@@ -153,17 +153,31 @@ mod tests {
         let reader = BodyReader::new(MAX_RESERVED_BYTES);
         let mut bodies = Vec::new();
         for _ in 0..MAX_RESERVED_BYTES / MAX_REQUEST_BYTES {
-            bodies.push(reader.read_body(build_body(MAX_REQUEST_BYTES)).await.unwrap());
+            bodies.push(reader.read_body(&Arc::default(), build_body(MAX_REQUEST_BYTES)).await.unwrap());
         }
-        let failure = reader.read_body(build_body(MAX_REQUEST_BYTES)).await.unwrap_err();
+        let failure = reader.read_body(&Arc::default(), build_body(MAX_REQUEST_BYTES)).await.unwrap_err();
         assert_eq!(failure.error.code, ErrorCode::RetryLater);
         assert_eq!(
-            reader.read_body(build_body(UNRESERVED_BYTES)).await.unwrap().bytes.len(),
+            reader.read_body(&Arc::default(), build_body(UNRESERVED_BYTES)).await.unwrap().bytes.len(),
             UNRESERVED_BYTES
         );
 
         bodies.clear();
-        assert_eq!(reader.budget.available_permits(), MAX_RESERVED_BYTES);
+        assert_eq!(reader.budget.get_total(), 0);
+    }
+
+    #[tokio::test]
+    async fn admit_other_callers_while_one_holds_all_the_bodies_that_it_can() {
+        for (budget_bytes, size_bytes) in
+            [(MIN_BUDGET_BYTES, 1 << 20), (MAX_RESERVED_BYTES, 1 << 20), (MAX_RESERVED_BYTES, 1)]
+        {
+            let (reader, caller, mut bodies) = (BodyReader::new(budget_bytes), Arc::default(), Vec::new());
+            while let Ok(body) = reader.read_body(&caller, build_body(size_bytes)).await {
+                bodies.push(body);
+            }
+            assert_eq!(reader.are_permits_short(), size_bytes == 1);
+            reader.read_body(&Arc::default(), build_body(MAX_REQUEST_BYTES)).await.unwrap();
+        }
     }
 
     #[tokio::test]
@@ -172,7 +186,10 @@ mod tests {
         sender.send_data(vec![b' '; MAX_REQUEST_BYTES].into()).await.unwrap();
         sender.send_data(" ".into()).await.unwrap();
         drop(sender);
-        let failure = BodyReader::new(MAX_RESERVED_BYTES).read_body(Body::new(body)).await.unwrap_err();
+        let failure = BodyReader::new(MAX_RESERVED_BYTES)
+            .read_body(&Arc::default(), Body::new(body))
+            .await
+            .unwrap_err();
         assert_eq!(failure.status, 413);
     }
 
@@ -181,8 +198,8 @@ mod tests {
         let reader = BodyReader { timeout: Duration::from_millis(10), ..BodyReader::new(MAX_RESERVED_BYTES) };
         let (mut sender, body) = Channel::<Bytes>::new(1);
         sender.send_data(vec![b' '; 1 << 20].into()).await.unwrap();
-        let failure = reader.read_body(Body::new(body)).await.unwrap_err();
+        let failure = reader.read_body(&Arc::default(), Body::new(body)).await.unwrap_err();
         assert!(failure.error.message.contains("timeout"), "{failure:?}");
-        assert_eq!(reader.budget.available_permits(), MAX_RESERVED_BYTES);
+        assert_eq!(reader.budget.get_total(), 0);
     }
 }

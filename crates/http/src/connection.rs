@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::pin::Pin;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -11,11 +12,12 @@ use std::time::Duration;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::http::{Extensions, HeaderMap};
 use hyper::body::{Frame, SizeHint};
-use tokio::sync::SemaphorePermit;
 use tokio::time::Instant;
 use zonemeta_client::Client;
 use zonemeta_protocol::{Error, ErrorCode};
 use zonemeta_transport::{Role, read_monotonic_clock};
+
+use crate::shared_budget::{CallerUsage, Reservation, SharedBudget, get_caller_usage};
 
 /// One connection may fill the budget of unsent responses divided by this.
 const CONNECTION_BUDGET_DIVISOR: usize = 4;
@@ -37,6 +39,7 @@ const QUEUE_DELAY_INTERVAL: Duration = Duration::from_millis(5);
 pub struct Connection {
     pub(crate) client: Client,
     pub(crate) role: Role,
+    pub(crate) caller: Arc<CallerUsage>,
     read_queue_delay: Box<dyn Fn() -> Duration + Send + Sync>,
     /// When `read_queue_delay` is next due, in nanoseconds of the monotonic clock.
     queue_delay_due_ns: AtomicU64,
@@ -66,6 +69,7 @@ impl Connection {
     /// once for each request, and returns whether the thread has the processor time for it.
     pub fn new(
         client: Client,
+        remote_address: IpAddr,
         role: Role,
         read_queue_delay: impl Fn() -> Duration + Send + Sync + 'static,
         is_admitted: fn() -> bool,
@@ -73,6 +77,7 @@ impl Connection {
         Connection {
             client,
             role,
+            caller: get_caller_usage(remote_address, role),
             read_queue_delay: Box::new(read_queue_delay),
             queue_delay_due_ns: AtomicU64::new(0),
             is_admitted,
@@ -150,39 +155,38 @@ impl UnsentResponses {
 /// Counts the bytes of all responses of a node that are not written to their sockets yet. Below its limits, it
 /// admits a response of any size.
 pub(crate) struct ResponseBudget {
-    unsent_bytes: AtomicUsize,
-    limit_bytes: usize,
+    unsent_bytes: SharedBudget,
 }
 
 impl ResponseBudget {
     pub fn new(limit_bytes: usize) -> ResponseBudget {
-        ResponseBudget { unsent_bytes: AtomicUsize::new(0), limit_bytes }
+        ResponseBudget { unsent_bytes: SharedBudget::new(limit_bytes, 0, |caller| &caller.unsent_bytes) }
     }
 
-    fn add_bytes(&self, size_bytes: usize) {
+    fn add_bytes(&self, connection: &Connection, size_bytes: usize) {
         if size_bytes > MAX_UNCOUNTED_BYTES {
-            self.unsent_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+            self.unsent_bytes.add_usage(&connection.caller, size_bytes);
         }
     }
 
-    fn remove_bytes(&self, size_bytes: usize) {
+    fn remove_bytes(&self, connection: &Connection, size_bytes: usize) {
         if size_bytes > MAX_UNCOUNTED_BYTES {
-            self.unsent_bytes.fetch_sub(size_bytes, Ordering::Relaxed);
+            self.unsent_bytes.remove_usage(&connection.caller, size_bytes);
         }
     }
 
     /// Whether less than the share of one connection remains.
     pub fn is_short(&self) -> bool {
-        self.unsent_bytes.load(Ordering::Relaxed)
-            > self.limit_bytes - self.limit_bytes / CONNECTION_BUDGET_DIVISOR
+        let limit_bytes = self.unsent_bytes.limit;
+        self.unsent_bytes.get_total() > limit_bytes - limit_bytes / CONNECTION_BUDGET_DIVISOR
     }
 
     pub fn check_capacity(&self, connection: &Connection) -> Result<(), Error> {
-        let connection_limit_bytes = self.limit_bytes / CONNECTION_BUDGET_DIVISOR;
+        let connection_limit_bytes = self.unsent_bytes.limit / CONNECTION_BUDGET_DIVISOR;
         let (scope, limit) = if connection.unsent.lock().unwrap().size_bytes >= connection_limit_bytes {
             ("connection", connection_limit_bytes)
-        } else if self.unsent_bytes.load(Ordering::Relaxed) >= self.limit_bytes {
-            ("node", self.limit_bytes)
+        } else if let Err(reached_limit) = self.unsent_bytes.check_capacity(&connection.caller, 1) {
+            reached_limit
         } else {
             return Ok(());
         };
@@ -194,7 +198,7 @@ impl ResponseBudget {
     pub fn admit_response(
         &'static self,
         connection: Arc<Connection>,
-        permit: SemaphorePermit<'static>,
+        permit: Reservation<'static>,
         EncodedBody { data, is_read }: EncodedBody,
         build_trailers: Option<fn() -> HeaderMap>,
     ) -> Result<Body, Error> {
@@ -242,7 +246,7 @@ struct UnsentBody {
     number: u64,
     connection: Arc<Connection>,
     budget: &'static ResponseBudget,
-    _permit: SemaphorePermit<'static>,
+    _permit: Reservation<'static>,
 }
 
 impl UnsentBody {
@@ -250,9 +254,9 @@ impl UnsentBody {
         data: Vec<u8>,
         connection: Arc<Connection>,
         budget: &'static ResponseBudget,
-        permit: SemaphorePermit<'static>,
+        permit: Reservation<'static>,
     ) -> UnsentBody {
-        budget.add_bytes(data.len());
+        budget.add_bytes(&connection, data.len());
         let mut unsent = connection.unsent.lock().unwrap();
         let number = unsent.next_number;
         unsent.next_number += 1;
@@ -273,7 +277,7 @@ impl AsRef<[u8]> for UnsentBody {
 
 impl Drop for UnsentBody {
     fn drop(&mut self) {
-        self.budget.remove_bytes(self.data.len());
+        self.budget.remove_bytes(&self.connection, self.data.len());
         let mut unsent = self.connection.unsent.lock().unwrap();
         unsent.size_bytes -= self.data.len();
         unsent.deadlines.remove(&self.number);
@@ -283,18 +287,28 @@ impl Drop for UnsentBody {
 
 #[cfg(test)]
 mod tests {
-    use tokio::sync::Semaphore;
+    use std::sync::LazyLock;
+    use std::sync::atomic::AtomicU32;
 
     use super::*;
 
     const MAX_CONNECTION_UNSENT_BYTES: usize = 32 << 20;
     const MAX_NODE_UNSENT_BYTES: usize = 4 * MAX_CONNECTION_UNSENT_BYTES;
 
+    fn allocate_address() -> IpAddr {
+        static ADDRESS_COUNT: AtomicU32 = AtomicU32::new(0);
+        IpAddr::from(ADDRESS_COUNT.fetch_add(1, Ordering::Relaxed).to_be_bytes())
+    }
+
     fn build_connection() -> Arc<Connection> {
+        build_connection_from(allocate_address())
+    }
+
+    fn build_connection_from(address: IpAddr) -> Arc<Connection> {
         // No test executes an operation, so the client never dials.
         let client =
             Client::new(zonemeta_client::ClientConfig::new(vec!["unused.invalid:1".into()])).unwrap();
-        Arc::new(Connection::new(client, Role::ReadWrite, || Duration::from_millis(300), || true))
+        Arc::new(Connection::new(client, address, Role::ReadWrite, || Duration::from_millis(300), || true))
     }
 
     fn admit_bytes(
@@ -303,9 +317,10 @@ mod tests {
         size_bytes: usize,
         is_read: bool,
     ) -> Result<Body, Error> {
-        static PERMITS: Semaphore = Semaphore::const_new(100);
+        static PERMITS: LazyLock<SharedBudget> =
+            LazyLock::new(|| SharedBudget::new(0, 0, |caller| &caller.request_count));
         let body = EncodedBody { data: vec![0; size_bytes], is_read };
-        budget.admit_response(connection.clone(), PERMITS.try_acquire().unwrap(), body, None)
+        budget.admit_response(connection.clone(), PERMITS.create_reservation(&connection.caller), body, None)
     }
 
     #[tokio::test]
@@ -337,7 +352,7 @@ mod tests {
         _ = admit_bytes(budget, &connection, MAX_SMALL_RESPONSE_BYTES, true).unwrap();
 
         responses.clear();
-        assert_eq!(budget.unsent_bytes.load(Ordering::Relaxed), 0);
+        assert_eq!(budget.unsent_bytes.get_total(), 0);
     }
 
     #[tokio::test(start_paused = true)]
@@ -356,14 +371,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "new stalled connections keep the budget full")]
-    async fn known_issue_refuse_large_reads_while_a_client_keeps_opening_stalled_connections() {
+    async fn admit_large_reads_while_another_client_keeps_opening_stalled_connections() {
         const READ_COUNT: usize = 100;
         const INTERVAL: Duration = Duration::from_millis(70);
         let budget = &*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES)));
-        let mut admitted_count = 0;
+        let (stalling_address, mut admitted_count) = (allocate_address(), 0);
         for _ in 0..READ_COUNT {
-            for connection in [(); 2].map(|()| build_connection()) {
+            for connection in [(); 2].map(|()| build_connection_from(stalling_address)) {
                 if let Ok(response) = admit_bytes(budget, &connection, MAX_CONNECTION_UNSENT_BYTES, true) {
                     tokio::spawn(async move {
                         connection.wait_for_send_timeout(|| budget.is_short(), || 0).await;
@@ -375,10 +389,19 @@ mod tests {
             let result = admit_bytes(budget, &build_connection(), MAX_SMALL_RESPONSE_BYTES + 1, true);
             admitted_count += usize::from(result.is_ok());
         }
-        assert!(
-            admitted_count >= READ_COUNT / 2,
-            "new stalled connections keep the budget full: {admitted_count} of {READ_COUNT} reads were admitted"
-        );
+        assert_eq!(admitted_count, READ_COUNT, "new stalled connections keep the budget full");
+    }
+
+    #[tokio::test]
+    async fn admit_large_reads_while_another_client_exceeds_the_budget_with_writes() {
+        let budget = &*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES)));
+        let connection = build_connection();
+        let responses =
+            [(); 5].map(|()| admit_bytes(budget, &connection, MAX_CONNECTION_UNSENT_BYTES, false));
+        assert!(budget.is_short());
+        _ = admit_bytes(budget, &build_connection(), MAX_CONNECTION_UNSENT_BYTES, true).unwrap();
+        drop(responses);
+        assert_eq!(budget.unsent_bytes.get_total(), 0);
     }
 
     #[tokio::test(start_paused = true)]

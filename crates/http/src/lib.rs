@@ -15,6 +15,7 @@ mod grpc;
 mod origin;
 mod request;
 mod response;
+mod shared_budget;
 
 use std::time::Duration;
 
@@ -75,9 +76,11 @@ async fn handle_operation(request: Request) -> Result<Response, Failure> {
     parts.headers = Default::default();
     // The body is read before any rejection: closing a connection with unread data resets it, and the reset
     // can discard the response.
+    let connection = Connection::from_extensions(&parts.extensions);
+    let caller = connection.as_ref().map(|connection| connection.caller.clone()).unwrap_or_default();
     let BufferedBody { bytes, reservation: _reservation, permit } =
-        get_budgets().body_reader.read_body(body).await?;
-    let connection = Connection::from_extensions(&parts.extensions)?;
+        get_budgets().body_reader.read_body(&caller, body).await?;
+    let connection = connection?;
     if !(connection.is_admitted)() {
         return Err(build_overload_error().into());
     }

@@ -93,8 +93,11 @@ async fn serve_method(
     is_batch: bool,
     body: Body,
 ) -> Result<Response, Error> {
-    let BufferedBody { bytes, reservation: _reservation, permit } =
-        get_budgets().body_reader.read_body(body).await.map_err(|failure| failure.error)?;
+    let BufferedBody { bytes, reservation: _reservation, permit } = get_budgets()
+        .body_reader
+        .read_body(&connection.caller, body)
+        .await
+        .map_err(|failure| failure.error)?;
     let parse_call = |frame: &[u8]| {
         let message = get_single_message(frame)?;
         validate_field_counts(message, is_batch)?;

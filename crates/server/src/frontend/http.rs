@@ -79,6 +79,7 @@ impl Frontend {
         // A request that outlives `descriptor` has no caller, so its delay does not matter.
         let connection = Arc::new(Connection::new(
             client,
+            remote_address.ip(),
             self.limit_role(stream.get_role()),
             move || read_queue_delay(descriptor),
             || load::admit_request(RequestWeight::Http),
