@@ -11,6 +11,6 @@ is not ready and logs the others. It still starts with a single live node. Requi
 **What remains.** If most endpoints belong to the other cluster and the rest are silent, the execution is that of a correct list with a few removed
 nodes. [The command line](command-uses-other-cluster.md) was fixed later, in part.
 
-**Cost.** A proxy does not start while half of its endpoints or more are silent and unregistered, for example after their decommission.
+**Cost.** A proxy does not start while half of its endpoints or more are silent and unregistered, unless they were [decommissioned](proxy-with-decommissioned-endpoints.md).
 
 **Tests.** `serve_no_other_cluster_from_proxy_that_starts_while_its_own_is_down`, `start_proxy_while_most_of_its_endpoints_are_down`.

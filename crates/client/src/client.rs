@@ -3,7 +3,7 @@
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, Weak};
 use std::task::{Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot};
 use zonemeta_protocol::{
@@ -72,6 +72,11 @@ impl Client {
     /// Returns a clone whose typed methods have another timeout.
     pub fn with_timeout(&self, timeout: Duration) -> Client {
         Client { options: Options { timeout, ..self.options }, ..self.clone() }
+    }
+
+    /// For the later operations of a method that has run since `start_time`.
+    fn with_remaining_time(&self, start_time: Instant) -> Client {
+        self.with_timeout(self.options.timeout.saturating_sub(start_time.elapsed()))
     }
 
     pub async fn execute(&self, operation: Operation, options: Options) -> Result<Output, Error> {
@@ -170,13 +175,17 @@ impl Client {
     /// Returns once the controller has recorded `change`. The resulting moves follow. From cluster version 6 on, it
     /// is applied at most once, and no copy of this or an earlier change takes effect afterwards.
     pub async fn change_cluster(&self, change: ClusterChange) -> Result<PlacementStatus, Error> {
-        let Some(mut change_count) = self.fetch_change_count().await? else {
-            return self.request_placement(PlacementRequest::ChangeCluster(change)).await;
+        let start_time = Instant::now();
+        let Some(mut change_count) = self.fetch_change_count(start_time).await? else {
+            return self
+                .with_remaining_time(start_time)
+                .request_placement(PlacementRequest::ChangeCluster(change))
+                .await;
         };
         let token = rand::random();
         loop {
             let request = PlacementRequest::ChangeClusterOnce { change_count, token, change: change.clone() };
-            let cause = match self.fetch_placement_response(request).await? {
+            let cause = match self.with_remaining_time(start_time).fetch_placement_response(request).await? {
                 PlacementResponse::Status(status) => return Ok(status),
                 // Another operator's change has used the count, so no copy of this request is ever executed.
                 PlacementResponse::ChangeCount(count) => {
@@ -204,12 +213,27 @@ impl Client {
         }
     }
 
+    /// Returns none below cluster version 6.
+    pub(crate) async fn list_removed_addresses(&self) -> Result<Vec<String>, Error> {
+        if self.get_placement(None).await?.cluster_version < VERSION_6 {
+            return Ok(Vec::new());
+        }
+        match self.fetch_placement_response(PlacementRequest::ListRemovedAddresses).await? {
+            PlacementResponse::RemovedAddresses(addresses) => Ok(addresses),
+            _ => Err(build_protocol_error("RemovedAddresses")),
+        }
+    }
+
     /// Returns `None` if the cluster or the proxy is below version 6.
-    async fn fetch_change_count(&self) -> Result<Option<u64>, Error> {
+    async fn fetch_change_count(&self, start_time: Instant) -> Result<Option<u64>, Error> {
         if self.get_placement(None).await?.cluster_version < VERSION_6 {
             return Ok(None);
         }
-        match self.fetch_placement_response(PlacementRequest::GetChangeCount).await {
+        match self
+            .with_remaining_time(start_time)
+            .fetch_placement_response(PlacementRequest::GetChangeCount)
+            .await
+        {
             Ok(PlacementResponse::ChangeCount(count)) => Ok(Some(count)),
             Ok(_) => Err(build_protocol_error("ChangeCount")),
             // A proxy of 0.2.0 cannot decode the request.

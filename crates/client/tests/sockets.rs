@@ -115,6 +115,17 @@ fn build_reply(body: RequestBody, map: &Arc<ClusterMap>) -> Reply {
         RequestBody::Shard(_, ShardRequest::Write(WriteRequest { mutation: Mutation::Put(content), .. })) => {
             Reply::Outcome(WriteOutcome::Committed { version: content.size, revision: content.size })
         }
+        RequestBody::Shard(_, ShardRequest::Control(ControlRequest::Placement(request))) => {
+            let response = match *request {
+                PlacementRequest::GetStatus { .. } => PlacementResponse::Status(PlacementStatus {
+                    cluster_version: VERSION_6,
+                    ..Default::default()
+                }),
+                // Another operator's change always comes first.
+                _ => PlacementResponse::ChangeCount(1),
+            };
+            Reply::Control(Box::new(ControlResponse::Placement(response)))
+        }
         RequestBody::Shard(_, ShardRequest::Scan(scan)) => {
             let keys = ["a", "b", "c"].into_iter().filter(|key| scan.range.contains(&layout.locate_key(key)));
             let entries = keys.map(|key| {
@@ -279,4 +290,14 @@ async fn release_memory_of_abandoned_operations() {
         assert!(start_time.elapsed() < OPTIONS.timeout / 3, "{error:?}");
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
+}
+
+#[tokio::test]
+async fn limit_all_requests_of_cluster_change_by_one_timeout() {
+    let client = Client::new(start_nodes(&[Behavior::Serve]).await).unwrap();
+    client.get_placement(None).await.unwrap();
+    let client = client.with_timeout(Duration::from_millis(500));
+    let change = client.change_cluster(ClusterChange::Configure(ClusterSettings::default()));
+    let error = tokio::time::timeout(OPTIONS.timeout / 3, change).await.unwrap().unwrap_err();
+    assert!(matches!(error.code, ErrorCode::RetryLater | ErrorCode::OutcomeUnknown), "{error:?}");
 }

@@ -186,6 +186,10 @@ impl ControlMachine {
                     None => return Ok(Some(PlacementResponse::ChangeExpired)),
                 }
             }
+            PlacementRequest::ListRemovedAddresses => {
+                let addresses = self.topology.removed_addresses.iter().cloned().collect();
+                return Ok(Some(PlacementResponse::RemovedAddresses(addresses)));
+            }
             PlacementRequest::GetChangeCount => {
                 return Ok(Some(PlacementResponse::ChangeCount(self.change_count)));
             }
@@ -358,6 +362,7 @@ impl ControlMachine {
         self.catalog.legacy_counters = stored.legacy_counters;
         self.pending_fences.extend(stored.pending_fences);
         self.topology.insert_changes(stored.map_changes);
+        self.topology.removed_addresses.extend(stored.removed_addresses);
         for entry in stored.entries {
             self.insert_entry(context.now.monotonic, entry);
         }

@@ -11,12 +11,13 @@ use zonemeta_protocol::limits::{validate_bucket_name, validate_key};
 use zonemeta_protocol::{
     ClusterSettings, Directives, Error, LoadReport, MonotonicTime, NodeId, NodeInfo, NodeMode, PlannedAction,
     PlannedChange, Reconfiguration, ShardChange, ShardDescriptor, ShardId, ShardLoad, SplitPoint,
-    SplitProgress,
+    SplitProgress, VERSION_6,
 };
 use zonemeta_replication::MachineContext;
 
 use crate::load_trend::LoadTrend;
 use crate::machine::{ControlMachine, ReadResult, start_read};
+use crate::rows;
 use crate::topology::MapChange;
 
 /// The next plan waits this long for the changes of the last. A change that has no effect is never confirmed.
@@ -316,11 +317,16 @@ impl ControlMachine {
         self.planning.empty_since = empty_since;
         let arbiter_ids =
             BTreeSet::from_iter(self.list_arbiter_needs(now).iter().map(|need| need.arbiter_id));
+        let has_version_6 = self.cluster_version >= VERSION_6;
         let removed = self.planning.empty_since.extract_if(.., |id, &mut time| {
             may_remove && now - time >= REMOVAL_DELAY && !arbiter_ids.contains(id)
         });
-        let changes = removed.map(|(id, _)| MapChange::RemovedNode(id)).collect();
-        self.change_map(changes);
+        let removed_ids = Vec::from_iter(removed.map(|(id, _)| id));
+        for &id in removed_ids.iter().filter(|_| has_version_6) {
+            let node = self.topology.get_map().find_node(id).expect("a decommissioning node is registered");
+            self.write_row(rows::encode_removed_address(&node.address));
+        }
+        self.change_map(removed_ids.into_iter().map(MapChange::RemovedNode).collect());
     }
 }
 

@@ -24,6 +24,7 @@ const ERAS_KIND: u8 = 16;
 const LEGACY_COUNTERS_KIND: u8 = 20;
 const CHANGE_COUNT_KIND: u8 = 24;
 const CHANGE_TOKENS_KIND: u8 = 25;
+const REMOVED_ADDRESS_KIND: u8 = 28;
 
 /// A key and a value.
 pub(crate) type Row = (Vec<u8>, Vec<u8>);
@@ -34,6 +35,7 @@ pub(crate) struct StoredState {
     pub legacy_counters: Counters,
     pub change_count: u64,
     pub change_tokens: BTreeMap<u64, u64>,
+    pub removed_addresses: Vec<String>,
     pub eras: (u64, u64),
     pub map_changes: Vec<(u64, MapChange)>,
     /// Without their signatures.
@@ -97,6 +99,10 @@ pub(crate) fn encode_change_tokens(change_tokens: &BTreeMap<u64, u64>) -> Row {
     (encode_row_key(CHANGE_TOKENS_KIND, &[]), codec::encode_stored(change_tokens))
 }
 
+pub(crate) fn encode_removed_address(address: &str) -> Row {
+    (encode_row_key(REMOVED_ADDRESS_KIND, address.as_bytes()), codec::encode_stored(address))
+}
+
 pub(crate) fn encode_eras(catalog_era: u64, completed_era: u64) -> Row {
     (encode_row_key(ERAS_KIND, &[]), codec::encode_stored(&(catalog_era, completed_era)))
 }
@@ -115,6 +121,7 @@ pub(crate) fn load_state(reader: &dyn RowReader) -> StorageResult<StoredState> {
         legacy_counters: load_rows(reader, LEGACY_COUNTERS_KIND)?.pop().unwrap_or_default(),
         change_count: load_rows(reader, CHANGE_COUNT_KIND)?.pop().unwrap_or_default(),
         change_tokens: load_rows(reader, CHANGE_TOKENS_KIND)?.pop().unwrap_or_default(),
+        removed_addresses: load_rows(reader, REMOVED_ADDRESS_KIND)?,
         eras: load_rows(reader, ERAS_KIND)?.pop().unwrap_or_default(),
         map_changes: load_rows(reader, MAP_CHANGE_KIND)?,
         entries: decode_rows(reader, CATALOG_KIND, decode_entry)?,

@@ -3,7 +3,7 @@
 //! Every node holds the bootstrap map, so only changes to it are stored. Each has a version, and a node follows
 //! the map by fetching those after its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
@@ -43,6 +43,8 @@ pub(crate) struct Topology {
     map: Arc<ClusterMap>,
     changes: BTreeMap<u64, MapChange>,
     versions: BTreeMap<Subject, u64>,
+    /// A client may still have them among its endpoints.
+    pub removed_addresses: BTreeSet<String>,
     /// The generations that were found not to be newer since the map last changed. A search of a large map takes a
     /// dozen cache misses, and every report repeats it for each shard.
     known_generations: FxHashMap<ShardId, u64>,
@@ -54,6 +56,7 @@ impl Topology {
             map: bootstrap_map,
             changes: BTreeMap::new(),
             versions: BTreeMap::new(),
+            removed_addresses: BTreeSet::new(),
             known_generations: FxHashMap::default(),
         }
     }
@@ -67,6 +70,8 @@ impl Topology {
         let delta = build_delta(changes.iter().map(|(version, change)| (version, change)));
         let Some(delta) = delta else { return };
         self.known_generations.clear();
+        let removed_nodes = delta.removed_nodes.iter().filter_map(|&id| self.map.find_node(id));
+        self.removed_addresses.extend(removed_nodes.map(|node| node.address.clone()));
         Arc::make_mut(&mut self.map).apply_delta(delta);
         for (version, change) in changes {
             if let Some(previous) = self.versions.insert(change.get_subject(), version) {

@@ -126,6 +126,7 @@ impl ControlRequest {
             ControlRequest::Placement(request) => match **request {
                 PlacementRequest::GetStatus { change: None }
                 | PlacementRequest::GetChangeCount
+                | PlacementRequest::ListRemovedAddresses
                 | PlacementRequest::ListArbiterNeeds => Access::Read,
                 PlacementRequest::GetStatus { change: Some(_) } => Access::Inspect,
                 PlacementRequest::ChangeCluster(_)

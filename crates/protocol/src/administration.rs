@@ -31,6 +31,8 @@ pub enum PlacementRequest {
     ReportArbiters { node_id: NodeId, arbiter_ids: Vec<NodeId> },
     /// Returns `ArbiterNeeds`. Requires [`crate::VERSION_6`].
     ListArbiterNeeds,
+    /// Returns `RemovedAddresses`. Requires [`crate::VERSION_6`].
+    ListRemovedAddresses,
 }
 
 impl From<PlacementRequest> for ControlRequest {
@@ -58,6 +60,8 @@ pub enum PlacementResponse {
     Decommissions(Decommissions),
     /// Since version 6.
     ArbiterNeeds(Vec<ArbiterNeed>),
+    /// Of decommissioned nodes. It can lack a node that was both added and removed before version 6. Since version 6.
+    RemovedAddresses(Vec<String>),
 }
 
 /// What a node must know to choose its arbiters.

@@ -163,3 +163,31 @@ fn run_command_only_in_cluster_of_most_endpoints() {
     }
     list_buckets(&[(&foreign, 0), (&cluster, 0)]).expect_failure(2, "expected the nodes of one cluster");
 }
+
+#[test]
+fn start_proxy_when_half_of_endpoints_are_decommissioned() {
+    let (cluster, ports) = (DevCluster::start(3), PortRange::reserve());
+    // A node that never started has no replicas to move.
+    let removed_address = format!("127.0.0.1:{}", ports.base_port);
+    let output_directory = tempfile::tempdir().unwrap();
+    cluster
+        .run_admin(&format!(
+            "add-node --output-dir {} a={removed_address}",
+            output_directory.path().display()
+        ))
+        .expect_success();
+    cluster.run_admin("decommission 4").expect_success();
+    let mut command = build_command(PROGRAM);
+    command.args(["--endpoint", &format!("{},{removed_address}", cluster.nodes[0].address)]);
+    wait_until(|| {
+        let output = cluster.run_cli(&["status", "--json", "--endpoint", &cluster.nodes[0].address]);
+        let is_removed = output.exit_code == Some(0) && !output.stdout.contains(&removed_address);
+        if is_removed { Ok(()) } else { Err(format!("{output:?}")) }
+    });
+    let proxy = Proxy::spawn_process(command);
+    let bucket = cluster.connect_http(0).create_bucket();
+    wait_until(|| match get_bucket_status(&proxy.http_address, &bucket) {
+        200 => Ok(()),
+        status => Err(format!("get_bucket has the status {status}")),
+    });
+}

@@ -282,6 +282,37 @@ fn remove_only_decommissioned_nodes_without_replicas() {
     );
 }
 
+#[test]
+fn store_addresses_of_removed_nodes_from_version_6_on() {
+    let mut controller = Controller::new(3);
+    let groups: Vec<_> = build_map(3).iter_groups().cloned().collect();
+    let remove_node = |controller: &mut Controller, id| {
+        controller.fetch_status(build_addition(build_node(id, "0", &format!("node{id}:7400"))));
+        let change =
+            ClusterChange::SetNodeMode { node_ids: vec![NodeId(id)], mode: NodeMode::Decommissioning };
+        controller.fetch_status(PlacementRequest::ChangeCluster(change));
+        for _ in 0..12 {
+            controller.send_report(2, 1, &groups);
+            controller.run_ticks(1);
+        }
+        while controller.commit_proposal() {}
+        controller.change_leader(3);
+        assert_eq!(controller.list_nodes(), build_map(3).nodes);
+    };
+    remove_node(&mut controller, 4);
+    for node_id in (1..=3).map(NodeId) {
+        let node = Some(NodeReport { max_version: VERSION_6, ..NodeReport::default() });
+        let report = LoadReport { node_id, node, ..LoadReport::default() };
+        controller.execute_placement(PlacementRequest::Report(report)).unwrap();
+    }
+    controller.fetch_status(PlacementRequest::ChangeCluster(ClusterChange::SetVersion(VERSION_6)));
+    remove_node(&mut controller, 5);
+    assert_eq!(
+        controller.execute_placement(PlacementRequest::ListRemovedAddresses),
+        Ok(PlacementResponse::RemovedAddresses(vec!["node5:7400".into()]))
+    );
+}
+
 /// Node 4 is decommissioned. Each second, node 2 reports it as an arbiter while `is_needed(time_s)` is `Some(true)`, and
 /// reports no arbiter while it is `Some(false)`. Returns the time of the removal.
 fn measure_arbiter_removal_s(is_arbiter_live: bool, is_needed: impl Fn(u32) -> Option<bool>) -> u32 {

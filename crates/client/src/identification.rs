@@ -1,0 +1,93 @@
+//! Decides whether a list of endpoints belongs to the cluster that answers at one of them.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future;
+use tokio::io::AsyncWriteExt;
+use tokio::time::timeout;
+use zonemeta_protocol::{ClusterId, Position, Reply, Request, RequestBody, Response};
+use zonemeta_transport::{Connection, TlsContext, encode_frame, resolve_address};
+
+use crate::{Client, ClientConfig};
+
+/// For the registry, for the removed addresses, and for each name.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Succeeds if more than half of `endpoint_count` endpoints belong to the cluster of `connection`, which leads to
+/// `endpoint`. All but `unconfirmed` have answered for it. The others count if it has or had a node at their address.
+/// The error lists those that do not count.
+pub async fn confirm_cluster<'a>(
+    endpoint: &str,
+    connection: Connection,
+    tls: Option<&TlsContext>,
+    endpoint_count: usize,
+    mut unconfirmed: Vec<&'a String>,
+) -> Result<(), Vec<&'a String>> {
+    let is_minority = |part: &[&String]| 2 * part.len() < endpoint_count;
+    if is_minority(&unconfirmed) {
+        return Ok(());
+    }
+    let Some(cluster_id) = connection.remote_hello.cluster_id else { return Err(unconfirmed) };
+    // The second lookup needs the controller.
+    let lookups: [future::BoxFuture<_>; 2] = [
+        Box::pin(fetch_node_addresses(connection)),
+        Box::pin(fetch_removed_addresses(endpoint, cluster_id, tls)),
+    ];
+    for lookup in lookups {
+        let Ok(Some(addresses)) = timeout(LOOKUP_TIMEOUT, lookup).await else { break };
+        unconfirmed.retain(|endpoint| !addresses.contains(endpoint));
+        if !is_minority(&unconfirmed) {
+            unconfirmed = remove_aliases(unconfirmed, &addresses).await;
+        }
+        if is_minority(&unconfirmed) {
+            return Ok(());
+        }
+    }
+    Err(unconfirmed)
+}
+
+async fn fetch_removed_addresses(
+    endpoint: &str,
+    cluster_id: ClusterId,
+    tls: Option<&TlsContext>,
+) -> Option<Vec<String>> {
+    let cluster_id = Some(Arc::new(cluster_id.into()));
+    let config = ClientConfig { tls: tls.cloned(), cluster_id, ..ClientConfig::new(vec![endpoint.into()]) };
+    Client::new(config).ok()?.with_timeout(LOOKUP_TIMEOUT).list_removed_addresses().await.ok()
+}
+
+async fn fetch_node_addresses(mut connection: Connection) -> Option<Vec<String>> {
+    let (body, mut frame) =
+        (RequestBody::GetMap { start: Position::default(), max_shard_count: 1 }, Vec::new());
+    encode_frame(&Request { id: 1, timeout_ms: LOOKUP_TIMEOUT.as_millis() as u32, body }, &mut frame);
+    connection.write_half.write_all(&frame).await.ok()?;
+    connection.write_half.flush().await.ok()?;
+    let Ok(Reply::Map(map)) = connection.reader.read_message::<Response>().await.ok()?.result else {
+        return None;
+    };
+    Some(map.nodes.iter().map(|node| node.address.clone()).collect())
+}
+
+/// Returns the `endpoints` that resolve to none of the sockets of `addresses`.
+async fn remove_aliases<'a>(endpoints: Vec<&'a String>, addresses: &[String]) -> Vec<&'a String> {
+    let registered = future::join_all(addresses.iter().map(resolve_sockets)).await.concat();
+    let resolved = future::join_all(endpoints.iter().copied().map(resolve_sockets)).await;
+    let is_unregistered =
+        |sockets: &Vec<SocketAddr>| !sockets.iter().any(|socket| registered.contains(socket));
+    endpoints
+        .into_iter()
+        .zip(resolved)
+        .filter(|(_, sockets)| is_unregistered(sockets))
+        .map(|(endpoint, _)| endpoint)
+        .collect()
+}
+
+async fn resolve_sockets(address: impl AsRef<str>) -> Vec<SocketAddr> {
+    timeout(LOOKUP_TIMEOUT, resolve_address(address.as_ref()))
+        .await
+        .ok()
+        .and_then(Result::ok)
+        .unwrap_or_default()
+}
