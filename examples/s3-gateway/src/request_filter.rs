@@ -56,9 +56,31 @@ pub fn check_request(
     if credentials.is_none() {
         return Err(s3_error!(AccessDenied, "the request has no signature"));
     }
+    check_signed_headers(uri.query().unwrap_or_default(), headers)?;
     check_host(headers)?;
     check_names(operation, uri.query().unwrap_or_default(), headers)?;
     xml_body.map_or(Ok(()), |body| body.check_content(operation, headers))
+}
+
+/// s3s verifies only the headers that a version 4 signature lists, so an added `x-amz-copy-source` would turn a presigned
+/// put into a copy. A version 2 signature has no list, and covers every `x-amz-*` header.
+fn check_signed_headers(query: &str, headers: &HeaderMap) -> S3Result<()> {
+    let mut lists: Vec<String> = form_urlencoded::parse(query.as_bytes())
+        .filter(|(name, _)| name == "X-Amz-SignedHeaders")
+        .map(|(_, list)| list.into_owned())
+        .collect();
+    for authorization in headers.get_all(header::AUTHORIZATION) {
+        let text = String::from_utf8_lossy(authorization.as_bytes());
+        let remainders = text.split("SignedHeaders=").skip(1);
+        lists.extend(remainders.filter_map(|remainder| remainder.split(',').next()).map(str::to_owned));
+    }
+    for name in headers.keys().map(|name| name.as_str()) {
+        let is_signed = lists.iter().all(|list| list.split(';').any(|signed_name| signed_name == name));
+        if !is_signed && name.starts_with("x-amz-") && !contains_name(COMMON_NAMES, name) {
+            return Err(s3_error!(AccessDenied, "the signature does not cover the header {name}"));
+        }
+    }
+    Ok(())
 }
 
 /// Every `BUCKET.localhost` and `BUCKET.localhost.localdomain` resolves to loopback, and s3s would take the first

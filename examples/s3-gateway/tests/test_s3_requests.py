@@ -168,6 +168,23 @@ def test_presigned_url_works(gateway, bucket, signature_version):
     assert (response.read(), response.headers["x-amz-meta-name"]) == (CONTENT, "value")
 
 
+@pytest.mark.parametrize("signature", ["header", "s3", "s3v4"])
+def test_unsigned_header_changes_nothing(gateway, bucket, signature):
+    target, headers = {"Bucket": bucket, "Key": "key"}, {}
+    gateway.s3.put_object(**target, Body=CONTENT)
+    gateway.s3.put_object(Bucket=bucket, Key="private", Body=b"private")
+    if signature == "header":
+        request = AWSRequest("PUT", f"{gateway.url}/{bucket}/key", {"x-amz-content-sha256": "UNSIGNED-PAYLOAD"})
+        SigV4Auth(Credentials(ACCESS_KEY_ID, SECRET_ACCESS_KEY), "s3", "us-east-1").add_auth(request)
+        url, headers = request.url, dict(request.headers)
+    else:
+        url = gateway.create_client(signature_version=signature).generate_presigned_url("put_object", target)
+    connection = HTTPConnection(gateway.url.removeprefix("http://"), timeout=TIMEOUT_S)
+    connection.request("PUT", url.removeprefix(gateway.url), b"", headers | {"x-amz-copy-source": f"{bucket}/private"})
+    assert connection.getresponse().status == 403
+    assert gateway.read_object(bucket, "key") == CONTENT
+
+
 def test_range_and_etag_list_follow_the_current_etag(gateway, bucket):
     etag, path = gateway.s3.put_object(Bucket=bucket, Key="key", Body=CONTENT)["ETag"], f"/{bucket}/key"
     assert send_request(gateway, "GET", path, {"range": "bytes=3-", "if-range": etag}) == (206, CONTENT[3:])
