@@ -1,9 +1,5 @@
 //! Buckets and their versioning.
 
-use std::collections::HashMap;
-use std::time::{Duration, Instant};
-
-use parking_lot::Mutex;
 use s3s::dto::*;
 use s3s::{S3Result, s3_error};
 use zonemeta_protocol::BucketOptions;
@@ -11,35 +7,26 @@ use zonemeta_protocol::BucketOptions;
 use crate::conversion::{convert_error, convert_io_error, convert_time};
 use crate::gateway::Gateway;
 
-/// How long the gateway can use the old setting, after another process has recreated a bucket with the other
-/// one. It affects the version IDs in responses, and the meaning of the version ID `null`.
-const CACHE_LIFETIME: Duration = Duration::from_secs(5);
 const MAX_PAGE_BUCKETS: i32 = 10_000;
 
-/// Saves a `get_bucket` per object request.
-pub type VersioningCache = Mutex<HashMap<String, CachedVersioning>>;
-
-#[derive(Clone, Copy)]
-pub struct CachedVersioning {
-    is_versioned: bool,
-    fetched_at: Instant,
-}
-
 impl Gateway {
-    /// Returns whether `bucket` is versioned. Must precede every write, because it also registers the bucket
-    /// with the collector.
+    /// Returns whether `bucket` is versioned, which is never cached: another process can recreate the bucket with the
+    /// other setting. This or [`Gateway::register_bucket`] must precede every write, so that the collector visits `bucket`.
     pub async fn open_bucket(&self, bucket: &str) -> S3Result<bool> {
-        let cached = self.versioning_cache.lock().get(bucket).copied();
-        if let Some(cached) = cached.filter(|cached| cached.fetched_at.elapsed() < CACHE_LIFETIME) {
-            return Ok(cached.is_versioned);
-        }
         let is_versioned = self.fetch_versioning(bucket).await?;
-        if cached.is_none() {
+        if !self.registered_buckets.lock().contains(bucket) {
             self.blobs.register_bucket(bucket).await.map_err(convert_io_error)?;
+            self.registered_buckets.lock().insert(bucket.to_owned());
         }
-        let entry = CachedVersioning { is_versioned, fetched_at: Instant::now() };
-        self.versioning_cache.lock().insert(bucket.to_owned(), entry);
         Ok(is_versioned)
+    }
+
+    /// Opens `bucket`, unless this process already has.
+    pub async fn register_bucket(&self, bucket: &str) -> S3Result<()> {
+        if !self.registered_buckets.lock().contains(bucket) {
+            self.open_bucket(bucket).await?;
+        }
+        Ok(())
     }
 
     pub async fn fetch_versioning(&self, bucket: &str) -> S3Result<bool> {
@@ -49,13 +36,11 @@ impl Gateway {
     pub async fn handle_create_bucket(&self, input: CreateBucketInput) -> S3Result<CreateBucketOutput> {
         let options = BucketOptions { versioning: self.has_default_versioning, ..Default::default() };
         let result = self.client.create_bucket_with_options(&input.bucket, None, options).await;
-        self.versioning_cache.lock().remove(&input.bucket);
         result.map(|()| Default::default()).map_err(convert_error)
     }
 
     pub async fn handle_delete_bucket(&self, input: DeleteBucketInput) -> S3Result<DeleteBucketOutput> {
         let result = self.client.delete_bucket(&input.bucket).await;
-        self.versioning_cache.lock().remove(&input.bucket);
         result.map(|()| Default::default()).map_err(convert_error)
     }
 

@@ -7,7 +7,7 @@
 //! | Unknown | Kept, because a record may reference it |
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use s3s::{S3Error, S3Result, s3_error};
 use tokio::sync::Semaphore;
@@ -17,7 +17,7 @@ use zonemeta_protocol::{
 };
 
 use crate::blob_store::PendingBlob;
-use crate::conversion::convert_error;
+use crate::conversion::{convert_error, format_version_id};
 
 /// Bounds the tasks that outlive their requests while a shard is unavailable.
 const MAX_PENDING_WRITE_COUNT: usize = 4096;
@@ -35,6 +35,32 @@ pub struct Committer {
 impl Committer {
     pub fn new(client: Client, options: Options) -> Committer {
         Committer { client, options, permits: Arc::new(Semaphore::new(MAX_PENDING_WRITE_COUNT)) }
+    }
+
+    /// Commits a put or a completion, and returns its version ID. The bucket's versioning is read afterwards, when the
+    /// record keeps the bucket from being recreated with the other setting.
+    pub async fn commit_record(
+        &self,
+        target: WriteTarget,
+        mutation: Mutation,
+        blob: Option<PendingBlob>,
+    ) -> S3Result<Option<String>> {
+        let (bucket, deadline) = (target.bucket.clone(), Instant::now() + RESPONSE_TIMEOUT);
+        let version = self.commit_write(target, mutation, blob).await?;
+        loop {
+            match self.client.get_bucket(&bucket).await {
+                Ok(summary) => return Ok(format_version_id(version, summary.versioning)),
+                Err(error) if error.code == ErrorCode::NoSuchBucket => return Ok(None),
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(LOOKUP_RETRY_DELAY).await,
+                // `SlowDown` would tell the client that the write did not commit.
+                Err(error) => {
+                    return Err(s3_error!(
+                        InternalError,
+                        "the write committed, but its version ID is unknown: {error}"
+                    ));
+                }
+            }
+        }
     }
 
     /// Returns the new version, or the upload ID if `mutation` publishes nothing. `blob` holds the bytes that

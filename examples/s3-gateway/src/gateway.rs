@@ -1,11 +1,12 @@
 //! The state that all requests share.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use zonemeta_client::{Client, Options};
 
 use crate::blob_store::BlobStore;
-use crate::buckets::VersioningCache;
 use crate::commit::Committer;
 
 #[derive(Clone)]
@@ -13,7 +14,8 @@ pub struct Gateway {
     pub client: Client,
     pub blobs: Arc<BlobStore>,
     pub committer: Committer,
-    pub versioning_cache: Arc<VersioningCache>,
+    /// The names that this process has passed to [`BlobStore::register_bucket`].
+    pub registered_buckets: Arc<Mutex<HashSet<String>>>,
     /// Whether `CreateBucket` creates versioned buckets.
     pub has_default_versioning: bool,
 }
@@ -26,6 +28,6 @@ impl Gateway {
         has_default_versioning: bool,
     ) -> Gateway {
         let committer = Committer::new(client.clone(), options);
-        Gateway { client, blobs, committer, versioning_cache: Default::default(), has_default_versioning }
+        Gateway { client, blobs, committer, registered_buckets: Default::default(), has_default_versioning }
     }
 }

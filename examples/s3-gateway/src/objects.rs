@@ -155,17 +155,13 @@ impl Gateway {
         let checksums = ExpectedChecksums::from_request(&request);
         let S3Request { input, headers, .. } = request;
         let (condition, metadata) = (WriteCondition::from_headers(&headers)?, extract_metadata(&headers)?);
-        let is_versioned = self.open_bucket(&input.bucket).await?;
+        self.register_bucket(&input.bucket).await?;
         let (blob, mut content) = store_body(&self.blobs, input.body, checksums).await?;
         content.metadata = metadata;
         let e_tag = Some(format_etag(&content.checksum));
         let target = self.build_target(&input.bucket, &input.key, condition).await?;
-        let version = self.committer.commit_write(target, Mutation::Put(content), Some(blob)).await?;
-        Ok(PutObjectOutput {
-            e_tag,
-            version_id: format_version_id(version, is_versioned),
-            ..Default::default()
-        })
+        let version_id = self.committer.commit_record(target, Mutation::Put(content), Some(blob)).await?;
+        Ok(PutObjectOutput { e_tag, version_id, ..Default::default() })
     }
 
     /// Copies the bytes, because zonemeta tracks references per key: a shared blob would become garbage
@@ -176,7 +172,7 @@ impl Gateway {
     ) -> S3Result<CopyObjectOutput> {
         let S3Request { input, headers, .. } = request;
         let condition = WriteCondition::from_headers(&headers)?;
-        let is_versioned = self.open_bucket(&input.bucket).await?;
+        self.register_bucket(&input.bucket).await?;
         let (source, copy_source_version_id) =
             self.fetch_copy_source(input.copy_source, extract_source_conditions!(input)).await?;
         let body = self.open_body(&source, 0..source.content.size)?;
@@ -187,11 +183,11 @@ impl Gateway {
         };
         let result = CopyObjectResult { e_tag: Some(format_etag(&content.checksum)), ..Default::default() };
         let target = self.build_target(&input.bucket, &input.key, condition).await?;
-        let version = self.committer.commit_write(target, Mutation::Put(content), Some(blob)).await?;
+        let version_id = self.committer.commit_record(target, Mutation::Put(content), Some(blob)).await?;
         Ok(CopyObjectOutput {
             copy_object_result: Some(result),
             copy_source_version_id,
-            version_id: format_version_id(version, is_versioned),
+            version_id,
             ..Default::default()
         })
     }
@@ -200,10 +196,10 @@ impl Gateway {
     async fn delete_key(
         &self,
         bucket: &str,
+        is_versioned: bool,
         object: ObjectIdentifier,
         condition: WriteCondition,
     ) -> S3Result<DeletedObject> {
-        let is_versioned = self.open_bucket(bucket).await?;
         let version = parse_version_id(object.version_id.as_deref(), is_versioned)?;
         let is_conditional = !matches!(condition, WriteCondition::None);
         if (version.is_some() && is_conditional)
@@ -230,7 +226,8 @@ impl Gateway {
     pub async fn handle_delete_object(&self, input: DeleteObjectInput) -> S3Result<DeleteObjectOutput> {
         let object = ObjectIdentifier { key: input.key, version_id: input.version_id, ..Default::default() };
         let condition = input.if_match.map_or(WriteCondition::None, WriteCondition::IfMatch);
-        let deleted = self.delete_key(&input.bucket, object, condition).await?;
+        let is_versioned = self.open_bucket(&input.bucket).await?;
+        let deleted = self.delete_key(&input.bucket, is_versioned, object, condition).await?;
         Ok(DeleteObjectOutput {
             delete_marker: deleted.delete_marker,
             version_id: deleted.delete_marker_version_id.or(deleted.version_id),
@@ -245,15 +242,17 @@ impl Gateway {
     ) -> S3Result<DeleteObjectsOutput> {
         let Delete { objects, quiet } = deletion;
         validate_range("the object count", objects.len(), 1, MAX_BATCH_ITEMS).map_err(convert_error)?;
-        self.open_bucket(bucket).await?;
+        let is_versioned = self.open_bucket(bucket).await?;
         let deletions = stream::iter(objects).map(|object| async move {
             let etag = object.e_tag.clone().map(ETagCondition::ETag);
             let condition = etag.map_or(WriteCondition::None, WriteCondition::IfMatch);
-            self.delete_key(bucket, object.clone(), condition).await.map_err(|error| dto::Error {
-                code: Some(error.code().as_str().to_owned()),
-                message: error.message().map(str::to_owned),
-                key: Some(object.key),
-                version_id: object.version_id,
+            self.delete_key(bucket, is_versioned, object.clone(), condition).await.map_err(|error| {
+                dto::Error {
+                    code: Some(error.code().as_str().to_owned()),
+                    message: error.message().map(str::to_owned),
+                    key: Some(object.key),
+                    version_id: object.version_id,
+                }
             })
         });
         let mut results = deletions.buffered(CONCURRENT_DELETE_COUNT);

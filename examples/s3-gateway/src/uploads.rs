@@ -8,7 +8,7 @@ use zonemeta_protocol::{
 
 use crate::body::{ExpectedChecksums, store_body};
 use crate::conditions::WriteCondition;
-use crate::conversion::{build_multipart_checksum, convert_error, format_etag, format_version_id};
+use crate::conversion::{build_multipart_checksum, convert_error, format_etag};
 use crate::gateway::Gateway;
 use crate::headers::extract_metadata;
 use crate::listing::parse_page_size;
@@ -66,7 +66,7 @@ impl Gateway {
     ) -> S3Result<ETag> {
         let (upload_id, part_number) =
             (parse_upload_id(upload_id)?, parse_part_number("partNumber", part_number)?);
-        self.open_bucket(&target.bucket).await?;
+        self.register_bucket(&target.bucket).await?;
         let (blob, ObjectContent { size, checksum, locations, .. }) =
             store_body(&self.blobs, body, checksums).await?;
         let etag = format_etag(&checksum);
@@ -118,12 +118,11 @@ impl Gateway {
         let (upload_id, parts) = (parse_upload_id(&upload_id)?, parse_part_references(multipart_upload)?);
         let checksum = build_multipart_checksum(&parts);
         let e_tag = Some(format_etag(&checksum));
-        let is_versioned = self.open_bucket(&bucket).await?;
+        self.register_bucket(&bucket).await?;
         let target =
             self.build_target(&bucket, &key, WriteCondition::from_headers(&request.headers)?).await?;
         let mutation = Mutation::CompleteUpload(Box::new(UploadCompletion { upload_id, parts, checksum }));
-        let version_id =
-            format_version_id(self.committer.commit_write(target, mutation, None).await?, is_versioned);
+        let version_id = self.committer.commit_record(target, mutation, None).await?;
         Ok(CompleteMultipartUploadOutput {
             bucket: Some(bucket),
             key: Some(key),

@@ -155,6 +155,20 @@ def test_null_version_of_unversioned_bucket(gateway):
     assert "Versions" not in s3.list_object_versions(Bucket=bucket)
 
 
+@pytest.mark.parametrize("is_versioned", [False, True])
+def test_versioning_follows_recreation_by_another_process(gateway, versioned_gateway, is_versioned):
+    first, second = (gateway, versioned_gateway) if is_versioned else (versioned_gateway, gateway)
+    s3, bucket = first.s3, first.create_bucket()
+    s3.list_object_versions(Bucket=bucket)
+    second.s3.delete_bucket(Bucket=bucket)
+    second.s3.create_bucket(Bucket=bucket)
+    version_id = s3.put_object(Bucket=bucket, Key="key").get("VersionId", "null")
+    assert (version_id != "null") == is_versioned
+    assert s3.list_object_versions(Bucket=bucket)["Versions"][0]["VersionId"] == version_id
+    s3.delete_object(Bucket=bucket, Key="key", VersionId="null")
+    assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == int(is_versioned)
+
+
 @pytest.mark.parametrize("option", [{"ServerSideEncryption": "AES256"}, {"ACL": "public-read"}, {"Tagging": "a=b"}])
 def test_unsupported_feature_is_rejected(gateway, option):
     with expect_error("NotImplemented"):
