@@ -113,6 +113,7 @@ fn recover_node(
     let claims = Arc::new(RangeClaims::load(&*engine)?);
     let (peers, tombstones) = (replay.take_witnesses(), Arc::new(Tombstones::load(&*engine)?));
     let stored_suspensions = std::mem::take(&mut replay.suspensions);
+    let surveyed_shards = Arc::new(SurveyedShards::new(std::mem::take(&mut replay.complete_voters)));
     let coverage = Arc::new(std::mem::take(&mut replay.coverage));
     let assignment = Arc::new(WorkerAssignment::balance_shards(&map.get_map(), node_id, worker_count));
     let mut replicas: Vec<Vec<_>> = (0..worker_count).map(|_| Vec::new()).collect();
@@ -134,7 +135,7 @@ fn recover_node(
         worker_count,
     );
     let suspensions = Suspensions::new(node_id, incarnation.nonce, settings.worker_count, stored_suspensions);
-    let (suspension_view, surveyed_shards) = (suspensions.build_view(), Arc::<SurveyedShards>::default());
+    let suspension_view = suspensions.build_view();
     let node = Arc::new(NodeContext {
         settings: settings.clone(),
         initial_cluster,

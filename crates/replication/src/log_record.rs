@@ -62,6 +62,17 @@ pub enum LogRecord {
     Standby(crate::standby::StandbyHeader),
     /// Follows a replica's checkpoint at an archived entry with this index. The header has the membership as of that entry.
     ArchivedMembership(u64, ArchivedHeader),
+    /// During the suspension, each replica had seen its peer's voter without a tail in that term, and granted it none
+    /// since. Requires [`zonemeta_protocol::VERSION_6`].
+    CompleteVoters(Vec<CompleteVoter>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CompleteVoter {
+    pub(crate) observer: (ShardId, ReplicaId),
+    pub(crate) suspension: SuspensionKey,
+    pub(crate) voter_id: ReplicaId,
+    pub(crate) term: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

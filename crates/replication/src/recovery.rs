@@ -1,6 +1,6 @@
 //! Rebuilds replicas from the shared log and the engine.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -11,7 +11,9 @@ use zonemeta_storage::{Engine, StorageError, StorageResult, WriteBatchBuilder};
 use crate::archive::{self, EntryArchive};
 use crate::change_history::{ChangeHistory, RowState};
 use crate::command::Command;
-use crate::log_record::{ArchivedHeader, EntryId, LogChange, LogRecord, ReplicaRecord, VoteState};
+use crate::log_record::{
+    ArchivedHeader, CompleteVoter, EntryId, LogChange, LogRecord, ReplicaRecord, VoteState,
+};
 use crate::log_store::LogStore;
 use crate::membership::Membership;
 use crate::replica_rows::{self, AppliedState, ReplicaHeader};
@@ -109,6 +111,7 @@ pub struct LogReplay {
     witnesses: BTreeMap<NodeId, WitnessList>,
     pub suspensions: StoredSuspensions,
     pub coverage: CoveredReplicas,
+    pub complete_voters: BTreeSet<CompleteVoter>,
 }
 
 impl LogReplay {
@@ -124,6 +127,7 @@ impl LogReplay {
                     let key = (header.descriptor.id, header.replica_id);
                     self.archived_memberships.insert((key, index), header.membership);
                 }
+                LogRecord::CompleteVoters(voters) => self.complete_voters.extend(voters),
                 LogRecord::Probe => {}
                 LogRecord::Suspensions(suspensions) => self.suspensions = suspensions,
                 LogRecord::Coverage(key, replicas) => self.coverage.entry(key).or_default().extend(replicas),

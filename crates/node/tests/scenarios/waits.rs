@@ -3,6 +3,7 @@
 
 use zonemeta_protocol::{NodeId, Reply, RequestBody, ShardId};
 
+use crate::catch_up::restart_after_missed_writes;
 use crate::harness::*;
 use crate::moves::{start_move, wait_for_move};
 use crate::standbys::*;
@@ -183,21 +184,41 @@ fn known_issue_wait_when_needed_standby_restarts_just_after_second_failure() {
     assert_no_wait(&mut cluster);
 }
 
-/// No waiver ends this wait. The snapshot does.
+/// No snapshot arrives. The second restart finds the tail that the first has granted.
 #[test]
-#[should_panic(expected = "the shard waited for a snapshot")]
-fn known_issue_grant_no_tail_after_leader_restarts_without_third_voter() {
+fn grant_and_continue_tail_after_leader_restarts_without_third_voter() {
     let (mut cluster, [leader, successor, third]) = start_with_incomplete_node();
     let delay = cluster.network.isolate_replica(SHARD, third);
     cluster[successor].power_off();
     cluster.run_for(4 * SECOND);
     cluster[leader].cycle_power();
     cluster.network.remove_rule(delay);
-    cluster.run_for(10 * SECOND);
-    let is_waiting = cluster.find_leader(SHARD).is_none();
+    assert_writable_within(&mut cluster, 3 * SECOND, 1);
+    cluster[leader].cycle_power();
+    assert_writable_within(&mut cluster, 3 * SECOND, 2);
     cluster.network.remove_all_rules();
-    cluster.put_value(SHARD, "key", 1);
-    assert!(!is_waiting, "the shard waited for a snapshot");
+    cluster[successor].power_on();
+    cluster.assert_recovery();
+}
+
+/// The leader's log records the successor as complete, but the link has resumed since, so the successor may have a tail.
+/// Only a waiver lets the leader run without the successor.
+#[test]
+fn grant_no_tail_by_record_of_suspension_that_has_ended() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start_with(0, force_snapshots);
+    cluster[successor].power_off();
+    cluster.run_for(4 * SECOND);
+    cluster[successor].power_on();
+    cluster.assert_recovery();
+    cluster.network.hold_packets(move |header| header.kind == Kind::SnapshotChunk && header.to == third);
+    restart_after_missed_writes(&mut cluster, third);
+    cluster.run_for(2 * SECOND);
+    cluster.network.isolate_replica(SHARD, successor);
+    cluster[leader].cycle_power();
+    cluster[successor].power_off();
+    cluster.is_waiving_nodes = true;
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.sum_statistic(&[third], |statistics| statistics.tail_count), 0);
 }
 
 #[test]

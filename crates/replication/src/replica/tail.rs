@@ -9,6 +9,8 @@
 //! voter to have no tail of its own, so the leader must know it as complete in the term of that entry or a later one.
 //! Only two replicas could have granted it one since: the leader, and a voter that lacked a committed entry.
 //!
+//! A leader without that knowledge can still *continue* a tail that the voter already has.
+//!
 //! Standbys can commit an entry with one voter, so the leader must then also know that a second voter has it.
 
 use std::cmp::Reverse;
@@ -16,7 +18,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::MonotonicTime;
+use zonemeta_protocol::{MonotonicTime, NodeId, VERSION_6};
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
 use super::leadership::Follower;
@@ -54,6 +56,11 @@ pub(crate) enum TailMessage {
         last_entry: EntryId,
         matched_index: u64,
     },
+    /// Like `Grant`, but starts no tail: only a replica that has `committed` accepts. Requires [`VERSION_6`].
+    Continuation {
+        term: u64,
+        committed: EntryId,
+    },
 }
 
 #[derive(Default)]
@@ -86,6 +93,8 @@ pub(super) struct TailGrant {
     index: u64,
     /// Whether the follower receives appends beside its snapshot.
     pub is_accepted: bool,
+    /// Whether the third voter was known as complete. Otherwise only an existing tail is continued.
+    may_start: bool,
     /// At the previous tick on which a grant was due.
     matched_index: u64,
 }
@@ -108,6 +117,9 @@ impl Replica {
     ) -> StorageResult<()> {
         match message {
             TailMessage::Grant(offer) => self.handle_tail_grant(context, from, *offer)?,
+            TailMessage::Continuation { term, committed } => {
+                _ = self.continue_tail(context, from, term, committed)
+            }
             TailMessage::Acceptance { term, index } => {
                 self.handle_tail_acceptance(context, from, term, index)
             }
@@ -173,8 +185,22 @@ impl Replica {
         self.leadership.iter().flat_map(|leadership| &leadership.followers).any(|f| f.tail_grant.is_some())
     }
 
-    /// Returns the live voter that commits wait for, if it is far behind and the third voter allows a tail.
-    fn find_tail_follower(&self, context: &ReplicaContext) -> Option<&Follower> {
+    /// Returns the voter on `node_id`, with the latest term in which it was seen complete.
+    pub(crate) fn find_complete_voter(&self, node_id: NodeId) -> Option<(ReplicaId, u64)> {
+        let mut terms = self.tail.complete_terms.iter().map(|(&id, &term)| (id, term));
+        terms.rfind(|(id, _)| id.get_node_id() == node_id)
+    }
+
+    /// Call before the replica's first part in Raft, with what it knew of voters to which it has sent nothing since.
+    pub(super) fn restore_complete_voters(&mut self, voters: Vec<(ReplicaId, u64)>) {
+        for (id, term) in voters {
+            let known_term = self.tail.complete_terms.entry(id).or_default();
+            *known_term = term.max(*known_term);
+        }
+    }
+
+    /// Returns the live voter that commits wait for if it is far behind, and whether the third voter allows a new tail.
+    fn find_tail_follower(&self, context: &ReplicaContext) -> Option<(&Follower, bool)> {
         let leadership = self.leadership.as_ref()?;
         // A follower that is down has the lowest rank, and a lossy one the next.
         let rank_follower = |follower: &Follower| {
@@ -199,26 +225,32 @@ impl Replica {
             && self.has_applied_entry(third.member.id)
             && self.get_matched_index(id) < raft.get_last_index()
             && (follower.tail_grant.is_some()
-                || is_third_complete && is_far_behind() && !has_pending_split()))
-        .then_some(follower)
+                || (is_third_complete || context.cluster_version >= VERSION_6)
+                    && is_far_behind()
+                    && !has_pending_split()))
+        .then_some((follower, is_third_complete))
     }
 
     /// Grants the tail, and again whenever the follower stops acknowledging it. Returns whether a timer is needed.
     pub(super) fn tick_tail_grant(&mut self, context: &mut ReplicaContext) -> bool {
-        let Some(follower) = self.find_tail_follower(context) else { return false };
+        let Some((follower, may_start)) = self.find_tail_follower(context) else { return false };
         let (id, now) = (follower.member.id, context.now.monotonic);
         if now < self.tail.send_at {
             return true;
         }
         let (index, matched_index) = (self.applied.entry.index, self.get_matched_index(id));
-        let mut grant = follower.tail_grant.unwrap_or(TailGrant { index, is_accepted: false, matched_index });
+        let mut grant =
+            follower.tail_grant.unwrap_or(TailGrant { index, is_accepted: false, may_start, matched_index });
+        grant.may_start |= may_start;
         if std::mem::replace(&mut grant.matched_index, matched_index) == matched_index {
             grant.index = index;
-            self.send_tail_message(
-                context,
-                id,
-                TailMessage::Grant(Box::new(self.build_snapshot_offer(id, 0, 0))),
-            );
+            let message = match grant.may_start {
+                true => TailMessage::Grant(Box::new(self.build_snapshot_offer(id, 0, 0))),
+                false => {
+                    TailMessage::Continuation { term: self.raft.get_term(), committed: self.applied.entry }
+                }
+            };
+            self.send_tail_message(context, id, message);
         }
         self.tail.send_at = now + RETRANSMISSION_INTERVAL;
         self.tail.complete_terms.remove(&id);
@@ -244,23 +276,34 @@ impl Replica {
         self.handle_snapshot_request(context, from);
     }
 
+    /// Accepts the entries after `committed` if the log has that one. Returns false if only a new tail could take them.
+    fn continue_tail(
+        &mut self,
+        context: &mut ReplicaContext,
+        leader: ReplicaId,
+        term: u64,
+        committed: EntryId,
+    ) -> bool {
+        self.handle_leader_message(context, leader, RaftMessage { term, ..RaftMessage::default() });
+        if term != self.raft.get_term() || self.tail.unflushed_start.is_some() {
+            return true;
+        }
+        let has_entry = self.raft.has_reached_entry(committed);
+        if has_entry {
+            self.tail.accepted_term = self.header.is_installing.then_some(term);
+            self.send_tail_message(context, leader, TailMessage::Acceptance { term, index: committed.index });
+        }
+        has_entry
+    }
+
     fn handle_tail_grant(
         &mut self,
         context: &mut ReplicaContext,
         leader: ReplicaId,
         offer: SnapshotOffer,
     ) -> StorageResult<()> {
-        let (term, entry) = (offer.term, offer.applied.entry);
-        self.handle_leader_message(context, leader, RaftMessage { term, ..RaftMessage::default() });
-        if term != self.raft.get_term() || self.tail.unflushed_start.is_some() {
-            return Ok(());
-        }
-        if self.raft.has_reached_entry(entry) {
-            self.tail.accepted_term = self.header.is_installing.then_some(term);
-            self.send_tail_message(context, leader, TailMessage::Acceptance { term, index: entry.index });
-            return Ok(());
-        }
-        if self.is_installation_running()
+        if self.continue_tail(context, leader, offer.term, offer.applied.entry)
+            || self.is_installation_running()
             || self.commit_offered_entries(&offer)
             || offer.header.descriptor.range.end > self.header.descriptor.range.end
         {

@@ -25,6 +25,7 @@ use zonemeta_protocol::{MonotonicTime, NodeId, PositionRange, ShardDescriptor, S
 pub(crate) use self::messages::RollbackMessage;
 use self::survey::Survey;
 pub(crate) use self::survey::{Bound, Configuration, DelegatedState, LogEnd, VoterState};
+use crate::log_record::CompleteVoter;
 use crate::membership::{Member, Membership};
 use crate::{LogRecord, Replica, ReplicaContext, ReplicaId, Standbys};
 
@@ -52,9 +53,23 @@ pub struct SurveyedShards {
     memberships: Mutex<BTreeMap<ShardId, Membership>>,
     /// The local learners that had not been promoted, according to the survey of a standby.
     learners: Mutex<BTreeSet<ReplicaKey>>,
+    /// From the log, for the replicas that have not completed a survey. A replica may have granted a tail since that.
+    complete_voters: Mutex<BTreeMap<ReplicaKey, Vec<CompleteVoter>>>,
 }
 
 impl SurveyedShards {
+    pub fn new(complete_voters: BTreeSet<CompleteVoter>) -> SurveyedShards {
+        let shards = SurveyedShards::default();
+        for voter in complete_voters {
+            shards.lock_complete_voters().entry(voter.observer).or_default().push(voter);
+        }
+        shards
+    }
+
+    fn lock_complete_voters(&self) -> MutexGuard<'_, BTreeMap<ReplicaKey, Vec<CompleteVoter>>> {
+        self.complete_voters.lock().expect("a panic aborts the process")
+    }
+
     fn lock_ranges(&self) -> MutexGuard<'_, BTreeMap<ShardId, PositionRange>> {
         self.unsplit_ranges.lock().expect("a panic aborts the process")
     }
@@ -99,6 +114,7 @@ pub struct RollbackChecks {
     bounds: BTreeMap<ReplicaKey, Bound>,
     recovered_coverage: Arc<CoveredReplicas>,
     logged_coverage: CoveredReplicas,
+    logged_complete_voters: Vec<CompleteVoter>,
     /// By shard, suspended peer and delegating node.
     delegated_states: BTreeMap<(ShardId, NodeId, NodeId), DelegatedState>,
 }
@@ -119,7 +135,10 @@ impl RollbackChecks {
         recovered_coverage: Arc<CoveredReplicas>,
     ) -> RollbackChecks {
         let logged_coverage = CoveredReplicas::clone(&recovered_coverage);
+        let logged_complete_voters =
+            surveyed_shards.lock_complete_voters().values().flatten().copied().collect();
         RollbackChecks {
+            logged_complete_voters,
             nonce,
             suspensions,
             surveyed_shards,
@@ -170,6 +189,14 @@ impl RollbackChecks {
         } else if !self.bounds.contains_key(&key) {
             self.surveys.entry(key).or_default();
         }
+    }
+
+    /// Returns the voters that the replica had logged as complete, and to which it has sent nothing since, each with its
+    /// term. Later calls return none.
+    pub(crate) fn take_complete_voters(&self, key: ReplicaKey) -> Vec<(ReplicaId, u64)> {
+        let voters = self.surveyed_shards.lock_complete_voters().remove(&key).into_iter().flatten();
+        let confirmed = voters.filter(|voter| self.suspensions.confirmed_keys.contains(&voter.suspension));
+        confirmed.map(|voter| (voter.voter_id, voter.term)).collect()
     }
 
     /// `sender` may know a later membership.
@@ -291,16 +318,18 @@ impl ReplicaContext {
             let standby_keys = standbys
                 .iter_current_keys(self)
                 .filter(|key| self.cluster_version >= VERSION_6 && is_new(key));
-            let added: Vec<_> = replicas
-                .clone()
-                .filter(|replica| is_new(&replica.get_key()))
-                .filter(|replica| replica.is_current(self))
+            let new_replicas = Vec::from_iter(
+                replicas.clone().filter(|replica| is_new(&replica.get_key()) && replica.is_current(self)),
+            );
+            let added: Vec<_> = new_replicas
+                .iter()
                 .map(|replica| (replica.get_key(), replica.build_configuration().unsplit_range))
                 .chain(standby_keys.map(|key| (key, PositionRange::default())))
                 .collect();
             self.rollback.logged_coverage.entry(key).or_default().extend(added.clone());
             if !added.is_empty() {
                 self.append_log_record(&LogRecord::Coverage(key, added));
+                self.record_complete_voters(key, &new_replicas);
             }
         }
         let is_covered = |key, replica: &Replica| {
@@ -320,12 +349,28 @@ impl ReplicaContext {
         preferred.map(|suspension| suspension.key).filter(is_complete).collect()
     }
 
+    fn record_complete_voters(&mut self, suspension: SuspensionKey, replicas: &[&Replica]) {
+        let voters = Vec::from_iter(replicas.iter().filter_map(|replica| {
+            let (voter_id, term) = replica.find_complete_voter(suspension.peer_id)?;
+            Some(CompleteVoter { observer: replica.get_key(), suspension, voter_id, term })
+        }));
+        if !voters.is_empty() && self.cluster_version >= VERSION_6 {
+            self.rollback.logged_complete_voters.extend(&voters);
+            self.append_log_record(&LogRecord::CompleteVoters(voters));
+        }
+    }
+
     /// Restates the records of [`ReplicaContext::record_coverage`], for a checkpoint.
     pub fn restate_coverage(&mut self) {
-        let RollbackChecks { logged_coverage, suspensions, .. } = &mut self.rollback;
+        let RollbackChecks { logged_coverage, logged_complete_voters, suspensions, .. } = &mut self.rollback;
         logged_coverage.retain(|key, _| suspensions.links.iter().any(|link| link.suspension.key == *key));
+        logged_complete_voters.retain(|voter| logged_coverage.contains_key(&voter.suspension));
+        let voters = logged_complete_voters.clone();
         for (key, replicas) in logged_coverage.clone() {
             self.append_log_record(&LogRecord::Coverage(key, replicas.into_iter().collect()));
+        }
+        if !voters.is_empty() {
+            self.append_log_record(&LogRecord::CompleteVoters(voters));
         }
     }
 }
