@@ -88,6 +88,8 @@ pub struct RecoveryPlanner<C> {
     served_shards: BTreeSet<(ShardId, u64)>,
     /// The highest end that any replica of each shard has.
     max_ends: BTreeMap<ShardId, Position>,
+    /// The nodes that any replica waits for. They include decommissioned arbiters, which `map` lacks.
+    awaited_ids: BTreeSet<NodeId>,
 }
 
 /// What one node knows.
@@ -157,6 +159,7 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             map: ClusterMap::default(),
             served_shards: BTreeSet::new(),
             max_ends: BTreeMap::new(),
+            awaited_ids: BTreeSet::new(),
         };
         planner.node_ids = planner.inspect_nodes(ShardId::CONTROLLER).await?.0.into_keys().collect();
         Ok(planner)
@@ -174,7 +177,8 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             }
             self.map.merge_descriptor(map.controller);
             self.map.merge_descriptors(map.shards);
-            for ReplicaStatus { descriptor, is_serving, .. } in replicas {
+            for ReplicaStatus { descriptor, is_serving, awaited_nodes, .. } in replicas {
+                self.awaited_ids.extend(awaited_nodes);
                 self.served_shards.extend(is_serving.then_some((descriptor.id, descriptor.get_era())));
                 let max_end = self.max_ends.entry(descriptor.id).or_default();
                 *max_end = descriptor.range.end.clone().max(max_end.clone());
@@ -303,8 +307,9 @@ impl<C: AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>> RecoveryPlanner<C>
             generation: mapped.generation,
             missed_splits: Vec::new(),
         };
-        let lost_ids =
-            self.map.nodes.iter().map(|node| node.id).filter(|id| !survey.0.contains_key(id)).collect();
+        let mut node_ids = self.awaited_ids.clone();
+        node_ids.extend(self.map.nodes.iter().map(|node| node.id));
+        let lost_ids = node_ids.into_iter().filter(|id| !survey.0.contains_key(id)).collect();
         let start = mapped.range.start.clone();
         Ok(Box::new(RecoveryPlan {
             survivor,
@@ -394,8 +399,8 @@ mod tests {
         }
     }
 
-    /// Node N has `replicas[N - 1]`, and every map has only shard 1. Returns each child with its `is_recovered`.
-    fn plan_missed_splits(replicas: &[ShardDescriptor; 3], shard_id: u64) -> Vec<(u64, bool)> {
+    /// Node N has `replicas[N - 1]`, and every map has only shard 1. Each replica waits for node 9.
+    fn plan_recovery(replicas: &[ShardDescriptor; 3], shard_id: u64) -> Box<RecoveryPlan> {
         let nodes =
             [1, 2, 3].map(|id| NodeInfo { id: NodeId(id), zone: id.to_string(), address: String::new() });
         let map = ClusterMap {
@@ -413,7 +418,11 @@ mod tests {
                     Reply::Inspection(NodeInspection { replica, ..Default::default() }.into())
                 }
                 _ => {
-                    let replicas = vec![ReplicaStatus { descriptor, ..Default::default() }];
+                    let replicas = vec![ReplicaStatus {
+                        descriptor,
+                        awaited_nodes: vec![NodeId(9)],
+                        ..Default::default()
+                    }];
                     Reply::Replicas { worker_count: 1, replicas, peers: Box::default() }
                 }
             })
@@ -427,7 +436,22 @@ mod tests {
         let Some(RecoveryDecision::Recover(plan)) = plan_shard.now_or_never() else {
             panic!("expected a plan")
         };
+        plan
+    }
+
+    /// Returns each child with its `is_recovered`.
+    fn plan_missed_splits(replicas: &[ShardDescriptor; 3], shard_id: u64) -> Vec<(u64, bool)> {
+        let plan = plan_recovery(replicas, shard_id);
         plan.order.missed_splits.iter().map(|split| (split.child_id.0, split.is_recovered)).collect()
+    }
+
+    #[test]
+    fn waive_awaited_arbiter_that_the_map_lacks() {
+        let replicas =
+            [build_descriptor(1, 1, None), build_descriptor(2, 2, Some(5)), build_descriptor(3, 4, Some(4))];
+        let mut waivers = plan_recovery(&replicas, 1).list_waivers();
+        waivers.sort_unstable();
+        assert_eq!(waivers, [1, 2, 3].map(|id| (NodeId(id), NodeId(9))));
     }
 
     #[test]

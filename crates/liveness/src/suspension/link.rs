@@ -114,9 +114,9 @@ impl Link {
         }
     }
 
-    /// A node whose log hangs answers queries, but cannot hold a suspension.
-    pub fn discard_down_candidates(&mut self, now: MonotonicTime, view: &LivenessView) {
-        self.verdicts.retain(|id, _| self.suspension.arbiters.contains(id) || !view.is_peer_down(now, *id));
+    /// A node that is down may answer queries, but cannot hold a suspension. A waived one would not have to revoke it.
+    pub fn discard_candidates(&mut self, is_unsuitable: impl Fn(NodeId) -> bool) {
+        self.verdicts.retain(|id, _| self.suspension.arbiters.contains(id) || !is_unsuitable(*id));
     }
 
     pub fn start_revocation(&mut self, now: MonotonicTime) {

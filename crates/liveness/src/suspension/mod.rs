@@ -87,6 +87,10 @@ pub struct ArbitrationMessage {
 }
 
 impl ArbitrationMessage {
+    pub fn is_query(&self) -> bool {
+        self.body == Body::Request(Action::Query)
+    }
+
     /// Whether an arbiter states that it holds the suspension.
     pub fn is_confirmation(&self) -> bool {
         self.body == Body::Response(Verdict::Held)
@@ -308,7 +312,7 @@ impl Suspensions {
         let registry = Registry { map, leaving_ids: &leaving_ids };
         for link in &mut self.links {
             let peer_id = link.suspension.key.peer_id;
-            link.discard_down_candidates(now, view);
+            link.discard_candidates(|id| view.is_peer_down(now, id) || self.waived_nodes.contains(&id));
             if view.find_peer(peer_id).is_none() {
                 link.start_revocation(now);
             }
@@ -409,6 +413,8 @@ impl Suspensions {
 
 #[cfg(test)]
 mod tests {
+    use zonemeta_protocol::NodeInfo;
+
     use super::*;
     use crate::PeerView;
 
@@ -421,6 +427,28 @@ mod tests {
             let now = MonotonicTime::default() + Duration::from_secs(time_s);
             suspensions.update_links(now, &view, &ClusterMap::default(), VERSION_6);
             assert_eq!(suspensions.links.is_empty(), is_unneeded, "time_s={time_s}");
+        }
+    }
+
+    /// A peer that is still starting answers queries, but ends no waiver.
+    #[test]
+    fn choose_no_waived_node_as_arbiter() {
+        let describe_node = |id| NodeInfo { id: NodeId(id), zone: id.to_string(), address: String::new() };
+        let map = ClusterMap { nodes: [1, 2, 3].map(describe_node).into(), ..ClusterMap::default() };
+        let peers = vec![PeerView { node_id: NodeId(3), ..PeerView::default() }];
+        let view = LivenessView { peers, ..LivenessView::default() };
+        for is_waived in [false, true] {
+            let mut suspensions = Suspensions::new(NodeId(2), 1, 1, StoredSuspensions::default());
+            assert!(!is_waived || suspensions.waive_node(MonotonicTime::default(), NodeId(1)));
+            for time_s in 0..10 {
+                let now = MonotonicTime::default() + Duration::from_secs(time_s);
+                suspensions.update_links(now, &view, &map, VERSION_6);
+                for (to, request) in suspensions.take_messages() {
+                    let body = Body::Response(Verdict::NotHeld { token: 0 });
+                    suspensions.handle_message(now, to, ArbitrationMessage { body, ..request });
+                }
+            }
+            assert_eq!(suspensions.build_view().links.is_empty(), is_waived);
         }
     }
 

@@ -124,7 +124,10 @@ impl Worker {
     }
 
     pub(super) fn handle_arbitration_message(&mut self, from: NodeId, message: ArbitrationMessage) {
-        if message.is_confirmation() && !self.require_fence_answer(from) {
+        // A hung arbiter falls silent at its next write, so its links must replace it before they need it.
+        if message.is_query() && self.context.view.is_stalled
+            || message.is_confirmation() && !self.require_fence_answer(from)
+        {
             return;
         }
         let (now, mut suspensions) = (self.context.now.monotonic, self.node.lock_suspensions());
@@ -192,24 +195,32 @@ impl Worker {
         self.context.rollback.suspensions.links.iter().flat_map(|link| &link.awaited_arbiters).copied()
     }
 
-    /// Returns a status for each replica that the map gives this worker and that does not exist yet, while a link waits
-    /// for arbiters that are down. No other status names those.
+    /// Returns a status for each replica that the map gives this worker and that does not exist yet, while a link that it
+    /// may need waits for arbiters that are down. No other status names those.
     pub(super) fn list_waiting_replicas(&self) -> Vec<ReplicaStatus> {
-        let awaited_nodes: BTreeSet<NodeId> = self
-            .iter_awaited_arbiters()
-            .filter(|&id| self.context.view.find_live_peer(id).is_none())
-            .collect();
-        let groups = self
-            .iter_mapped_groups()
-            .filter(|group| !awaited_nodes.is_empty() && !self.shards.contains_key(&group.id));
-        let build_status = |group: &ShardDescriptor| ReplicaStatus {
-            shard_id: group.id,
-            descriptor: group.clone(),
-            voters: group.nodes.clone(),
-            awaited_nodes: awaited_nodes.iter().copied().collect(),
-            ..ReplicaStatus::default()
+        // Without the controller, the map may lack the shard's leader.
+        let (context, is_map_stale) = (&self.context, self.is_controller_silent());
+        let build_status = |group: &ShardDescriptor| {
+            let mut awaited_nodes = BTreeSet::new();
+            for link in &context.rollback.suspensions.links {
+                let is_needed = is_map_stale || group.has_replica_on(link.suspension.key.peer_id);
+                awaited_nodes.extend(link.awaited_arbiters.iter().filter(|&&id| {
+                    context.view.find_live_peer(id).is_none()
+                        && (is_needed || context.map.find_node(id).is_none())
+                }));
+            }
+            (!awaited_nodes.is_empty()).then(|| ReplicaStatus {
+                shard_id: group.id,
+                descriptor: group.clone(),
+                voters: group.nodes.clone(),
+                awaited_nodes: awaited_nodes.into_iter().collect(),
+                ..ReplicaStatus::default()
+            })
         };
-        groups.map(build_status).collect()
+        self.iter_mapped_groups()
+            .filter(|group| !self.shards.contains_key(&group.id))
+            .filter_map(build_status)
+            .collect()
     }
 
     pub(super) fn update_suspensions(&mut self) {

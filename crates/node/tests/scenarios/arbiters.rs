@@ -202,3 +202,16 @@ fn keep_leaving_arbiter_until_its_replacement_is_reachable() {
     cluster[peer].power_on();
     cluster.wait_until("the peer is ready", |cluster| cluster.is_ready(peer));
 }
+
+/// Its stored state does not change, so it could answer every query.
+#[test]
+fn replace_arbiter_whose_disk_hangs() {
+    let (mut cluster, [survivor, _, arbiter]) = start_outage_with_only_arbiter();
+    // The other node of the arbiter's zone answers again, but is no improvement while the arbiter does too.
+    cluster.run_for(2 * SECOND);
+    cluster[arbiter].conditions.sync_latency = 1000 * SECOND;
+    cluster.run_for(10 * SECOND);
+    cluster[arbiter].power_off();
+    cluster[survivor].cycle_power();
+    cluster.wait_until("the survivor is ready", |cluster| cluster.is_ready(survivor));
+}
