@@ -93,8 +93,9 @@ impl World {
         Err(format!("no service without zone {lost_zone}: {}", self.describe_unhealthy_state()))
     }
 
-    /// A link waits for the revocation of a decommissioned arbiter, also while every shard serves. Any other wait for a
-    /// retired node, such as that of a node that has missed the decommission, gets a waiver only while a shard is unavailable.
+    /// If a node or its arbiter was absent at that arbiter's decommission, the link waits, also while every shard serves.
+    /// No other link gets a waiver of a removed arbiter. Any other wait for a retired node, such as that of a node that has
+    /// missed the decommission, gets one only while a shard is unavailable.
     pub fn waive_retired_nodes(&mut self, replicas: &Replicas) {
         if self.get_time() < self.faults_end_time {
             return;
@@ -113,7 +114,12 @@ impl World {
             .values()
             .flatten()
             .flat_map(|(observer_id, status)| status.awaited_nodes.iter().map(|&id| (*observer_id, id)))
-            .filter(|&(observer_id, id)| is_unavailable || is_removed_arbiter(observer_id, id))
+            .filter(|&(observer_id, id)| match is_removed_arbiter(observer_id, id) {
+                true => {
+                    self.waits.may_wait_for_removed_arbiter(get_node_index(observer_id), get_node_index(id))
+                }
+                false => is_unavailable,
+            })
             .map(|(_, id)| get_node_index(id));
         if let Some(node) = awaited.find(|&node| self.machines[node].conditions.is_switched_off) {
             self.activity.add_count("waivers_of_retired_nodes", 1);

@@ -20,6 +20,9 @@ pub const EARLIER_FAILURE_DELAY: Nanos = 3 * SECOND;
 /// A node's log covers a changed shard after this time.
 const RECONFIGURATION_DELAY: Nanos = SECOND;
 
+/// The controller may count a node as down, or lack its report, for this long after a fault.
+const REPORT_DELAY: Nanos = 5 * SECOND;
+
 /// A replica's voters and the end of its range.
 type Configuration = ([Vec<VoterIdentity>; 2], Position);
 
@@ -38,6 +41,8 @@ pub struct WaitCauses {
     configurations: BTreeMap<(ShardId, u64), Vec<Configuration>>,
     /// Per shard: when a replica last had a new one.
     reconfigured_at: BTreeMap<ShardId, Nanos>,
+    /// Per switched-off node: the nodes that may have been down or cut off then, which can include itself.
+    absent_at_removal: BTreeMap<usize, Vec<usize>>,
 }
 
 /// The survivors with which a shard may wait.
@@ -62,6 +67,23 @@ impl WaitCauses {
         }
     }
 
+    /// A decommission waits only for the links between live nodes and a live arbiter.
+    pub fn may_wait_for_removed_arbiter(&self, node: usize, arbiter: usize) -> bool {
+        self.absent_at_removal
+            .get(&arbiter)
+            .is_some_and(|nodes| nodes.contains(&node) || nodes.contains(&arbiter))
+    }
+
+    fn record_removal(&mut self, removed: usize, time: Nanos) {
+        let is_recent = |end_time: Nanos| end_time.saturating_add(REPORT_DELAY) > time;
+        self.absent_at_removal.entry(removed).or_insert_with(|| {
+            let has_fault = self.fault_end_times.iter().copied().any(is_recent);
+            let downtimes =
+                self.downtimes.iter().filter(|(_, downtime)| has_fault || is_recent(downtime.end));
+            downtimes.map(|(&node, _)| node).collect()
+        });
+    }
+
     /// `nodes` are those of the shard's surviving members.
     pub fn may_wait(&self, exposed: &ExposedNodes, shard_id: ShardId, nodes: &[usize]) -> bool {
         let has_missed_change = |node| {
@@ -81,6 +103,9 @@ impl World {
         let time = self.get_time();
         for node in 0..self.machines.len() {
             let (machine, now) = (&self.machines[node], self.read_node_time(node).monotonic);
+            if machine.conditions.is_switched_off {
+                self.waits.record_removal(node, time);
+            }
             if self.waits.ready_process_numbers.get(&node) != Some(&machine.process_number) {
                 let is_ready = self.is_node_ready(node);
                 let downtime = self.waits.downtimes.entry(node).or_default();
