@@ -17,10 +17,10 @@ Voter A is unreachable. B and C run. A rollback by one log batch, which one dama
 | `for_zone_that_failed_last` | B's zone failed first, then A's, and B returns | B returned earlier, cut off from C's zone. A's own zone revoked the suspension, they committed w, and B was rolled back |
 | `when_needed_standby_restarts_just_after_second_failure` | The absent voter and A are dead. Standby b restarts intact, before it has suspended both links | Both are only cut off from the others. They elect A with b's vote and commit w with b, and b is rolled back. The remaining voter and both standbys then serve without w |
 
-`known_issue_grant_no_tail_after_leader_restarts_without_third_voter` is a wait for a snapshot, which needs no waiver. The restarted leader cannot tell whether it had granted
-the third voter a tail. If it had, a second tail would leave no pair without the leader that can reconstruct the rows.
+`faults/restart_with_zone_loss.py` shows the first row on real processes.
 
-Two more waits come from an independent review: for [a decommissioned arbiter](decommissioned-arbiter-confirms.md), and for a standby [beside a replica](standby-beside-leader-forgets-write.md).
+Narrower waits remain for [an arbiter that was decommissioned during an absence](decommission-removes-needed-arbiter.md), for a standby [beside a learner that is being promoted](standby-beside-learner-waits.md),
+and for [a restarted leader's tail](restarted-leader-grants-no-tail.md).
 
 ## What these arguments do not show
 
@@ -29,8 +29,10 @@ They hold for the records that nodes keep today.
 - **The windows of the first three rows cannot be 0.** A and B must be able to commit without C's consent, or C's loss would stop them. Some record must end that, and writing
   it takes time. The windows could be shorter, at the price of suspending links at shorter hiccups.
 - **The only arbiter** is a [choice](old-disks.md#what-cannot-be-had): without that wait, no survivor could restart during an outage of three nodes.
-- **The zone that failed last** could be served by another protocol, in which the returning zone arbitrates too. It is not built.
-- **A restarted leader** could log the completeness of its followers. That is a new record on the path of every tail's grant.
+- **The zone that failed last** cannot be done without by any protocol that survives the restore of one zone's disks. Zone a fails first. Suppose that a, on its return, serves with b if c has failed since,
+  and with c if b has. Now c is only cut off. Zone a returns, and commits w with b. Then b fails, a is restored to its state before the return, and c is reachable again. Zones a and c have the same disks and messages
+  as if a had just returned, so they serve without w. At most one of the two orders can therefore be served, and the fault chooses the order. The [sketch](old-disks.md) in which the returning zone arbitrates too
+  serves both, so it has this loss. It would be safe only if no two nodes of a zone were ever restored together.
 
 ## Waits that `status` did not name
 

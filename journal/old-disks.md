@@ -53,7 +53,7 @@ A model that had not written the code read it against raft-rs, after 20,000 seed
 
 On nine nodes, zone a failed, then zone b, and then a returned: every shard waited for b, where 0.1.0 served. The arbiters of
 b's suspensions were in b and c, so c alone can revoke its own and cannot confirm b's. Serving there needs the returning zone
-in both quorums, by durable revocations at nodes that never held the suspension. That is not built.
+in both quorums, by durable revocations at nodes that never held the suspension. That is not built, because it [loses writes](necessary-waits.md#what-these-arguments-do-not-show) when that zone's disks are restored together.
 
 ## Cost
 

@@ -47,6 +47,8 @@ pub(super) struct Link {
     pub suspension: Suspension,
     pub phase: Phase,
     created_at: MonotonicTime,
+    /// A restored link is created without a clock.
+    first_updated_at: Option<MonotonicTime>,
     pub candidates: CandidateSearch,
     /// The workers that have durably logged their replicas under the suspension, and delegated their states.
     pub covered_workers: BTreeSet<usize>,
@@ -66,6 +68,7 @@ impl Link {
             suspension,
             phase,
             created_at: now,
+            first_updated_at: None,
             candidates: CandidateSearch::default(),
             covered_workers: BTreeSet::new(),
             send_at: now,
@@ -135,7 +138,9 @@ impl Link {
         registry: Registry<'_>,
         is_waived: impl Fn(NodeId) -> bool,
     ) {
-        let is_lost = |id| is_waived(id) || registry.map.find_node(id).is_none();
+        // The map that a node starts with can be older than its log.
+        let is_map_current = now - *self.first_updated_at.get_or_insert(now) >= ARBITER_TIMEOUT;
+        let is_lost = |id| is_waived(id) || is_map_current && registry.map.find_node(id).is_none();
         let cannot_confirm = |&&id: &&NodeId| {
             self.verdicts.get(&id).map_or_else(|| is_lost(id), |&(verdict, _)| verdict != Verdict::Held)
         };

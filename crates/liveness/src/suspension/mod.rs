@@ -430,6 +430,21 @@ mod tests {
         }
     }
 
+    #[test]
+    fn keep_restored_suspension_until_the_map_could_have_gained_its_arbiter() {
+        let key = SuspensionKey { node_id: NodeId(2), peer_id: NodeId(3), id: 1 };
+        let local = vec![Suspension { key, arbiters: vec![NodeId(4)] }];
+        let stored = StoredSuspensions { local, ..StoredSuspensions::default() };
+        let mut suspensions = Suspensions::new(key.node_id, 1, 1, stored);
+        let peers = vec![PeerView { node_id: key.peer_id, ..PeerView::default() }];
+        let view = LivenessView { peers, ..LivenessView::default() };
+        for (time_s, expected) in [(100, Phase::Restored), (102, Phase::Restored), (103, Phase::Revoking)] {
+            let now = MonotonicTime::default() + Duration::from_secs(time_s);
+            suspensions.update_links(now, &view, &ClusterMap::default(), VERSION_6);
+            assert_eq!(suspensions.links[0].phase, expected, "time_s={time_s}");
+        }
+    }
+
     /// A peer that is still starting answers queries, but ends no waiver.
     #[test]
     fn choose_no_waived_node_as_arbiter() {

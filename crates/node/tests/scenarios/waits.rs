@@ -1,7 +1,7 @@
 //! The waits of docs/guarantees.md. Each `known_issue_` test asserts a failover within 10 s, and is expected to fail, but
 //! only after the status has named the nodes and their waiver has ended the wait. journal/necessary-waits.md has the proofs.
 
-use zonemeta_protocol::{NodeId, Reply, RequestBody, ShardId};
+use zonemeta_protocol::{Directives, NodeId, Reply, RequestBody, ShardChange, ShardId};
 
 use crate::catch_up::restart_after_missed_writes;
 use crate::harness::*;
@@ -370,4 +370,36 @@ fn report_restarted_move_target_as_ready_only_once_it_can_vote() {
     let move_times_ms: Vec<u32> =
         (0..30).chain((30..400).step_by(20)).filter(has_no_leader_after_failure).collect();
     assert!(move_times_ms.is_empty(), "no leader although the move's target was ready: {move_times_ms:?}");
+}
+
+/// The node has no replica of the shard that its map gives it, and waits for the arbiter of its link to a learner of another.
+#[test]
+fn name_no_arbiter_of_unrelated_link_for_missing_replica() {
+    let (mut cluster, [leader, second, third]) = Cluster::start();
+    let [target, learner] = [second, leader].map(|node_id| cluster.add_node(node_id));
+    let other_id = ShardId(2);
+    start_move(&mut cluster, other_id, second, target);
+    wait_for_move(&mut cluster, other_id, second, target);
+    cluster.reconfigure_shard(other_id, ShardChange::SetExtraCopy(Some(learner)));
+    cluster.network.isolate_replica(SHARD, target);
+    start_move(&mut cluster, SHARD, second, target);
+    cluster.publish_descriptor(SHARD);
+    cluster.run_for(SECOND);
+    cluster.network.hold_packets(move |header| {
+        header.kind == Kind::Arbitration && !(header.has_endpoint(third) && header.has_endpoint(target))
+    });
+    let cut = cluster.network.cut_link(learner, target);
+    cluster.run_for(5 * SECOND);
+    cluster[third].power_off();
+    cluster.network.remove_rule(cut);
+    cluster.run_for(3 * SECOND);
+    for is_controller_silent in [true, false] {
+        if !is_controller_silent {
+            cluster.send_directives(target, Directives::default());
+            cluster.run_step();
+        }
+        let reply = cluster.call_worker(target, RequestBody::GetReplicas { worker_index: 0 });
+        let Ok(Reply::Replicas { replicas, .. }) = reply else { panic!("{reply:?}") };
+        assert_eq!(replicas.iter().any(|replica| replica.shard_id == SHARD), is_controller_silent);
+    }
 }
