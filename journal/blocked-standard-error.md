@@ -10,6 +10,6 @@
 
 **Rejected.** A writer that never waits: each exit, restart and abort would have to flush it.
 
-**Cost.** Beyond 1,024 waiting lines, lines are dropped without notice. The message of a panic is still written directly, so a thread that panics meanwhile hangs instead of aborting the process.
+**Cost.** Beyond 1,024 waiting lines, lines are dropped without notice. The message of a panic is still written directly, [with a timeout](panic-hangs-on-blocked-standard-error.md).
 
 **Test.** `serve_and_stop_while_standard_error_is_blocked` fails without the fix.

@@ -17,8 +17,11 @@ use crate::host::ProcessState;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a drained node keeps redirecting clients and finishing HTTP requests.
 const REDIRECT_TIME: Duration = Duration::from_millis(200);
+/// Bounds the report of a panic, which blocks while standard error does.
+const PANIC_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 static RESTART_REQUEST: Once = Once::new();
+static PANIC: Once = Once::new();
 
 /// Makes a panic in any thread or task abort the process, and SIGTERM and SIGINT end it.
 ///
@@ -26,8 +29,14 @@ static RESTART_REQUEST: Once = Once::new();
 /// `drain`, which spares clients a failover. A second one ends it at once.
 pub(crate) fn install_handlers(drain: impl Future<Output = ()> + Send + 'static) -> anyhow::Result<()> {
     start_restart_thread()?;
+    spawn_thread("panic-timeout".into(), || {
+        PANIC.wait();
+        std::thread::sleep(PANIC_REPORT_TIMEOUT);
+        std::process::abort()
+    })?;
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        PANIC.call_once(|| {});
         report_panic(panic);
         std::process::abort();
     }));
@@ -119,9 +128,37 @@ fn start_restart_thread() -> anyhow::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use rustix::process::{getpriority_process, setpriority_process};
+    use std::os::unix::process::ExitStatusExt;
+    use std::process::Stdio;
+    use std::time::Instant;
+
+    use rustix::process::{Resource, Rlimit, getpriority_process, setpriority_process, setrlimit};
 
     use super::*;
+
+    /// Runs itself in a child process, whose standard error is a pipe that nothing reads.
+    #[test]
+    fn abort_after_panic_while_standard_error_is_blocked() {
+        const CHILD_VARIABLE: &str = "ZONEMETA_TEST_PANIC";
+        if std::env::var_os(CHILD_VARIABLE).is_some() {
+            setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+            install_handlers(async {}).unwrap();
+            panic!("{}", "x".repeat(4 << 20));
+        }
+        let mut child = std::process::Command::new(std::env::current_exe().unwrap())
+            .args(["--nocapture", "abort_after_panic_while_standard_error_is_blocked"])
+            .env(CHILD_VARIABLE, "1")
+            .stdout(Stdio::null())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while child.try_wait().unwrap().is_none() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        _ = child.kill();
+        assert_eq!(child.wait().unwrap().signal(), Some(libc::SIGABRT));
+    }
 
     /// Runs itself in a child process, which appends its nice value to a file before and after one restart.
     #[test]
