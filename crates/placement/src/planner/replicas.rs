@@ -48,6 +48,8 @@ pub struct Replicas<'a> {
     amounts: Vec<Amounts>,
     /// By node: the inverse of its share, or 0 for an amount that is not balanced.
     scales: Vec<Amounts>,
+    /// By node, unless its zone balances bytes already: its scale if it did, and the bytes from which it would.
+    inactive_byte_scales: Vec<Option<(f64, f64)>>,
     /// By node: the bytes that it can still receive.
     spare_bytes: Vec<u64>,
     /// By zone: whether a shard with one live voter waits for a second there. Such a zone gets no extra copy.
@@ -66,6 +68,13 @@ fn get_amounts(shard: &Shard) -> Amounts {
     [1.0, shard.compute_total_work(), shard.get_size_bytes() as f64]
 }
 
+/// Returns the decrease in the penalty of amount `index` when its `deviation` changes by `step`.
+fn compute_amount_gain(index: usize, deviation: f64, step: f64) -> f64 {
+    let [before, after] = [deviation, deviation + step]
+        .map(|value| compute_penalty(value, -TARGET_DEVIATION, TARGET_DEVIATION));
+    PENALTY_WEIGHTS[index] * (before - after)
+}
+
 impl<'a> Replicas<'a> {
     pub fn new(cluster: &'a Cluster<'a>) -> Self {
         let node_count = cluster.nodes.len();
@@ -74,6 +83,7 @@ impl<'a> Replicas<'a> {
             peers: Peers::new(cluster),
             amounts: vec![Amounts::default(); node_count],
             scales: vec![Amounts::default(); node_count],
+            inactive_byte_scales: vec![None; node_count],
             spare_bytes: cluster
                 .nodes
                 .iter()
@@ -165,12 +175,18 @@ impl<'a> Replicas<'a> {
         let is_disk_filling = |node: usize| {
             divide_or_zero(self.amounts[node][BYTES], get_capacities(node)[BYTES]) > MIN_BALANCED_DISK_USE
         };
-        let amount_count = if members.clone().any(is_disk_filling) { BYTES + 1 } else { BYTES };
-        for index in 0..amount_count {
+        let are_bytes_balanced = members.clone().any(is_disk_filling);
+        for index in 0..=BYTES {
             let total: f64 = members.clone().map(|node| self.amounts[node][index]).sum();
             let capacity: f64 = members.clone().map(|node| get_capacities(node)[index]).sum();
             for node in members.clone() {
-                self.scales[node][index] = divide_or_zero(capacity, total * get_capacities(node)[index]);
+                let node_capacity = get_capacities(node)[index];
+                let scale = divide_or_zero(capacity, total * node_capacity);
+                if index != BYTES || are_bytes_balanced {
+                    self.scales[node][index] = scale;
+                } else if scale > 0.0 {
+                    self.inactive_byte_scales[node] = Some((scale, MIN_BALANCED_DISK_USE * node_capacity));
+                }
             }
         }
     }
@@ -238,11 +254,11 @@ impl<'a> Replicas<'a> {
     /// Returns the decrease in the node's penalty when it gains (`sign` 1) or loses (-1) a replica.
     fn compute_node_gain(&self, shard: &Shard, node: usize, sign: f64) -> f64 {
         let compute_gain = |(index, amount): (usize, f64)| {
-            let (deviation, step) =
-                (self.get_deviation(node, index), sign * amount * self.scales[node][index]);
-            let [before, after] = [deviation, deviation + step]
-                .map(|value| compute_penalty(value, -TARGET_DEVIATION, TARGET_DEVIATION));
-            PENALTY_WEIGHTS[index] * (before - after)
+            compute_amount_gain(
+                index,
+                self.get_deviation(node, index),
+                sign * amount * self.scales[node][index],
+            )
         };
         get_amounts(shard).into_iter().enumerate().map(compute_gain).sum()
     }
@@ -264,7 +280,26 @@ impl<'a> Replicas<'a> {
     pub fn compute_target_gain(&self, shard: &Shard, source: usize, target: usize) -> f64 {
         let price = self.peers.compute_addition_price(shard.voters, source, target)
             + NEW_PEER_PRICE * self.peers.count_new_peers(shard.voters, source, target) as f64;
-        self.compute_max_target_gain(shard, target) - self.price_scale * price
+        self.compute_max_target_gain(shard, target)
+            - self.price_scale * price
+            - self.compute_threshold_penalty(shard, source, target)
+    }
+
+    /// A move that takes its target above [`MIN_BALANCED_DISK_USE`] pays for the imbalance of bytes that it adds.
+    /// Otherwise the next round would undo it, and the one after that repeat it.
+    fn compute_threshold_penalty(&self, shard: &Shard, source: usize, target: usize) -> f64 {
+        let size_bytes = shard.get_size_bytes() as f64;
+        if self.inactive_byte_scales[target]
+            .is_none_or(|(_, max_bytes)| self.amounts[target][BYTES] + size_bytes <= max_bytes)
+        {
+            return 0.0;
+        }
+        let compute_gain = |node: usize, step_bytes: f64| {
+            self.inactive_byte_scales[node].map_or(0.0, |(scale, _)| {
+                compute_amount_gain(BYTES, self.amounts[node][BYTES] * scale - 1.0, step_bytes * scale)
+            })
+        };
+        -(compute_gain(source, -size_bytes) + compute_gain(target, size_bytes)).min(0.0)
     }
 
     /// Requires `plan.can_send` and `plan.can_receive`, and a shard without a pending move.

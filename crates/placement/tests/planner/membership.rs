@@ -92,6 +92,19 @@ fn move_data_off_a_small_disk() {
 }
 
 #[test]
+fn stop_moving_replicas_near_the_disk_use_from_which_bytes_are_balanced() {
+    for (zone_size, small_gib) in
+        [2, 4].into_iter().flat_map(|size| (60..=200).step_by(20).map(move |gib| (size, gib)))
+    {
+        let mut model = Model::new([zone_size; 3], 16, 3);
+        model.shards[1..].iter_mut().for_each(|shard| shard.size_bytes = GIB);
+        model.disk_bytes = model.list_active_nodes().into_iter().map(|id| (id, 1000 * GIB)).collect();
+        model.disk_bytes.insert(NodeId(1), small_gib * GIB);
+        model.run_until_still(200);
+    }
+}
+
+#[test]
 fn name_what_blocks_a_node() {
     let check_blocker = |mode, update_model: fn(&mut Model), expected_cause: Option<BlockerCause>| {
         let mut model = Model::new([2, 1, 1], 4, 4);
