@@ -27,12 +27,12 @@ These are single runs on a busy machine, before the change to merges.
 **Cost.** A batch of over 2 MiB takes several round trips. If some of its shards are unavailable, its other writes can wait a few sixteenths of the timeout.
 
 **Tests.** `stay_within_memory_limit_under_batches_of_puts_with_many_metadata_entries` measured 218 MiB without the fix.
-`hold_one_copy_of_a_large_row_for_each_run_of_a_merge` measured 81 MiB for 40 runs.
+The test of merges measured 81 MiB for 40 runs.
 
-## Still open: deletes of the largest records at 128 MiB
+## Deletes of the largest records at 128 MiB
 
-Deleting 256 such records peaks at 142 MiB, against 233 before, in the same time. In 128 MiB cgroups, the batches of deletes of `scripts/check-memory` got the
-nodes killed before the change to merges, and reached a resident size of 138 MiB after it. The expected failure is `storage/large_deletes_exceed_memory`.
+Deleting 256 such records peaked at 142 MiB, against 233 before, in the same time. In 128 MiB cgroups, the batches of deletes of `scripts/check-memory` got the
+nodes killed before the change to merges, and reached a resident size of 138 MiB after it.
 
 **Wrong guess:** the allocator. Sending blocks of 80 KiB and more to `mmap` changed the peak from 151 to 147 MiB, and the live heap alone reached 143.
 A heap profile at a peak of 100 MiB showed:
@@ -44,5 +44,13 @@ A heap profile at a peak of 100 MiB showed:
 | The log's encoding buffers, which keep their largest size | 11 to 28 |
 | Entries, their log records and their frames | 10 to 30 |
 
-Merges and scans hold a block for each of up to 64 runs, and a table does not record its largest plain block. A bound needs that size, or
-values outside the blocks. Either changes the table format.
+**Wrong guess:** that a bound needs a new table format, because a table does not record its largest plain block.
+
+**Fix.** Only the last row of a block can be large. A cursor that waits in a merge or a scan keeps the block's keys and its first 8 KiB of values, and reads the block again when that row is next.
+The log encodes a batch without a second copy of it, and neither the log nor a worker keeps a large buffer.
+
+**Result.** In one run each, the three nodes peaked at 86 to 92 MiB, against 135 to 143.
+
+**Cost.** A block of over 64 KiB is read twice when runs interleave, the second time usually from the page cache.
+
+**Tests.** `hold_no_large_row_for_the_waiting_runs_of_a_merge`, and on real processes `stay_within_memory_limit_under_deletes_of_the_largest_records`.

@@ -19,7 +19,6 @@ SCRIPT_NAMES = [
     "faults/restart_with_zone_loss",
     "faults/rate_limit_near_load",
     "storage/deletes_free_no_space",
-    "storage/large_deletes_exceed_memory",
 ]
 TIMEOUT_S = 300
 

@@ -16,6 +16,11 @@ pub trait Cursor {
     fn get_value(&self) -> Option<&[u8]>;
     /// Returns the sequence of the row's change. It may be `None` below the horizon, and for a scan.
     fn get_sequence(&self) -> Option<u64>;
+    /// Frees a large value while the cursor waits. `get_value` then requires `load_value` after each move.
+    fn release_value(&mut self) {}
+    fn load_value(&mut self) -> StorageResult<()> {
+        Ok(())
+    }
 }
 
 /// Skips the rows in ranges that a newer source has deleted.
@@ -57,12 +62,21 @@ impl Cursor for MaskedCursor<'_> {
     fn get_sequence(&self) -> Option<u64> {
         self.source.get_sequence()
     }
+
+    fn release_value(&mut self) {
+        self.source.release_value()
+    }
+
+    fn load_value(&mut self) -> StorageResult<()> {
+        self.source.load_value()
+    }
 }
 
 /// A key, its value, and the index of its source.
 pub type MergedRow<'a> = (&'a [u8], Option<&'a [u8]>, usize);
 
-/// Yields each key once, with the value or tombstone of the first source that has it.
+/// Yields each key once, with the value or tombstone of the first source that has it. Only the source of the
+/// current row holds a large value, so the memory does not grow with the number of sources times the size of a row.
 #[derive(Default)]
 pub struct MergeCursor<'a> {
     sources: SmallVec<[Box<dyn Cursor + 'a>; 16]>,
@@ -86,13 +100,14 @@ impl<'a> MergeCursor<'a> {
         }
         let is_on_row = source.seek(start)?;
         self.sources.push(source);
-        if is_on_row {
-            self.insert_source(self.sources.len() - 1);
-        }
+        self.insert_source(self.sources.len() - 1, is_on_row);
         Ok(())
     }
 
-    fn insert_source(&mut self, index: usize) {
+    fn insert_source(&mut self, index: usize, is_on_row: bool) {
+        if !is_on_row {
+            return self.sources[index].release_value();
+        }
         let key = self.sources[index].get_key();
         let head = get_head(key);
         let is_later = |&(other_head, other): &(u128, usize)| {
@@ -100,6 +115,14 @@ impl<'a> MergeCursor<'a> {
         };
         let position = self.order.iter().rposition(is_later).map_or(0, |position| position + 1);
         self.order.insert(position, (head, index));
+        // Either the new source waits, or the one that was first.
+        if let Some(second_position) = self.order.len().checked_sub(2) {
+            self.sources[self.order[position.min(second_position)].1].release_value();
+        }
+    }
+
+    fn load_current_value(&mut self) -> StorageResult<()> {
+        self.order.last().map_or(Ok(()), |&(_, index)| self.sources[index].load_value())
     }
 
     #[inline]
@@ -122,13 +145,13 @@ impl<'a> MergeCursor<'a> {
             self.superseded_count += 1;
             self.advance_source(other)?;
         }
-        self.advance_source(index)
+        self.advance_source(index)?;
+        self.load_current_value()
     }
 
     fn advance_source(&mut self, index: usize) -> StorageResult<()> {
-        if self.sources[index].advance()? {
-            self.insert_source(index);
-        }
+        let is_on_row = self.sources[index].advance()?;
+        self.insert_source(index, is_on_row);
         Ok(())
     }
 
@@ -137,10 +160,9 @@ impl<'a> MergeCursor<'a> {
             && self.sources[index].get_key() < key
         {
             self.order.pop();
-            if self.sources[index].seek(key)? {
-                self.insert_source(index);
-            }
+            let is_on_row = self.sources[index].seek(key)?;
+            self.insert_source(index, is_on_row);
         }
-        Ok(())
+        self.load_current_value()
     }
 }

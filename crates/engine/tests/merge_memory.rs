@@ -9,7 +9,7 @@ use zonemeta_engine::{EngineOptions, TieredEngine};
 use zonemeta_storage::{Engine, OsFileSystem, WriteBatchBuilder};
 
 #[test]
-fn hold_one_copy_of_a_large_row_for_each_run_of_a_merge() {
+fn hold_no_large_row_for_the_waiting_runs_of_a_merge() {
     const RUN_COUNT: u8 = 40;
     let directory = tempfile::tempdir().unwrap();
     let options = EngineOptions { buffer_bytes: 4 << 20, cache_bytes: 1 << 20, ..Default::default() };
@@ -23,6 +23,6 @@ fn hold_one_copy_of_a_large_row_for_each_run_of_a_merge() {
     }
     let previous_mib = read_peak_memory_mib();
     assert!(engine.run_merge(&mut |_| Ok(())).unwrap());
-    let (added_mib, max_mib) = (read_peak_memory_mib() - previous_mib, u64::from(RUN_COUNT) * 3 / 2);
+    let (added_mib, max_mib) = (read_peak_memory_mib() - previous_mib, u64::from(RUN_COUNT) / 2);
     assert!(added_mib < max_mib, "the merge added {added_mib} MiB to the peak; expected less than {max_mib}");
 }

@@ -111,6 +111,36 @@ fn stay_within_memory_limit_under_batches_of_puts_with_many_metadata_entries() {
 }
 
 #[test]
+fn stay_within_memory_limit_under_deletes_of_the_largest_records() {
+    let cluster = start_cluster(MEMORY_MIB);
+    let client = cluster.connect_http(0);
+    let bucket = client.create_bucket();
+    let build_location = |_| {
+        let blob_id = (0..4).map(|_| format!("{:032x}", rand::random::<u128>())).collect::<String>();
+        json!({ "volume_id": (1u64 << 53) - 1, "offset": 1u64 << 52, "length": 1u64 << 51, "blob_id": blob_id })
+    };
+    let content = json!({ "locations": (0..10_000).map(build_location).collect::<Value>() });
+    let mut requests = Vec::new();
+    for key in (0..256).map(|index| index.to_string()) {
+        wait_until(|| client.put_object(&bucket, &key, content.clone()).check_success());
+        requests.push(json!({ "bucket": bucket, "key": key }));
+    }
+    // Each wait is for progress, because a batch deletes only as many records as the budgets allow.
+    while !requests.is_empty() {
+        let initial_count = requests.len();
+        wait_until(|| {
+            let body = client
+                .call_operation("batch_delete_objects", json!({ "requests": requests }))
+                .check_success()?;
+            let mut results = get_array(&body["results"]).iter();
+            requests.retain(|_| results.next().unwrap().get("error").is_some());
+            if requests.len() < initial_count { Ok(()) } else { Err(body.to_string()) }
+        });
+    }
+    assert_memory_limit(&cluster, MEMORY_MIB);
+}
+
+#[test]
 fn stay_within_memory_limit_under_outcome_lookups_in_a_missing_bucket() {
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();

@@ -23,6 +23,11 @@ const MAX_CACHED_BLOCK_COUNT: usize = 4;
 /// A seek tries this many following rows before it searches. A stripe holds few keys of most common prefixes.
 const MAX_SEEK_STEP_COUNT: usize = 6;
 
+/// A waiting cursor keeps a block of up to this size. It reads a larger block a second time.
+const MAX_RETAINED_BLOCK_BYTES: usize = 64 << 10;
+/// Covers the values of all rows but the last, because a block ends with the row that takes it past its target size.
+const TRUNCATED_VALUE_BYTES: usize = 8 << 10;
+
 #[derive(Clone, Copy)]
 pub enum Access<'a> {
     /// Unless it `may_block`, a read that needs the disk fails with [`io::ErrorKind::WouldBlock`].
@@ -42,6 +47,8 @@ pub struct TableCursor<'a> {
     end_block_index: Option<usize>,
     /// The plain form of the current block.
     block: Option<SharedSlice>,
+    /// Whether `block` lacks the end of its values.
+    is_truncated: bool,
     entry: Entry,
     /// The rows of the block up to and including the current one.
     row_count: usize,
@@ -61,6 +68,7 @@ impl<'a> TableCursor<'a> {
             block_index: usize::MAX,
             end_block_index: None,
             block: None,
+            is_truncated: false,
             entry: Entry::default(),
             row_count: 0,
             sequences: Vec::new(),
@@ -74,9 +82,14 @@ impl<'a> TableCursor<'a> {
     }
 
     fn load_block(&mut self, block_index: usize) -> StorageResult<()> {
-        let table = self.table;
         self.block_index = block_index;
         (self.entry, self.row_count) = (Entry::default(), 0);
+        self.read_current_block()
+    }
+
+    fn read_current_block(&mut self) -> StorageResult<()> {
+        let (table, block_index) = (self.table, self.block_index);
+        self.is_truncated = false;
         let caches = match self.access {
             Access::Scan { caches, .. }
                 if self.sequential_count < MAX_CACHED_BLOCK_COUNT && !table.is_salvaged =>
@@ -148,6 +161,11 @@ impl<'a> TableCursor<'a> {
         })
     }
 
+    #[inline]
+    fn slice_current_value(&self) -> Result<Option<&[u8]>, MalformedError> {
+        slice_value(split_block(self.block.as_deref().unwrap_or_default())?.1, &self.entry)
+    }
+
     /// Moves to the entry that `find_entry` returns from the key list, if any. `key` holds its shared bytes.
     #[inline]
     fn move_in_block(
@@ -157,7 +175,9 @@ impl<'a> TableCursor<'a> {
         let move_to_entry = || {
             let (list, values) = split_block(self.block.as_deref().unwrap_or_default())?;
             let Some(entry) = find_entry(&self.entry, list)? else { return Ok(false) };
-            slice_value(values, &entry)?;
+            if !self.is_truncated {
+                slice_value(values, &entry)?;
+            }
             if entry.shared_length > self.key.len() {
                 return Err(MalformedError);
             }
@@ -232,8 +252,26 @@ impl Cursor for TableCursor<'_> {
     }
 
     fn get_value(&self) -> Option<&[u8]> {
-        let value = split_block(self.block.as_deref().unwrap_or_default())
-            .and_then(|(_, values)| slice_value(values, &self.entry));
-        value.expect("the cursor validated its entry")
+        self.slice_current_value().expect("the cursor validated its entry")
+    }
+
+    fn release_value(&mut self) {
+        let Some(block) = self.block.as_deref().filter(|block| block.len() > MAX_RETAINED_BLOCK_BYTES) else {
+            return;
+        };
+        let truncated = split_block(block)
+            .and_then(|(list, values)| join_block(list, &values[..values.len().min(TRUNCATED_VALUE_BYTES)]));
+        if let Ok(truncated) = truncated {
+            (self.block, self.is_truncated) = (Some(truncated), true);
+        }
+    }
+
+    fn load_value(&mut self) -> StorageResult<()> {
+        if self.is_truncated && self.slice_current_value().is_err() {
+            self.read_current_block()?;
+            self.slice_current_value()
+                .map_err(|MalformedError| self.table.record_damage(self.block_index))?;
+        }
+        Ok(())
     }
 }

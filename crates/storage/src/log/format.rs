@@ -25,6 +25,8 @@ use crate::{BLOCK_BYTES, StorageError, StorageResult};
 const FORMAT_VERSION: u16 = 1;
 const HEADER_BYTES: usize = 36;
 const BLOCK_PAYLOAD_BYTES: usize = BLOCK_BYTES - HEADER_BYTES;
+/// The encoder frees the memory of a larger batch at the next one.
+const MAX_RETAINED_BYTES: usize = 2 << 20;
 
 /// The header fields that all blocks of a batch share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +46,7 @@ pub struct Block<'a> {
 /// Reuses its buffers between batches.
 #[derive(Default)]
 pub struct BatchEncoder {
+    /// That of one block.
     payload: Vec<u8>,
     pub blocks: Vec<u8>,
 }
@@ -51,19 +54,42 @@ pub struct BatchEncoder {
 impl BatchEncoder {
     /// Replaces `self.blocks` with the encoded batch.
     pub fn encode_batch(&mut self, sequence: u64, retained_sequence: u64, records: &[Bytes]) {
-        self.payload.clear();
+        let encode_length = |record: &Bytes| {
+            u32::try_from(record.len()).expect("log record size is below 4 GiB").to_le_bytes()
+        };
+        let (mut hasher, mut payload_bytes) = (crc32fast::Hasher::new(), 0);
         for record in records {
-            self.payload.put_u32_le(u32::try_from(record.len()).expect("log record size is below 4 GiB"));
-            self.payload.extend_from_slice(record);
+            hasher.update(&encode_length(record));
+            hasher.update(record);
+            payload_bytes += size_of::<u32>() + record.len();
         }
-        let block_count = self.payload.len().div_ceil(BLOCK_PAYLOAD_BYTES).max(1) as u32;
-        let payload_crc = crc32fast::hash(&self.payload);
-        let header = BatchHeader { sequence, retained_sequence, block_count, payload_crc };
-        let mut chunks = self.payload.chunks(BLOCK_PAYLOAD_BYTES);
-        self.blocks.clear();
-        for index in 0..block_count {
-            encode_block(&Block { header, index, payload: chunks.next().unwrap_or(&[]) }, &mut self.blocks);
+        let block_count = payload_bytes.div_ceil(BLOCK_PAYLOAD_BYTES).max(1);
+        let header = BatchHeader {
+            sequence,
+            retained_sequence,
+            block_count: block_count as u32,
+            payload_crc: hasher.finalize(),
+        };
+        let BatchEncoder { payload, blocks } = self;
+        blocks.clear();
+        blocks.shrink_to(MAX_RETAINED_BYTES.max(block_count * BLOCK_BYTES));
+        blocks.reserve_exact(block_count * BLOCK_BYTES);
+        let mut finish_block = |payload: &mut Vec<u8>| {
+            encode_block(&Block { header, index: (blocks.len() / BLOCK_BYTES) as u32, payload }, blocks);
+            payload.clear();
+        };
+        for record in records {
+            for mut part in [&encode_length(record)[..], record] {
+                while payload.len() + part.len() > BLOCK_PAYLOAD_BYTES {
+                    let (head, remainder) = part.split_at(BLOCK_PAYLOAD_BYTES - payload.len());
+                    payload.extend_from_slice(head);
+                    finish_block(payload);
+                    part = remainder;
+                }
+                payload.extend_from_slice(part);
+            }
         }
+        finish_block(payload);
     }
 }
 
