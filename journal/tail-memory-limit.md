@@ -28,4 +28,4 @@ then wait as before. A damaged block of skipped entries is not repaired, as for 
 
 **On real processes,** with a disk of 32 MiB/s on a busy machine, no run stopped the hot shard at the limit any more. Four of six runs still failed the reproduction's check. Two had
 2.0 and 2.6 s without a write on two or three shards. In the one with metrics, the incomplete node led those shards and answered `retry_later` for write pressure, while its budget for flushes
-had fallen to 3.4 MB/s, below the rate of writes. That is not fixed. In the other two, two leaders returned to that node while its snapshot paused after a skip, which delayed no write.
+had fallen to 3.4 MB/s, below the rate of writes. That has [its own fix](tail-does-not-pace-its-leader.md). In the other two, two leaders returned to that node while its snapshot paused after a skip, which delayed no write.

@@ -14,11 +14,15 @@ use zonemeta_protocol::{
     DeletionPhase, ERA_SHIFT, Error, Operation, Timestamp, UsedTimes,
 };
 
+use crate::ControlMachine;
 use crate::purge_schedule::PurgeSchedule;
 
 /// A name with this many deleted buckets cannot be created again. An encoded bucket takes at most 56 bytes,
 /// so an entry stays below 570 KiB.
 pub const MAX_DELETED_BUCKETS_PER_NAME: usize = 10_000;
+
+/// The memory of a name on the controller's leader: in this catalog, in the node's copy and in the cache of its client.
+const MEMORY_BYTES_PER_NAME: usize = 2 << 10;
 
 /// A page ends once it holds this many deleted buckets and fences, which keeps it below 1 MiB.
 const MAX_ITEMS_PER_PAGE: usize = 5_000;
@@ -56,6 +60,14 @@ pub(crate) struct Catalog {
     /// The names that have a current bucket, so that a listing skips no deleted names.
     existing_names: BTreeSet<String>,
     purge_schedule: PurgeSchedule,
+    max_name_count: Option<usize>,
+}
+
+impl ControlMachine {
+    /// Refuses new bucket names once the existing ones take about `memory_bytes`.
+    pub fn limit_catalog_memory(&mut self, memory_bytes: usize) {
+        self.catalog.max_name_count = Some(memory_bytes / MEMORY_BYTES_PER_NAME);
+    }
 }
 
 impl Catalog {
@@ -133,6 +145,10 @@ impl Catalog {
         // An export can hold a name that only 0.1.0 accepted.
         if options.version_floor < MIN_RESTORED_VERSION_FLOOR {
             validate_new_bucket_name(name)?;
+        }
+        if let Some(max_count) = self.max_name_count.filter(|_| entry.version == 0) {
+            let parameter = "the count of bucket names, which memory_mib of the controller's leader limits,";
+            validate_range(parameter, self.entries.len() + 1, 1, max_count)?;
         }
         self.record_legacy_imports(&mut entry);
         let parameter = format!("the count of deleted buckets named {name:?}");

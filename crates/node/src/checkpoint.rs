@@ -6,6 +6,7 @@
 //! Restated entries count toward neither the next checkpoint nor write pressure. Otherwise a large unapplied backlog
 //! would cause checkpoints without end, and followers would keep dropping the appends that commit it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -19,6 +20,10 @@ use crate::NodeSettings;
 pub(crate) struct CheckpointCounters {
     /// What checkpoints have added to the log.
     restated_bytes: AtomicU64,
+    /// The highest `new_bytes` of any worker.
+    new_bytes: AtomicU64,
+    /// The size of all workers' log writes in progress.
+    unsynced_bytes: AtomicU64,
     /// The highest `checkpoint_count` of any worker.
     checkpoint_count: AtomicU64,
     /// Whether the entries that standbys keep out of checkpoints take as much of the disk as they may.
@@ -44,6 +49,8 @@ pub(crate) struct LogProgress {
     shared: Arc<CheckpointCounters>,
     max_replay_bytes: u64,
     synced_number: u64,
+    /// The number and the size of each write in progress.
+    unsynced_writes: VecDeque<(u64, u64)>,
     checkpoint_bytes: u64,
     /// All workers count the whole log's bytes, so their checkpoints share one engine flush.
     checkpoint_count: u64,
@@ -64,6 +71,7 @@ impl LogProgress {
             shared,
             max_replay_bytes: settings.compute_max_replay_bytes(),
             synced_number: 0,
+            unsynced_writes: VecDeque::new(),
             checkpoint_bytes: settings.checkpoint_bytes,
             checkpoint_count: 0,
             checkpoint: None,
@@ -80,6 +88,11 @@ impl LogProgress {
         self.position.sequence = self.position.sequence.max(sequence);
     }
 
+    pub fn record_submission(&mut self, write_number: u64, size_bytes: u64) {
+        self.unsynced_writes.push_back((write_number, size_bytes));
+        self.shared.unsynced_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+    }
+
     pub fn record_sync(&mut self, write_number: u64, position: LogPosition) {
         self.synced_number = write_number;
         self.position = LogPosition { sequence: position.sequence.max(self.position.sequence), ..position };
@@ -87,17 +100,25 @@ impl LogProgress {
         let new_bytes =
             position.total_bytes.saturating_sub(self.shared.restated_bytes.load(Ordering::Relaxed));
         self.new_bytes = self.new_bytes.max(new_bytes);
+        self.shared.new_bytes.fetch_max(new_bytes, Ordering::Relaxed);
+        while let Some((_, size_bytes)) =
+            self.unsynced_writes.pop_front_if(|(number, _)| *number <= write_number)
+        {
+            self.shared.unsynced_bytes.fetch_sub(size_bytes, Ordering::Release);
+        }
     }
 
     pub fn record_restatement(&self, size_bytes: usize) {
         self.shared.restated_bytes.fetch_add(size_bytes as u64, Ordering::Relaxed);
     }
 
-    pub fn get_new_bytes(&self) -> u64 {
-        self.new_bytes
+    /// Returns `new_bytes` as it will be once the writes that any worker has submitted are synced.
+    pub fn sum_submitted_bytes(&self) -> u64 {
+        let unsynced_bytes = self.shared.unsynced_bytes.load(Ordering::Acquire);
+        unsynced_bytes + self.new_bytes.max(self.shared.new_bytes.load(Ordering::Relaxed))
     }
 
-    /// Returns the part of [`LogProgress::get_new_bytes`] that the engine has flushed.
+    /// Returns the part of [`LogProgress::sum_submitted_bytes`] that the engine has flushed.
     pub fn get_flushed_bytes(&self) -> u64 {
         self.released_bytes
     }

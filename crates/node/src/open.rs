@@ -8,8 +8,8 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zonemeta_liveness::{Liveness, Suspensions};
 use zonemeta_replication::{
-    LogReplay, RangeClaims, ReplicaContext, RollbackChecks, Standbys, SurveyedShards, Tombstones,
-    create_initial_replicas, has_replicas,
+    LogReplay, RangeClaims, ReplicaContext, RollbackChecks, SpaceLimits, Standbys, SurveyedShards,
+    Tombstones, create_initial_replicas, has_replicas,
 };
 use zonemeta_storage::{Engine, FileSystem, SharedLog, StorageError, StorageResult};
 
@@ -152,10 +152,12 @@ fn recover_node(
         request_memory: zonemeta_objects::RequestMemory::new(settings.request_share_bytes),
     });
     let is_drained = disk.has_marker(DRAIN_MARKER_NAME)?;
+    let space_limits = Arc::<SpaceLimits>::default();
     let create_worker = |(index, (replicas, standbys))| {
         let mut context = create_context(liveness.get_view(), rng.random());
         context.is_drained = is_drained;
         context.claims = claims.clone();
+        context.space_limits = space_limits.clone();
         Standbys::claim_archives(&standbys, &context);
         context.tombstones = tombstones.clone();
         context.rollback = RollbackChecks::new(

@@ -38,6 +38,9 @@ pub(crate) enum FrameBody {
     },
     /// From version 6 on.
     Probe(Probe),
+    /// From version 6 on. The bytes that the receiver may write to shards with a voter on the sender until the next
+    /// grant. `None` lifts the limit.
+    SpaceGrant(Option<u32>),
 }
 
 impl PeerFrame {

@@ -31,6 +31,8 @@ pub struct NodeSettings {
     pub retained_log_bytes: usize,
     /// The argument of [`zonemeta_objects::RequestMemory::new`].
     pub request_share_bytes: usize,
+    /// Memory for the bucket catalog. While this node leads the controller, it refuses new names beyond it.
+    pub catalog_bytes: usize,
     /// Puts are refused when less is free. Defaults to 5% of the disk, up to 4 GiB. The node raises it to what its
     /// log, flushes and merges need.
     pub min_free_bytes: Option<u64>,
@@ -65,6 +67,7 @@ impl NodeSettings {
             min_replay_bytes: 24 << 20,
             retained_log_bytes: 256 << 20,
             request_share_bytes: zonemeta_objects::RequestMemory::DEFAULT_SHARE_BYTES,
+            catalog_bytes: usize::MAX,
             min_free_bytes: None,
             busy_message_count: 150,
             round_cost: 1024,

@@ -113,8 +113,12 @@ impl Pipeline {
         self.open_batch.is_some()
     }
 
+    pub fn get_open_size_bytes(&self) -> usize {
+        self.open_batch.as_ref().map_or(0, WriteBatchBuilder::get_size_bytes)
+    }
+
     pub fn is_open_proposal_full(&self) -> bool {
-        self.open_batch.as_ref().is_some_and(|batch| batch.get_size_bytes() >= MAX_PROPOSAL_BYTES)
+        self.get_open_size_bytes() >= MAX_PROPOSAL_BYTES
     }
 
     pub fn seal_proposal(&mut self, state: &MachineState) {

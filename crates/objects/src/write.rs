@@ -16,6 +16,9 @@ use crate::record_row::{RecordRow, StoredDigest, build_outcome};
 use crate::rows::StoredOutcome;
 use crate::validation::{get_bucket_id, validate_import};
 
+/// The hint is the interval between two grants.
+const SPACE_GRANT_REJECTION: Rejection = Rejection::Overloaded { retry_after_ms: 50 };
+
 type Answer = Sequenced<Result<WriteOutcome, Rejection>>;
 
 /// A write that is neither a duplicate nor rejected, so it records an outcome.
@@ -37,11 +40,13 @@ impl ObjectMachine {
         rows: &KeyRows,
     ) -> StorageResult<()> {
         self.advance_clock(context);
+        let initial_bytes = self.pipeline.get_open_size_bytes();
         let answer = if let KeyAction::AcknowledgeGarbage = request.action {
             self.acknowledge_garbage(context, request, rows)?.map(Ok)
         } else {
             self.evaluate_request(context, request, rows)?.map(|answer| answer.map(Reply::Outcome))
         };
+        context.written_bytes += self.pipeline.get_open_size_bytes().saturating_sub(initial_bytes);
         self.pipeline.respond_when_applied(context.effects, request.reply_id, answer);
         self.seal_full_proposal();
         Ok(())
@@ -167,6 +172,7 @@ impl ObjectMachine {
                 Rejection::InsufficientStorage
             }
             (_, None) if context.disk_fullness == DiskFullness::Exhausted => Rejection::InsufficientStorage,
+            (_, Some(_)) if context.written_bytes >= context.granted_bytes => SPACE_GRANT_REJECTION,
             _ => return None,
         };
         Some(Sequenced { value: Err(rejection), sequence: bucket.sequence })

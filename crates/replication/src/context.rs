@@ -14,7 +14,7 @@ use crate::shard_finder::ShardFinder;
 use crate::shared_flush::SharedFlush;
 use crate::{
     ChildReplica, JobOutput, LogRecord, RangeClaims, RepairPacer, ReplicaId, RollbackChecks, ShardMessage,
-    Tombstones,
+    SpaceLimits, Tombstones,
 };
 
 #[derive(Clone, Debug)]
@@ -70,6 +70,7 @@ pub struct ReplicaContext {
     pub settings: ReplicationSettings,
     pub engine: Arc<dyn Engine>,
     pub claims: Arc<RangeClaims>,
+    pub space_limits: Arc<SpaceLimits>,
     pub now: Now,
     pub view: Arc<LivenessView>,
     /// The node's copy. It may be stale, and may lack shards that the node holds.
@@ -134,6 +135,7 @@ impl ReplicaContext {
             settings,
             engine,
             claims: Arc::default(),
+            space_limits: Arc::default(),
             children: VecDeque::new(),
             now: Now::default(),
             view,

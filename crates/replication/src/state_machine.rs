@@ -67,6 +67,10 @@ pub struct MachineContext<'a> {
     pub now: Now,
     pub median_clock: MedianClock,
     pub disk_fullness: DiskFullness,
+    /// A write is rejected unless `written_bytes` is below this. See [`crate::SpaceLimits`].
+    pub granted_bytes: usize,
+    /// What the requests that were evaluated in this call have added to proposals.
+    pub written_bytes: usize,
     /// Rows may have no format that is newer than this.
     pub cluster_version: u32,
     /// The latest era of the controller that the node knows.

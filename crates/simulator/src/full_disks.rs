@@ -13,9 +13,6 @@ const BUCKET: &str = "filler";
 /// What each disk has free at the start of the phase.
 const FREE_SIZES_BYTES: [u64; 2] = [3 << 20, 6 << 20];
 const PUT_BYTES: usize = 16 << 10;
-/// docs/disk-faults.md assumes that the writes of [`MARGIN_TIME`] fit into this fraction of a disk.
-const MARGIN_DIVISOR: u64 = 12;
-const MARGIN_TIME: Nanos = SECOND / 10;
 const MAX_KEY_COUNT: usize = 10_000;
 const RECLAIM_TIMEOUT: Nanos = 20 * SECOND;
 
@@ -67,9 +64,6 @@ impl World {
     }
 
     fn try_large_put(&mut self, key_index: usize) -> Result<bool, String> {
-        // A put takes space in the log and in a table.
-        let margin_bytes = self.scenario.small_disk_bytes.expect("the disks are small") / MARGIN_DIVISOR;
-        self.run_until(self.get_time() + MARGIN_TIME * 2 * PUT_BYTES as u64 / margin_bytes, |_| false)?;
         let content =
             ObjectContent { locations: self.generate_large_locations(PUT_BYTES), ..Default::default() };
         let (bucket, key) = (BUCKET.into(), key_index.to_string());

@@ -28,6 +28,21 @@ fn reads_never_expose_an_uncommitted_change() {
 }
 
 #[test]
+fn refuse_only_new_names_beyond_the_memory_of_the_catalog() {
+    let mut controller = Controller::new(3);
+    controller.machine.limit_catalog_memory(4 << 10);
+    let [first_id, second_id] = ["first", "second"].map(|name| controller.create_bucket(name, 1));
+    let result = controller.execute_request(build_create("third", 1));
+    assert!(
+        matches!(&result, Err(Rejection::InvalidArgument(message)) if message.contains("memory_mib")),
+        "{result:?}"
+    );
+    assert_eq!(controller.create_bucket("second", 1), second_id);
+    controller.run_deletion("first", first_id, true);
+    assert!(controller.create_bucket("first", 2) > second_id);
+}
+
+#[test]
 fn rule_11_never_reuses_a_bucket_id() {
     let mut controller = Controller::new(3);
     let first_id = controller.create_bucket("photos", 1);

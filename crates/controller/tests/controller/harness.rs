@@ -36,7 +36,7 @@ pub fn build_create(name: &str, creation_token: u64) -> ControlRequest {
 }
 
 pub struct Controller {
-    machine: ControlMachine,
+    pub machine: ControlMachine,
     pub machine_state: Bytes,
     pub engine: Arc<dyn Engine>,
     pub effects: MachineEffects,
@@ -64,6 +64,8 @@ impl Controller {
             disk_fullness: Default::default(),
             cluster_version: zonemeta_protocol::WIRE_VERSION,
             controller_era: 0,
+            granted_bytes: usize::MAX,
+            written_bytes: 0,
             engine: &self.engine,
             effects: &mut self.effects,
         };

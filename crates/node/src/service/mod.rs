@@ -72,12 +72,14 @@ impl Service {
     ) -> StorageResult<Service> {
         let (descriptor, state) = (replica.get_descriptor(), replica.get_machine_state());
         let machine: Box<dyn StateMachine> = if descriptor.id == ShardId::CONTROLLER {
-            Box::new(ControlMachine::new(
+            let mut machine = ControlMachine::new(
                 Arc::new(node.initial_cluster.map.clone()),
                 node.derive_signing_key(),
                 node.map.get_cluster_version(),
                 state,
-            )?)
+            )?;
+            machine.limit_catalog_memory(node.settings.catalog_bytes);
+            Box::new(machine)
         } else {
             let settings = ObjectSettings {
                 outcome_retention: node.settings.outcome_retention,
@@ -259,12 +261,17 @@ impl Service {
             now,
             median_clock,
             disk_fullness,
+            granted_bytes: replica.charge_space_grants(context, 0),
+            written_bytes: 0,
             cluster_version: self.shared_map.get_cluster_version(),
             controller_era: context.rollback.controller_era,
             engine: &context.engine,
             effects: &mut self.machine_effects,
         };
         let result = call(&mut *self.machine, &mut machine_context);
+        if machine_context.written_bytes > 0 {
+            replica.charge_space_grants(context, machine_context.written_bytes);
+        }
         let mut responses = std::mem::take(&mut self.machine_effects.responses);
         for (log_index, reply_id, build_reply) in
             self.replica_requests.extract_if(.., |(index, ..)| *index <= replica.get_applied_index())

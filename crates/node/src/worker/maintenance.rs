@@ -50,6 +50,7 @@ impl Worker {
         self.effect_buffer.read_progress.exclude_pause(now);
         self.tick_rollback_checks();
         self.update_disk_fullness();
+        self.grant_space();
         self.send_report();
         if self.context.view.is_started {
             self.tick_damage()?;

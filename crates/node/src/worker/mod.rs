@@ -62,6 +62,9 @@ use crate::shard::Shard;
 use crate::sync_monitor::SyncMonitor;
 use crate::{Disk, Effect, Input, Job, NodeSettings, SharedMap, WorkerAssignment};
 
+/// A larger log write takes its buffer along, so that the worker keeps no copy of that size.
+const MAX_RETAINED_LOG_BUFFER_BYTES: usize = 1 << 20;
+
 /// What the workers of a node share.
 pub(crate) struct NodeContext {
     pub settings: NodeSettings,
@@ -350,8 +353,14 @@ impl Worker {
         let number = self.context.log_write_number;
         self.context.log_write_number += 1;
         self.syncs.record_submission(self.context.now.monotonic, number);
-        let record = bytes::Bytes::copy_from_slice(&self.context.log_buffer);
-        self.context.log_buffer.clear();
+        self.log.record_submission(number, self.context.log_buffer.len() as u64);
+        let buffer = &mut self.context.log_buffer;
+        let record = if buffer.len() > MAX_RETAINED_LOG_BUFFER_BYTES {
+            std::mem::take(buffer).into()
+        } else {
+            bytes::Bytes::copy_from_slice(buffer)
+        };
+        buffer.clear();
         self.effect_buffer.effects.push(Effect::AppendLog { number, record });
     }
 }

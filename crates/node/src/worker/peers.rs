@@ -55,6 +55,9 @@ impl Worker {
                         .push(Effect::Send { to: from, frame: PeerFrame(FrameBody::Probe(response)) });
                 }
             }
+            FrameBody::SpaceGrant(size_bytes) => {
+                self.context.space_limits.record_grant(self.context.now.monotonic, from, size_bytes)
+            }
             FrameBody::Arbitration(message) => self.handle_arbitration_message(from, message),
         }
         Ok(())

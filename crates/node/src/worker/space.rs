@@ -2,20 +2,27 @@
 //!
 //! Free space is measured once a second, and sooner if much was logged. In between,
 //! every logged byte that is not flushed yet counts twice: in the log, and in a table.
+//!
+//! The levels reach the leaders too late for a burst, so a node with little room also grants each of them a share of it.
 
 use std::sync::atomic::Ordering;
 
-use zonemeta_protocol::DiskFullness;
+use zonemeta_protocol::{DiskFullness, VERSION_6};
 use zonemeta_replication::row_keys::{STANDBY_ARCHIVE_FAMILY, TAIL_ARCHIVE_FAMILY};
 use zonemeta_storage::DiskSpace;
 
 use super::Worker;
 use crate::effect::JobResult;
-use crate::{Effect, Job, NodeSettings};
+use crate::peer_frame::FrameBody;
+use crate::{Effect, Job, NodeSettings, PeerFrame};
 
-/// What leaders may admit in the two heartbeat intervals until they learn of a change: this fraction of a small disk.
+/// What leaders may admit until they learn of a change: this fraction of a small disk.
 const MARGIN_DIVISOR: u64 = 12;
 const MAX_MARGIN_BYTES: u64 = 128 << 20;
+/// The grants that a leader can use before one reflects the writes under the first.
+const OUTSTANDING_GRANT_COUNT: u64 = 3;
+/// A larger grant exceeds what a node can write in one tick, so it is not sent.
+const MAX_GRANT_BYTES: u64 = 64 << 20;
 /// Standbys and tails stop at this fraction of the usable space that remains, which the rebuild and other shards' puts need.
 const ARCHIVE_DIVISOR: u64 = 3;
 
@@ -30,6 +37,10 @@ pub(super) struct SpaceState {
     pub fullness: DiskFullness,
     /// The free space above the level at which puts are refused.
     pub usable_bytes: u64,
+    /// The space that the outstanding grants of all leaders may take. `None` before the first measurement.
+    grantable_bytes: Option<u64>,
+    /// Whether the latest grant was a limit.
+    has_limited_leaders: bool,
 }
 
 fn compute_margin(total_bytes: u64) -> u64 {
@@ -49,7 +60,7 @@ impl Worker {
     pub(super) fn measure_disk_space(&mut self) {
         if self.space.pending_flushed_bytes.is_none() {
             self.space.pending_flushed_bytes = Some(self.log.get_flushed_bytes());
-            self.space.measured_log_bytes = self.log.get_new_bytes();
+            self.space.measured_log_bytes = self.log.sum_submitted_bytes();
             let node = self.node.clone();
             let job = Job::new(false, move |_| node.disk.get_space().map(JobResult::DiskSpace));
             self.effect_buffer.effects.push(Effect::Run(job));
@@ -67,11 +78,19 @@ impl Worker {
         self.context.are_archives_full = self.node.checkpoints.are_archives_full.load(Ordering::Relaxed);
         let Some(DiskSpace { total_bytes, available_bytes }) = self.space.measured else { return };
         let engine = &self.context.engine;
+        let (merge_reserve_bytes, margin_bytes) =
+            (engine.estimate_merge_reserve_bytes(), compute_margin(total_bytes));
         let (exhausted_bytes, min_free_bytes) =
-            compute_thresholds(&self.node.settings, total_bytes, engine.estimate_merge_reserve_bytes());
+            compute_thresholds(&self.node.settings, total_bytes, merge_reserve_bytes);
         engine.set_free_space_target(min_free_bytes + min_free_bytes / 2);
-        let free_bytes = available_bytes
-            .saturating_sub(2 * (self.log.get_new_bytes() - self.space.measured_flushed_bytes));
+        let log_bytes = self.log.sum_submitted_bytes();
+        let free_bytes = available_bytes.saturating_sub(2 * (log_bytes - self.space.measured_flushed_bytes));
+        // Puts stop above the margin that stays for deletes.
+        self.space.grantable_bytes =
+            Some(free_bytes.saturating_sub(exhausted_bytes + margin_bytes).max(margin_bytes));
+        self.context
+            .space_limits
+            .set_catch_up_bytes(free_bytes.saturating_sub(merge_reserve_bytes + margin_bytes) / 2);
         self.space.usable_bytes = free_bytes.saturating_sub(min_free_bytes);
         let archive_bytes = engine.estimate_size_bytes(&[STANDBY_ARCHIVE_FAMILY], &[TAIL_ARCHIVE_FAMILY + 1]);
         let are_archives_full = archive_bytes > self.space.usable_bytes / ARCHIVE_DIVISOR;
@@ -92,8 +111,29 @@ impl Worker {
             }
         }
         self.space.fullness = fullness;
-        if self.log.get_new_bytes() - self.space.measured_log_bytes > compute_margin(total_bytes) / 4 {
+        if log_bytes > self.space.measured_log_bytes + margin_bytes / 4 {
             self.measure_disk_space();
+        }
+    }
+
+    /// Call at each tick. Every peer may lead shards with a voter on this node, and so may the node itself.
+    pub(super) fn grant_space(&mut self) {
+        let backlogs = self.shards.values().flat_map(|shard| shard.replica.iter_backlogs());
+        self.context.space_limits.record_backlogs(self.index, backlogs);
+        let Some(grantable_bytes) = self.space.grantable_bytes else { return };
+        let (now, peers) = (self.context.now.monotonic, &self.context.view.peers);
+        self.context.space_limits.remove_expired_grants(now);
+        let share_bytes = grantable_bytes / 2 / OUTSTANDING_GRANT_COUNT / (peers.len() as u64 + 1);
+        let grant = (share_bytes < MAX_GRANT_BYTES).then_some(share_bytes as u32);
+        if !std::mem::replace(&mut self.space.has_limited_leaders, grant.is_some()) && grant.is_none() {
+            return;
+        }
+        self.context.space_limits.record_grant(now, self.context.node_id, grant);
+        if self.context.cluster_version >= VERSION_6 {
+            for peer in peers.iter().filter(|peer| peer.is_echoing(now)) {
+                let frame = PeerFrame(FrameBody::SpaceGrant(grant));
+                self.effect_buffer.effects.push(Effect::Send { to: peer.node_id, frame });
+            }
         }
     }
 }

@@ -41,6 +41,24 @@ fn slow_leader_until_follower_falls_behind() {
 }
 
 #[test]
+fn slow_leader_by_repairing_follower_only_while_commits_need_it() {
+    let (mut cluster, [leader, second, third]) = Cluster::start_with(0, |settings| {
+        force_snapshots(settings);
+        settings.replication.repair_bytes_per_second = 4 << 10;
+    });
+    cluster[third].power_off();
+    assert_eq!(count_admitted_writes(&mut cluster, [leader, second], 0.0), WRITE_COUNT);
+    cluster.run_for(SECOND);
+    cluster[third].power_on();
+    cluster.run_for(3 * SECOND);
+    assert_eq!(count_admitted_writes(&mut cluster, [leader, third], 0.7), WRITE_COUNT);
+    cluster[second].power_off();
+    cluster.run_for(2 * SECOND);
+    let admitted_count = count_admitted_writes(&mut cluster, [leader, third], 0.7);
+    assert!((1..WRITE_COUNT).contains(&admitted_count), "{admitted_count} writes were admitted");
+}
+
+#[test]
 fn count_no_restated_entry_as_pressure_or_toward_a_checkpoint() {
     let (mut cluster, [leader, ..]) = Cluster::start_with(0, |settings| settings.checkpoint_bytes = 1 << 20);
     cluster.network.hold_messages(SHARD, Kind::AppendResponse);

@@ -1,6 +1,6 @@
 //! Open bugs of nodes. Each test asserts the promised behavior, and is expected to fail.
 
-use zonemeta_protocol::{Location, Mutation, ObjectContent, Reply, RequestBody, ShardRequest};
+use zonemeta_protocol::{Reply, RequestBody};
 use zonemeta_replication::row_keys;
 use zonemeta_storage::FileSystem;
 
@@ -18,36 +18,6 @@ fn known_issue_report_added_node_that_hears_no_peer_as_ready_before_its_first_mo
     cluster[added].wipe_disk();
     cluster.run_for(30 * SECOND);
     assert!(!cluster.is_ready(added), "a node that hears no peer is ready");
-}
-
-/// journal/write-burst-fills-small-disk.md has the cause.
-#[test]
-#[should_panic(expected = "a burst of puts stopped node")]
-fn known_issue_refuse_burst_of_puts_that_exceeds_the_free_space_of_a_voter() {
-    const DISK_BYTES: usize = 32 << 20;
-    const LOCATION_COUNT: usize = 4096;
-    const BLOB_ID: [u8; 64] = [1; 64];
-    let (mut cluster, [.., third]) = Cluster::start_with(0, |settings| {
-        (settings.worker_count, settings.shards_per_node) = (2, 4);
-        // As the server chooses them for `DISK_BYTES`.
-        settings.checkpoint_bytes = 256 << 10;
-        settings.min_replay_bytes = 6 * settings.checkpoint_bytes;
-        settings.log.segment_bytes = settings.checkpoint_bytes / 6;
-        settings.min_free_bytes = None;
-    });
-    cluster[third].disk.fs.set_capacity(DISK_BYTES as u64);
-    cluster.run_for(1500 * MILLISECOND);
-    cluster.put_value(SHARD, "key", 1);
-    let locations = vec![Location { blob_id: BLOB_ID[..].into(), ..Location::default() }; LOCATION_COUNT];
-    let (map, put_count) = (cluster.get_map(), 2 * DISK_BYTES / (LOCATION_COUNT * BLOB_ID.len()));
-    for (index, shard) in map.shards.iter().cycle().take(put_count).enumerate() {
-        let mut write = cluster.build_put(shard.id, &index.to_string(), 1);
-        write.mutation = Mutation::Put(ObjectContent { locations: locations.clone(), ..Default::default() });
-        let leader = cluster.wait_for_leader(shard.id);
-        cluster.submit_request(leader, shard.id, ShardRequest::Write(write));
-    }
-    cluster.run_for(2 * SECOND);
-    assert_eq!(cluster[third].exit_error, None, "a burst of puts stopped node {third}");
 }
 
 /// journal/unread-damage-removes-last-copy.md has the cause.

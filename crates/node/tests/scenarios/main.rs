@@ -15,6 +15,7 @@ mod down_nodes;
 mod drain;
 mod elections;
 mod flow_control;
+mod full_disks;
 mod harness;
 mod known_issues;
 mod leases;

@@ -91,6 +91,8 @@ impl Shard {
             disk_fullness: self.disk_fullness,
             cluster_version: self.cluster_version,
             controller_era: 0,
+            granted_bytes: usize::MAX,
+            written_bytes: 0,
             engine: &engine,
             effects: &mut effects,
         };

@@ -3,15 +3,21 @@
 use std::time::Duration;
 
 use zonemeta_liveness::DiskCondition;
+use zonemeta_protocol::NodeId;
 
 use super::Replica;
 use crate::ReplicaContext;
+use crate::consensus::MAX_APPEND_BYTES;
+use crate::message::RaftMessage;
 
 /// A node admits no writes from a pressure of 1, but other leaders do. From this pressure it drops their
 /// entries, which bounds its write buffers and its replay. It catches up later.
 pub(crate) const MAX_FOLLOWER_WRITE_PRESSURE: f64 = 1.25;
 /// A follower slows its leader no further than this, so one whose flushes hang cannot stop a shard's writes.
 const MAX_FLOW_CONTROL_PRESSURE: f64 = 0.75;
+
+/// A longer backlog counts as the whole retained log, whose size is known without a scan.
+const MAX_SCANNED_ENTRY_COUNT: u64 = 4096;
 
 /// A transfer pauses a shard's writes for three syncs in sequence. Above this latency, attempts would time out.
 pub(super) const CONGESTED_SYNC_LATENCY: Duration = Duration::from_millis(100);
@@ -27,15 +33,52 @@ impl ReplicaContext {
 }
 
 impl Replica {
+    /// Subtracts `size_bytes` from the space grants of this node and the live voters, and returns the smallest rest.
+    pub fn charge_space_grants(&self, context: &ReplicaContext, size_bytes: usize) -> usize {
+        let node_ids = self.iter_live_voters(context).map(|peer| peer.node_id).chain([context.node_id]);
+        context.space_limits.charge_grants(node_ids, size_bytes)
+    }
+
+    /// If this replica leads, iterates over the other voters with the size of the retained entries that each lacks.
+    pub fn iter_backlogs(&self) -> impl Iterator<Item = (NodeId, usize)> {
+        let (log, own_id) = (self.raft.get_stored_log(), self.header.replica_id);
+        let voters = self.header.membership.iter_voters();
+        voters.filter(move |voter| self.leadership.is_some() && voter.id != own_id).map(|voter| {
+            let index = self.get_matched_index(voter.id).clamp(log.get_base().index, log.get_last_index());
+            let size_bytes = if log.get_last_index() - index > MAX_SCANNED_ENTRY_COUNT {
+                log.get_size_bytes()
+            } else {
+                log.iter_entries_after(index).map(|entry| entry.data.len()).sum()
+            };
+            (voter.id.get_node_id(), size_bytes)
+        })
+    }
+
+    /// Whether this follower can take the entries of `message` now. The leader repeats those that it drops.
+    pub(super) fn has_capacity_for_entries(&self, context: &ReplicaContext, message: &RaftMessage) -> bool {
+        if message.entries.iter().all(|entry| entry.data.is_empty()) {
+            return true;
+        }
+        if context.write_pressure >= MAX_FOLLOWER_WRITE_PRESSURE {
+            return false;
+        }
+        // No grant covers the entries that a voter has missed, or those of a replica that does not vote. A voter still
+        // takes short appends, which lets it rejoin after a restart. Of two consecutive ones in a backlog, one is long.
+        let size_bytes = message.estimate_entry_bytes();
+        let is_backlog = message.index < message.commit_index && size_bytes as u64 > MAX_APPEND_BYTES / 2;
+        !is_backlog && self.raft.is_voter() || context.space_limits.reserve_catch_up_bytes(size_bytes)
+    }
+
     /// Returns the pressure by which this shard's writes are paced. Two thirds of a node's entries come from other
-    /// leaders, so its own admission cannot relieve it. A follower that has fallen behind no longer counts.
+    /// leaders, so its own admission cannot relieve it. A follower that has fallen behind no longer counts, unless
+    /// it is the only one, and so logs every write before it commits.
     pub fn compute_write_pressure(&self, context: &ReplicaContext) -> f64 {
         if self.are_standbys_full(context) {
             return MAX_FOLLOWER_WRITE_PRESSURE;
         }
         let standbys = self.header.membership.standbys.iter().filter(|_| self.is_using_standbys(context));
         self.iter_live_voters(context)
-            .filter(|peer| !peer.disk.is_repairing)
+            .filter(|peer| !peer.disk.is_repairing || self.iter_live_voters(context).count() == 1)
             .chain(standbys.filter_map(|standby| Self::find_live_member(context, standby)))
             .map(|peer| f64::from(peer.disk.write_pressure_percent) / 100.0)
             .filter(|&pressure| pressure < MAX_FOLLOWER_WRITE_PRESSURE)

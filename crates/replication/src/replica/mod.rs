@@ -278,9 +278,7 @@ impl Replica {
         from: ReplicaId,
         mut message: RaftMessage,
     ) {
-        if context.write_pressure >= MAX_FOLLOWER_WRITE_PRESSURE
-            && message.entries.iter().any(|entry| !entry.data.is_empty())
-        {
+        if !self.has_capacity_for_entries(context, &message) {
             return;
         }
         if self.header.is_installing {

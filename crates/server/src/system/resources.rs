@@ -25,6 +25,8 @@ const HUGE_PAGE_MEMORY_BYTES_PER_WORKER: usize = 256 << 20;
 const CACHE_MEMORY_DIVISOR: usize = 4;
 const BUFFER_MEMORY_DIVISOR: usize = 16;
 const RETAINED_LOG_MEMORY_DIVISOR: usize = 8;
+/// Overlaps the other shares, which only an overload fills together. It allows 100,000 buckets at 512 MiB.
+const CATALOG_MEMORY_DIVISOR: usize = 2;
 /// The unit of the budgets of read results, replaced rows and directory caches.
 const REQUEST_MEMORY_DIVISOR: usize = 48;
 /// The unit of the budgets of HTTP and gRPC requests. It reaches its maximum at a limit of 1 GiB.
@@ -77,6 +79,7 @@ pub(crate) fn limit_disk_use(settings: &mut NodeSettings, disk_bytes: u64) {
 fn limit_memory(settings: &mut NodeSettings, memory_bytes: usize) {
     settings.retained_log_bytes = settings.retained_log_bytes.min(memory_bytes / RETAINED_LOG_MEMORY_DIVISOR);
     settings.request_share_bytes = settings.request_share_bytes.min(memory_bytes / REQUEST_MEMORY_DIVISOR);
+    settings.catalog_bytes = memory_bytes / CATALOG_MEMORY_DIVISOR;
     // The inverse of the write buffer size in `build_engine_options`.
     let max_checkpoint_bytes = memory_bytes / BUFFER_MEMORY_DIVISOR * 2 / 3;
     settings.checkpoint_bytes = settings.checkpoint_bytes.min(max_checkpoint_bytes as u64);

@@ -1,0 +1,17 @@
+# The bucket catalog exceeded the memory limit
+
+**Found by** a model-run review of the memory budgets.
+
+**Symptom.** With `memory_mib = 128` and 100,000 buckets, the controller's leader peaked at 225 MiB, and the other nodes at 98. It passed the limit at about 50,000.
+
+**Cause.** Nothing limited the number of names. The leader holds each three times, in about 2 KiB: in the controller, in the node's copy and in the cache of its own client.
+
+**Fix.** The controller refuses a new name once the names take half of its leader's memory beyond 64 MiB. Existing names stay usable, and can be created again.
+
+**Rejected.** Reading entries from the engine. Every node resolves names without the controller and without blocking, so all three copies would need a cache and read jobs.
+
+**Cost.** `create_bucket` and `import` get `invalid_argument` beyond 16,384 names at 128 MiB, 114,688 at 512 MiB and 245,760 at 1 GiB. The names of deleted buckets count, because their entries keep their versions from repeating.
+
+**Limits.** The share overlaps the other budgets, so a full catalog and an overload together can still exceed the limit. A node with less memory than the leader is not protected, nor is a catalog that is already larger.
+
+**Test.** `refuse_only_new_names_beyond_the_memory_of_the_catalog`.
