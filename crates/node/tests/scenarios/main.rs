@@ -44,3 +44,4 @@ mod upgrades;
 mod waits;
 mod write_stalls;
 mod writes;
+mod zone_rollbacks;
