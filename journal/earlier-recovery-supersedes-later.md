@@ -28,7 +28,7 @@ None of these was built.
 
 ## What remains
 
-- The second recovery repeats the bucket IDs and shard IDs that followed the first. [Versions](unknown-recovery-repeats-versions.md) were fixed later.
+- The second recovery repeated the IDs and versions that followed the first. That was [fixed later](unknown-recovery-repeats-versions.md).
 - The order is wrong if the survivors' clocks differ by more than the time between the recoveries, or if the first configuration changed
   more than twice a second in that time.
 - Only a higher era erases the child of a lost split.

@@ -48,7 +48,8 @@ exists for destroyed ones. Only the operator knows, so step 1 of the procedure i
 | Detect the pause from the peers' clocks or support epochs | The evidence arrives with a heartbeat, and the get can arrive first |
 | Let each round wait for every voter that seems live | `c` may have been down before the pause, and the wait ends by a timeout. Every answer would take as long as the slowest voter |
 | Let each round include a third node, or the controller | It can be paused or cut off with them, and its failure would stop the shard |
-| Recover only after a former voter has answered with a new disk | Safe, but impossible once both machines are destroyed |
+| Recover only after a former voter has answered with a new disk | Once both machines are destroyed, only another machine with the same ID can answer. It can do so while the original is cut off, too |
+| Serve only with a majority of all nodes, and recover only with one | One zone has no majority, so the loss of two could not be recovered. Replacements under the same IDs would count on both sides |
 
 Only the first was run.
 

@@ -31,6 +31,9 @@ const MAX_ITEMS_PER_PAGE: usize = 5_000;
 /// half as many writes. A name that is created again after one recovery stays below the floor of an earlier export.
 const MAX_LOST_VERSION_COUNT: u64 = MAX_IMPORTED_COUNTER + MAX_IMPORTED_COUNTER / 2;
 
+/// A recovery skips one bucket ID for each second of its clock, and thus 8,192 versions of new buckets.
+const VERSIONS_PER_BUCKET_ID: u64 = 1 << 13;
+
 /// The controller's machine state.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Counters {
@@ -107,9 +110,15 @@ impl Catalog {
             (bucket.deletion_phase, bucket.max_version_counter) = (None, 0);
         } else {
             entry.purged.max_version = (entry.get_max_deleted_version() + MAX_LOST_VERSION_COUNT)
-                .max(self.era * MAX_LOST_VERSION_COUNT);
+                .max(self.era * MAX_LOST_VERSION_COUNT)
+                + self.compute_clock_offset();
         }
         self.assign_version(entry)
+    }
+
+    /// Returns the versions that put a new bucket above those of an earlier recovery into the same era.
+    fn compute_clock_offset(&self) -> u64 {
+        if self.era == 0 { 0 } else { u64::from(self.counters.last_bucket_id) * VERSIONS_PER_BUCKET_ID }
     }
 
     pub fn list_buckets(&self, start_after: &str) -> Vec<CatalogEntry> {
@@ -160,7 +169,8 @@ impl Catalog {
         // A floor that the deleted bucket's base has met has had its skip.
         let predecessor = entry.deleted.last().filter(|bucket| bucket.get_max_version() == version_base);
         if version_base == 0 || options.version_floor > predecessor.map_or(0, |bucket| bucket.version_base) {
-            version_base = version_base.max(options.version_floor + self.era * MAX_LOST_VERSION_COUNT);
+            let skipped_count = self.era * MAX_LOST_VERSION_COUNT + self.compute_clock_offset();
+            version_base = version_base.max(options.version_floor + skipped_count);
         }
         validate_range(&format!("the version_base of bucket {name:?}"), version_base, 0, MAX_INTEGER - 1)?;
         self.counters.last_bucket_id += 1;

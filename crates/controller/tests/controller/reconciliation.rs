@@ -8,7 +8,9 @@ use crate::harness::*;
 
 fn recover_controller(controller: &mut Controller) {
     controller.machine_state =
-        zonemeta_controller::skip_lost_values(&controller.machine_state, 1).unwrap().into();
+        zonemeta_controller::skip_lost_values(&controller.machine_state, 1, Some(controller.now.wall_ms))
+            .unwrap()
+            .into();
     controller.change_leader(3);
 }
 
@@ -194,17 +196,53 @@ fn known_issue_lower_versions_when_recovery_loses_recreation_with_higher_floor()
     check_base_of_recreation_after_recovery([0, MIN_RESTORED_VERSION_FLOOR]);
 }
 
-/// Each controller stands for one survivor of the same history, and the second starts an hour later.
+/// Recovers the same history at `wall_ms`, and returns the entries of a new name and of a deleted one.
+fn create_buckets_after_recovery(wall_ms: u64) -> [CatalogEntry; 2] {
+    let mut controller = Controller::new(3);
+    let bucket_id = controller.create_bucket("deleted", 1);
+    controller.run_deletion("deleted", bucket_id, true);
+    controller.now.wall_ms = wall_ms;
+    recover_controller(&mut controller);
+    confirm_shards(&mut controller, &build_map(3).shards);
+    ["new", "deleted"].map(|name| controller.fetch_entry(build_create(name, 2)))
+}
+
+#[test]
+fn repeat_no_id_or_version_of_recovery_that_no_running_node_knows() {
+    let [lost_entries, entries] =
+        [0, 3_600_000].map(|delay_ms| create_buckets_after_recovery(1_800_000_000_000 + delay_ms));
+    for (lost_entry, entry) in lost_entries.into_iter().zip(entries) {
+        let (lost, bucket) = (lost_entry.current.unwrap(), entry.current.unwrap());
+        assert_eq!(bucket.layout.bucket_id.0, lost.layout.bucket_id.0 + 3600);
+        assert_eq!(bucket.version_base, lost.version_base + 3600 * 8192);
+        assert_eq!(entry.version, lost_entry.version + 3600 * 128);
+    }
+}
+
+#[test]
+fn stay_in_era_and_below_floor_of_export_whatever_the_clock_shows() {
+    let mut next_controller = Controller::new(3);
+    next_controller.machine_state = zonemeta_controller::skip_lost_values(&[], 2, Some(0)).unwrap().into();
+    next_controller.change_leader(3);
+    for shard in &build_map(3).shards {
+        next_controller.execute_request(build_report(shard, Some(2))).unwrap();
+    }
+    let next_id = next_controller.create_bucket("new", 1);
+    let clocks_ms = (0..400).map(|month| 1_750_000_000_000 + month * 2_600_000_000).chain([0, u64::MAX / 2]);
+    for entry in clocks_ms.flat_map(create_buckets_after_recovery) {
+        assert_eq!(entry.get_era(), 1);
+        let bucket = entry.current.unwrap();
+        assert!(bucket.layout.bucket_id < next_id, "{bucket:?}");
+        assert!(bucket.version_base + (1 << 42) < MIN_RESTORED_VERSION_FLOOR, "{bucket:?}");
+    }
+}
+
+/// The clock of the second survivor is behind by the time between the recoveries.
 #[test]
 #[should_panic(expected = "repeats a lost bucket ID")]
-fn known_issue_repeat_bucket_ids_of_recovery_that_no_running_node_knows() {
-    let [lost_id, bucket_id] = [0, 3_600_000].map(|delay_ms| {
-        let mut controller = Controller::new(3);
-        controller.now.wall_ms += delay_ms;
-        recover_controller(&mut controller);
-        confirm_shards(&mut controller, &build_map(3).shards);
-        controller.create_bucket("photos", 1)
-    });
+fn known_issue_repeat_bucket_ids_of_recovery_at_the_same_clock_reading() {
+    let [lost_id, bucket_id] = [1_800_000_000_000; 2]
+        .map(|wall_ms| create_buckets_after_recovery(wall_ms)[0].current.as_ref().unwrap().layout.bucket_id);
     assert!(bucket_id > lost_id, "{bucket_id:?} repeats a lost bucket ID");
 }
 

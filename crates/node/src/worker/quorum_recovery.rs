@@ -1,6 +1,6 @@
 //! Executes an operator's order to recover a shard from this node's replica.
 
-use zonemeta_protocol::{OldRowsOrder, Position, RecoveryOrder, Rejection, Reply, ShardId};
+use zonemeta_protocol::{OldRowsOrder, Position, RecoveryOrder, Rejection, Reply, ShardId, VERSION_6};
 use zonemeta_replication::{ChildReplica, Replica, ReplicaContext};
 use zonemeta_storage::{StorageResult, WriteBatchBuilder};
 
@@ -61,11 +61,12 @@ impl Worker {
         let mut shard = self.take_shard(order.shard_id).expect("the check has found the shard");
         let replica = &mut shard.replica;
         replica.apply_whole_log(&mut self.context)?;
-        let skip_lost_values = match order.shard_id {
-            ShardId::CONTROLLER => zonemeta_controller::skip_lost_values,
-            _ => zonemeta_objects::skip_lost_values,
+        let (state, era_count) = (replica.get_machine_state(), replica.count_skipped_eras(order));
+        let wall_ms = (self.context.cluster_version >= VERSION_6).then_some(self.context.now.wall_ms);
+        let machine_state = match order.shard_id {
+            ShardId::CONTROLLER => zonemeta_controller::skip_lost_values(state, era_count, wall_ms)?,
+            _ => zonemeta_objects::skip_lost_values(state, era_count)?,
         };
-        let machine_state = skip_lost_values(replica.get_machine_state(), replica.count_skipped_eras(order))?;
         let child_rows = build_child_rows(&self.context, replica, order)?;
         let replicas =
             replica.write_recovered_replicas(&self.context, order, machine_state.into(), child_rows)?;
@@ -86,7 +87,7 @@ impl Worker {
         let message = format!("shard_id is {}; this node {problem}", descriptor.id);
         let refusal = Ok(Err(Rejection::InvalidArgument(message)));
         let Some(machine_state) = Replica::find_old_rows(context, local, order) else { return refusal };
-        // Abandoned data may have the last rows, and the restart would end the rebuild, which removes that data.
+        // Abandoned data may have the last rows.
         if order.is_empty {
             let paths = self.node.disk.list_abandoned_directories();
             if !paths.as_ref().is_ok_and(Vec::is_empty) {
