@@ -26,11 +26,17 @@ The first reproduction failed because it paused the proxy at the command's statu
 
 ## Cost
 
-Two more reads per command, and one more row in the controller. Both requests need cluster version 6. Below it, and with a
-command line or a proxy of 0.2.0, the old request is used.
+Two more reads per command, and one more row in the controller. Both requests need cluster version 6. From that version on, the controller
+refuses the old request, so a command line or a proxy of 0.2.0 cannot change the cluster. It still accepts `SetVersion`, which nothing undoes.
+
+## Before `admin upgrade`
+
+The old request is used. A node of 0.2.0 may lead the controller, and it can neither store a count nor tell a delayed copy from a
+repeated command: both are the same bytes. Refusing every change there would leave no way out after the loss of a node, because the
+upgrade needs every registered node, and a decommission is a change. `known_issue_apply_delayed_cluster_change_before_the_upgrade` shows it.
 
 ## Tests
 
 `keep_later_setting_when_a_proxy_executes_a_delayed_command` replays the recorded bytes of a command.
 `ignore_a_change_with_an_earlier_change_count` checks the count across a change of leader.
-`report_unknown_outcome_of_cluster_change_that_hung_proxy_may_repeat` covers the old request.
+`refuse_unconditional_change_after_the_upgrade` and `report_unknown_outcome_of_cluster_change_that_hung_proxy_may_repeat` cover the old request.

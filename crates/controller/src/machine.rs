@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_range};
 use zonemeta_protocol::{
-    BucketInfo, CatalogEntry, ClusterMap, ClusterSettings, ControlRequest, ControlResponse, ERA_SHIFT, Error,
-    MAX_NODE_COUNT, MonotonicTime, NodeMode, Operation, PlacementRequest, PlacementResponse, PlacementStatus,
-    PlannedChange, Rejection, Reply, ShardId, ShardRequest, SigningKey, VERSION_6, codec,
+    BucketInfo, CatalogEntry, ClusterChange, ClusterMap, ClusterSettings, ControlRequest, ControlResponse,
+    ERA_SHIFT, Error, MAX_NODE_COUNT, MonotonicTime, NodeMode, Operation, PlacementRequest,
+    PlacementResponse, PlacementStatus, PlannedChange, Rejection, Reply, ShardId, ShardRequest, SigningKey,
+    VERSION_6, codec,
 };
 use zonemeta_replication::{MachineContext, Proposal, ReadOutput, ReplyId, StateMachine};
 use zonemeta_storage::{RowReader, StorageResult, WriteBatchBuilder};
@@ -160,6 +161,14 @@ impl ControlMachine {
                 self.administer_cluster(context, reply_id, change, true)?
             }
             PlacementRequest::ChangeCluster(change) => {
+                // A delayed copy could undo a later change. The version never decreases, and its own change is retried.
+                if self.cluster_version >= VERSION_6 && !matches!(change, ClusterChange::SetVersion(_)) {
+                    return Err(Error::invalid_argument(format!(
+                        "the cluster version is {}, and the change has no change_count; use a command line and \
+                         proxies that are newer than 0.2.0",
+                        self.cluster_version
+                    )));
+                }
                 self.administer_cluster(context, reply_id, Some(change), false)?
             }
             PlacementRequest::ChangeClusterOnce { change_count, token, change }

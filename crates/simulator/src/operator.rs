@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use zonemeta_client::Options;
 use zonemeta_node::{ConnectionId, Input};
 use zonemeta_protocol::{
-    ClusterChange, Error, ErrorCode, NodeMode, Output, PlacementRequest, Request, RequestBody,
+    ClusterChange, Error, ErrorCode, NodeMode, Output, PlacementRequest, PlacementResponse, Request,
+    RequestBody,
 };
 
 use crate::clients::Caller;
@@ -30,6 +31,8 @@ pub struct Operator {
     registered_versions: Vec<Option<u64>>,
     /// Sent in order, each until it succeeds.
     changes: VecDeque<ClusterChange>,
+    /// That of the next change, which is also its token. `None` while it must be read.
+    change_count: Option<u64>,
     is_waiting: bool,
     failure: Option<String>,
     pub split_count: u64,
@@ -42,6 +45,7 @@ impl Operator {
             roles: (0..scenario.node_count).map(get_role).collect(),
             changes: VecDeque::from([ClusterChange::Configure(scenario.cluster_settings)]),
             registered_versions: vec![None; scenario.node_count],
+            change_count: Some(0),
             is_waiting: false,
             failure: None,
             split_count: 0,
@@ -67,7 +71,15 @@ impl Operator {
     pub fn handle_result(&mut self, result: Result<Output, Error>) {
         self.is_waiting = false;
         match result {
-            Ok(_) => drop(self.changes.pop_front()),
+            Ok(Output::Reply(reply)) => match reply.get_placement_response() {
+                Some(PlacementResponse::Status(_)) => {
+                    self.changes.pop_front();
+                    self.change_count = self.change_count.map(|count| count + 1);
+                }
+                Some(&PlacementResponse::ChangeCount(count)) => self.change_count = Some(count),
+                _ => self.change_count = None,
+            },
+            Ok(output) => unreachable!("a change returned {output:?}"),
             Err(error) if matches!(error.code, ErrorCode::RetryLater | ErrorCode::OutcomeUnknown) => {}
             Err(error) => self.failure = Some(format!("{:?} returned {error}", self.changes.front())),
         }
@@ -139,7 +151,13 @@ impl World {
     pub fn run_operator(&mut self) -> CheckResult {
         if let Some(change) = self.operator.changes.front().filter(|_| !self.operator.is_waiting) {
             tracing::info!("requesting {change:?}");
-            let operation = PlacementRequest::ChangeCluster(change.clone()).into();
+            let build_request = |change_count| PlacementRequest::ChangeClusterOnce {
+                change_count,
+                token: change_count,
+                change: change.clone(),
+            };
+            let operation =
+                self.operator.change_count.map_or(PlacementRequest::GetChangeCount, build_request).into();
             self.operator.is_waiting = true;
             let client = self.random.choose_item(&self.workload.clients);
             self.submit_operation(client, operation, Options::default(), Caller::Operator);

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use rand::Rng;
-use zonemeta_protocol::{ClusterChange, ClusterStatus, Condition, Operation, PlacementRequest, RequestBody};
+use zonemeta_protocol::{ClusterChange, ClusterStatus, Condition, Operation, RequestBody};
 
 use super::Run;
 use crate::dataset::{derive_random, derive_seed, generate_content, iter_worker_objects};
@@ -18,8 +18,8 @@ const MAX_WARM_BUCKET_COUNT: usize = 256;
 impl Run<'_> {
     pub(super) fn prepare_cluster(&mut self, status: &ClusterStatus) -> Result<()> {
         if let Some(settings) = self.plan.workload.cluster.filter(|_| self.cluster.testbed.is_some()) {
-            let change = PlacementRequest::ChangeCluster(ClusterChange::Configure(settings));
-            self.cluster.runtime.block_on(self.cluster.call_controller(change.into(), UNTIMED_OPTIONS))?;
+            let client = self.cluster.client.with_timeout(UNTIMED_OPTIONS.timeout);
+            self.cluster.runtime.block_on(client.change_cluster(ClusterChange::Configure(settings)))?;
         }
         let disk_directory = self.plan.disk_directory.as_deref();
         disk_directory.map_or(Ok(()), |directory| self.load_stored_objects(directory))?;

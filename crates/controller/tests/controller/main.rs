@@ -1,6 +1,7 @@
 //! Tests of the control state machine.
 
 mod catalog;
+mod delayed_changes;
 mod harness;
 mod placement;
 mod reconciliation;
