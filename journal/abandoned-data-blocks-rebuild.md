@@ -11,7 +11,7 @@ heartbeats show them live and without damage. The rebuild's marker is stored fir
 **Elsewhere.** Heartbeats omit damage that no voter can repair. A leader with such damage now says in its offer that the other voters are not complete, which also keeps
 outdated rows from being erased. That [missed damage found after the offer](abandoned-last-copy-removed.md).
 
-**Cost.** The node's shards refuse puts from when the disk is full until each has been offered. Damage that no read has found yet does not prevent the removal. No format changed.
+**Cost.** The node's shards refuse puts from when the disk is full until each has been offered. [Damage that no read had found](unread-damage-removes-last-copy.md) did not prevent the removal at first. No format changed.
 
 **Tests.** `remove_abandoned_data_that_leaves_no_space_for_the_rebuild`, and on real processes `rebuild_an_abandoned_disk_whose_data_leaves_no_space_for_a_copy`.
 `keep_abandoned_data_on_a_full_disk_while_another_voter_is_down_or_empty` fails without the condition.

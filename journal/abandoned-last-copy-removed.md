@@ -12,6 +12,6 @@ voters are not complete.
 
 **Wrong guess.** Damaging many blocks showed nothing: a node with one repairable range reports that it is repairing.
 
-**Cost.** After damage that was repaired, the removal waits until that snapshot ends or is offered again. Damage that nothing has read yet still does not prevent the removal.
+**Cost.** After damage that was repaired, the removal waits until that snapshot ends or is offered again. [Damage that nothing had read](unread-damage-removes-last-copy.md) was fixed later.
 
 **Test.** `keep_abandoned_data_on_a_full_disk_after_both_sources_find_damage_during_the_snapshot`.

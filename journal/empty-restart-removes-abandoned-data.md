@@ -9,7 +9,7 @@
 
 **Fix** ([`quorum_recovery.rs`](../crates/node/src/worker/quorum_recovery.rs)). A node with abandoned data refuses, and logs the paths.
 
-**What remains.** No command reads abandoned data. By reading, a recovery from an outdated survivor also ends the rebuild, which removes abandoned data that may be newer.
+**What remains.** No command reads abandoned data. [A recovery from an outdated survivor](recovery-removes-abandoned-data.md) was fixed later.
 
 **Cost.** The operator must move that data first. The command reports only `no_survivor`. The worker lists the data directory for each such request.
 

@@ -2,7 +2,8 @@
 //!
 //! The log and the engine live in a subdirectory named after the disk ID. Abandoning a damaged disk is
 //! therefore one atomic write of a new ID, after which the node is a node with an empty disk. The suspect
-//! data stays until every replica has been rebuilt, or can be and needs its space.
+//! data stays until every replica has been rebuilt, or can be and needs its space. After a recovery from a lost quorum it is
+//! *retained*: only the operator removes it.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -26,6 +27,10 @@ const IDENTITY_FILE_NAME: &str = "identity";
 const MAP_FILE_NAME: &str = "map";
 const CATALOG_FILE_NAME: &str = "catalog";
 const VERSION_FILE_NAME: &str = "cluster-version";
+/// The map of the first start with abandoned data.
+const ABANDONMENT_MAP_FILE_NAME: &str = "abandonment-map";
+/// Follows the name of a retained directory in that of its marker.
+const RETENTION_MARKER_SUFFIX: &str = ".retained";
 const REBUILD_MARKER_NAME: &str = "rebuilding";
 /// Exists while the controller's latest directives say that the node is drained.
 pub(crate) const DRAIN_MARKER_NAME: &str = "drained";
@@ -66,6 +71,10 @@ fn format_directory_name(disk_id: DiskId) -> String {
 fn is_disk_directory_name(name: &str) -> bool {
     let disk_id = name.strip_prefix(DISK_DIRECTORY_PREFIX).and_then(|id| u64::from_str_radix(id, 16).ok());
     disk_id.is_some_and(|id| name == format_directory_name(DiskId(id)))
+}
+
+fn format_retention_marker_name(directory: &Path) -> String {
+    format!("{}{RETENTION_MARKER_SUFFIX}", directory.file_name().unwrap_or_default().display())
 }
 
 fn check_cluster_version(version: u32) -> StorageResult<u32> {
@@ -269,18 +278,56 @@ impl Disk {
         Ok(self.fs.sync_directory(&self.directory)?)
     }
 
+    /// Includes the retained ones.
     pub(crate) fn list_abandoned_directories(&self) -> StorageResult<Vec<PathBuf>> {
         let names = self.fs.list_directory(&self.directory)?.into_iter();
         let paths = names.filter(|name| is_disk_directory_name(name)).map(|name| self.directory.join(name));
         Ok(paths.filter(|path| *path != self.get_disk_directory()).collect())
     }
 
+    fn list_removable_directories(&self) -> StorageResult<Vec<PathBuf>> {
+        let (names, mut paths) =
+            (self.fs.list_directory(&self.directory)?, self.list_abandoned_directories()?);
+        paths.retain(|path| !names.contains(&format_retention_marker_name(path)));
+        Ok(paths)
+    }
+
+    /// Returns the map of the first start with the removable data, or `None` without such data.
+    pub(crate) fn load_abandonment_map(&self) -> StorageResult<Option<ClusterMap>> {
+        if self.list_removable_directories()?.is_empty() {
+            return self.store_marker(ABANDONMENT_MAP_FILE_NAME, false).map(|()| None);
+        }
+        match self.read_file(ABANDONMENT_MAP_FILE_NAME) {
+            Ok(stored_map) => Ok(Some(stored_map)),
+            Err(StorageError::Io(error)) if error.kind() == io::ErrorKind::NotFound => {
+                let map =
+                    self.read_map(self.identity.initial_cluster.as_ref().expect("the node has joined"))?;
+                self.write_file(ABANDONMENT_MAP_FILE_NAME, &map).map(|()| Some(map))
+            }
+            Err(error) => {
+                tracing::error!(%error, "cannot read {ABANDONMENT_MAP_FILE_NAME}");
+                self.retain_abandoned_directories().map(|()| None)
+            }
+        }
+    }
+
+    pub(crate) fn retain_abandoned_directories(&self) -> StorageResult<()> {
+        for path in self.list_removable_directories()? {
+            tracing::warn!(
+                path = %path.display(),
+                "retaining the abandoned data, which may be newer than a recovered shard; remove it to free its space"
+            );
+            self.store_marker(&format_retention_marker_name(&path), true)?;
+        }
+        self.store_marker(ABANDONMENT_MAP_FILE_NAME, false)
+    }
+
     pub(crate) fn remove_abandoned_directories(&self) -> StorageResult<()> {
-        for path in self.list_abandoned_directories()? {
+        for path in self.list_removable_directories()? {
             tracing::info!(path = %path.display(), "removing the abandoned data; every replica is rebuilt or has two intact sources");
             self.fs.remove_directory(&path)?;
         }
-        Ok(())
+        self.store_marker(ABANDONMENT_MAP_FILE_NAME, false)
     }
 
     pub(crate) fn get_space(&self) -> StorageResult<DiskSpace> {

@@ -1,7 +1,7 @@
 //! The messages between the replicas of a shard. Any of them may be lost, duplicated or reordered.
 
 use serde::{Deserialize, Serialize};
-use zonemeta_protocol::ShardId;
+use zonemeta_protocol::{Position, ShardId};
 
 use crate::ReplicaId;
 use crate::log_record::{EntryId, StoredEntry};
@@ -43,7 +43,7 @@ impl ShardMessage {
     pub fn estimate_size_bytes(&self) -> usize {
         128 + match &self.body {
             Body::Raft(message) => message.estimate_entry_bytes(),
-            Body::RowRequest(_) => 4096,
+            Body::RowRequest(_) | Body::ScrubRequest { .. } => 4096,
             Body::RowResponse(Some(rows)) => 4096 + rows.batch.0.len(),
             Body::SnapshotOffer(offer) => 4096 * (1 + offer.children.len()),
             Body::SnapshotAcceptance(acceptance) => 2048 * acceptance.bases.len(),
@@ -122,6 +122,15 @@ pub(crate) enum Body {
     Tail(Box<TailMessage>),
     StandbyAppend(Box<StandbyAppend>),
     StandbyResponse(StandbyResponse),
+    /// From a replica that is about to erase rows up to `range_end`, to the other voters. Since version 6.
+    ScrubRequest {
+        scrub_id: u64,
+        range_end: Position,
+    },
+    /// The sender has read all those rows from its device since the request, and has found no damage.
+    ScrubResponse {
+        scrub_id: u64,
+    },
 }
 
 /// The raft-rs messages that cross the network. Proposals are not among them: a write is evaluated in one

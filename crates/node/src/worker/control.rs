@@ -13,6 +13,7 @@ use zonemeta_protocol::{
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
+use super::rebuild::is_recovered_since;
 use super::rollback::ArbiterReporting;
 use crate::core_speed::CoreSpeedEstimator;
 use crate::disk::DRAIN_MARKER_NAME;
@@ -54,11 +55,15 @@ fn is_recovery_unmapped(shard: &Shard, map: &ClusterMap) -> bool {
     local.get_era() > 0 && local.get_era() > map.get_group_at(local.id, &local.range.start).get_era()
 }
 
-/// A restarted node must reach its peers and the controller, and notice which of its voters are missing.
+/// A restarted node must reach its peers and the controller, and notice which of its voters are missing. One that
+/// abandons its disk must know which recoveries preceded that.
 fn is_restart_affected(previous: &ClusterMap, map: &ClusterMap, node_id: NodeId) -> bool {
     let [previous_ids, shard_ids] = [previous, map]
         .map(|map| map.iter_groups().filter(|group| group.nodes.contains(&node_id)).map(|group| group.id));
-    map.nodes != previous.nodes || map.controller != previous.controller || shard_ids.ne(previous_ids)
+    map.nodes != previous.nodes
+        || map.controller != previous.controller
+        || shard_ids.ne(previous_ids)
+        || map.shards.iter().any(|shard| is_recovered_since(previous, shard))
 }
 
 impl Worker {

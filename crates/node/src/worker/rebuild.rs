@@ -2,12 +2,14 @@
 //!
 //! Its disk and its map may both omit shards in which it should vote. It therefore stays unready, across restarts, and
 //! keeps the data of abandoned disks, until every worker has all replicas of one map that the controller has confirmed.
-//! If that data leaves too little space, it is removed as soon as two other voters have the rows of each missing replica.
+//! If that data leaves too little space, it is removed as soon as two other voters have read the rows of each missing replica
+//! from their devices. A recovery from a lost quorum may continue from older rows than that data, which then stays.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use zonemeta_protocol::{DiskFullness, ShardDescriptor};
+use zonemeta_protocol::{ClusterMap, DiskFullness, ShardDescriptor};
 use zonemeta_storage::StorageResult;
 
 use super::{NodeContext, Worker};
@@ -22,6 +24,10 @@ pub(crate) struct Rebuild {
     progress: Mutex<Option<Progress>>,
     /// Orders the jobs that store whether one is.
     marker_lock: Mutex<()>,
+    /// `None` if the node has started without removable data.
+    abandonment_map: Option<ClusterMap>,
+    /// Whether a shard has a later era than in `abandonment_map`.
+    retains_abandoned_data: AtomicBool,
 }
 
 struct Progress {
@@ -31,6 +37,8 @@ struct Progress {
     complete_versions: Vec<Option<u64>>,
     /// Likewise, if each replica that it lacks has two intact sources.
     replaceable_versions: Vec<Option<u64>>,
+    /// Likewise, if those sources have scrubbed its rows.
+    scrubbed_versions: Vec<Option<u64>>,
     /// Whether the abandoned data has to go before the rebuild ends.
     removes_abandoned_data: bool,
 }
@@ -41,6 +49,7 @@ impl Progress {
             confirmed_version: None,
             complete_versions: vec![None; worker_count],
             replaceable_versions: vec![None; worker_count],
+            scrubbed_versions: vec![None; worker_count],
             removes_abandoned_data: false,
         }
     }
@@ -52,9 +61,15 @@ impl Rebuild {
         if !has_replicas {
             disk.store_rebuild_marker(true)?;
         }
-        let is_rebuilding = disk.has_rebuild_marker()? || !disk.list_abandoned_directories()?.is_empty();
+        let abandonment_map = disk.load_abandonment_map()?;
+        let is_rebuilding = disk.has_rebuild_marker()? || abandonment_map.is_some();
         let progress = Mutex::new(is_rebuilding.then(|| Progress::new(worker_count)));
-        Ok(Rebuild { progress, marker_lock: Mutex::default() })
+        Ok(Rebuild {
+            progress,
+            marker_lock: Mutex::default(),
+            abandonment_map,
+            retains_abandoned_data: false.into(),
+        })
     }
 
     pub fn is_running(&self) -> bool {
@@ -66,12 +81,19 @@ impl Rebuild {
     }
 }
 
+pub(super) fn is_recovered_since(old_map: &ClusterMap, group: &ShardDescriptor) -> bool {
+    group.get_era() > old_map.get_group_at(group.id, &group.range.start).get_era()
+}
+
 impl NodeContext {
     /// Blocks.
     fn store_rebuild_state(&self) -> StorageResult<()> {
         let _guard = self.rebuild.marker_lock.lock().expect("a panic aborts the process");
         let removes_data =
             self.rebuild.lock_progress().as_ref().map(|progress| progress.removes_abandoned_data);
+        if self.rebuild.retains_abandoned_data.load(Ordering::SeqCst) {
+            self.disk.retain_abandoned_directories()?;
+        }
         self.disk.store_rebuild_marker(removes_data.is_some())?;
         if removes_data.unwrap_or(true) { self.disk.remove_abandoned_directories() } else { Ok(()) }
     }
@@ -114,7 +136,8 @@ impl Worker {
     }
 
     pub(super) fn advance_rebuild(&mut self) {
-        let mut guard = self.node.rebuild.lock_progress();
+        let node = self.node.clone();
+        let mut guard = node.rebuild.lock_progress();
         let Some(progress) = &mut *guard else { return };
         let version = self.context.map.version;
         let is_decidable = progress.confirmed_version.is_some_and(|confirmed| confirmed <= version)
@@ -123,15 +146,22 @@ impl Worker {
             && self.readiness.has_all_voters
             && self.iter_mapped_groups().all(|group| self.is_rebuilt(group));
         progress.complete_versions[self.index] = is_complete.then_some(version);
-        progress.replaceable_versions[self.index] =
-            (is_decidable && self.are_missing_replicas_replaceable()).then_some(version);
+        let is_replaceable = is_decidable
+            && self.context.view.disk.fullness != DiskFullness::Available
+            && self.are_missing_replicas_replaceable();
+        progress.replaceable_versions[self.index] = is_replaceable.then_some(version);
+        if (is_complete || is_replaceable) && self.is_abandoned_data_superseded() {
+            node.rebuild.retains_abandoned_data.store(true, Ordering::SeqCst);
+        }
         let is_unanimous = |versions: &[Option<u64>]| versions.iter().all(|&other| other == Some(version));
+        let needs_scrub = node.rebuild.abandonment_map.is_some()
+            && !progress.removes_abandoned_data
+            && is_unanimous(&progress.replaceable_versions);
+        progress.scrubbed_versions[self.index] =
+            (needs_scrub && self.poll_source_scrubs()).then_some(version);
         if is_unanimous(&progress.complete_versions) {
             *guard = None;
-        } else if !progress.removes_abandoned_data
-            && self.context.view.disk.fullness != DiskFullness::Available
-            && is_unanimous(&progress.replaceable_versions)
-        {
+        } else if is_unanimous(&progress.scrubbed_versions) {
             progress.removes_abandoned_data = true;
         } else {
             return;
@@ -149,6 +179,27 @@ impl Worker {
             })
         };
         self.iter_mapped_groups().all(|group| self.is_rebuilt(group) || has_sources(group))
+    }
+
+    /// Returns whether the sources of every missing replica have scrubbed it, and asks those that have not.
+    fn poll_source_scrubs(&mut self) -> bool {
+        let missing_groups = self.iter_mapped_groups().filter(|group| !self.is_rebuilt(group));
+        let mut are_scrubbed = true;
+        for shard_id in Vec::from_iter(missing_groups.map(|group| group.id)) {
+            let result =
+                self.update_shard(shard_id, |shard, context, _| shard.replica.poll_source_scrub(context));
+            are_scrubbed &= result == Some(true);
+        }
+        are_scrubbed
+    }
+
+    /// Whether any shard was recovered since the abandonment. A replica can learn of that before the map does.
+    fn is_abandoned_data_superseded(&self) -> bool {
+        let Some(old_map) = &self.node.rebuild.abandonment_map else { return false };
+        let local_groups = self.shards.values().map(|shard| shard.replica.get_descriptor());
+        local_groups
+            .chain(self.context.map.iter_groups().filter(|_| self.index == 0))
+            .any(|group| is_recovered_since(old_map, group))
     }
 
     fn is_rebuilt(&self, group: &ShardDescriptor) -> bool {

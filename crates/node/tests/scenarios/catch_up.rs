@@ -249,6 +249,15 @@ fn keep_the_old_rows_beside_changes_while_only_the_sender_is_live() {
 }
 
 #[test]
+fn keep_the_old_rows_beside_changes_while_both_sources_have_unread_damage() {
+    let (mut cluster, [first, second, third]) =
+        restart_with_staging_space(StagingSpace { nearly_full_bytes: 4 << 10, max_bytes: 1 << 20 });
+    crate::readiness::add_latent_damage(&mut cluster, &[first, second]);
+    cluster
+        .assert_throughout(10 * SECOND, "the rows exist", |cluster| cluster.has_record(third, "unchanged"));
+}
+
+#[test]
 fn back_off_while_a_snapshot_does_not_fit() {
     let (mut cluster, [.., third]) =
         restart_with_staging_space(StagingSpace { nearly_full_bytes: 4 << 10, max_bytes: 12 << 10 });

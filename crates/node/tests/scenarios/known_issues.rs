@@ -1,8 +1,6 @@
 //! Open bugs of nodes. Each test asserts the promised behavior, and is expected to fail.
 
 use zonemeta_protocol::{Reply, RequestBody};
-use zonemeta_replication::row_keys;
-use zonemeta_storage::FileSystem;
 
 use crate::harness::*;
 
@@ -18,33 +16,6 @@ fn known_issue_report_added_node_that_hears_no_peer_as_ready_before_its_first_mo
     cluster[added].wipe_disk();
     cluster.run_for(30 * SECOND);
     assert!(!cluster.is_ready(added), "a node that hears no peer is ready");
-}
-
-/// journal/unread-damage-removes-last-copy.md has the cause.
-#[test]
-#[should_panic(expected = "the last intact copy was removed")]
-fn known_issue_remove_abandoned_data_while_both_sources_have_unread_damage() {
-    let (mut cluster, [first, second, third]) = Cluster::start_with(0, force_snapshots);
-    cluster.put_values(SHARD, 30, 1);
-    let span = row_keys::iter_position_spans(&cluster.read_descriptor(SHARD).range).last().unwrap();
-    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
-    let disk = cluster[third].get_node().unwrap().disk.clone();
-    let abandoned_directory = disk.get_disk_directory();
-    let has_abandoned_data = |cluster: &Cluster| {
-        let names = cluster[third].disk.fs.list_directory("/data".as_ref()).unwrap();
-        names.iter().any(|name| abandoned_directory.ends_with(name))
-    };
-    disk.abandon().unwrap();
-    cluster[third].cycle_power();
-    cluster.run_for(8 * SECOND);
-    assert!(has_abandoned_data(&cluster));
-    // No read finds the damage before the disk is full. Otherwise the data would stay.
-    for node_id in [first, second] {
-        cluster[node_id].disk.engines.borrow().values().for_each(|engine| engine.damage_span(span.clone()));
-    }
-    cluster[third].disk.fs.set_capacity(32 << 20);
-    cluster.run_for(10 * SECOND);
-    assert!(has_abandoned_data(&cluster), "the last intact copy was removed");
 }
 
 /// Release 0.2.0 sends `WaiveNode`, which names no outage. journal/delayed-waiver.md has the cause.

@@ -1,9 +1,10 @@
 //! The explicit recovery of a shard that has lost two voters.
 
 use zonemeta_protocol::{
-    BucketId, CatalogSummary, ClusterMap, ControlRequest, ERA_SHIFT, MIN_RECOVERY_SILENCE, MissedSplit,
-    NodeId, NodeInfo, NodeInspection, OldRowsOrder, Position, Reconciliation, RecoveryOrder, Rejection,
-    ReplicaMove, Reply, RequestBody, ShardChange, ShardDescriptor, ShardId, ShardRequest, WriteOutcome,
+    BucketId, CatalogSummary, ClusterMap, ControlRequest, Directives, ERA_SHIFT, MIN_RECOVERY_SILENCE,
+    MapDelta, MissedSplit, NodeId, NodeInfo, NodeInspection, OldRowsOrder, Position, Reconciliation,
+    RecoveryOrder, Rejection, ReplicaMove, Reply, RequestBody, ShardChange, ShardDescriptor, ShardId,
+    ShardRequest, WriteOutcome,
 };
 use zonemeta_replication::{RangeClaims, row_keys};
 
@@ -69,6 +70,48 @@ fn keep_every_entry_of_survivor_and_reuse_no_lost_version() {
     assert_eq!(cluster.get_value(SHARD, "lost"), None);
     assert!(put_version(&mut cluster, SHARD, "lost") > lost_version);
     cluster.assert_shard_recovery(SHARD);
+}
+
+#[test]
+fn retain_abandoned_data_that_is_newer_than_the_survivor() {
+    use crate::readiness::count_disk_directories;
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.network.isolate_replica(SHARD, third);
+    put_version(&mut cluster, SHARD, "lost");
+    for node_id in [leader, successor] {
+        cluster[node_id].get_node().unwrap().disk.abandon().unwrap();
+        cluster[node_id].cycle_power();
+    }
+    cluster.network.remove_all_rules();
+    for shard_id in Vec::from_iter(cluster.get_map().iter_groups().map(|group| group.id)) {
+        recover_shard(&mut cluster, shard_id, [third, leader, successor]);
+        // The first map with the abandoned data stays the reference.
+        cluster.run_for(2 * SECOND);
+        cluster.publish_descriptor(shard_id);
+        cluster.run_for(SECOND);
+        cluster[leader].cycle_power();
+    }
+    let assert_directory_count = |cluster: &mut Cluster, node_id| {
+        cluster.wait_until("the node is ready", |cluster| cluster.is_ready(node_id));
+        cluster.run_for(SECOND);
+        assert_eq!(count_disk_directories(cluster, node_id), 2, "on node {node_id}");
+    };
+    assert_directory_count(&mut cluster, successor);
+    assert_directory_count(&mut cluster, leader);
+
+    // Retained data starts no rebuild, which would wait for the controller.
+    cluster.is_controller_silent = true;
+    cluster[leader].cycle_power();
+    assert_directory_count(&mut cluster, leader);
+    // Data that is abandoned after the recovery is removed.
+    cluster.is_controller_silent = false;
+    // The harness changes maps only in memory, and directives also on the disk.
+    let map_delta = Some(MapDelta { version: cluster.get_map().version + 1, ..MapDelta::default() });
+    cluster.send_directives(leader, Directives { map_delta, ..Directives::default() });
+    cluster.run_for(SECOND);
+    cluster[leader].get_node().unwrap().disk.abandon().unwrap();
+    cluster[leader].cycle_power();
+    assert_directory_count(&mut cluster, leader);
 }
 
 #[test]

@@ -12,9 +12,9 @@ use crate::moves::{move_to_new_node, start_move};
 /// Below the free space that puts need with the default settings.
 const FULL_DISK_BYTES: u64 = 32 << 20;
 
-fn count_disk_directories(cluster: &Cluster, node_id: NodeId) -> usize {
+pub fn count_disk_directories(cluster: &Cluster, node_id: NodeId) -> usize {
     let names = cluster[node_id].disk.fs.list_directory("/data".as_ref()).unwrap();
-    names.iter().filter(|name| name.starts_with("disk-")).count()
+    names.iter().filter(|name| name.starts_with("disk-") && !name.ends_with(".retained")).count()
 }
 
 #[track_caller]
@@ -122,6 +122,64 @@ fn keep_abandoned_data_on_a_full_disk_after_both_sources_find_damage_during_the_
     cluster.assert_throughout(10 * SECOND, "the abandoned data exists", |cluster| {
         count_disk_directories(cluster, third) == 2
     });
+}
+
+/// Only a scrub finds the damage.
+pub fn add_latent_damage(cluster: &mut Cluster, node_ids: &[NodeId]) {
+    let span = row_keys::iter_position_spans(&cluster.read_descriptor(SHARD).range).last().unwrap();
+    for &node_id in node_ids {
+        cluster[node_id]
+            .disk
+            .engines
+            .borrow()
+            .values()
+            .for_each(|engine| engine.add_latent_damage(span.clone()));
+    }
+}
+
+#[test]
+fn keep_abandoned_data_on_a_full_disk_while_both_sources_have_unread_damage() {
+    let (mut cluster, [first, second, third]) = start_stalled_rebuild();
+    add_latent_damage(&mut cluster, &[first, second]);
+    cluster.run_for(SECOND);
+    cluster[third].disk.fs.set_capacity(FULL_DISK_BYTES);
+    cluster.assert_throughout(20 * SECOND, "the abandoned data exists", |cluster| {
+        count_disk_directories(cluster, third) == 2
+    });
+}
+
+#[test]
+fn remove_abandoned_data_only_after_both_sources_have_answered_a_scrub() {
+    let (mut cluster, [_, second, third]) = start_stalled_rebuild();
+    let rule = cluster
+        .network
+        .hold_packets(move |header| header.from == second && header.kind == Kind::ScrubResponse);
+    cluster[third].disk.fs.set_capacity(FULL_DISK_BYTES);
+    cluster.assert_throughout(5 * SECOND, "the abandoned data exists", |cluster| {
+        count_disk_directories(cluster, third) == 2
+    });
+    cluster.network.remove_rule(rule);
+    cluster
+        .wait_until("the abandoned data is removed", |cluster| count_disk_directories(cluster, third) == 1);
+}
+
+/// The node is a learner until it has the rows, so its disk does not count.
+#[test]
+fn accept_puts_while_an_abandoned_disk_that_is_already_full_awaits_its_snapshot() {
+    let (mut cluster, [.., third]) = Cluster::start_with(0, force_snapshots);
+    cluster.put_values(SHARD, 30, 1);
+    cluster.network.hold_messages(SHARD, Kind::SnapshotOffer);
+    cluster[third].get_node().unwrap().disk.abandon().unwrap();
+    cluster[third].disk.fs.set_capacity(FULL_DISK_BYTES);
+    cluster[third].cycle_power();
+    cluster.run_for(8 * SECOND);
+    assert_eq!(count_disk_directories(&cluster, third), 2);
+    cluster.put_value(SHARD, "key", 2);
+    cluster.network.remove_all_rules();
+    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    cluster
+        .wait_until("the abandoned data is removed", |cluster| count_disk_directories(cluster, third) == 1);
+    finish_rebuild(&mut cluster, third);
 }
 
 #[test]

@@ -27,6 +27,7 @@ mod snapshot_receiver;
 mod snapshot_sender;
 mod snapshot_space;
 mod snapshot_staging;
+mod source_scrub;
 mod split;
 mod standby_membership;
 mod standby_replication;
@@ -119,6 +120,7 @@ pub struct Replica {
     recovered_log_end: crate::rollback::LogEnd,
     verification: Option<ReplicaDigest>,
     row_repair: RowRepair,
+    source_scrubs: source_scrub::SourceScrubs,
     tail: Tail,
     /// The sender of a removal that had to wait for a split. The next tick asks it again.
     removal_sender: Option<ReplicaId>,
@@ -149,6 +151,7 @@ impl Replica {
             replicated_index: 0,
             verification: None,
             row_repair: RowRepair::default(),
+            source_scrubs: Default::default(),
             tail: Tail::default(),
             removal_sender: None,
         };
@@ -235,6 +238,10 @@ impl Replica {
             }
             Body::RowRequest(request) => self.handle_row_request(from, request),
             Body::RowResponse(response) => self.handle_row_response(response),
+            Body::ScrubRequest { scrub_id, range_end } => {
+                self.handle_scrub_request(context, from, scrub_id, &range_end)
+            }
+            Body::ScrubResponse { scrub_id } => self.handle_scrub_response(from, scrub_id),
             Body::Tail(message) => self.handle_tail_message(context, from, *message)?,
             Body::StandbyResponse(response) => self.handle_standby_response(context, from, response),
             Body::StandbyAppend(_) => {}

@@ -5,7 +5,7 @@
 //! confirm the promotion. A move waits for the learner's rows before the second step. A disk replacement waits before
 //! the last, because an empty voter can commit by its [tail](super::tail), and the voter that it replaces cannot.
 
-use zonemeta_protocol::{DiskId, NodeId};
+use zonemeta_protocol::{DiskFullness, DiskId, NodeId};
 
 use super::Replica;
 use crate::ReplicaContext;
@@ -71,7 +71,10 @@ impl Replica {
             let is_reachable = |other: &Member| {
                 [local_id, voter.id].contains(&other.id) || Self::find_live_member(context, other).is_some()
             };
-            let may_be_empty = is_disk_lost && membership.iter_voters().all(is_reachable);
+            // A voter with a full disk would make the shard refuse puts.
+            let has_space = Self::find_live_member(context, learner)
+                .is_some_and(|peer| peer.disk.fullness == DiskFullness::Available);
+            let may_be_empty = is_disk_lost && has_space && membership.iter_voters().all(is_reachable);
             voter.id != local_id
                 && (may_be_empty
                     || self.is_caught_up(learner.id) && self.is_follower_bound(context, learner.id))

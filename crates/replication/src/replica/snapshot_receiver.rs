@@ -121,7 +121,9 @@ impl Replica {
         leader: ReplicaId,
         chunk: SnapshotChunk,
     ) -> StorageResult<()> {
-        self.check_snapshot_space(context)?;
+        if !self.check_snapshot_space(context)? {
+            return Ok(());
+        }
         context.repair.received_bytes += chunk.table.blocks.len() as u64;
         match self.snapshot_receiver.as_mut().filter(|receiver| receiver.session_id == chunk.session_id) {
             Some(receiver) => receiver.handle_chunk(context, chunk),

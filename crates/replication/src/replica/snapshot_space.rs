@@ -1,13 +1,14 @@
 //! Keeps a snapshot from taking the disk space that puts need.
 //!
 //! Staged chunks exist beside the rows that they replace. Just before the disk would refuse puts, the receiver erases
-//! those rows if the other voters have intact ones, and takes a full copy. Otherwise the shard needs the space, so the
+//! those rows if the other voters have intact ones, and takes a full copy. A snapshot of changes pauses until they have
+//! [scrubbed](super::source_scrub) theirs. Otherwise the shard needs the space, so the
 //! snapshot continues. If it then does not fit, later attempts back off, and stop before puts are refused.
 
 use std::time::Duration;
 
 use zonemeta_liveness::PeerView;
-use zonemeta_protocol::{DiskFullness, MonotonicTime};
+use zonemeta_protocol::{DiskFullness, MonotonicTime, VERSION_6};
 use zonemeta_storage::StorageResult;
 
 use super::Replica;
@@ -92,19 +93,22 @@ impl Replica {
         context.engine.discard_staging(shard_id);
     }
 
-    /// Call before each chunk. It may end the snapshot.
-    pub(super) fn check_snapshot_space(&mut self, context: &ReplicaContext) -> StorageResult<()> {
+    /// Call before each chunk. It may end the snapshot. Returns false if the chunk must be dropped, until its retransmission.
+    pub(super) fn check_snapshot_space(&mut self, context: &mut ReplicaContext) -> StorageResult<bool> {
         let receiver = self.snapshot_receiver.as_ref().filter(|receiver| receiver.is_full_copy.is_some());
         let Some(
             receiver @ &SnapshotReceiver { remaining_bytes: Some(remaining_bytes), last_spare_bytes, .. },
         ) = receiver
         else {
-            return Ok(());
+            return Ok(true);
         };
         if last_spare_bytes.is_none() && context.view.disk.fullness == DiskFullness::Available {
-            return Ok(());
+            return Ok(true);
         }
         if self.may_erase_rows(context, receiver) {
+            if receiver.is_full_copy == Some(false) && !self.poll_source_scrub(context) {
+                return Ok(false);
+            }
             let offer = self.snapshot_receiver.take().expect("the receiver was just found").offer;
             if !self.commit_offered_entries(&offer) {
                 tracing::warn!(
@@ -119,24 +123,25 @@ impl Replica {
             .snapshot_failures
             .exhausted_at
             .is_some_and(|time| context.now.monotonic - time < EXHAUSTION_INTERVAL)
-            && last_spare_bytes.is_some_and(|spare_bytes| spare_bytes < remaining_bytes)
-            && (!is_receiver_needed(context, &receiver.offer)
-                || self.snapshot_failures.is_repeated_by(receiver))
+            && last_spare_bytes.is_some_and(|spare_bytes| {
+                self.snapshot_failures.is_repeated_by(receiver)
+                    || (spare_bytes < remaining_bytes && !is_receiver_needed(context, &receiver.offer))
+            })
         {
             self.postpone_snapshot(context);
         }
-        Ok(())
+        Ok(true)
     }
 
     fn may_erase_rows(&self, context: &ReplicaContext, receiver: &SnapshotReceiver) -> bool {
         let offer = &receiver.offer;
-        let intact_count = count_intact_voters(context, offer);
         let is_replaceable = match receiver.is_full_copy {
-            Some(true) => intact_count >= 1,
+            Some(true) => count_intact_voters(context, offer) >= 1,
             // These chunks build on the rows, which may include some that a sender can no longer read. A few changes,
             // or the writes during an earlier round, are not worth a full copy.
             _ => {
-                intact_count >= 2
+                context.cluster_version >= VERSION_6
+                    && self.has_two_intact_sources(context)
                     && offer.round_count == 0
                     && receiver.received_bytes >= context.settings.snapshot_commit_bytes
             }

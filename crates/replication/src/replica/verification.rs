@@ -10,7 +10,7 @@ use zonemeta_storage::{
 
 use super::{JobOutput, JobResult, Replica};
 use crate::command::Command;
-use crate::{ReplicaContext, ReplicaJob, row_keys};
+use crate::{ReplicaContext, ReplicaId, ReplicaJob, row_keys};
 
 /// A job for a whole shard would hold its thread for many seconds, and a few of them would stop checkpoints.
 const CHUNKS_PER_JOB: usize = 16;
@@ -22,6 +22,8 @@ pub(super) struct DigestScan {
     log_index: u64,
     row_count: u64,
     damaged_range_count: u64,
+    /// The sender and the `scrub_id` of the request that the scan answers, or `None` for [`Command::Verify`].
+    scrub: Option<(ReplicaId, u64)>,
 }
 
 impl DigestScan {
@@ -85,6 +87,10 @@ impl Replica {
         if (self.applied.entry.term, self.applied.entry.index) <= self.recovered_log_end {
             return;
         }
+        self.start_scan(context, None);
+    }
+
+    pub(super) fn start_scan(&mut self, context: &mut ReplicaContext, scrub: Option<(ReplicaId, u64)>) {
         let mut scan = Box::new(DigestScan {
             reader: context.engine.clone().create_snapshot(),
             unread_spans: row_keys::list_spans(&self.header.descriptor),
@@ -92,6 +98,7 @@ impl Replica {
             log_index: self.applied.entry.index,
             row_count: 0,
             damaged_range_count: 0,
+            scrub,
         });
         scan.hasher.update(&self.applied.machine_state);
         self.continue_digest(context, scan);
@@ -105,8 +112,10 @@ impl Replica {
             });
             return context.jobs.push((self.get_shard_id(), self.header.replica_id, job));
         }
-        let DigestScan { log_index, row_count, damaged_range_count, hasher, .. } = *scan;
-        if self.verification.is_none_or(|previous| previous.log_index < log_index) {
+        let DigestScan { log_index, row_count, damaged_range_count, hasher, scrub, .. } = *scan;
+        if let Some((peer, scrub_id)) = scrub {
+            self.finish_scrub(context, peer, scrub_id, damaged_range_count == 0);
+        } else if self.verification.is_none_or(|previous| previous.log_index < log_index) {
             self.verification =
                 Some(ReplicaDigest { log_index, row_count, digest: hasher.digest(), damaged_range_count });
         }

@@ -63,6 +63,7 @@ pub(super) struct State {
     /// One element per atomic write.
     unflushed_writes: Vec<Vec<WriteBatch>>,
     pub damaged_spans: Vec<KeySpan>,
+    latent_spans: Vec<KeySpan>,
     faults: EngineFaults,
     random: SmallRng,
 }
@@ -86,6 +87,7 @@ impl MemoryEngine {
             rows,
             unflushed_writes: Vec::new(),
             damaged_spans: Vec::new(),
+            latent_spans: Vec::new(),
             faults,
             random,
         };
@@ -107,6 +109,11 @@ impl MemoryEngine {
     /// Makes the rows of `span` unreadable until their range is deleted. Call in key order.
     pub fn damage_span(&self, span: KeySpan) {
         self.lock_state().damaged_spans.push(span);
+    }
+
+    /// Like [`MemoryEngine::damage_span`], but takes effect at the first scrub of `span`, as if reads had hit a cache.
+    pub fn add_latent_damage(&self, span: KeySpan) {
+        self.lock_state().latent_spans.push(span);
     }
 
     /// Makes the damaged rows that no write has replaced readable again, as when a read error passes.
@@ -257,6 +264,17 @@ impl Engine for MemoryEngine {
     fn estimate_size_bytes(&self, start: &[u8], end: &[u8]) -> u64 {
         let state = self.lock_state();
         iter_range(&state.rows, start, end).map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+
+    fn scrub_span(&self, start: &[u8], end: &[u8]) -> StorageResult<()> {
+        let state = &mut *self.lock_state();
+        let found_spans = Vec::from_iter(
+            state.latent_spans.extract_if(.., |span| span.0[..] < *end && *start < span.1[..]),
+        );
+        let Some(span) = found_spans.first() else { return Ok(()) };
+        let error = StorageError::DamagedRows(format!("span {span:?}"));
+        state.damaged_spans.extend(found_spans);
+        Err(error)
     }
 
     fn list_damaged_spans(&self) -> Vec<KeySpan> {

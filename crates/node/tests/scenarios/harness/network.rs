@@ -28,7 +28,7 @@ define_kinds! {
     ConfirmLeader, LeaderConfirmed, Relay,
     TimeoutNow, CheckLeader, Release, RequestSnapshot, SnapshotOffer, SnapshotChunk, SnapshotAcknowledgement,
     SnapshotAcceptance, SnapshotEnd, SnapshotRefusal, MissingVoter, CreateVoter, CheckMembership, Removed, Rollback, Tail, StandbyAppend, StandbyResponse,
-    RowRequest, RowResponse, Arbitration, Probe, SpaceGrant, Proposal, Request,
+    RowRequest, RowResponse, ScrubRequest, ScrubResponse, Arbitration, Probe, SpaceGrant, Proposal, Request,
     Response
 }
 

@@ -1,0 +1,14 @@
+# An abandoned disk that was already full made its shards refuse puts
+
+**Found by** the model that wrote [the removal of abandoned data](abandoned-data-blocks-rebuild.md), as its cost. A scenario showed it.
+
+**Cause.** The leader promotes the replacement of a lost disk while it is still empty, and a shard refuses puts by its fullest voter. The space returns only once every shard has been offered.
+
+**Fix** ([`replacement.rs`](../crates/replication/src/replica/replacement.rs)). An empty replica on a full disk stays a learner, so the other two voters take the puts.
+
+**What remains.** A replica that is complete, or was promoted before the disk became full, is a voter with a full disk. Its shard refuses puts until the abandoned data is removed. Leaving such a
+replica a learner would keep a shard on two voters for as long as a disk stays full.
+
+**Cost.** While the disk is full, the shard tolerates no further failure until the replica is complete.
+
+**Test.** `accept_puts_while_an_abandoned_disk_that_is_already_full_awaits_its_snapshot`.
