@@ -7,10 +7,27 @@ model-run review. With another cluster's node first in `--endpoint`, all of 20 c
 
 **Fix.** A command first asks all its endpoints. It uses the cluster of more than half of them. Without a majority, it fails if several clusters answer.
 
-**What remains.** If only the other cluster answers, a command uses it. The proxy's rule would also refuse the default endpoints of a local cluster
-with other ports, and a list with removed nodes during an outage. A direct Rust client still uses the first answer: its constructor is synchronous, and
-comparing endpoints would delay its first request during a zone's loss. `known_issue_use_other_cluster_from_client_whose_own_is_down` shows that.
-
 **Cost.** One more handshake per endpoint. If half of the endpoints or more hang, a command starts a fifth of its timeout later, at most 5 s.
 
 **Test.** `run_command_only_in_cluster_of_most_endpoints`.
+
+## The Rust client, and a command that only another cluster answers
+
+Both still used the one cluster that answered.
+
+**Fix** ([`identification.rs`](../crates/client/src/identification.rs)). A client with several endpoints adopts a node's cluster only by the proxy's rule: most endpoints answer for it, or are or were its nodes.
+The registry comes from the node that answers, so a lost zone delays nothing. A command leaves that case to the client, except with the default endpoints, which the user has not named.
+
+**Why the rest cannot be fixed.** In both pairs of executions, the client has the same configuration and receives the same bytes.
+
+| It must serve | It must not |
+|---|---|
+| Most of its endpoints are nodes of its cluster | Another cluster with the same CA has taken over those addresses |
+| One of its proxies answers, and the others are down | That proxy serves another cluster. No cluster has a registry of proxies |
+
+Refusing the second would end failover among proxies for every new client. `cluster_id` or one CA per cluster tells them apart.
+`known_issue_use_other_cluster_from_client_whose_own_proxies_are_down` shows it.
+
+**Cost.** One more handshake and round trip at a client's start, and 1 s if half of its proxies hang. A list of nodes is refused if half of it neither answers nor is registered, for example behind address translation.
+
+**Tests.** `use_no_other_cluster_from_client_or_command_whose_own_is_down`, `use_only_cluster_of_most_endpoints_from_client_even_if_one_of_them_answers`.

@@ -14,8 +14,12 @@ use zonemeta_transport::{DialOptions, dial};
 const TIMEOUT_DIVISOR: u32 = 5;
 const MAX_COMPARISON_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Returns the cluster of most endpoints, or else the only one that answers. The client reports failed connections.
-pub async fn identify_cluster(config: &ClientConfig) -> Result<Option<ClusterId>, Error> {
+/// Returns the cluster of most endpoints, or else the only one that answers, if it does so through a proxy or
+/// `are_endpoints_default`. With `None`, the client consults the registry, and reports failed connections.
+pub async fn identify_cluster(
+    config: &ClientConfig,
+    are_endpoints_default: bool,
+) -> Result<Option<ClusterId>, Error> {
     let endpoints = &config.core.endpoints;
     if endpoints.len() < 2 {
         return Ok(None);
@@ -23,13 +27,15 @@ pub async fn identify_cluster(config: &ClientConfig) -> Result<Option<ClusterId>
     let options = &DialOptions { tls: config.tls.clone(), ..DialOptions::default() };
     let dials = endpoints.iter().map(|endpoint| async move {
         let connection = dial(endpoint, &Hello::new(None, None), options).await.ok()?;
-        Some((connection.remote_hello.cluster_id?, endpoint))
+        Some((connection.remote_hello.cluster_id?, connection.remote_hello.node_id, endpoint))
     });
     let answers = FuturesUnordered::from_iter(dials).filter_map(std::future::ready);
     let timeout = (config.options.timeout / TIMEOUT_DIVISOR).min(MAX_COMPARISON_TIMEOUT);
     let mut answers = pin!(answers.take_until(tokio::time::sleep(timeout)));
     let mut clusters: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    while let Some((cluster_id, endpoint)) = answers.next().await {
+    let mut has_registry = false;
+    while let Some((cluster_id, node_id, endpoint)) = answers.next().await {
+        has_registry |= node_id.is_some();
         let members = clusters.entry(cluster_id).or_default();
         members.push(endpoint);
         if 2 * members.len() > endpoints.len() {
@@ -44,5 +50,5 @@ pub async fn identify_cluster(config: &ClientConfig) -> Result<Option<ClusterId>
             Vec::from_iter(parts).join(" and ")
         )));
     }
-    Ok(clusters.into_keys().next())
+    Ok(clusters.into_keys().next().filter(|_| are_endpoints_default || !has_registry))
 }

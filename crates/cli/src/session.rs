@@ -59,7 +59,10 @@ impl Session {
     pub async fn connect(arguments: &ClientArguments) -> Result<Session> {
         let mut config = arguments.build_config()?;
         probe_endpoints(&config.core.endpoints, config.options.timeout).await?;
-        config.cluster_id = identify_cluster(&config).await?.map(|cluster_id| Arc::new(cluster_id.into()));
+        let are_endpoints_default = arguments.endpoints.iter().all(|endpoint| endpoint.trim().is_empty());
+        config.cluster_id = identify_cluster(&config, are_endpoints_default)
+            .await?
+            .map(|cluster_id| Arc::new(cluster_id.into()));
         Ok(Session {
             tls: config.tls.clone(),
             client: Client::new(config)?,

@@ -15,7 +15,7 @@ pub struct ClientConfig {
     pub options: Options,
     pub tls: Option<ClientTls>,
     /// For the clients of a node or a proxy: the only cluster that they connect to. They open no connection until it
-    /// is set. With `None`, a client keeps to the cluster of the first endpoint that answers.
+    /// is set. With `None`, a client keeps to the cluster of most of its endpoints.
     pub cluster_id: Option<Arc<OnceLock<ClusterId>>>,
     /// For the clients of a node or a proxy: stops an operation on an object, or a listing, whose receiver is dropped.
     pub cancels_abandoned_operations: bool,

@@ -17,6 +17,7 @@ use zonemeta_transport::{
 };
 
 use crate::effects::Disconnect;
+use crate::identification::identify_seed;
 use crate::keys::PING_REQUEST_ID;
 use crate::request_pacing::RequestPacer;
 use crate::socket::Socket;
@@ -32,8 +33,8 @@ pub(crate) struct ConnectionSettings {
     pub node_id: Option<NodeId>,
     /// Shared by all connections of the client.
     pub cluster_id: Arc<OnceLock<ClusterId>>,
-    /// Whether the handshake may set `cluster_id`.
-    pub may_adopt_cluster: bool,
+    /// The endpoints that decide `cluster_id`, or `None` if the client's owner sets it.
+    pub seed_endpoints: Option<Arc<[String]>>,
     pub tls: Option<TlsContext>,
     /// Added to every request.
     pub delay: Duration,
@@ -235,16 +236,29 @@ impl Connection {
 }
 
 async fn dial_node(settings: ConnectionSettings) -> Result<FrameSocket, Disconnect> {
-    let hello = Hello::new(settings.cluster_id.get().copied(), None);
-    if hello.cluster_id.is_none() && !settings.may_adopt_cluster {
-        return Err(Disconnect::NeverConnected("this process does not know its cluster_id yet".into()));
-    }
     let options = DialOptions {
         tls: settings.tls,
         connect_timeout: DIAL_TIMEOUT,
         handshake_timeout: DIAL_TIMEOUT,
         ..DialOptions::default()
     };
+    match settings.seed_endpoints {
+        _ if settings.cluster_id.get().is_some() => {}
+        None => {
+            return Err(Disconnect::NeverConnected("this process does not know its cluster_id yet".into()));
+        }
+        Some(endpoints) if endpoints.len() > 1 => {
+            let (address, cluster_id, options) =
+                (settings.address.clone(), settings.cluster_id.clone(), options.clone());
+            // It can outlast this dial, which the core closes when it is silent.
+            let confirmation = tokio::spawn(async move {
+                identify_seed(&address, &endpoints, &options).await.map(|id| _ = cluster_id.set(id))
+            });
+            confirmation.await.map_err(|error| Disconnect::NeverConnected(error.to_string()))??;
+        }
+        Some(_) => {}
+    }
+    let hello = Hello::new(settings.cluster_id.get().copied(), None);
     let result = dial_frame_socket(&settings.address, &hello, &options).await.and_then(|socket| {
         // A joining node has no cluster, and rejects every request on this connection.
         let Some(remote) = socket.remote_hello.cluster_id else { return Ok(socket) };
@@ -257,7 +271,7 @@ async fn dial_node(settings: ConnectionSettings) -> Result<FrameSocket, Disconne
     result.map_err(|error| classify_dial_error(&settings.address, &error))
 }
 
-fn classify_dial_error(address: &str, error: &TransportError) -> Disconnect {
+pub(crate) fn classify_dial_error(address: &str, error: &TransportError) -> Disconnect {
     let code = match error {
         TransportError::Unauthenticated(_) => ErrorCode::Unauthenticated,
         TransportError::WireVersion(_) | TransportError::ForeignCluster { .. } => ErrorCode::InvalidArgument,

@@ -75,6 +75,7 @@ pub(crate) struct Submission {
 pub(crate) struct Driver {
     config: ClientConfig,
     cluster_id: Arc<OnceLock<ClusterId>>,
+    seed_endpoints: Option<Arc<[String]>>,
     pub core: ClientCore,
     pub connections: Connections,
     submissions: mpsc::UnboundedReceiver<Submission>,
@@ -101,6 +102,7 @@ impl Driver {
     ) -> std::io::Result<Driver> {
         Ok(Driver {
             cluster_id: config.cluster_id.clone().unwrap_or_default(),
+            seed_endpoints: config.cluster_id.is_none().then(|| config.core.endpoints[..].into()),
             core: ClientCore::new(config.core.clone(), rand::random()),
             connections: Connections::default(),
             submissions,
@@ -275,7 +277,7 @@ impl Driver {
             address,
             node_id,
             cluster_id: self.cluster_id.clone(),
-            may_adopt_cluster: self.config.cluster_id.is_none(),
+            seed_endpoints: self.seed_endpoints.clone(),
             tls: self.config.tls.clone(),
             delay: if is_remote { self.config.zone_round_trip } else { Default::default() },
             queue_capacity_bytes: self.config.core.max_outstanding_bytes,

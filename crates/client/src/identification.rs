@@ -1,19 +1,67 @@
 //! Decides whether a list of endpoints belongs to the cluster that answers at one of them.
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, future};
 use tokio::io::AsyncWriteExt;
 use tokio::time::timeout;
-use zonemeta_protocol::{ClusterId, Position, Reply, Request, RequestBody, Response};
-use zonemeta_transport::{Connection, TlsContext, encode_frame, resolve_address};
+use zonemeta_protocol::{ClusterId, Error, Hello, Position, Reply, Request, RequestBody, Response};
+use zonemeta_transport::{Connection, DialOptions, TlsContext, dial, encode_frame, resolve_address};
 
+use crate::connection::classify_dial_error;
+use crate::effects::Disconnect;
 use crate::{Client, ClientConfig};
 
 /// For the registry, for the removed addresses, and for each name.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+/// The wait for the answers of the other endpoints.
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Returns the cluster of `address` if a client with `endpoints` may use it: most of them answer for it, or are its nodes.
+/// No cluster knows its proxies, so for one of those it suffices that no endpoint answers for another cluster.
+pub(crate) async fn identify_seed(
+    address: &str,
+    endpoints: &[String],
+    options: &DialOptions,
+) -> Result<ClusterId, Disconnect> {
+    let hello = &Hello::new(None, None);
+    let connection =
+        dial(address, hello, options).await.map_err(|error| classify_dial_error(address, &error))?;
+    let Hello { cluster_id: Some(cluster_id), node_id, .. } = connection.remote_hello else {
+        return Err(Disconnect::NeverConnected("the node has not joined a cluster yet".into()));
+    };
+    let mut unconfirmed = Vec::from_iter(endpoints.iter().filter(|&other| other != address));
+    if node_id.is_some() {
+        match confirm_cluster(address, connection, options.tls.as_ref(), endpoints.len(), unconfirmed).await {
+            Ok(()) => return Ok(cluster_id),
+            Err(unregistered) => unconfirmed = unregistered,
+        }
+    }
+    let dials = unconfirmed.clone().into_iter().map(|endpoint| async move {
+        Some((endpoint, dial(endpoint, hello, options).await.ok()?.remote_hello.cluster_id?))
+    });
+    let answers = FuturesUnordered::from_iter(dials).filter_map(std::future::ready);
+    let (mut answers, mut has_conflict) =
+        (pin!(answers.take_until(tokio::time::sleep(COMPARISON_TIMEOUT))), false);
+    while let Some((endpoint, other_id)) = answers.next().await {
+        has_conflict |= other_id != cluster_id;
+        unconfirmed.retain(|&other| other != endpoint || other_id != cluster_id);
+        if 2 * unconfirmed.len() < endpoints.len() {
+            return Ok(cluster_id);
+        }
+    }
+    if node_id.is_none() && !has_conflict {
+        return Ok(cluster_id);
+    }
+    Err(Disconnect::Refused(Error::invalid_argument(format!(
+        "the endpoints {unconfirmed:?} neither answer for nor are registered in cluster {cluster_id} of {address}; \
+         expected most endpoints to belong to one cluster"
+    ))))
+}
 
 /// Succeeds if more than half of `endpoint_count` endpoints belong to the cluster of `connection`, which leads to
 /// `endpoint`. All but `unconfirmed` have answered for it. The others count if it has or had a node at their address.

@@ -191,3 +191,29 @@ fn start_proxy_when_half_of_endpoints_are_decommissioned() {
         status => Err(format!("get_bucket has the status {status}")),
     });
 }
+
+#[tokio::test]
+async fn use_no_other_cluster_from_client_or_command_whose_own_is_down() {
+    let (foreign, ports) = (get_shared_cluster(), PortRange::reserve());
+    let bucket = foreign.connect_http(0).create_bucket();
+    let mut endpoints = Vec::from_iter((0..2).map(|index| format!("127.0.0.1:{}", ports.base_port + index)));
+    endpoints.push(foreign.nodes[0].address.clone());
+    let output =
+        run_command(build_command(PROGRAM).args(["bucket", "list", "--endpoint", &endpoints.join(",")]));
+    assert_ne!(output.exit_code, Some(0), "the command uses the other cluster");
+    let client = Client::new(ClientConfig::new(endpoints)).unwrap();
+    assert!(client.get_bucket(&bucket).await.is_err(), "the client uses the other cluster");
+}
+
+#[tokio::test]
+async fn use_only_cluster_of_most_endpoints_from_client_even_if_one_of_them_answers() {
+    let (mut cluster, foreign) = (DevCluster::start(3), get_shared_cluster());
+    cluster.wait_until_replicated();
+    (1..3).for_each(|index| cluster.kill_node(index));
+    let nodes = foreign.nodes[..1].iter().chain(&cluster.nodes);
+    let config = ClientConfig::new(nodes.map(|node| node.address.clone()).collect());
+    for _ in 0..10 {
+        let status = Client::new(config.clone()).unwrap().with_timeout(TIMEOUT).get_status().await.unwrap();
+        assert_eq!(status.nodes[0].address, cluster.nodes[0].address);
+    }
+}

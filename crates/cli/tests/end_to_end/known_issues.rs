@@ -4,15 +4,15 @@ use zonemeta_client::{Client, ClientConfig};
 
 use crate::cluster::get_shared_cluster;
 use crate::process::*;
+use crate::proxy::Proxy;
 
-/// The command line does the same.
+/// The command line does the same. journal/command-uses-other-cluster.md has the cause.
 #[tokio::test]
 #[should_panic(expected = "the client uses the other cluster")]
-async fn known_issue_use_other_cluster_from_client_whose_own_is_down() {
+async fn known_issue_use_other_cluster_from_client_whose_own_proxies_are_down() {
     let (foreign, ports) = (get_shared_cluster(), PortRange::reserve());
-    let bucket = foreign.connect_http(0).create_bucket();
-    let mut endpoints = Vec::from_iter((0..2).map(|index| format!("127.0.0.1:{}", ports.base_port + index)));
-    endpoints.push(foreign.nodes[0].address.clone());
+    let (bucket, proxy) = (foreign.connect_http(0).create_bucket(), Proxy::start(&foreign));
+    let endpoints = vec![format!("127.0.0.1:{}", ports.base_port), proxy.address.clone()];
     let client = Client::new(ClientConfig::new(endpoints)).unwrap().with_timeout(TIMEOUT);
     assert!(client.get_bucket(&bucket).await.is_err(), "the client uses the other cluster");
 }
