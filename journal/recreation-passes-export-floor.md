@@ -20,3 +20,24 @@ the bucket's versions stay below it until the controller's eighth era. Each era 
 **Cost.** Lost recreations of one name may add 2^43 versions, not 2^44.
 
 **Test.** `keep_bucket_that_is_recreated_after_recovery_below_floor_of_earlier_export`.
+
+## Why no other skip or margin closes it
+
+The floor is written before the source's future is known, so it is one value for all of these executions.
+
+| After the export | The source's versions reach |
+|---|---|
+| The name is recreated with a floor | Almost 2^53 |
+| It is recreated, imports up to its limit, and is lost in a recovery, n times | n times 2^44. Each survivor must skip that, because it cannot tell this from an execution in which nothing was lost |
+
+Refusing these creations and imports would need the source to know of the export. An export is a listing with the read-only role, and 0.2.0 has written some already.
+
+## A counter that 0.2.0 raised
+
+A model's reading found that an import below cluster version 6 can raise the shard's whole counter to 2^44. A recovery added another 2^44 for lost imports, which passed the floor.
+
+A recovery of the shard now leaves out what the counter has above 2^44 - 2^42, which is one more field in the unreleased row of the reconciliation
+(`keep_recovered_shard_below_floor_of_export_after_import_of_previous_release`).
+
+A recovery of the controller cannot. A lost recreation starts at that counter and adds it again, so it has reached 2^45. Its survivor has the same state as one that lost nothing and must stay below 2^45.
+Here the cluster's own versions win. `known_issue_pass_floor_of_export_when_controller_is_recovered_after_import_of_previous_release` shows it.

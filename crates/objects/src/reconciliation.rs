@@ -1,6 +1,7 @@
 //! A shard's part in the reconciliation with the catalog. [`zonemeta_protocol::Reconciliation`] has the protocol.
 
 use serde::{Deserialize, Serialize};
+use zonemeta_protocol::limits::MAX_IMPORTED_COUNTER;
 use zonemeta_protocol::{
     BucketId, CatalogSummary, ControlRequest, Position, Reconciliation, Reply, STRIPE_PREFIX_BYTES,
     VERSION_6, codec, compute_version_offset,
@@ -21,6 +22,8 @@ const ROW_KEY_SUFFIX: [u8; 2] = [0, 0xFE];
 const ASSUMED_VERSIONS_PER_MS: u64 = 10;
 /// Reached after five years. It keeps the versions below the floor of an earlier export, whatever the clocks show.
 const MAX_ASSUMED_VERSION_COUNT: u64 = (1 << 41) - (1 << 39);
+/// With the offset of a shard's recovery, it stays below the floor of an earlier export.
+const MAX_SKIPPED_COUNTER: u64 = MAX_IMPORTED_COUNTER - (1 << 42);
 
 /// The latest reconciliation that a shard has accepted.
 #[derive(Default, Serialize, Deserialize)]
@@ -29,6 +32,9 @@ pub(crate) struct ReconciledState {
     pub catalog: CatalogSummary,
     /// What the counter lacked of [`ASSUMED_VERSIONS_PER_MS`]. Never decreases.
     age_offset: u64,
+    /// The part of the first reconciliation's counter above [`MAX_SKIPPED_COUNTER`]. An import at cluster version 5 has
+    /// added it already, so a recovery of the shard does not. One of the controller must, for a lost recreation.
+    imported_count: u64,
 }
 
 impl ReconciledState {
@@ -59,7 +65,12 @@ impl ReconciledState {
     #[inline]
     pub fn get_version_offset(&self, bucket_id: BucketId) -> u64 {
         let is_later = bucket_id > self.catalog.last_bucket_id;
-        if is_later { 0 } else { compute_version_offset(self.shard_era, self.catalog.era) + self.age_offset }
+        let imported_count = if self.catalog.era == 0 { self.imported_count } else { 0 };
+        if is_later {
+            0
+        } else {
+            compute_version_offset(self.shard_era, self.catalog.era) + self.age_offset - imported_count
+        }
     }
 
     /// Whether a recovery may have lost the bucket's deletion, which a client's cache can still show.
@@ -89,6 +100,12 @@ impl ObjectMachine {
             && (catalog.era, shard_era) > (previous.catalog.era, previous.shard_era)
         {
             let age_offset = previous.age_offset.max(self.compute_age_offset(context));
+            let imported_count = if previous.shard_era > 0 {
+                previous.imported_count
+            } else {
+                let counter = self.version_counter.saturating_sub(shard_era * MAX_LOST_VERSION_COUNT);
+                counter.min(MAX_IMPORTED_COUNTER).saturating_sub(MAX_SKIPPED_COUNTER)
+            };
             // These changes can take several proposals, so the row that ends the reconciliation follows them.
             self.reconcile_retention(context, &catalog);
             self.buckets.remove_void_statuses(catalog.era);
@@ -96,8 +113,10 @@ impl ObjectMachine {
                 self.raise_bucket_status(layout, BucketStatus { attempt, state });
             }
             let sequence = self.pipeline.open_proposal().0;
-            self.buckets.reconciled =
-                Sequenced { value: ReconciledState { shard_era, catalog, age_offset }, sequence };
+            self.buckets.reconciled = Sequenced {
+                value: ReconciledState { shard_era, catalog, age_offset, imported_count },
+                sequence,
+            };
             self.write_reconciled_state(&self.range.start.clone());
             self.seal_full_proposal();
         }

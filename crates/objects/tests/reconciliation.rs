@@ -348,3 +348,41 @@ fn assign_versions_above_those_of_old_shard_after_restart_without_rows() {
     let (_, version) = shard.put_object("key", &[]);
     assert!(version > lost_version, "version is {version} and lost_version is {lost_version}");
 }
+
+/// Below cluster version 6, an import raises the counter of the whole shard.
+fn check_recovered_versions_after_import_of_previous_release(catalog_era: u64) {
+    let mut shard = Shard::new();
+    shard.cluster_version = VERSION_6 - 1;
+    let (version, modified_at) = (limits::MAX_IMPORTED_COUNTER, Timestamp(START_MS));
+    let record = Record { version, revision: version, modified_at, content: ObjectContent::default() };
+    let import =
+        Mutation::Import(Box::new(ImportedVersion { record, restore_deleted: true, ..Default::default() }));
+    let uuid = shard.generate_uuid();
+    let mut previous_version =
+        get_version(shard.execute_request(build_write("key", uuid, Condition::None, import)));
+    shard.cluster_version = VERSION_6;
+    for shard_era in 1..=2 {
+        shard.machine_state = zonemeta_objects::skip_lost_values(&shard.machine_state, 1).unwrap().into();
+        recover_shard(&mut shard);
+        reconcile_shard(&mut shard, build_reconciliation_with_bucket(shard_era, catalog_era));
+        shard.change_leader();
+        let (_, version) = shard.put_object("key", &[]);
+        assert!(version > previous_version + (1 << 36), "version is {version} in era {shard_era}");
+        assert!(
+            version < limits::MIN_RESTORED_VERSION_FLOOR,
+            "version {version} passes the floor of an export"
+        );
+        previous_version = version;
+    }
+}
+
+#[test]
+fn keep_recovered_shard_below_floor_of_export_after_import_of_previous_release() {
+    check_recovered_versions_after_import_of_previous_release(0);
+}
+
+#[test]
+#[should_panic(expected = "passes the floor of an export")]
+fn known_issue_pass_floor_of_export_when_controller_is_recovered_after_import_of_previous_release() {
+    check_recovered_versions_after_import_of_previous_release(1);
+}
