@@ -9,10 +9,10 @@
 the five minutes by which clocks may differ, refuses every import without `restore_deleted`. A bound on versions is not enough: a delete also stops a
 higher version with an earlier time, and any version can hold the collected bytes. Marking the catalog's entries was rejected, since clients cache them for good.
 
-**What remains.** Until `admin upgrade`, imports behave as in 0.2.0, which may still lead any shard and execute them itself. Refusing them there
-would also refuse every restore into a new bucket. `known_issue_undo_a_delete_of_the_previous_release_before_the_upgrade` shows it.
+The first fix left imports before `admin upgrade` as in 0.2.0, to keep restores into new buckets working there. They are now refused too, because 0.2.0 can
+have led any shard at any time. A leader that runs 0.2.0 still executes an import by its own rules.
 
-**Cost.** Imports into those buckets need `restore_deleted` for good, including the rest of one that runs during the upgrade. Format: one number at
+**Cost.** Imports into those buckets need `restore_deleted` for good, including the rest of one that runs during a rolling upgrade. Format: one number at
 the end of the machine state, from cluster version 6.
 
 **Tests.** `undo_no_delete_that_the_previous_release_executed`, `refuse_collected_bytes_in_a_bucket_that_the_previous_release_recreated`,

@@ -178,9 +178,10 @@ impl ObjectMachine {
         // Disk format 4 did not record which garbage was acknowledged.
         let is_legacy_version = write.bucket_created_at_ms < self.clock.time.wall.upgraded_at_ms
             && version <= write.version_base + self.legacy_version_counter;
-        // 0.2.0 left no trace of a delete, nor of the bytes that a deleted bucket had imported.
-        let lacks_tombstones = evaluation.context.cluster_version >= VERSION_6
-            && self.tombstones_since_ms.is_none_or(|time_ms| write.bucket_created_at_ms < time_ms);
+        // 0.2.0 left no trace of a delete, nor of the bytes that a deleted bucket had imported. Until the upgrade, it
+        // can have led this shard at any time.
+        let lacks_tombstones = evaluation.context.cluster_version < VERSION_6
+            || self.tombstones_since_ms.is_none_or(|time_ms| write.bucket_created_at_ms < time_ms);
         removals.is_released
             || lacks_tombstones
             || removals.is_version_deleted

@@ -24,7 +24,8 @@ pub(super) fn convert_outcome(
             ErrorCode::PreconditionFailed,
             format!(
                 "this version of key {key:?} may have been deleted and its bytes collected; set restore_deleted \
-                 if its locations hold their bytes"
+                 if its locations hold their bytes. Release 0.2.0 recorded no deletes, so every import needs \
+                 that, except into a bucket that is created after `zonemeta admin upgrade`"
             ),
         ),
         WriteOutcome::PreconditionFailed => {

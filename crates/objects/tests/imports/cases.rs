@@ -75,7 +75,7 @@ fn refuse_collected_bytes_of_a_deleted_bucket_from_a_cluster_that_was_restored_f
 fn refuse_collected_bytes_in_a_bucket_that_the_previous_release_recreated() {
     let mut bucket = Bucket::new(false, 0);
     bucket.shard.cluster_version = MIN_WIRE_VERSION;
-    bucket.import_version(KEY, &build_import(10, 10, 10, &[1]));
+    assert_eq!(bucket.restore_version(KEY, &build_import(10, 10, 10, &[1])), Imported);
     bucket.delete_key(KEY, None);
     bucket.collect_garbage();
     bucket.shard.change_leader();
@@ -87,16 +87,18 @@ fn refuse_collected_bytes_in_a_bucket_that_the_previous_release_recreated() {
 
 #[test]
 fn undo_no_delete_that_the_previous_release_executed() {
-    let (mut bucket, import) = (Bucket::new(false, RESTORED_FLOOR), build_import(1, 1, 1, &[]));
-    bucket.shard.cluster_version = MIN_WIRE_VERSION;
-    assert_eq!(bucket.import_version("key", &import), Imported);
-    bucket.delete_key("key", None);
-    bucket.erase_tombstones();
-    bucket.shard.cluster_version = VERSION_6;
-    bucket.shard.change_leader();
-    bucket.expire_outcomes();
-    assert_ne!(bucket.import_version("key", &import), Imported, "the import undid the delete");
-    assert_eq!(bucket.restore_version("key", &import), Imported);
+    for cluster_version in [MIN_WIRE_VERSION, VERSION_6] {
+        let (mut bucket, import) = (Bucket::new(false, RESTORED_FLOOR), build_import(1, 1, 1, &[]));
+        bucket.shard.cluster_version = MIN_WIRE_VERSION;
+        assert_eq!(bucket.restore_version("key", &import), Imported);
+        bucket.delete_key("key", None);
+        bucket.erase_tombstones();
+        bucket.shard.cluster_version = cluster_version;
+        bucket.shard.change_leader();
+        bucket.expire_outcomes();
+        assert_ne!(bucket.import_version("key", &import), Imported, "the import undid the delete");
+        assert_eq!(bucket.restore_version("key", &import), Imported);
+    }
 }
 
 #[test]
@@ -242,8 +244,10 @@ fn apply_a_relocation_from_a_newer_export() {
             bucket.put_volumes(KEY, &[9]);
         }
         let [first, second, third] = [1, 2, 3].map(|number| build_import(5, 5 + number, 1, &[number]));
-        assert_eq!(bucket.import_version(KEY, &first), Imported);
-        assert_eq!(bucket.import_version(KEY, &second), Imported);
+        let import_version =
+            if cluster_version < VERSION_6 { Bucket::restore_version } else { Bucket::import_version };
+        assert_eq!(import_version(&mut bucket, KEY, &first), Imported);
+        assert_eq!(import_version(&mut bucket, KEY, &second), Imported);
         assert_eq!([&first, &second].map(|import| bucket.import_version(KEY, import)), [Skipped; 2]);
         assert_eq!(bucket.export_key(KEY).last(), Some(&second));
         assert_eq!(bucket.collect_garbage(), build_locations(&[1]));

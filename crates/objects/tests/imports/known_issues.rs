@@ -21,19 +21,6 @@ fn known_issue_refuse_a_long_import_after_a_shard_discarded_its_tombstones() {
 }
 
 #[test]
-#[should_panic(expected = "the import undid the delete")]
-fn known_issue_undo_a_delete_of_the_previous_release_before_the_upgrade() {
-    let (mut bucket, import) = (Bucket::new(false, RESTORED_FLOOR), build_import(1, 1, 1, &[]));
-    bucket.shard.cluster_version = MIN_WIRE_VERSION;
-    bucket.import_version("key", &import);
-    bucket.delete_key("key", None);
-    bucket.erase_tombstones();
-    bucket.shard.change_leader();
-    bucket.expire_outcomes();
-    assert_ne!(bucket.import_version("key", &import), Imported, "the import undid the delete");
-}
-
-#[test]
 #[should_panic(expected = "a new bucket refuses the import")]
 fn known_issue_refuse_a_restore_just_after_the_upgrade() {
     let mut bucket = Bucket::new(false, RESTORED_FLOOR);
