@@ -15,9 +15,11 @@ so the client rejects the new ones by the version in the node's handshake. After
 
 **Rejected.** Sending `WaiveNode` whenever the first request fails: a hung proxy causes both that failure and the delayed copy.
 
-**Cost.** One more round trip per waiver, two new requests and one reply. A command line, proxy or receiver of 0.2.0 keeps the defect.
+**Cost.** One more round trip per waiver, two new requests and one reply.
 
 **Tests.** `ignore_delayed_waiver_in_next_outage` replays the recorded bytes of the command, and failed before. `reject_waiver_of_earlier_outage` also covers
 the receiver's restart, and `send_unconditional_waiver_only_to_node_of_version_5` the old release.
 
-**Still open.** `known_issue_apply_delayed_unconditional_waiver_to_later_outage` shows what remains, and is expected to fail.
+**The old request.** A node still executed a delayed `WaiveNode` of a command line or a proxy of 0.2.0. It now refuses that at any cluster version, and names the remedy
+(`refuse_unconditional_waiver_that_may_be_from_an_earlier_outage`). So `admin waive` and `admin recover` need the new command line, and no old proxy, from the first upgraded node on.
+Only a receiver that still runs 0.2.0 keeps the defect.

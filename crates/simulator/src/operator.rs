@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use zonemeta_client::Options;
 use zonemeta_node::{ConnectionId, Input};
 use zonemeta_protocol::{
-    ClusterChange, Error, ErrorCode, NodeMode, Output, PlacementRequest, PlacementResponse, Request,
+    ClusterChange, Error, ErrorCode, NodeId, NodeMode, Output, PlacementRequest, PlacementResponse, Request,
     RequestBody,
 };
 
@@ -131,11 +131,16 @@ impl World {
         registered_version.is_some_and(|version| version < map.version)
     }
 
+    /// Names the outage of `node_id` as `receiver` sees it now. Returns `None` unless `receiver` runs.
+    pub fn build_waiver(&self, receiver: usize, node_id: NodeId) -> Option<RequestBody> {
+        let outage_id = self.iter_workers(receiver).next()?.get_outage_id(node_id);
+        Some(RequestBody::WaiveOutage { node_id, outage_id })
+    }
+
     /// Tells every running node not to wait for `waived`.
     pub fn waive_node(&mut self, waived: usize) {
         for node in 0..self.machines.len() {
-            if self.machines[node].get_member().is_some() {
-                let body = RequestBody::WaiveNode { node_id: get_node_id(waived) };
+            if let Some(body) = self.build_waiver(node, get_node_id(waived)) {
                 let (connection, request) = (ConnectionId::LOCAL, Request { id: 0, timeout_ms: 1000, body });
                 let received_at = self.read_node_time(node).monotonic;
                 self.send_to_worker(

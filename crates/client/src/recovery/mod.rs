@@ -60,7 +60,7 @@ impl RecoveryPlan {
 }
 
 /// Makes `receiver_id` stop waiting for `node_id` in its current outage. No delayed copy has an effect in a later one,
-/// unless the receiver or the proxy is of 0.2.0.
+/// unless the receiver is of 0.2.0. A later one refuses what a proxy of 0.2.0 can forward.
 pub async fn send_waiver(
     call_node: &impl AsyncFn(NodeId, RequestBody) -> Result<Reply, Error>,
     receiver_id: NodeId,

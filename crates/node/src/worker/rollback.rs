@@ -141,14 +141,20 @@ impl Worker {
     }
 
     /// Changes with each event that ends a waiver of `node_id`: a contact, or this node's restart.
-    pub(super) fn get_outage_id(&self, node_id: NodeId) -> u64 {
+    pub fn get_outage_id(&self, node_id: NodeId) -> u64 {
         let contact_count = self.node.lock_contact_counts().get(&node_id).copied().unwrap_or_default();
         self.node.incarnation.nonce.wrapping_add(contact_count)
     }
 
     pub(super) fn waive_node(&mut self, node_id: NodeId, outage_id: Option<u64>) -> Result<Reply, Rejection> {
+        // A delayed copy would end the wait in a later outage.
+        let Some(outage_id) = outage_id else {
+            return Err(Rejection::InvalidArgument(format!(
+                "the waiver of node {node_id} has no outage_id; use a command line and proxies that are newer than 0.2.0"
+            )));
+        };
         let mut suspensions = self.node.lock_suspensions();
-        if outage_id.is_some_and(|outage_id| outage_id != self.get_outage_id(node_id)) {
+        if outage_id != self.get_outage_id(node_id) {
             return Err(Rejection::InvalidArgument(format!(
                 "node_id is {node_id}, which is live or was live during the command, or node {} has restarted; \
                  expected a node that is down",

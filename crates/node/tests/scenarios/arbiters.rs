@@ -1,6 +1,6 @@
 //! The choice and the replacement of the arbiters of a suspension.
 
-use zonemeta_protocol::{MapDelta, NodeId, Reply, RequestBody};
+use zonemeta_protocol::{MapDelta, NodeId, Reply};
 
 use crate::harness::*;
 
@@ -112,7 +112,7 @@ fn remove_node_from_map(cluster: &mut Cluster, node_id: NodeId, removed_id: Node
 }
 
 fn waive_node(cluster: &mut Cluster, node_id: NodeId, waived_id: NodeId) {
-    assert_eq!(cluster.call_worker(node_id, RequestBody::WaiveNode { node_id: waived_id }), Ok(Reply::Done));
+    assert_eq!(cluster.send_waiver(node_id, waived_id), Ok(Reply::Done));
 }
 
 /// The other arbiter must revoke the suspension, because the two would confirm it to the old disk.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use zonemeta_protocol::{
-    ControlRequest, NodeId, Operation, PlacementRequest, Rejection, ReplicaMove, Reply, RequestBody,
-    ShardChange, ShardRequest,
+    ControlRequest, NodeId, Operation, PlacementRequest, Rejection, ReplicaMove, Reply, ShardChange,
+    ShardRequest,
 };
 use zonemeta_storage::memory::EngineFaults;
 
@@ -58,7 +58,7 @@ fn keep_waiver_of_running_peer_that_is_down() {
     cluster[third].cycle_power();
     cluster.run_for(8 * SECOND);
     assert_eq!(cluster.find_replica(third, SHARD).unwrap().awaited_nodes, [failed]);
-    assert_eq!(cluster.call_worker(third, RequestBody::WaiveNode { node_id: failed }), Ok(Reply::Done));
+    assert_eq!(cluster.send_waiver(third, failed), Ok(Reply::Done));
     cluster.put_value(SHARD, "key", 1);
 }
 

@@ -204,9 +204,9 @@ fn waive_only_node_that_is_down() {
     cluster[leader].power_off();
     cluster[third].cycle_power();
     assert_wait(&mut cluster, third, leader);
-    let result = cluster.call_worker(third, RequestBody::WaiveNode { node_id: successor });
+    let result = cluster.send_waiver(third, successor);
     assert!(matches!(result, Err(Rejection::InvalidArgument(_))), "{result:?}");
-    assert_eq!(cluster.call_worker(third, RequestBody::WaiveNode { node_id: leader }), Ok(Reply::Done));
+    assert_eq!(cluster.send_waiver(third, leader), Ok(Reply::Done));
     cluster.put_value(SHARD, "key", 1);
 }
 
@@ -242,16 +242,46 @@ fn reject_waiver_of_earlier_outage() {
     assert_rejection(&mut cluster, waiver);
 }
 
+/// Release 0.2.0 sends `WaiveNode`, which names no outage.
+#[test]
+fn refuse_unconditional_waiver_that_may_be_from_an_earlier_outage() {
+    let (mut cluster, [first, second, waived]) = Cluster::start();
+    let send_waivers = |cluster: &mut Cluster| {
+        [first, second]
+            .map(|node_id| cluster.call_worker(node_id, RequestBody::WaiveNode { node_id: waived }))
+    };
+    cluster[waived].power_off();
+    cluster.run_for(SECOND);
+    _ = send_waivers(&mut cluster);
+    cluster[waived].power_on();
+    cluster.assert_recovery();
+
+    // Only `waived` keeps the put.
+    let old_disk = cluster[first].disk.copy_image();
+    cluster.network.hold_packets(move |header| header.to == second && header.kind == Kind::Append);
+    cluster.put_value(SHARD, "key", 1);
+    cluster[waived].power_off();
+    cluster[first].replace_disk(old_disk);
+    cluster[second].cycle_power();
+    cluster.network.remove_all_rules();
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.find_leader(SHARD), None);
+    let results = send_waivers(&mut cluster);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.find_leader(SHARD).is_none(), "the delayed waiver ended the wait of a later outage");
+    assert!(results.iter().all(|result| matches!(result, Err(Rejection::InvalidArgument(_)))), "{results:?}");
+}
+
 #[test]
 fn request_retry_of_waiver_while_new_peer_may_still_answer() {
     let (mut cluster, [leader, _, third]) = Cluster::start();
     cluster[leader].power_off();
     cluster[third].cycle_power();
     cluster.run_for(100 * MILLISECOND);
-    let result = cluster.call_worker(third, RequestBody::WaiveNode { node_id: leader });
+    let result = cluster.send_waiver(third, leader);
     let Err(Rejection::Overloaded { retry_after_ms }) = result else { panic!("{result:?}") };
     cluster.run_for(retry_after_ms * MILLISECOND);
-    assert_eq!(cluster.call_worker(third, RequestBody::WaiveNode { node_id: leader }), Ok(Reply::Done));
+    assert_eq!(cluster.send_waiver(third, leader), Ok(Reply::Done));
 }
 
 #[test]

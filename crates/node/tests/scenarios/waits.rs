@@ -37,7 +37,7 @@ fn waive_awaited_nodes(cluster: &mut Cluster, shard_id: ShardId) -> Vec<NodeId> 
     awaited_ids.dedup();
     for &node_id in &awaited_ids {
         for &running_id in &running_ids {
-            assert_eq!(cluster.call_worker(running_id, RequestBody::WaiveNode { node_id }), Ok(Reply::Done));
+            assert_eq!(cluster.send_waiver(running_id, node_id), Ok(Reply::Done));
         }
     }
     awaited_ids

@@ -90,12 +90,14 @@ impl World {
     fn execute_decision(&mut self, client: usize, decision: RecoveryDecision) -> Result<(), String> {
         let RecoveryDecision::Recover(plan) = decision else { return Ok(()) };
         tracing::info!("ordering {:?}", plan.order);
-        let waivers = plan.list_waivers().into_iter();
-        let waivers = waivers.map(|(voter_id, node_id)| (voter_id, RequestBody::WaiveNode { node_id }));
-        for (node_id, body) in waivers.chain([(plan.survivor, plan.build_order_request())]) {
-            if self.call_node(client, node_id, body)?.is_err() {
+        for (voter_id, node_id) in plan.list_waivers() {
+            let Some(body) = self.build_waiver(get_node_index(voter_id), node_id) else { return Ok(()) };
+            if self.call_node(client, voter_id, body)?.is_err() {
                 return Ok(());
             }
+        }
+        if self.call_node(client, plan.survivor, plan.build_order_request())?.is_err() {
+            return Ok(());
         }
         self.activity.add_count("recoveries_from_old_rows", (plan.order.replica_id == 0).into());
         let is_controller = plan.order.shard_id == ShardId::CONTROLLER;

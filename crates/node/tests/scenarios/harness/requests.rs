@@ -72,6 +72,10 @@ impl Cluster {
         self.wait_for_response(request_id)
     }
 
+    pub fn send_waiver(&mut self, receiver_id: NodeId, node_id: NodeId) -> Result<Reply, Rejection> {
+        self.call_worker(receiver_id, super::topology::build_waiver(&self[receiver_id], node_id))
+    }
+
     pub fn submit_body(&mut self, node_id: NodeId, body: RequestBody) -> u64 {
         self.request_count += 1;
         let request = Request { id: self.request_count, timeout_ms: 5000, body };

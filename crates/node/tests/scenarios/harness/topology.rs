@@ -22,7 +22,8 @@ impl Cluster {
         for machine in &mut self.machines {
             let Some(view) = machine.get_node().map(|node| node.liveness.get_view()) else { continue };
             for peer in view.peers.iter().filter(|peer| view.find_live_peer(peer.node_id).is_none()) {
-                send_local_request(machine, self.time, RequestBody::WaiveNode { node_id: peer.node_id });
+                let body = build_waiver(machine, peer.node_id);
+                send_local_request(machine, self.time, body);
             }
         }
     }
@@ -118,6 +119,12 @@ pub(super) fn update_map(machine: &Machine, delta: &MapDelta, is_controller_sile
     if !is_controller_silent {
         node.workers[0].confirm_map_version(delta.version);
     }
+}
+
+/// Names the current outage of `node_id`.
+pub(super) fn build_waiver(machine: &Machine, node_id: NodeId) -> RequestBody {
+    let outage_id = machine.get_node().expect("the receiver runs").workers[0].get_outage_id(node_id);
+    RequestBody::WaiveOutage { node_id, outage_id }
 }
 
 /// The request gets no response.
