@@ -287,10 +287,19 @@ fn store_addresses_of_removed_nodes_from_version_6_on() {
     let mut controller = Controller::new(3);
     let groups: Vec<_> = build_map(3).iter_groups().cloned().collect();
     let remove_node = |controller: &mut Controller, id| {
-        controller.fetch_status(build_addition(build_node(id, "0", &format!("node{id}:7400"))));
-        let change =
-            ClusterChange::SetNodeMode { node_ids: vec![NodeId(id)], mode: NodeMode::Decommissioning };
-        controller.fetch_status(PlacementRequest::ChangeCluster(change));
+        let is_upgraded =
+            controller.fetch_status(PlacementRequest::GetStatus { change: None }).cluster_version
+                >= VERSION_6;
+        let changes = [
+            ClusterChange::AddNodes(vec![build_node(id, "0", &format!("node{id}:7400"))]),
+            ClusterChange::SetNodeMode { node_ids: vec![NodeId(id)], mode: NodeMode::Decommissioning },
+        ];
+        for (change, change_count) in changes.into_iter().zip(0..) {
+            controller.fetch_status(match is_upgraded {
+                true => PlacementRequest::ChangeClusterOnce { change_count, token: 1, change },
+                false => PlacementRequest::ChangeCluster(change),
+            });
+        }
         for _ in 0..12 {
             controller.send_report(2, 1, &groups);
             controller.run_ticks(1);
