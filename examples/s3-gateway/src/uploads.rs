@@ -13,6 +13,7 @@ use crate::gateway::Gateway;
 use crate::headers::extract_metadata;
 use crate::listing::parse_page_size;
 use crate::objects::extract_source_conditions;
+use crate::xml::filter_xml_key;
 
 fn parse_upload_id(text: &str) -> S3Result<u64> {
     text.parse().map_err(|_| s3_error!(NoSuchUpload, "uploadId is {text:?}; expected an integer"))
@@ -52,7 +53,7 @@ impl Gateway {
         let CreateMultipartUploadInput { bucket, key, .. } = request.input;
         let mutation = Mutation::CreateUpload { metadata: extract_metadata(&request.headers)? };
         let upload_id = self.committer.commit_write(WriteTarget::new(&bucket, &key), mutation, None).await?;
-        let (bucket, key, upload_id) = (Some(bucket), Some(key), Some(upload_id.to_string()));
+        let (bucket, key, upload_id) = (Some(bucket), filter_xml_key(key), Some(upload_id.to_string()));
         Ok(CreateMultipartUploadOutput { bucket, key, upload_id, ..Default::default() })
     }
 
@@ -125,7 +126,7 @@ impl Gateway {
         let version_id = self.committer.commit_record(target, mutation, None).await?;
         Ok(CompleteMultipartUploadOutput {
             bucket: Some(bucket),
-            key: Some(key),
+            key: filter_xml_key(key),
             e_tag,
             version_id,
             ..Default::default()
@@ -162,7 +163,7 @@ impl Gateway {
         });
         Ok(ListPartsOutput {
             bucket: Some(input.bucket),
-            key: Some(input.key),
+            key: filter_xml_key(input.key),
             upload_id: Some(input.upload_id),
             max_parts: Some(max_parts as i32),
             part_number_marker: input.part_number_marker,

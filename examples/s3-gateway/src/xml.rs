@@ -82,6 +82,12 @@ pub async fn read_xml_body(body: &mut Body) -> S3Result<Bytes> {
         })
 }
 
+/// Returns `None` if XML 1.0 cannot hold a character of `key`. For responses that only repeat the key of their request.
+pub fn filter_xml_key(key: String) -> Option<String> {
+    let is_valid = |character| matches!(character, '\t' | '\n' | '\r' | ' '..='\u{FFFD}' | '\u{10000}'..);
+    key.chars().all(is_valid).then_some(key)
+}
+
 /// An XML parser turns a literal carriage return into a line feed. An object's content is a stream, so it has no `bytes`.
 fn escape_carriage_returns(mut response: HttpResponse) -> HttpResponse {
     if let Some(xml) = response.body().bytes().filter(|xml| xml.contains(&b'\r')) {

@@ -71,7 +71,7 @@ def test_collector_leaves_garbage_of_other_volume(cluster, tmp_path):
 def put_during_pause(gateway, paused_nodes, bucket, key):
     """Returns the put's error or `None`."""
     s3, lookup_count = gateway.create_client(attempt_count=1), gateway.count_outcome_lookups()
-    # Refreshes the gateway's cache entry for the bucket, without which the put fails before its write is sent.
+    # Registers the bucket with the gateway, without which the put fails before its write is sent.
     gateway.s3.list_object_versions(Bucket=bucket)
     with ThreadPoolExecutor(1) as pool:
         try:

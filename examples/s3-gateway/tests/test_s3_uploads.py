@@ -61,3 +61,14 @@ def test_repeated_completion_returns_same_version(versioned_gateway):
     completion = {**upload, "MultipartUpload": {"Parts": parts}, "IfNoneMatch": "*"}
     first, second = (s3.complete_multipart_upload(**completion)["VersionId"] for _ in range(2))
     assert first == second
+
+
+def test_upload_of_key_that_xml_cannot_hold(gateway):
+    s3, bucket = gateway.s3, gateway.create_bucket()
+    for key in ["a\x01", "a\uffff"]:
+        upload = {"Bucket": bucket, "Key": key}
+        upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+        s3.upload_part(**upload, PartNumber=1, Body=b"part")
+        parts = [{"PartNumber": 1, "ETag": part["ETag"]} for part in s3.list_parts(**upload)["Parts"]]
+        s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+        assert gateway.read_object(bucket, key) == b"part"
