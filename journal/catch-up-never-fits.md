@@ -19,8 +19,7 @@ good some that fit. A hard stop at the level of puts was rejected too: a wiped n
 
 **Result.** In one run, the node caught up within 10 s, and none of 150 writes was refused.
 
-**Cost.** A nearly full disk takes a full copy for over 16 MiB of changes. A disk that is too small for its replica still refuses puts during
-one attempt per hour.
+**Cost.** A nearly full disk takes a full copy for over 16 MiB of changes.
 
 **Tests.** `erase_the_old_rows_for_changes_that_would_take_the_space_of_puts`, `back_off_while_a_snapshot_does_not_fit`,
 `report_a_nearly_full_disk_and_free_a_discarded_staging_without_a_flush`. `keep_the_old_rows_beside_changes_while_only_the_sender_is_live` guards the condition.
@@ -31,5 +30,17 @@ Every attempt then filled the disk, 2 s apart. The receiver now records how much
 attempt stops there unless less remains, as it does once space is freed or a concurrent snapshot has ended.
 `leave_the_space_of_puts_to_them_after_a_needed_snapshot_has_not_fitted` measures 83 KB of chunks, and 224 KB without that.
 
-**Still open.** The first attempt, and one per hour, still refuse puts. Only an attempt shows that an upper estimate does not fit, so stopping it would be the hard stop
-that was rejected above. The expected failure is `known_issue_take_the_space_of_puts_in_the_first_attempt_of_a_snapshot_that_does_not_fit`.
+## The first attempt
+
+The first attempt, and one per hour, still filled the disk, because only an attempt shows that an upper estimate does not fit. An attempt need not store anything, though. Once the disk is nearly full and
+the estimate exceeds its space, the receiver drops its staging handle, and only counts and acknowledges the remaining chunks. If they exceed the space, it logs that and backs off. Otherwise the next attempt stores them.
+No message changes, so this works with a sender of 0.2.0.
+
+**Result.** In one run each, a disk of 100 MiB that was too small for its snapshot peaked at 60 MiB, against 94.
+
+**Cost.** On a nearly full disk, the rest of a snapshot with too high an estimate is sent twice.
+
+**Limits.** A snapshot that fits only into the space of puts still takes it. So can two snapshots that fit one at a time, or one that has grown since it was counted, until a chunk is rejected.
+
+**Tests.** `leave_the_space_of_puts_to_them_in_every_attempt_of_a_snapshot_that_does_not_fit` replaces the expected failure. That counted the bytes sent, which no longer equal those stored, so this one checks the stored bytes,
+with half of the old limit. `install_a_snapshot_that_fits_although_its_estimate_does_not` guards the other outcome.

@@ -294,15 +294,40 @@ fn leave_the_space_of_puts_to_them_after_a_needed_snapshot_has_not_fitted() {
 }
 
 #[test]
-#[should_panic(expected = "the first attempt has filled the disk")]
-fn known_issue_take_the_space_of_puts_in_the_first_attempt_of_a_snapshot_that_does_not_fit() {
-    const MAX_BYTES: usize = 16 << 10;
-    let (mut cluster, [_, second, _]) =
-        restart_with_staging_space(StagingSpace { nearly_full_bytes: 1 << 10, max_bytes: MAX_BYTES as u64 });
+fn leave_the_space_of_puts_to_them_in_every_attempt_of_a_snapshot_that_does_not_fit() {
+    const MAX_BYTES: u64 = 16 << 10;
+    let (mut cluster, [_, second, third]) =
+        restart_with_staging_space(StagingSpace { nearly_full_bytes: 1 << 10, max_bytes: MAX_BYTES });
     cluster[second].power_off();
-    let size_bytes = measure_chunk_bytes(&mut cluster, 2 * SECOND);
-    assert!(
-        size_bytes < MAX_BYTES,
-        "the first attempt has filled the disk with chunks of {size_bytes} bytes"
-    );
+    cluster.run_for(20 * SECOND);
+    let peak_bytes =
+        cluster[third].disk.engines.borrow().values().map(|engine| engine.get_peak_staged_bytes()).max();
+    // One window of chunks is staged before the engine reports its space.
+    assert!(peak_bytes < Some(MAX_BYTES / 2), "an attempt has staged {peak_bytes:?} bytes");
+    assert!(!cluster.has_record(third, "key-399"));
+}
+
+#[test]
+fn install_a_snapshot_that_fits_although_its_estimate_does_not() {
+    let (mut cluster, [leader, second, third]) = Cluster::start_with(0, force_snapshots);
+    cluster.put_values(SHARD, 1000, 1);
+    cluster.run_for(2 * SECOND);
+    cluster[third].power_off();
+    cluster.put_values(SHARD, 200, 2);
+    cluster.run_for(SECOND);
+    // The estimate includes the unchanged rows.
+    let staging_space = Some(StagingSpace { nearly_full_bytes: 1 << 10, max_bytes: 40 << 10 });
+    cluster[third].disk.set_engine_faults(EngineFaults { staging_space, ..Default::default() });
+    let rule = cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    cluster[third].power_on();
+    cluster.wait_for_message(SHARD, Kind::SnapshotChunk);
+    // With two live sources, the receiver would erase its rows and take a full copy.
+    cluster[second].power_off();
+    cluster.run_for(SECOND);
+    cluster.network.remove_rule(rule);
+    cluster.wait_for_message(SHARD, Kind::SnapshotRefusal);
+    let applied_index = cluster.get_applied_index(leader);
+    cluster.wait_until("the node has caught up", |cluster| cluster.get_applied_index(third) >= applied_index);
+    cluster[second].power_on();
+    cluster.assert_recovery();
 }

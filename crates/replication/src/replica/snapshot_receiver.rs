@@ -129,6 +129,7 @@ impl Replica {
             Some(receiver) => receiver.handle_chunk(context, chunk),
             None => self.send_body(context, leader, Body::SnapshotEnd { snapshot_id: chunk.snapshot_id }),
         }
+        self.check_snapshot_measurement(context);
         Ok(())
     }
 
@@ -139,7 +140,9 @@ impl Replica {
         session_id: u64,
         staging: Option<Box<dyn RowStaging>>,
     ) {
-        let receiver = self.snapshot_receiver.take_if(|receiver| receiver.session_id == session_id);
+        let receiver = self
+            .snapshot_receiver
+            .take_if(|receiver| receiver.session_id == session_id && !receiver.is_measuring);
         let Some(mut receiver) = receiver else { return };
         if staging.is_none() {
             self.handle_rejected_chunk(context, &receiver);
@@ -147,11 +150,7 @@ impl Replica {
         // Another leader may have sent entries since the offer.
         let is_usable = self.needs_snapshot(&receiver.offer) && !self.commit_offered_entries(&receiver.offer);
         let Some(staging) = staging.filter(|_| is_usable) else {
-            let body = Body::SnapshotRefusal {
-                snapshot_id: receiver.offer.snapshot_id,
-                committed_entries: Vec::new(),
-            };
-            return context.send_message(receiver.build_message(body));
+            return receiver.send_refusal(context);
         };
         receiver.handle_chunks_staged(context, staging);
         if let Some(staging) = receiver.staging.take_if(|_| receiver.remaining_bytes.is_none()) {

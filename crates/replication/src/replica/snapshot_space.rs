@@ -3,7 +3,8 @@
 //! Staged chunks exist beside the rows that they replace. Just before the disk would refuse puts, the receiver erases
 //! those rows if the other voters have intact ones, and takes a full copy. A snapshot of changes pauses until they have
 //! [scrubbed](super::source_scrub) theirs. Otherwise the shard needs the space, so the
-//! snapshot continues. If it then does not fit, later attempts back off, and stop before puts are refused.
+//! snapshot continues. The sender knows only an upper estimate of its size, so the receiver first measures the rest
+//! without storing it. If that does not fit, later attempts back off, and stop before puts are refused.
 
 use std::time::Duration;
 
@@ -16,12 +17,12 @@ use super::creation::claim_empty_range;
 use super::snapshot_staging::SnapshotReceiver;
 use crate::ReplicaContext;
 use crate::change_history::ChangeHistory;
-use crate::snapshot::SnapshotOffer;
+use crate::snapshot::{SnapshotOffer, WINDOW_CHUNK_COUNT};
 
 /// Doubles with each failure, while two other voters are live.
 const MIN_BACKOFF: Duration = Duration::from_secs(2);
 const MAX_BACKOFF_EXPONENT: u32 = 6;
-/// The size of a snapshot is only an upper estimate, so one attempt per interval tries all the space.
+/// The size of a snapshot is only an upper estimate, so one attempt per interval measures it again.
 const EXHAUSTION_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// The attempts that have lacked space since the replica's latest installation.
@@ -29,7 +30,9 @@ const EXHAUSTION_INTERVAL: Duration = Duration::from_secs(3600);
 pub(super) struct SnapshotFailures {
     count: u32,
     failed_at: MonotonicTime,
-    /// When the engine last rejected a chunk.
+    /// Whether the rest of an attempt was measured, and fitted.
+    has_measured_fit: bool,
+    /// When the engine last rejected a chunk, or a measured size exceeded the space.
     exhausted_at: Option<MonotonicTime>,
     /// The `SnapshotReceiver::excess_bytes` of that attempt.
     exhausted_excess_bytes: Option<u64>,
@@ -76,6 +79,7 @@ impl Replica {
     }
 
     pub(super) fn handle_rejected_chunk(&mut self, context: &ReplicaContext, receiver: &SnapshotReceiver) {
+        self.snapshot_failures.has_measured_fit = false;
         self.snapshot_failures.exhausted_at = Some(context.now.monotonic);
         self.snapshot_failures.exhausted_excess_bytes = receiver.excess_bytes;
         self.postpone_snapshot(context);
@@ -105,6 +109,8 @@ impl Replica {
         if last_spare_bytes.is_none() && context.view.disk.fullness == DiskFullness::Available {
             return Ok(true);
         }
+        // `remaining_bytes` omits the chunks that the sender has read already.
+        let window_bytes = (WINDOW_CHUNK_COUNT * context.settings.snapshot_chunk_bytes) as u64;
         if self.may_erase_rows(context, receiver) {
             if receiver.is_full_copy == Some(false) && !self.poll_source_scrub(context) {
                 return Ok(false);
@@ -115,6 +121,7 @@ impl Replica {
                     shard_id = self.get_shard_id().0,
                     "erasing outdated rows to make room for a full copy"
                 );
+                self.snapshot_failures.has_measured_fit = false;
                 (self.header.is_installing, self.history) =
                     (true, ChangeHistory::new(self.header.replica_id, None));
                 claim_empty_range(context, &self.header, self.get_stored_applied_state(), false, None)?;
@@ -129,8 +136,32 @@ impl Replica {
             })
         {
             self.postpone_snapshot(context);
+        } else if last_spare_bytes
+            .is_some_and(|spare_bytes| spare_bytes < remaining_bytes.saturating_add(window_bytes))
+            && !self.snapshot_failures.has_measured_fit
+        {
+            self.snapshot_receiver.iter_mut().for_each(SnapshotReceiver::start_measurement);
         }
         Ok(true)
+    }
+
+    /// Call after each chunk. If the measured chunks fit, the next attempt repeats them.
+    pub(super) fn check_snapshot_measurement(&mut self, context: &mut ReplicaContext) {
+        if let Some(receiver) = self.snapshot_receiver.as_mut().filter(|receiver| receiver.is_measuring) {
+            receiver.count_chunks(context);
+        }
+        let exceeds_space =
+            |receiver: &SnapshotReceiver| Some(receiver.get_unstaged_bytes()) >= receiver.last_spare_bytes;
+        let is_finished = |receiver: &mut SnapshotReceiver| {
+            receiver.is_measuring && (receiver.remaining_bytes.is_none() || exceeds_space(receiver))
+        };
+        let Some(receiver) = self.snapshot_receiver.take_if(is_finished) else { return };
+        if exceeds_space(&receiver) {
+            self.handle_rejected_chunk(context, &receiver);
+        } else {
+            (self.snapshot_failures.has_measured_fit, self.snapshot_failures.exhausted_at) = (true, None);
+        }
+        receiver.send_refusal(context);
     }
 
     fn may_erase_rows(&self, context: &ReplicaContext, receiver: &SnapshotReceiver) -> bool {

@@ -42,6 +42,8 @@ pub(super) struct SnapshotReceiver {
     /// Absent while a job uses it.
     pub staging: Option<Box<dyn RowStaging>>,
     pub is_installing: bool,
+    /// Whether the remaining chunks are only counted. `staging` then stays absent, so nothing is installed.
+    pub is_measuring: bool,
     /// Whether no chunk so far builds on earlier rows. `None` before the first.
     pub is_full_copy: Option<bool>,
     /// From [`RowStaging::find_last_spare_bytes`].
@@ -79,6 +81,7 @@ impl SnapshotReceiver {
             session_id,
             staging: Some(staging),
             is_installing: false,
+            is_measuring: false,
             is_full_copy: None,
             last_spare_bytes: None,
             excess_bytes: None,
@@ -120,6 +123,12 @@ impl SnapshotReceiver {
         context.send_message(message);
     }
 
+    pub fn send_refusal(&self, context: &mut ReplicaContext) {
+        let body =
+            Body::SnapshotRefusal { snapshot_id: self.offer.snapshot_id, committed_entries: Vec::new() };
+        context.send_message(self.build_message(body));
+    }
+
     fn queue_acknowledgement(&self, context: &mut ReplicaContext, size_bytes: usize) {
         let (snapshot_id, staged_count) = (self.offer.snapshot_id, self.staged_count);
         let message = self.build_message(Body::SnapshotAcknowledgement { snapshot_id, staged_count });
@@ -134,6 +143,21 @@ impl SnapshotReceiver {
         }
     }
 
+    pub fn start_measurement(&mut self) {
+        (self.is_measuring, self.staging) = (true, None);
+    }
+
+    /// Returns the size of the chunks since `last_spare_bytes` was measured.
+    pub fn get_unstaged_bytes(&self) -> u64 {
+        self.received_bytes - self.staged_bytes
+    }
+
+    pub fn count_chunks(&mut self, context: &mut ReplicaContext) {
+        let size_bytes = self.take_chunks().iter().map(|chunk| chunk.table.blocks.len()).sum();
+        self.staged_count = self.next_number;
+        self.queue_acknowledgement(context, size_bytes);
+    }
+
     pub fn handle_chunks_staged(&mut self, context: &mut ReplicaContext, staging: Box<dyn RowStaging>) {
         let size_bytes = self.received_bytes - std::mem::replace(&mut self.staged_bytes, self.received_bytes);
         self.last_spare_bytes = staging.find_last_spare_bytes();
@@ -143,9 +167,8 @@ impl SnapshotReceiver {
         self.start_job(context);
     }
 
-    fn start_job(&mut self, context: &mut ReplicaContext) {
-        let has_chunk = self.pending_chunks.contains_key(&self.next_number);
-        let Some(staging) = self.staging.take_if(|_| has_chunk) else { return };
+    /// Removes the pending chunks that continue the sequence.
+    fn take_chunks(&mut self) -> Vec<SnapshotChunk> {
         let mut chunks = Vec::new();
         while let Some(chunk) = self.pending_chunks.remove(&self.next_number) {
             self.next_number += 1;
@@ -154,6 +177,13 @@ impl SnapshotReceiver {
             self.is_full_copy = Some(self.is_full_copy != Some(false) && chunk.table.is_replacement);
             chunks.push(chunk);
         }
+        chunks
+    }
+
+    fn start_job(&mut self, context: &mut ReplicaContext) {
+        let has_chunk = self.pending_chunks.contains_key(&self.next_number);
+        let Some(staging) = self.staging.take_if(|_| has_chunk) else { return };
+        let chunks = self.take_chunks();
         let next_commit_at = Some(context.now.monotonic + EARLY_COMMIT_INTERVAL);
         self.early_commit_at = self.early_commit_at.or(next_commit_at);
         let progress = self.is_commit_due(context).then(|| {

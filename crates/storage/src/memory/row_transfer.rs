@@ -21,11 +21,19 @@ pub(super) struct TransferState {
     stagings: BTreeMap<u64, (Bytes, Vec<WriteBatch>)>,
     /// The number of each staging's valid handle.
     handle_numbers: BTreeMap<u64, u64>,
+    peak_staged_bytes: u64,
 }
 
 impl TransferState {
     fn invalidate_handles(&mut self, id: u64) -> u64 {
         *self.handle_numbers.entry(id).and_modify(|number| *number += 1).or_default()
+    }
+}
+
+impl MemoryEngine {
+    /// Returns the largest size that a staging has had.
+    pub fn get_peak_staged_bytes(&self) -> u64 {
+        self.lock_state().transfer.peak_staged_bytes
     }
 }
 
@@ -143,6 +151,8 @@ impl RowStaging for MemoryStaging {
         }
         let is_well_formed = batch.iter_changes().all(|change| change.is_ok());
         self.batches.extend([builder.take_batch(), batch]);
+        let peak_bytes = self.engine.get_peak_staged_bytes().max(self.sum_staged_bytes());
+        self.engine.lock_state().transfer.peak_staged_bytes = peak_bytes;
         Ok(is_well_formed && self.find_last_spare_bytes() != Some(0))
     }
 
