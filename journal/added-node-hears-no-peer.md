@@ -14,9 +14,14 @@ While a node has heard no peer, the voters of the shards that its map gives it a
 unreachable. The controller counts it as down and cancels the moves, and a decommission names that. The node keeps those peers after the
 cancellation, or it would look live again. It also logs refused heartbeats. A firewall that drops UDP has the same effect.
 
-**Failed attempt.** Every node without replicas first had to hear the voters of an arbitrary shard. That worked, but such a node was a
-peer for 10 s, and other scenarios that depend on the set of peers and arbiters failed. The fix adds only peers that the move needs anyway.
+**Second fix.** A node that heard nothing still answered 200 until the first move to it. A node without replicas must now hear a voter of another zone once after each start. It tries the voters of one shard,
+and of the next every 5 s. They remain its peers for 10 s, but as neither side needs the other, [no link is suspended](needless-suspension-blocks-standbys.md) and their silence is no isolation.
 
-**Cost.** None for a working node. One that hears nothing still answers 200 until the planner first moves a replica to it.
+**Failed attempt.** The same rule was first given up, because six scenarios failed. Four assume that a spare node is no peer, so the harness now waits for that after adding one. Two had met real bugs:
+[a revoked suspension](stale-map-revokes-restored-suspension.md), and one that passes since [tails are continued](restarted-leader-grants-no-tail.md).
 
-**Test.** `report_node_without_replicas_as_unreachable_until_it_hears_a_peer`.
+**Safety.** Peers, readiness and the report of being unreachable gate no vote and no commit.
+
+**Cost.** A node without replicas becomes ready only once it reaches another zone, and exchanges heartbeats with three nodes for 10 s.
+
+**Tests.** `report_node_without_replicas_as_unreachable_until_it_hears_a_peer`, and `report_added_node_as_ready_only_once_it_hears_a_peer`, which was an expected failure.

@@ -32,3 +32,4 @@ The command does not wait for a node that is down, since that may be for ever. A
 
 **Tests.** `remove_live_arbiter_only_once_no_running_node_needs_it`, `resume_link_whose_only_arbiter_was_decommissioned_without_waiver` (an expected failure before),
 `drop_decommissioned_arbiter_that_has_no_replacement_in_its_zone` and `keep_leaving_arbiter_until_its_replacement_is_reachable`.
+`known_issue_block_link_whose_only_arbiter_was_removed_while_it_was_down` shows what remains, and is expected to fail.

@@ -26,3 +26,4 @@ The invariant is that two voters never both have a tail.
 **Cost.** About 30 bytes of log per shard and suspension.
 
 **Tests.** `grant_and_continue_tail_after_leader_restarts_without_third_voter` replaces an expected failure, and fails without either part. `grant_no_tail_by_record_of_suspension_that_has_ended` fails if an unconfirmed record is used.
+`known_issue_grant_no_tail_when_leader_restarts_before_it_has_suspended_the_link` shows what remains, and is expected to fail.

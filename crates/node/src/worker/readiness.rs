@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use zonemeta_liveness::PeerView;
@@ -13,12 +14,16 @@ use zonemeta_replication::{Replica, ReplicaId};
 
 use super::Worker;
 
+/// A node without replicas tries the voters of another shard at this interval, until one answers.
+const PEER_ROTATION_INTERVAL: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
 pub(super) struct Readiness {
     pub has_all_voters: bool,
     pub controller_available_since: MonotonicTime,
-    /// While the node hears no other zone: the voters of the shards that the map has last given it.
+    /// While the node hears no other zone: the voters of the shards that the map gives it, or else of any one shard.
     pub expected_peers: BTreeSet<NodeId>,
+    has_heard_other_zone: bool,
     /// The replicas that have been current voters or targets of a move in this process. A snapshot or a move does not undo that.
     established_voters: FxHashMap<ShardId, ReplicaId>,
     /// The groups of `scanned_map` that have a replica on this node.
@@ -88,19 +93,26 @@ impl Worker {
     /// A node that cannot exchange heartbeats never gets the replica that would give it peers. With these, it counts as
     /// isolated and unreachable, also after the planner has cancelled the moves to it.
     fn update_expected_peers(&mut self) {
-        let has_heard_peer = self
-            .context
-            .view
-            .peers
-            .iter()
-            .any(|peer| peer.incarnation.is_some() && self.is_in_other_zone(peer));
+        let (now, shards) = (self.context.now.monotonic, &self.context.map.shards);
+        let is_heard = |peer: &PeerView| peer.incarnation.is_some() && peer.is_echoing(now);
+        let hears_other_zone =
+            self.context.view.peers.iter().any(|peer| is_heard(peer) && self.is_in_other_zone(peer));
         let readiness = &mut self.readiness;
-        if has_heard_peer {
-            readiness.expected_peers.clear();
-        } else if !readiness.mapped_groups.is_empty() {
-            readiness.expected_peers =
-                readiness.mapped_groups.iter().flat_map(|group| &group.nodes).copied().collect();
-        }
+        readiness.has_heard_other_zone |= hears_other_zone;
+        let is_verified = readiness.has_heard_other_zone && readiness.expected_peers.is_empty();
+        let groups = if hears_other_zone || readiness.mapped_groups.is_empty() && is_verified {
+            &[]
+        } else if readiness.mapped_groups.is_empty() {
+            let rotation_count =
+                (now - MonotonicTime::default()).div_duration_f64(PEER_ROTATION_INTERVAL) as usize;
+            let index = (usize::from(self.context.node_id.0) + rotation_count) % shards.len();
+            &shards[index..=index]
+        } else {
+            &readiness.mapped_groups[..]
+        };
+        let expected_peers = groups.iter().flat_map(|group| &group.nodes).copied().collect();
+        self.context.are_peers_stale |= expected_peers != readiness.expected_peers;
+        readiness.expected_peers = expected_peers;
     }
 
     /// Iterates over the groups of which the map gives this worker a voter or a learner.

@@ -166,6 +166,18 @@ fn resume_link_whose_only_arbiter_was_decommissioned_only_after_waiver() {
     cluster.wait_until("the peer is ready", |cluster| cluster.is_ready(peer));
 }
 
+/// journal/decommission-removes-needed-arbiter.md has the argument.
+#[test]
+#[should_panic(expected = "the link waited for a waiver")]
+fn known_issue_block_link_whose_only_arbiter_was_removed_while_it_was_down() {
+    let (mut cluster, [survivor, peer, arbiter]) = start_outage_with_only_arbiter();
+    cluster[arbiter].power_off();
+    remove_node_from_map(&mut cluster, survivor, arbiter);
+    cluster[peer].power_on();
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.is_ready(peer), "the link waited for a waiver");
+}
+
 #[test]
 fn resume_link_whose_only_arbiter_was_decommissioned_without_waiver() {
     for is_survivor_restarted in [false, true] {

@@ -17,7 +17,6 @@ mod elections;
 mod flow_control;
 mod full_disks;
 mod harness;
-mod known_issues;
 mod leases;
 mod load;
 mod migrations;

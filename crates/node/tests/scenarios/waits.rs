@@ -184,6 +184,37 @@ fn known_issue_wait_when_needed_standby_restarts_just_after_second_failure() {
     assert_no_wait(&mut cluster);
 }
 
+/// journal/standby-beside-learner-waits.md has the argument.
+#[test]
+#[should_panic(expected = "the shard waited for its named nodes")]
+fn known_issue_wait_when_standby_restarts_during_promotion_on_its_node() {
+    let Outage { mut cluster, follower, standbys: [other, target], .. } = start_with_restartable_standbys();
+    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    start_move(&mut cluster, SHARD, follower, target);
+    cluster.run_for(2 * SECOND);
+    cluster.network.remove_all_rules();
+    cluster.network.hold_packets(move |header| header.from == other && header.kind == Kind::StandbyResponse);
+    cluster.run_for(SECOND);
+    cluster[target].cycle_power();
+    cluster.network.remove_all_rules();
+    assert_no_wait(&mut cluster);
+}
+
+/// No waiver ends this wait. The snapshot does. journal/restarted-leader-grants-no-tail.md has the argument.
+#[test]
+#[should_panic(expected = "the shard waited for a snapshot")]
+fn known_issue_grant_no_tail_when_leader_restarts_before_it_has_suspended_the_link() {
+    let (mut cluster, [leader, successor, _]) = start_with_incomplete_node();
+    cluster[successor].power_off();
+    cluster[leader].cycle_power();
+    cluster.is_waiving_nodes = true;
+    cluster.run_for(10 * SECOND);
+    let is_waiting = cluster.find_leader(SHARD).is_none();
+    cluster.network.remove_all_rules();
+    cluster.put_value(SHARD, "key", 1);
+    assert!(!is_waiting, "the shard waited for a snapshot");
+}
+
 /// No snapshot arrives. The second restart finds the tail that the first has granted.
 #[test]
 fn grant_and_continue_tail_after_leader_restarts_without_third_voter() {
@@ -402,4 +433,19 @@ fn name_no_arbiter_of_unrelated_link_for_missing_replica() {
         let Ok(Reply::Replicas { replicas, .. }) = reply else { panic!("{reply:?}") };
         assert_eq!(replicas.iter().any(|replica| replica.shard_id == SHARD), is_controller_silent);
     }
+}
+
+#[test]
+fn report_added_node_as_ready_only_once_it_hears_a_peer() {
+    let (mut cluster, [.., third]) = Cluster::start();
+    let added = cluster.add_node(third);
+    cluster
+        .network
+        .hold_packets(move |header| header.kind == Kind::NodeHeartbeat && header.has_endpoint(added));
+    // `add_node` waits for readiness, so the node joins again, now without heartbeats.
+    cluster[added].wipe_disk();
+    cluster.run_for(30 * SECOND);
+    assert!(!cluster.is_ready(added), "a node that hears no peer is ready");
+    cluster.network.remove_all_rules();
+    cluster.wait_until("the node is ready", |cluster| cluster.is_ready(added));
 }

@@ -70,7 +70,8 @@ impl Cluster {
         true
     }
 
-    /// Registers and starts an empty node in the zone of `zone_member`, and waits until it is ready.
+    /// Registers and starts an empty node in the zone of `zone_member`, and waits until it is ready. Unless a node is
+    /// stopped, which may make it a standby, this also waits until it has dropped the peers that readiness needed.
     #[track_caller]
     pub fn add_node(&mut self, zone_member: NodeId) -> NodeId {
         let id = NodeId(self.machines.len() as u16 + 1);
@@ -80,6 +81,22 @@ impl Cluster {
         let settings = NodeSettings { node_id: id, ..self[NODE_IDS[0]].settings.clone() };
         self.machines.push(Machine::new(settings, u64::from(id.0) << 16));
         self.wait_until("the added node is ready", |cluster| cluster.is_ready(id));
+        if self.machines.iter().any(Machine::is_stopped) {
+            return id;
+        }
+        self.wait_until("the added node is no peer", |cluster| {
+            assert!(cluster.is_ready(id), "node {id} is no longer ready");
+            let running = cluster.machines.iter().filter(|machine| !machine.conditions.is_paused);
+            running
+                .filter_map(|machine| {
+                    Some((machine.settings.node_id, machine.get_node()?.liveness.get_view()))
+                })
+                .all(
+                    |(node_id, view)| {
+                        if node_id == id { view.peers.is_empty() } else { view.find_peer(id).is_none() }
+                    },
+                )
+        });
         id
     }
 
