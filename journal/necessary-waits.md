@@ -32,7 +32,7 @@ They hold for the records that nodes keep today.
 - **The zone that failed last** cannot be done without by any protocol that survives the restore of one zone's disks. Zone a fails first. Suppose that a, on its return, serves with b if c has failed since,
   and with c if b has. Now c is only cut off. Zone a returns, and commits w with b. Then b fails, a is restored to its state before the return, and c is reachable again. Zones a and c have the same disks and messages
   as if a had just returned, so they serve without w. At most one of the two orders can therefore be served, and the fault chooses the order. The [sketch](old-disks.md) in which the returning zone arbitrates too
-  serves both, so it has this loss. It would be safe only if no two nodes of a zone were ever restored together.
+  serves both, so it has this loss. It would be safe only if no two nodes of a zone were ever restored together. Such a restore [can already lose writes](zone-rollback-confirms-suspension.md) in other executions, and the sketch would add this one.
 
 ## Waits that `status` did not name
 
