@@ -10,7 +10,7 @@ use serde::Serialize;
 use zonemeta_protocol::{Error, NodeId};
 use zonemeta_server::NodeConfig;
 
-use super::shape::ClusterShape;
+use super::shape::{ClusterShape, MAX_NODE_COUNT, PORTS_PER_NODE};
 
 const CLUSTER_FILE_NAME: &str = "cluster.json";
 const LOG_TAIL_BYTES: u64 = 2000;
@@ -95,17 +95,17 @@ impl ClusterDirectory {
         Ok(shape)
     }
 
+    /// Reads the first configuration that exists, because the directory of a decommissioned node may be erased.
     fn read_stored_shape(&self) -> Result<Option<ClusterShape>> {
-        let path = self.get_node_directory(NodeId(1)).join("node.toml");
-        if !path.exists() {
-            return Ok(None);
-        }
+        let mut paths = (1..=MAX_NODE_COUNT).map(|id| self.get_node_directory(NodeId(id)).join("node.toml"));
+        let Some(path) = paths.find(|path| path.exists()) else { return Ok(None) };
         let config = NodeConfig::load(&path)?;
         let address = config.get_listen_address();
         let address: SocketAddr = address
             .parse()
             .with_context(|| format!("the address in {path:?} is {address:?}; expected IP:port"))?;
-        Ok(Some(ClusterShape { node_count: config.nodes.len().try_into()?, base_port: address.port() }))
+        let base_port = address.port().saturating_sub(PORTS_PER_NODE.saturating_mul(config.id.0 - 1));
+        Ok(Some(ClusterShape { node_count: config.nodes.len().try_into()?, base_port }))
     }
 
     fn prepare_node(&self, initial_config: &NodeConfig) -> Result<LocalNode> {

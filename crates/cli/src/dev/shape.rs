@@ -9,8 +9,8 @@ use zonemeta_server::NodeConfig;
 pub const DEFAULT_PORT: u16 = 7400;
 const ZONES: [&str; 3] = ["a", "b", "c"];
 /// The native protocol, HTTP and two unused ports.
-const PORTS_PER_NODE: u16 = 4;
-const MAX_NODE_COUNT: u16 = 999;
+pub const PORTS_PER_NODE: u16 = 4;
+pub const MAX_NODE_COUNT: u16 = 999;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClusterShape {

@@ -74,6 +74,18 @@ fn reopen_stored_cluster_on_other_ports() {
 }
 
 #[test]
+fn reopen_stored_cluster_without_directory_of_first_node() {
+    let mut cluster = DevCluster::start(6);
+    let list_addresses =
+        |cluster: &DevCluster| Vec::from_iter(cluster.nodes.iter().map(|node| node.address.clone()));
+    let expected = list_addresses(&cluster);
+    cluster.stop_dev(Signal::TERM);
+    std::fs::remove_dir_all(cluster.get_directory().join("node-1")).unwrap();
+    cluster.start_dev(&[]);
+    assert_eq!(list_addresses(&cluster), expected);
+}
+
+#[test]
 fn reject_invalid_arguments_and_busy_port() {
     let directory = tempfile::tempdir().unwrap();
     let run_dev = |node_count: &str, base_port: u16| {
