@@ -357,8 +357,9 @@ fn require_answers(
         return Ok(());
     }
     Err(format!(
-        "nodes {} are running, but did not answer this command; repeat it from a host that reaches them, with a \
-         longer --timeout, or after `admin add-node` if the controller has lost their registration",
+        "nodes {} are running, but did not answer this command; stop any that is decommissioned, or repeat it from a \
+         host that reaches them, with a longer --timeout, or after `admin add-node` if the controller has lost their \
+         registration",
         missing_ids.join(",")
     ))
 }
@@ -469,5 +470,6 @@ mod tests {
         assert!(require_answers([1, 4].map(NodeId), has_answered).is_ok());
         let error = require_answers([1, 2, 3].map(NodeId), has_answered).unwrap_err();
         assert!(error.starts_with("nodes 2,3 are running"), "{error}");
+        assert!(error.contains("stop any that is decommissioned"), "{error}");
     }
 }
