@@ -10,6 +10,8 @@ use crate::response::{ErrorBody, build_json_response, encode_json};
 
 /// The most characters of a request that an error message repeats.
 const MAX_QUOTED_CHARACTERS: usize = 400;
+/// The gRPC metadata that corresponds to `Retry-After`.
+pub(crate) const RETRY_AFTER_KEY: &str = "zonemeta-retry-after-ms";
 
 #[derive(Debug)]
 pub struct Failure {
@@ -42,6 +44,12 @@ impl IntoResponse for Failure {
         }
         response
     }
+}
+
+/// Whether an HTTP or gRPC `response` has the error `retry_later`.
+pub fn is_retry_later(response: &Response) -> bool {
+    let headers = response.headers();
+    headers.contains_key(header::RETRY_AFTER) || headers.contains_key(RETRY_AFTER_KEY)
 }
 
 fn get_status_code(code: ErrorCode) -> StatusCode {

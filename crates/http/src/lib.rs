@@ -32,6 +32,7 @@ pub use crate::budgets::{are_budgets_short, initialize_budgets};
 pub use crate::call::{Call, execute_call};
 pub use crate::connection::Connection;
 use crate::connection::EncodedBody;
+pub use crate::failure::is_retry_later;
 use crate::failure::{Failure, truncate_text};
 pub use crate::grpc::{MetadataService, ResponseFuture, proto};
 pub use crate::origin::reject_foreign_origin;

@@ -23,7 +23,7 @@ macro_rules! call_method {
     }};
 }
 
-async fn connect_channel(cluster: &DevCluster) -> Channel {
+pub async fn connect_channel(cluster: &DevCluster) -> Channel {
     Channel::from_shared(format!("http://{}", cluster.nodes[0].http_address))
         .unwrap()
         .connect()

@@ -3,8 +3,11 @@
 use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
+use zonemeta_http::proto::GetObjectRequest;
+use zonemeta_http::proto::metadata_client::MetadataClient;
 
 use crate::cluster::{DevCluster, get_shared_cluster};
+use crate::grpc::connect_channel;
 use crate::http::get_array;
 use crate::process::*;
 
@@ -142,6 +145,26 @@ fn report_traffic_in_the_placement_status_and_the_metrics() {
         delete_keys();
         count > 0.0
     });
+}
+
+#[tokio::test]
+async fn count_http_and_grpc_answers_of_retry_later() {
+    let mut cluster = DevCluster::start(3);
+    [1, 2].into_iter().for_each(|index| cluster.kill_node(index));
+    let client = cluster.connect_http(0);
+    wait_until(|| match client.send_request("GET", "/health", &[], b"").unwrap().status {
+        503 => Ok(()),
+        status => Err(format!("GET /health returned {status}")),
+    });
+    client.post_bytes("get_object", b"{}").expect_error(400, "invalid_argument");
+    let body = br#"{"bucket": "photos", "key": "k", "timeout_ms": 100}"#;
+    client.post_bytes("get_object", body).expect_error(503, "retry_later");
+    let request =
+        GetObjectRequest { bucket: "photos".into(), key: "k".into(), version: None, timeout_ms: Some(100) };
+    let result = MetadataClient::new(connect_channel(&cluster).await).get_object(request).await;
+    assert_eq!(result.unwrap_err().code(), tonic::Code::Unavailable);
+    let metrics = fetch_metrics(&cluster);
+    assert!(metrics.contains("\nzonemeta_http_rejections_total 2\n"), "{metrics}");
 }
 
 #[test]

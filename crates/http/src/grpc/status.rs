@@ -4,7 +4,7 @@ use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
 use zonemeta_protocol::{Error, ErrorCode};
 
-use crate::failure::truncate_text;
+use crate::failure::{RETRY_AFTER_KEY, truncate_text};
 use crate::{ErrorBody, ErrorDetail};
 
 pub(super) fn build_status(error: Error) -> Status {
@@ -15,7 +15,7 @@ pub(super) fn build_status(error: Error) -> Status {
     let metadata = status.metadata_mut();
     metadata.insert("zonemeta-error-code", MetadataValue::from_static(code.as_str()));
     if let Some(delay_ms) = retry_after_ms {
-        metadata.insert("zonemeta-retry-after-ms", delay_ms.into());
+        metadata.insert(RETRY_AFTER_KEY, delay_ms.into());
     }
     if let Some(request_id) = request_id {
         metadata.insert_bin(

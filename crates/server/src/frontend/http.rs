@@ -2,7 +2,7 @@
 
 use std::net::TcpListener;
 use std::os::fd::{AsRawFd, RawFd};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -11,10 +11,13 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Router, middleware};
+use futures_util::TryFutureExt;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use hyper_util::service::TowerToHyperService;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
 use zonemeta_client::Client;
 use zonemeta_http::{Connection, MetadataService, ResponseFuture};
 use zonemeta_transport::{Stream, accept_stream};
@@ -33,6 +36,16 @@ const MAX_STREAM_COUNT: u32 = 4096;
 /// The kernel counts in ticks of at most this length, so it can overstate a delay by that much.
 const MAX_KERNEL_TICK: Duration = Duration::from_millis(10);
 const METRICS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+/// The HTTP and gRPC requests that all frontend threads have answered with `retry_later`.
+static HTTP_REJECTIONS: LazyLock<Counter> = LazyLock::new(Counter::default);
+
+/// Returns the counter of the whole process, after adding it to `registry`.
+pub(crate) fn register_http_rejections(registry: &mut Registry) -> Counter {
+    let help = "HTTP and gRPC requests that were answered with retry_later";
+    registry.register("http_rejections", help, HTTP_REJECTIONS.clone());
+    HTTP_REJECTIONS.clone()
+}
 
 /// What `/health`, `/health/live` and `/metrics` report.
 pub(crate) trait Monitored: Send + Sync {
@@ -94,7 +107,11 @@ impl Frontend {
                     request.extensions_mut().insert(connection.clone());
                     Box::pin(router.call(request))
                 };
-            response
+            response.inspect_ok(|response| {
+                if zonemeta_http::is_retry_later(response) {
+                    HTTP_REJECTIONS.inc();
+                }
+            })
         });
         let stream = ChunkedStream::new(stream.read_half, stream.write_half);
         let builder = configure_connection(stream.clone());

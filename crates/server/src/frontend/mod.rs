@@ -18,7 +18,7 @@ use zonemeta_client::{Client, ClientConfig};
 use zonemeta_transport::{Role, TlsContext, TransportError};
 
 pub(crate) use self::backlog::RequestWeight;
-pub(crate) use self::http::Monitored;
+pub(crate) use self::http::{Monitored, register_http_rejections};
 pub(crate) use self::node::start_node_frontend;
 use crate::lifecycle::process::{build_runtime, exit_with_error, spawn_thread};
 use crate::monitoring::log_limiter::LogLimiter;

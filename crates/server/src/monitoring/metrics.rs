@@ -14,6 +14,8 @@ use zonemeta_node::{AdmissionLimit, WorkerStatistics};
 use zonemeta_protocol::{LatencyHistogram, MonotonicTime, Rejection, Traffic};
 use zonemeta_transport::read_monotonic_clock;
 
+use crate::frontend::register_http_rejections;
+
 const HANG_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
 
 pub(crate) struct Metrics {
@@ -34,6 +36,7 @@ pub(crate) struct Metrics {
     pub clock_error: Gauge,
     pub log_sync_seconds: Histogram,
     rejections: Family<[(&'static str, &'static str); 1], Counter>,
+    http_rejections: Counter,
     admission_rejections: Family<[(&'static str, &'static str); 1], Counter>,
     elections: Counter,
     transfers: Counter,
@@ -99,6 +102,7 @@ impl Metrics {
         let log_sync_seconds = Histogram::new(exponential_buckets(0.000_125, 2.0, 16));
         registry.register("log_sync_seconds", "Duration of one log write and sync", log_sync_seconds.clone());
         let rejections = register_metric(&mut registry, "rejections", "Native requests that were not served");
+        let http_rejections = register_http_rejections(&mut registry);
         let admission_rejections = register_metric(
             &mut registry,
             "admission_rejections",
@@ -170,6 +174,7 @@ impl Metrics {
             clock_error,
             log_sync_seconds,
             rejections,
+            http_rejections,
             admission_rejections,
             client_connections,
             leaders,
@@ -243,7 +248,9 @@ impl Metrics {
 
     pub fn get_traffic(&self) -> Traffic {
         let count_rejections = |reason| self.rejections.get_or_create(&[("reason", reason)]).get();
-        let rejection_count = count_rejections("overloaded") + count_rejections("insufficient_storage");
+        let rejection_count = count_rejections("overloaded")
+            + count_rejections("insufficient_storage")
+            + self.http_rejections.get();
         Traffic { rejection_count, ..*self.traffic.lock().unwrap() }
     }
 

@@ -15,7 +15,7 @@ use zonemeta_client::{Client, ClientConfig, Options};
 use zonemeta_protocol::{ClusterId, NodeInfo, Operation};
 use zonemeta_transport::Identity;
 
-use crate::frontend::{Frontend, FrontendSettings, Monitored, load};
+use crate::frontend::{Frontend, FrontendSettings, Monitored, load, register_http_rejections};
 use crate::lifecycle::process::{build_runtime, install_handlers};
 use crate::monitoring::log_limiter::LogLimiter;
 use crate::monitoring::metrics::encode_registry;
@@ -176,6 +176,7 @@ impl Monitored for Proxy {
         let mut registry = Registry::with_prefix("zonemeta");
         registry.register("requests", "Native requests received", self.native_requests.clone());
         registry.register("http_requests", "HTTP requests received", self.http_requests.clone());
+        register_http_rejections(&mut registry);
         registry.register(
             "shed_requests",
             "Requests rejected for lack of processor time",
