@@ -1,37 +1,44 @@
 # Prometheus alert rules. They expect the job "zonemeta", with a `zone` label on each target.
-# docs/runbook.md gives the response to each.
+# docs/runbook.md gives the response to each. A range holds two samples at the default scrape interval of one minute.
 
 groups:
   - name: zonemeta
     rules:
       - alert: ZonemetaShardsUnavailable
         # Only the controller notices a shard without a running voter, and only the nodes notice that of the controller.
-        expr: sum(zonemeta_leaderless_replicas) > 0 or sum(zonemeta_unreported_shards) > 0 or avg(zonemeta_controller_silent) > 0.5
+        # A node that is cut off or removed hears no leader, although its shards may have one.
+        expr: >-
+          sum(zonemeta_leaderless_replicas and zonemeta_ready == 1) > 0
+          or sum(zonemeta_unreported_shards) > 0
+          or avg(zonemeta_controller_silent) > 0.5
         for: 15s
         labels: {severity: critical}
         annotations: {summary: "Some shards have no leader. `zonemeta status` lists them."}
       - alert: ZonemetaZoneDown
-        expr: max by (zone) (up{job="zonemeta"}) == 0
+        # A node that is cut off from its peers, or whose disk hangs, still answers scrapes.
+        expr: max by (zone) (zonemeta_ready or up{job="zonemeta"}) == 0
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "No node of zone {{ $labels.zone }} answers. At most one more node at a time may fail."}
+        annotations: {summary: "No node of zone {{ $labels.zone }} is ready. At most one more node at a time may fail."}
       - alert: ZonemetaNodeDown
-        expr: up{job="zonemeta"} == 0 and on (zone) max by (zone) (up{job="zonemeta"}) == 1
+        expr: (zonemeta_ready or up{job="zonemeta"}) == 0 and on (zone) max by (zone) (zonemeta_ready) == 1
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} does not answer."}
+        annotations: {summary: "{{ $labels.instance }} does not answer, or is not ready."}
       - alert: ZonemetaUnderReplicated
         expr: sum(zonemeta_under_replicated_shards) > 0
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} shards have a voter that is down or behind."}
       - alert: ZonemetaOverloaded
-        expr: sum(rate(zonemeta_rejections_total{reason="overloaded"}[1m])) / sum(rate(zonemeta_requests_total[1m])) > 0.001
+        expr: >-
+          sum(rate(zonemeta_rejections_total{reason="overloaded"}[3m])) / sum(rate(zonemeta_requests_total[3m])) > 0.001
+          or sum(rate(zonemeta_http_rejections_total[3m])) / sum(rate(zonemeta_http_requests_total[3m])) > 0.001
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of requests get retry_later."}
       - alert: ZonemetaSlowWrites
-        expr: histogram_quantile(0.99, sum by (le) (rate(zonemeta_write_seconds_bucket[1m]))) > 0.05
+        expr: histogram_quantile(0.99, sum by (le) (rate(zonemeta_write_seconds_bucket[3m]))) > 0.05
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Write p99 is {{ $value | humanizeDuration }}."}
@@ -46,7 +53,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk free."}
       - alert: ZonemetaDiskFull
-        expr: sum(rate(zonemeta_rejections_total{reason="insufficient_storage"}[1m])) > 0
+        expr: sum(rate(zonemeta_rejections_total{reason="insufficient_storage"}[3m])) > 0
         labels: {severity: critical}
         annotations: {summary: "Puts get insufficient_storage."}
       - alert: ZonemetaDamagedBlocks

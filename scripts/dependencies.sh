@@ -72,6 +72,19 @@ install_test_dependencies() {
     install_packages "${packages[@]}"
 }
 
+# For the tests of the alert rules, which are skipped without it. The package is only unpacked, because that of
+# Debian 12 would also start a Prometheus server.
+install_promtool() {
+    local directory=$PWD/target/promtool package
+    export PATH="$PATH:$directory/usr/bin"
+    for package in promtool prometheus; do
+        has_command promtool && return 0
+        mkdir -p "$directory"
+        (cd "$directory" && apt-get download -qq "$package" && dpkg-deb --extract "$package"_*.deb .) 2>/dev/null || true
+    done
+    has_command promtool || echo "warning: cannot download promtool, so the alert rules are not tested" >&2
+}
+
 # For the Go example.
 install_go_dependencies() {
     local packages=()

@@ -1,0 +1,79 @@
+"""Evaluates deploy/alerts.yml with promtool, on samples at the default scrape interval of one minute."""
+
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+RULES_PATH = Path(__file__).parents[2] / "deploy" / "alerts.yml"
+ZONES = {node_id: "abc"[(node_id - 1) % 3] for node_id in range(1, 7)}
+# `A+Bx9` is ten samples that start at A and increase by B.
+ZERO, ONE, INCREASING = "0+0x9", "1+0x9", "0+600x9"
+HEALTHY = {
+    "up": ONE,
+    "zonemeta_ready": ONE,
+    "zonemeta_leaderless_replicas": ZERO,
+    "zonemeta_unreported_shards": ZERO,
+    "zonemeta_controller_silent": ZERO,
+    "zonemeta_requests_total": INCREASING,
+    "zonemeta_http_requests_total": INCREASING,
+    "zonemeta_http_rejections_total": ZERO,
+    'zonemeta_rejections_total,reason="overloaded"': ZERO,
+    'zonemeta_rejections_total,reason="insufficient_storage"': ZERO,
+    'zonemeta_write_seconds_bucket,le="0.032"': INCREASING,
+    'zonemeta_write_seconds_bucket,le="0.128"': INCREASING,
+    'zonemeta_write_seconds_bucket,le="+Inf"': INCREASING,
+}
+STOPPED = {"up": ZERO}
+HUNG = HEALTHY | {"zonemeta_ready": ZERO}
+ISOLATED = HUNG | {"zonemeta_leaderless_replicas": "9+0x9", "zonemeta_controller_silent": ONE}
+
+# Each case has the series of the nodes that are not healthy, and the expected alerts.
+CASES = {
+    "healthy": ({}, []),
+    "stopped_node": ({6: STOPPED}, ["NodeDown"]),
+    "hung_node": ({6: HUNG}, ["NodeDown"]),
+    "isolated_node": ({6: ISOLATED}, ["NodeDown"]),
+    "stopped_zone": ({3: STOPPED, 6: STOPPED}, ["ZoneDown"]),
+    "isolated_zone": ({3: ISOLATED, 6: ISOLATED}, ["ZoneDown"]),
+    "leaderless_shard": ({1: HEALTHY | {"zonemeta_leaderless_replicas": ONE}}, ["ShardsUnavailable"]),
+    "unreported_shard": ({1: HEALTHY | {"zonemeta_unreported_shards": ONE}}, ["ShardsUnavailable"]),
+    "two_stopped_zones": (
+        {1: ISOLATED, 4: ISOLATED} | dict.fromkeys([2, 3, 5, 6], STOPPED),
+        ["ShardsUnavailable", "ZoneDown"],
+    ),
+    "native_overload": ({1: HEALTHY | {'zonemeta_rejections_total,reason="overloaded"': INCREASING}}, ["Overloaded"]),
+    "http_overload": ({1: HEALTHY | {"zonemeta_http_rejections_total": INCREASING}}, ["Overloaded"]),
+    "one_burst": ({1: HEALTHY | {"zonemeta_http_rejections_total": "0+0x2 600+0x6"}}, []),
+    "slow_writes": ({1: HEALTHY | {'zonemeta_write_seconds_bucket,le="0.032"': ZERO}}, ["SlowWrites"]),
+    "full_disk": ({1: HEALTHY | {'zonemeta_rejections_total,reason="insufficient_storage"': INCREASING}}, ["DiskFull"]),
+}
+
+
+def format_series(series: str, node_id: int) -> str:
+    name, *labels = series.split(",")
+    labels += ['job="zonemeta"', f'instance="{node_id}"', f'zone="{ZONES[node_id]}"']
+    return f"{name}{{{','.join(labels)}}}"
+
+
+@pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not installed")
+@pytest.mark.parametrize("name", CASES)
+def test_firing_alerts(name: str, tmp_path: Path) -> None:
+    nodes, expected = CASES[name]
+    input_series = [
+        {"series": format_series(series, node_id), "values": values}
+        for node_id in ZONES
+        for series, values in nodes.get(node_id, HEALTHY).items()
+    ]
+    check = {
+        "expr": 'max by (alertname) (max_over_time(ALERTS{alertstate="firing"}[10m]))',
+        "eval_time": "9m",
+        "exp_samples": [{"labels": f'{{alertname="Zonemeta{alert}"}}', "value": 1} for alert in expected],
+    }
+    test = {"interval": "1m", "input_series": input_series, "promql_expr_test": [check]}
+    path = tmp_path / "test.json"
+    # As in a server, most evaluations fall between two scrapes.
+    path.write_text(json.dumps({"rule_files": [str(RULES_PATH)], "evaluation_interval": "15s", "tests": [test]}))
+    subprocess.run(["promtool", "test", "rules", path], check=True)
