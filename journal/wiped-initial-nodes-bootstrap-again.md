@@ -12,6 +12,15 @@ outside its list, it takes part in no bootstrap until its restart, and logs the 
 **What remains.** If no added node sends a heartbeat to any of them in that time, because all are down, cut off or share no shard with them, the execution is that of a first start.
 `known_issue_start_second_cluster_while_added_node_is_down` shows it. Listing an added node in `[[nodes]]` prevents it.
 
+With the same configuration, empty disks and only each other's messages, the nodes must start a cluster the first time, and must not now. So only another input can separate the two. None of these was built:
+
+| Input | Why not |
+|---|---|
+| A one-time command that starts a cluster | It would close the gap, unless a script repeats it with the installation. Every new cluster would need that step, and no longer forms when its nodes start |
+| A marker beside the configuration | The service cannot write there, and a replaced machine loses it |
+| An expiry time in the configuration | It leaves the gap open until then, and for every existing configuration |
+| Heartbeats from the cluster to initial nodes without replicas | They would cover drained nodes, but none that is decommissioned or cut off |
+
 **Cost.** A new cluster starts half a second later.
 
 **Test.** `start_no_second_cluster_after_all_initial_nodes_are_wiped`.
