@@ -22,6 +22,8 @@ struct SizeWeighter;
 
 /// Covers a typical row, or the key list of a typical block.
 const PREFETCHED_BYTES: usize = 512;
+/// Added to the block index in the key of a large block without the end of its values.
+const TRUNCATED_BLOCK_BIT: usize = 1 << (usize::BITS - 1);
 
 /// The key and the value of a row.
 #[derive(Clone)]
@@ -122,6 +124,15 @@ impl Caches {
 
     pub fn insert_block(&self, table_id: u64, block_index: usize, block: SharedSlice) {
         self.blocks.insert((table_id, block_index), block);
+    }
+
+    pub fn get_truncated_block(&self, table_id: u64, block_index: usize) -> Option<SharedSlice> {
+        self.get_block(table_id, block_index | TRUNCATED_BLOCK_BIT)
+    }
+
+    /// It is small, so [`Caches::remove_blocks`] leaves it to eviction.
+    pub fn insert_truncated_block(&self, table_id: u64, block_index: usize, block: SharedSlice) {
+        self.insert_block(table_id, block_index | TRUNCATED_BLOCK_BIT, block);
     }
 
     /// Frees memory for reuse, which costs less than the fresh pages of a growing cache.

@@ -16,7 +16,7 @@ pub trait Cursor {
     fn get_value(&self) -> Option<&[u8]>;
     /// Returns the sequence of the row's change. It may be `None` below the horizon, and for a scan.
     fn get_sequence(&self) -> Option<u64>;
-    /// Frees a large value while the cursor waits. `get_value` then requires `load_value` after each move.
+    /// Frees a large value while the cursor waits. Then, and in any scan, `get_value` requires `load_value` after each move.
     fn release_value(&mut self) {}
     fn load_value(&mut self) -> StorageResult<()> {
         Ok(())
@@ -121,7 +121,8 @@ impl<'a> MergeCursor<'a> {
         }
     }
 
-    fn load_current_value(&mut self) -> StorageResult<()> {
+    /// Call it after adding the sources of a scan, which can start without their values.
+    pub fn load_current_value(&mut self) -> StorageResult<()> {
         self.order.last().map_or(Ok(()), |&(_, index)| self.sources[index].load_value())
     }
 

@@ -78,7 +78,7 @@ impl<'a> Reader<'a> {
             let cursor = TableCursor::new(&run.table, bounds.end, access);
             result = result.and(merge.add_source(cursor, bounds.start, &deleted_ranges));
         }
-        result.map(|()| merge)
+        result.and_then(|()| merge.load_current_value()).map(|()| merge)
     }
 
     /// Returns the buffers' range deletions that overlap `bounds`.

@@ -131,14 +131,18 @@ impl ScanSender {
         if has_paused || self.pending_scans.is_empty() {
             return Ok(false);
         }
-        let min_pause = match &self.rejection {
-            Some(error) => Duration::from_millis(error.retry_after_ms.unwrap_or(0).max(1).into()),
-            None if context.router.get_time() - self.started_at > MAX_GROUP_LATENCY => Duration::ZERO,
-            None => return Ok(false),
+        let max_pause = MAX_PAUSE.min(options.get_request_timeout() / 2);
+        let excess_latency = (context.router.get_time() - self.started_at).saturating_sub(MAX_GROUP_LATENCY);
+        let (min_pause, max_pause) = match &self.rejection {
+            Some(error) => {
+                (Duration::from_millis(error.retry_after_ms.unwrap_or(0).max(1).into()), max_pause)
+            }
+            None if excess_latency.is_zero() => return Ok(false),
+            // The listing may have slowed the nodes by itself, and a full pause would then only use up its timeout.
+            None => (Duration::ZERO, max_pause.min(2 * excess_latency)),
         };
         let factor = *self.pause_factor.get_or_insert_with(|| context.router.core_context.random.random());
         let pending_ratio = self.pending_scans.len() as f64 / self.scan_count as f64;
-        let max_pause = MAX_PAUSE.min(options.get_request_timeout() / 2);
         context.start_delay(min_pause + max_pause.mul_f64(factor * pending_ratio * pending_ratio));
         self.is_paused = true;
         Ok(true)

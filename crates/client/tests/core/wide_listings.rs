@@ -14,19 +14,22 @@ fn build_empty_scan(sent: &Sent) -> Result<Reply, Rejection> {
     }))
 }
 
+fn start_listing(seed: u64, stripe_count: u16) -> Harness {
+    let mut entry = build_entry(&[], Some(1));
+    let mut harness = Harness::new_cold(build_settings());
+    harness.core = ClientCore::new(build_settings(), seed);
+    harness.submit(build_list(1));
+    harness.answer_next(0, Ok(Reply::Map(build_map().into())));
+    entry.current.as_mut().unwrap().layout.stripe_count = stripe_count;
+    let lookup = harness.take_any_request();
+    harness.answer(&lookup, Ok(Reply::CachedBucket(Some(Box::new(entry)))));
+    harness
+}
+
 /// Runs one listing per client on nodes that together serve `scans_per_step`, and returns the number of pages.
 fn count_finished_listings(client_count: usize, scans_per_step: usize) -> usize {
-    let mut entry = build_entry(&[], Some(1));
-    let mut harnesses = Vec::from_iter((0..client_count as u64).map(|seed| {
-        let mut harness = Harness::new_cold(build_settings());
-        harness.core = ClientCore::new(build_settings(), seed);
-        harness.submit(build_list(1));
-        harness.answer_next(0, Ok(Reply::Map(build_map().into())));
-        entry.current.as_mut().unwrap().layout.stripe_count = STRIPE_COUNT;
-        let lookup = harness.take_any_request();
-        harness.answer(&lookup, Ok(Reply::CachedBucket(Some(Box::new(entry.clone())))));
-        harness
-    }));
+    let mut harnesses =
+        Vec::from_iter((0..client_count as u64).map(|seed| start_listing(seed, STRIPE_COUNT)));
     while harnesses.iter().any(|harness| harness.results.is_empty()) {
         let mut remaining_count = scans_per_step;
         // The connections take turns.
@@ -99,4 +102,25 @@ fn list_group_sizes(round_trip_ms: u64) -> Vec<usize> {
 #[test]
 fn send_scans_in_groups_only_on_a_short_round_trip() {
     assert_eq!([1, 200].map(list_group_sizes), [vec![32, 256, 736], vec![1024]]);
+}
+
+#[test]
+fn finish_lone_listing_whose_groups_are_slow() {
+    for seed in 0..20 {
+        let mut harness = start_listing(seed, 1024);
+        while harness.results.is_empty() {
+            let mut group = std::mem::take(&mut harness.requests);
+            group.retain(|sent| matches!(sent.request.body, RequestBody::Shard(..)));
+            // The nodes spend the time, so the window sees no queue.
+            let service_time_ms = if group.is_empty() { 1 } else { 900 };
+            harness.advance_time(service_time_ms.into());
+            for sent in group {
+                let response =
+                    Response { service_time_ms, ..Response::new(sent.request.id, build_empty_scan(&sent)) };
+                harness.core.handle_response(harness.get_now(), sent.connection, response);
+                harness.drain_effects();
+            }
+        }
+        assert!(harness.results[0].0.is_ok(), "seed={seed}: {:?}", harness.results[0]);
+    }
 }

@@ -84,10 +84,10 @@ impl<'a> TableCursor<'a> {
     fn load_block(&mut self, block_index: usize) -> StorageResult<()> {
         self.block_index = block_index;
         (self.entry, self.row_count) = (Entry::default(), 0);
-        self.read_current_block()
+        self.read_current_block(true)
     }
 
-    fn read_current_block(&mut self) -> StorageResult<()> {
+    fn read_current_block(&mut self, may_truncate: bool) -> StorageResult<()> {
         let (table, block_index) = (self.table, self.block_index);
         self.is_truncated = false;
         let caches = match self.access {
@@ -99,6 +99,10 @@ impl<'a> TableCursor<'a> {
             _ => None,
         };
         self.block = caches.and_then(|caches| caches.get_block(table.get_id(), block_index));
+        if self.block.is_none() && may_truncate {
+            self.block = caches.and_then(|caches| caches.get_truncated_block(table.get_id(), block_index));
+            self.is_truncated = self.block.is_some();
+        }
         if self.block.is_none() {
             table.check_block(block_index)?;
             let extent = table.index.get_extent(block_index);
@@ -117,7 +121,13 @@ impl<'a> TableCursor<'a> {
                 self.sequences =
                     decode_sequences(&stored).map_err(|MalformedError| table.record_damage(block_index))?;
             }
-            caches.inspect(|caches| caches.insert_block(table.get_id(), block_index, block.clone()));
+            if let Some(caches) = caches {
+                // The scans of neighboring ranges need only the keys, which whole blocks would evict from a small cache.
+                match may_truncate.then(|| truncate_block(&block)).flatten() {
+                    Some(truncated) => caches.insert_truncated_block(table.get_id(), block_index, truncated),
+                    None => caches.insert_block(table.get_id(), block_index, block.clone()),
+                }
+            }
             self.block = Some(block);
         }
         Ok(())
@@ -206,6 +216,15 @@ impl<'a> TableCursor<'a> {
     }
 }
 
+/// Returns a large block without the end of its values.
+fn truncate_block(block: &[u8]) -> Option<SharedSlice> {
+    if block.len() <= MAX_RETAINED_BLOCK_BYTES {
+        return None;
+    }
+    let (list, values) = split_block(block).ok()?;
+    join_block(list, &values[..values.len().min(TRUNCATED_VALUE_BYTES)]).ok()
+}
+
 impl Cursor for TableCursor<'_> {
     fn seek(&mut self, key: &[u8]) -> StorageResult<bool> {
         if self.block.is_some() {
@@ -256,19 +275,14 @@ impl Cursor for TableCursor<'_> {
     }
 
     fn release_value(&mut self) {
-        let Some(block) = self.block.as_deref().filter(|block| block.len() > MAX_RETAINED_BLOCK_BYTES) else {
-            return;
-        };
-        let truncated = split_block(block)
-            .and_then(|(list, values)| join_block(list, &values[..values.len().min(TRUNCATED_VALUE_BYTES)]));
-        if let Ok(truncated) = truncated {
+        if let Some(truncated) = self.block.as_deref().and_then(truncate_block) {
             (self.block, self.is_truncated) = (Some(truncated), true);
         }
     }
 
     fn load_value(&mut self) -> StorageResult<()> {
         if self.is_truncated && self.slice_current_value().is_err() {
-            self.read_current_block()?;
+            self.read_current_block(false)?;
             self.slice_current_value()
                 .map_err(|MalformedError| self.table.record_damage(self.block_index))?;
         }
