@@ -1,9 +1,9 @@
 # Immediate retries behind a long queue
 
 Found by the project's own benchmark. In `congestion-immediate.toml`, throughput fell to zero and stayed there after the overload.
-**It now recovers by itself, but the first three or four seconds after the surge's first still have no success.**
+The first two attempts made it recover by itself, and [the third](#the-fix-one-connection) removed the seconds without a success.
 
-## Cause and fix
+## Cause and first attempt
 
 Immediate retries may not wait, so only Nagle's algorithm limits their packets, and the queue is proportional to the connections
 in use. With 4,860 connections it held 36,000 packets, a round trip of 6 s. An operation needs two round trips within 2 s.
@@ -31,9 +31,9 @@ Three runs of `7ecefc1` on four cores of a quiet machine, without a violation. O
 | Under 1% time out | **Missed:** 64 to 66%, from 94% |
 
 The cost falls on clients with immediate retries: if the chosen zone fails meanwhile, they fail over after 5 s.
-Test: `send_immediate_calls_through_one_zone_until_an_answer_is_timely`.
+Test: `send_immediate_calls_through_one_node_until_an_answer_is_timely`.
 
-## What remains
+## What remained
 
 The round trip passes TCP's retransmission timeout within 0.3 s, and the needless copies and their acknowledgements take seconds to
 drain. The queue peaks at 9,000 packets, and settles at 3,100. Clients that always used one zone peaked at 5,100 and had no second
@@ -57,4 +57,25 @@ The last variant nearly meets the requirement, but **was not kept**. An unanswer
 its calls there for 5 s. Only a request to another zone tells the two apart, and that fourth connection is the difference between the last two rows.
 Not tried: telling them apart by a jump in the client's own request rate. Even the last variant timed out 36 to 52% of the operations.
 
-`test_immediate_retries_leave_no_second_without_a_success` is the expected failure.
+## The fix: one connection
+
+The client now sends everything to one node. A node without a replica passes the request to a live voter, which relays it if it does not lead (`IndirectRequest`, from cluster version 6 on). Nodes of one zone exchange no
+heartbeats, so the second hop is needed. No attempt is delayed or dropped, and the workload is unchanged. The queue peaks at 3,000 packets instead of 8,400, and settles at 630.
+
+| Variant | Runs | Seconds without a success | Timed out |
+|---|--:|--:|--:|
+| One zone | 2 | 3 and 4 | 58 and 60% |
+| Always one node | 4 | 0 | 0.1 to 0.9% |
+| One zone once the node's answer reports no queue | 3 | 0 | 8 to 12% |
+| Kept: only if that answer took under 200 ms, or the request left 1 s after the choice | 3 | 0 | 1.7 to 4.2% |
+
+The second variant would meet the header's 1%, but late answers also come from busy processors, which longer relays load further. With too few cores, it timed out 29% of `short-timeouts.toml` against 7% before.
+The third had 6% against 4%, side by side on a busy machine.
+
+The client also returns to one zone if the node is congested, or cannot reach a shard, as in a large cluster or before `admin upgrade`. There the earlier figures still apply. If the node becomes suspect, the client
+chooses one in another zone, because each further node of a failed zone would take another 5 s.
+
+**Still missed.** The header's 1% of timeouts, nearly all in the surge's first three seconds, of which the first serves 63 to 80% of its operations.
+
+**Tests.** `test_immediate_retries_leave_no_second_without_a_success` was the expected failure. Also `write_and_read_through_node_without_replica`, `send_immediate_calls_through_one_zone_if_one_node_does_not_help` and
+`move_immediate_calls_to_another_zone_once_the_entry_node_is_suspect`.

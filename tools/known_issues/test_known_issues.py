@@ -7,7 +7,6 @@ import json
 import os
 import subprocess
 import sys
-from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -55,13 +54,6 @@ def test_script(name):
 def test_congestion_fails_under_one_percent(tmp_path):
     totals = run_workload("congestion", tmp_path)["totals"]
     assert totals["succeeded"] >= 0.99 * totals["offered"]
-
-
-def test_immediate_retries_leave_no_second_without_a_success(tmp_path):
-    success_counts = Counter()
-    for row in run_workload("congestion-immediate", tmp_path)["seconds"]:
-        success_counts[row["second"]] += row["succeeded"]
-    assert min(success_counts.values()) > 0
 
 
 def test_rebuild_from_capped_disks_fails_under_one_per_mille(tmp_path):

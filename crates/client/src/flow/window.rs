@@ -5,11 +5,12 @@
 
 use std::time::Duration;
 
-use zonemeta_protocol::MonotonicTime;
+use zonemeta_protocol::{MAX_CONGESTED_CLIENT_DELAY, MonotonicTime};
 
 use super::delay::{DelayEstimator, Delays, EMPTY_QUEUE_DELAY, MAX_ROUND_TRIP, TARGET_DELAY};
 use super::distance::is_steady;
 use super::silence::SilenceBackoff;
+use crate::keys::PeerIndex;
 
 const INITIAL_SIZE: f64 = 16.0;
 /// The window stays this far ahead of its use. Before a surge shows as delay, it is all that limits the surge.
@@ -21,7 +22,9 @@ const RISE_GAIN: u32 = 3;
 /// How long the window remembers congestion, deficit and earlier use.
 const MEMORY_TIME: Duration = Duration::from_secs(1);
 /// The first answers to a surge that bypasses the window take up to three round trips of over a second.
-const MIN_ENTRY_ZONE_SILENCE: Duration = Duration::from_secs(5);
+const MIN_ENTRY_NODE_SILENCE: Duration = Duration::from_secs(5);
+/// A node reports a long queue only after its heartbeats have passed through it.
+const QUEUE_DETECTION_TIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -31,6 +34,27 @@ enum State {
     Decreased { decreased_at: MonotonicTime, previous_size: f64 },
     /// Requests that do not fit are rejected.
     Congested,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct EntryNode {
+    pub peer: PeerIndex,
+    selected_at: MonotonicTime,
+    /// Whether it has refused to pass on a request for a shard of which it has no replica.
+    has_refused: bool,
+    /// Whether its latest answer has reported no queue in the network. Longer relays would then only cost processor time.
+    is_network_idle: bool,
+}
+
+impl EntryNode {
+    fn new(peer: PeerIndex, selected_at: MonotonicTime) -> EntryNode {
+        EntryNode { peer, selected_at, has_refused: false, is_network_idle: false }
+    }
+
+    /// Otherwise it receives only the requests for its own shards.
+    pub fn serves_all_shards(self) -> bool {
+        !self.has_refused && !self.is_network_idle
+    }
 }
 
 pub(crate) struct Window {
@@ -45,8 +69,8 @@ pub(crate) struct Window {
     updated_at: MonotonicTime,
     released_at: MonotonicTime,
     state: State,
-    /// See [`Window::select_entry_zone`]. A timely answer resets it.
-    entry_zone_index: Option<usize>,
+    /// See [`Window::select_entry_node`]. A timely answer resets it.
+    entry_node: Option<EntryNode>,
 }
 
 impl Window {
@@ -61,7 +85,7 @@ impl Window {
             updated_at: MonotonicTime::default(),
             released_at: MonotonicTime::default(),
             state: State::Open,
-            entry_zone_index: None,
+            entry_node: None,
         }
     }
 
@@ -78,16 +102,45 @@ impl Window {
         (self.is_congested() && self.estimator.mean.round_trip > 2 * TARGET_DELAY)
             || self.silence.get_send_time() > now + TARGET_DELAY
             || self.estimator.shared_delay > TARGET_DELAY
-            || self.entry_zone_index.is_some()
+            || self.entry_node.is_some()
     }
 
-    /// Returns the zone that receives the requests that bypass the window, while all paths may queue. Only Nagle's
+    /// Returns the node that receives the requests that bypass the window, while all paths may queue. Only Nagle's
     /// algorithm limits their packets, so the queue is proportional to the number of connections in use.
-    pub fn select_entry_zone(&mut self, now: MonotonicTime, leader_zone_index: usize) -> Option<usize> {
+    pub fn select_entry_node(
+        &mut self,
+        now: MonotonicTime,
+        leader: PeerIndex,
+        leader_zone_index: usize,
+    ) -> Option<EntryNode> {
         if self.is_delay_excessive(now) || self.silence.may_show_shared_queue(now, leader_zone_index) {
-            self.entry_zone_index.get_or_insert(leader_zone_index);
+            self.entry_node.get_or_insert(EntryNode::new(leader, now));
         }
-        self.entry_zone_index
+        self.entry_node
+    }
+
+    pub fn replace_entry_node(&mut self, now: MonotonicTime, peer: PeerIndex) {
+        self.entry_node = Some(EntryNode::new(peer, now));
+    }
+
+    /// Only a queue in the network makes a node ask for [`MAX_CONGESTED_CLIENT_DELAY`].
+    pub fn record_request_interval(
+        &mut self,
+        peer: PeerIndex,
+        sent_at: MonotonicTime,
+        round_trip: Duration,
+        interval: Duration,
+    ) {
+        if let Some(entry_node) = self.entry_node.as_mut().filter(|entry_node| entry_node.peer == peer) {
+            entry_node.is_network_idle = interval < MAX_CONGESTED_CLIENT_DELAY
+                && (round_trip < 2 * TARGET_DELAY || sent_at > entry_node.selected_at + QUEUE_DETECTION_TIME);
+        }
+    }
+
+    pub fn record_refusal(&mut self, peer: PeerIndex) {
+        if let Some(entry_node) = self.entry_node.as_mut().filter(|entry_node| entry_node.peer == peer) {
+            entry_node.has_refused = true;
+        }
     }
 
     /// Whether a delay that has been steady since the size was `earlier_size` may be the queue that the window aims at.
@@ -113,9 +166,9 @@ impl Window {
     /// See [`SilenceBackoff::get_escalation_time`].
     pub fn get_escalation_time(&self, silent_since: MonotonicTime, is_suspect: bool) -> MonotonicTime {
         let min_silence = 8 * self.estimator.shared_delay;
-        match self.entry_zone_index {
-            // Coalesced packets overtake each other, and suspicion would put the other zones' connections into use.
-            Some(_) => silent_since + min_silence.max(MIN_ENTRY_ZONE_SILENCE),
+        match self.entry_node {
+            // Coalesced packets overtake each other, and suspicion would put the other connections into use.
+            Some(_) => silent_since + min_silence.max(MIN_ENTRY_NODE_SILENCE),
             None => self.silence.get_escalation_time(silent_since, min_silence, is_suspect),
         }
     }
@@ -153,7 +206,7 @@ impl Window {
     /// Call before [`Window::remove_request`].
     pub fn record_answer(&mut self, now: MonotonicTime, sample: Delays) {
         let is_timely = sample.queueing_delay < TARGET_DELAY / 4;
-        self.entry_zone_index.take_if(|_| is_timely);
+        self.entry_node.take_if(|_| is_timely);
         let previous = self.estimator.mean;
         let round_duration = self.estimator.add_sample(now, sample);
         match self.state {

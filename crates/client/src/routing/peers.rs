@@ -265,6 +265,7 @@ impl Peers {
         let distance = self.get_zone(index).distance.get_distance(max_distance);
         // On a busy connection, the request and the response each wait about half of the node's interval.
         let interval = Duration::from_millis(response.request_interval_ms.into());
+        core_context.window.record_request_interval(index, sent_at, round_trip, interval);
         let expected_delay = distance + interval.saturating_sub(answer_gap / 4);
         let queueing_delay = round_trip.saturating_sub(expected_delay + core_context.get_local_delay());
         // A handshake mostly waits for processors, and has its own limit. Only a very slow one shows a queue.

@@ -124,7 +124,10 @@ impl Router {
                 Error::invalid_argument(format!("shard_id is {shard_id}; expected a shard that status lists"))
             }
             // The node knows no more than this client, or does not have its replica yet.
-            _ => return self.handle_redirect(copy, None),
+            _ => {
+                self.core_context.window.record_refusal(copy.peer);
+                return self.handle_redirect(copy, None);
+            }
         };
         // The node's map may only be stale.
         call.options.max_attempts = call.options.max_attempts.min(UNKNOWN_SHARD_ATTEMPT_COUNT);

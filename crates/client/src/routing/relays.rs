@@ -4,7 +4,8 @@
 //! help itself, because a rejection takes as many packets as a reply. A follower puts the requests of all its clients
 //! into the packets that it sends to the leader anyway.
 //!
-//! Each zone has a replica of every shard, so relays also let a client use a third of its connections.
+//! Relays also let a client use one connection. If that node cannot reach a shard, the client uses the others of its
+//! zone, which has a replica of every shard.
 
 use std::time::Duration;
 
@@ -22,8 +23,8 @@ const RELAY_DELAY: Duration = Duration::from_millis(750);
 const RELAYED_CALLS_PER_REPORT: u32 = 4;
 /// A stale report may cause a relay, which costs only latency, but no rejection.
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
-/// After this many redirects, the follower in the entry zone may be cut off.
-const MAX_ENTRY_ZONE_HOP_COUNT: u32 = 3;
+/// After this many redirects, the entry node or its zone may be cut off.
+const MAX_ENTRY_HOP_COUNT: u32 = 3;
 
 impl Router {
     pub(super) fn record_congested_node(&mut self, node_id: NodeId) {
@@ -42,8 +43,8 @@ impl Router {
         }
         let route_key = call.route_key;
         if call.options.retry == RetryPolicy::Immediate
-            && call.hop_count < MAX_ENTRY_ZONE_HOP_COUNT
-            && let Some(member) = self.select_entry_peer(route_key, peer)
+            && call.hop_count < MAX_ENTRY_HOP_COUNT
+            && let Some(member) = self.select_entry_peer(route_key, peer).filter(|&member| member != peer)
         {
             return Some(member);
         }
@@ -59,16 +60,26 @@ impl Router {
         members.max_by_key(|&member| self.peers.get_zone_answer_time(member))
     }
 
-    /// Returns the shard's follower in the window's entry zone, if it is connected.
+    /// Returns the window's entry node, or else the shard's follower in its zone. Either must be connected.
     fn select_entry_peer(&mut self, route_key: RouteKey, leader: PeerIndex) -> Option<PeerIndex> {
         let now = self.get_time();
         let route = self.routes.find_route(route_key).filter(|_| matches!(route_key, RouteKey::Shard(_)))?;
-        let zone_index = self.core_context.window.select_entry_zone(now, self.peers[leader].zone_index)?;
-        route.members.iter().copied().find(|&member| {
-            member != leader
-                && self.peers[member].zone_index == zone_index
-                && self.peers[member].established_at.is_some()
-                && !self.peers.is_suspect(member)
+        let entry_node =
+            self.core_context.window.select_entry_node(now, leader, self.peers[leader].zone_index)?;
+        let entry_peer = entry_node.peer;
+        if self.peers.is_suspect(entry_peer) {
+            // Its zone may have failed, and each further node there would take as long to become suspect.
+            if self.peers[leader].zone_index != self.peers[entry_peer].zone_index {
+                self.core_context.window.replace_entry_node(now, leader);
+            }
+            return None;
+        }
+        let followers = route.members.iter().copied().filter(|&member| member != leader);
+        let is_usable = entry_node.serves_all_shards() && self.peers[entry_peer].congested_until <= now;
+        is_usable.then_some(entry_peer).into_iter().chain(followers).find(|&peer| {
+            self.peers[peer].zone_index == self.peers[entry_peer].zone_index
+                && self.peers[peer].established_at.is_some()
+                && !self.peers.is_suspect(peer)
         })
     }
 

@@ -1,5 +1,6 @@
 //! Trouble must not multiply what one client sends, nor delay its healthy shards.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use crate::harness::*;
@@ -374,30 +375,69 @@ fn admit_every_shard_of_a_periodic_burst_under_congestion() {
     assert!(request_counts.iter().all(|&count| count >= 3), "{request_counts:?}");
 }
 
-#[test]
-fn send_immediate_calls_through_one_zone_until_an_answer_is_timely() {
+fn submit_immediate_reads(harness: &mut Harness, shard_ids: RangeInclusive<u16>, gap_ms: u64) {
+    for shard_id in shard_ids {
+        harness
+            .submit_with_options(build_shard_read(shard_id), build_options(500, 4, RetryPolicy::Immediate));
+        harness.advance_time(gap_ms);
+    }
+}
+
+/// Returns a client whose reads of the shards 1 to 6 are unanswered.
+fn start_surge() -> Harness {
     let mut harness = Harness::new_large();
-    let submit_reads = |harness: &mut Harness, shard_ids, gap_ms| {
-        for shard_id in shard_ids {
-            harness.submit_with_options(
-                build_shard_read(shard_id),
-                build_options(500, 4, RetryPolicy::Immediate),
-            );
-            harness.advance_time(gap_ms);
-        }
-    };
     (1..=9).for_each(|shard_id| harness.submit(build_shard_read(shard_id)));
     harness.answer_live_nodes();
     harness.advance_time(10);
-    submit_reads(&mut harness, 1..=6, 30);
+    submit_immediate_reads(&mut harness, 1..=6, 30);
+    harness
+}
+
+#[test]
+fn send_immediate_calls_through_one_zone_if_one_node_does_not_help() {
+    for (result, congested_node, delay_ms, request_interval_ms, expected_nodes) in [
+        (NOT_FOUND, None, 100, 36, [2; 4]),
+        (NOT_FOUND, None, 250, 26, [2; 4]),
+        (NOT_FOUND, None, 100, 26, [5, 5, 5, 8]),
+        (NOT_FOUND, Some(NodeId(2)), 100, 36, [5, 5, 5, 8]),
+        (Err(Rejection::WrongShard(Vec::new())), None, 100, 36, [5, 5, 5, 8]),
+    ] {
+        let mut harness = start_surge();
+        harness.advance_time(delay_ms);
+        let Sent { connection, request, .. } = harness.requests.pop_back().unwrap();
+        let response = Response { congested_node, request_interval_ms, ..Response::new(request.id, result) };
+        harness.core.handle_response(harness.get_now(), connection, response);
+        harness.drain_effects();
+        harness.requests.clear();
+        for shard_ids in [3..=5, 7..=7] {
+            submit_immediate_reads(&mut harness, shard_ids, 0);
+        }
+        assert!(harness.requests.iter().map(|sent| sent.node).eq(expected_nodes), "{:?}", harness.requests);
+    }
+}
+
+#[test]
+fn move_immediate_calls_to_another_zone_once_the_entry_node_is_suspect() {
+    let mut harness = start_surge();
+    harness.silent_nodes.insert(2);
+    harness.disconnect_node(2);
+    harness.requests.clear();
+    submit_immediate_reads(&mut harness, 7..=9, 0);
+    let nodes = Vec::from_iter(harness.requests.iter().map(|sent| sent.node));
+    assert!(nodes == [nodes[0]; 3] && nodes[0] % 3 != 2, "{nodes:?}");
+}
+
+#[test]
+fn send_immediate_calls_through_one_node_until_an_answer_is_timely() {
+    let mut harness = start_surge();
     harness.advance_time(1500);
     let nodes: Vec<_> = harness.requests.iter().map(|sent| sent.node).collect();
-    assert_eq!(nodes[..6], [1, 2, 5, 5, 5, 8]);
-    assert_eq!(nodes[6..], [[2, 2, 5, 5, 5, 8]; 3].concat());
+    assert_eq!(nodes[..6], [1, 2, 2, 2, 2, 2]);
+    assert_eq!(nodes[6..], [2; 18]);
     assert!(harness.core.should_coalesce_packets());
     for shard_ids in [2..=2, 7..=9] {
         harness.answer_live_nodes();
-        submit_reads(&mut harness, shard_ids, 0);
+        submit_immediate_reads(&mut harness, shard_ids, 0);
     }
     assert!(harness.requests.iter().map(|sent| sent.node).eq(7..=9), "{:?}", harness.requests);
     assert!(!harness.core.should_coalesce_packets());

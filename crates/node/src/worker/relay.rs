@@ -1,6 +1,9 @@
 //! Carries a request from a follower to its leader, for a client that reaches only the follower or has found the
 //! leader congested. On a congested path, the requests of all clients share packets, as do their responses.
 //!
+//! A node without a replica passes the request to a voter, which may relay it once more. A client then needs only one
+//! connection behind a congested network.
+//!
 //! The leader treats the request like any other, so its rejection still means that this copy was not executed. That
 //! needs each copy to arrive at most once, although frames may be duplicated.
 
@@ -10,6 +13,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zonemeta_protocol::{
     MAX_DELAYED_BYTES, MonotonicTime, NodeId, Rejection, Reply, Request, RequestBody, ShardId, ShardRequest,
+    VERSION_6,
 };
 use zonemeta_replication::LeaderHint;
 use zonemeta_storage::StorageResult;
@@ -38,13 +42,31 @@ pub(crate) struct RelayId {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum RelayMessage {
-    Request { request: ShardRequest, size_bytes: u32, timeout_ms: u32 },
+    Request {
+        request: ShardRequest,
+        size_bytes: u32,
+        timeout_ms: u32,
+    },
     Response(Result<Reply, Rejection>),
+    /// From a node without a replica, for any voter. From version 6 on.
+    IndirectRequest {
+        request: ShardRequest,
+        size_bytes: u32,
+        timeout_ms: u32,
+    },
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct RelayTarget {
+    node_id: NodeId,
+    nonce: u64,
+    /// Otherwise it is any voter.
+    is_leader: bool,
 }
 
 struct SentRequest {
     id: RelayId,
-    leader: NodeId,
+    target: RelayTarget,
     caller: Caller,
     deadline: MonotonicTime,
 }
@@ -109,39 +131,59 @@ impl Worker {
         Some(self.context.view.find_peer(node_id)?.incarnation?.nonce)
     }
 
-    /// Returns the node and the nonce of the shard's leader, if this worker has a replica that follows one.
-    pub(super) fn find_relay_target(&self, shard_id: ShardId) -> Option<(NodeId, u64)> {
-        match self.shards.get(&shard_id)?.replica.get_leader_hint(&self.context) {
-            LeaderHint::Known(leader) => Some((leader, self.find_peer_nonce(leader)?)),
-            LeaderHint::Pending | LeaderHint::Unknown => None,
+    /// Returns the shard's leader if this worker has a replica that follows one, or a live voter if the node has no replica.
+    pub(super) fn find_relay_target(&self, arrival: &Arrival) -> Option<RelayTarget> {
+        let shard_id = arrival.flow.shard_id;
+        let build_target = |node_id, is_leader| {
+            Some(RelayTarget { node_id, nonce: self.find_peer_nonce(node_id)?, is_leader })
+        };
+        if let Some(shard) = self.shards.get(&shard_id) {
+            let LeaderHint::Known(leader) = shard.replica.get_leader_hint(&self.context) else { return None };
+            return build_target(leader, true);
         }
+        // Nodes with stale maps could pass a relayed request around.
+        if arrival.connection == ConnectionId::RELAY
+            || self.context.cluster_version < VERSION_6
+            || self.find_other_owner(shard_id).is_some()
+        {
+            return None;
+        }
+        let map = &self.context.map;
+        let descriptor = &map.shards[map.find_shard_index(arrival.request.get_position()?)];
+        if descriptor.id != shard_id || descriptor.nodes.contains(&self.context.node_id) {
+            return None;
+        }
+        let is_live = |&node_id: &NodeId| self.context.view.find_live_peer(node_id).is_some();
+        build_target(descriptor.nodes.iter().copied().find(is_live)?, false)
     }
 
-    pub(super) fn relay_request(&mut self, (leader, leader_nonce): (NodeId, u64), arrival: Arrival) {
+    pub(super) fn relay_request(&mut self, target: RelayTarget, arrival: Arrival) {
         let now = self.context.now.monotonic;
         let Some(caller) = self.effect_buffer.admit_request(now, || 0.0, &arrival) else { return };
         self.relay.last_sequence += 1;
         let id = RelayId {
             shard_id: arrival.flow.shard_id,
             follower_nonce: self.node.incarnation.nonce,
-            leader_nonce,
+            leader_nonce: target.nonce,
             sequence: self.relay.last_sequence,
         };
         let deadline = arrival.received_at + arrival.timeout.min(MAX_RELAY_TIME);
-        self.relay.sent.insert(id.sequence, SentRequest { id, leader, caller, deadline });
-        let message = RelayMessage::Request {
-            request: arrival.request,
-            size_bytes: arrival.size_bytes as u32,
-            timeout_ms: (deadline - now).as_millis() as u32,
+        self.relay.sent.insert(id.sequence, SentRequest { id, target, caller, deadline });
+        let (request, size_bytes) = (arrival.request, arrival.size_bytes as u32);
+        let timeout_ms = (deadline - now).as_millis() as u32;
+        let message = match target.is_leader {
+            true => RelayMessage::Request { request, size_bytes, timeout_ms },
+            false => RelayMessage::IndirectRequest { request, size_bytes, timeout_ms },
         };
-        self.queue_relay_message(leader, id, message);
+        self.queue_relay_message(target.node_id, id, message);
     }
 
     fn queue_relay_message(&mut self, to: NodeId, id: RelayId, message: RelayMessage) {
         let batch = self.relay.batches.entry(to).or_default();
         batch.size_bytes += MESSAGE_OVERHEAD_BYTES
             + match &message {
-                RelayMessage::Request { size_bytes, .. } => *size_bytes as usize,
+                RelayMessage::Request { size_bytes, .. }
+                | RelayMessage::IndirectRequest { size_bytes, .. } => *size_bytes as usize,
                 RelayMessage::Response(result) => result.as_ref().map_or(0, Reply::estimate_read_bytes),
             };
         batch.messages.push((id, message));
@@ -156,11 +198,18 @@ impl Worker {
         id: RelayId,
         message: RelayMessage,
     ) -> StorageResult<()> {
+        let is_indirect = matches!(message, RelayMessage::IndirectRequest { .. });
         match message {
-            RelayMessage::Request { request, size_bytes, timeout_ms } if self.accept_relay_id(from, id) => {
+            RelayMessage::Request { request, size_bytes, timeout_ms }
+            | RelayMessage::IndirectRequest { request, size_bytes, timeout_ms }
+                if self.accept_relay_id(from, id) =>
+            {
                 self.relay.last_sequence += 1;
                 self.relay.received.insert(self.relay.last_sequence, (from, id));
-                let body = RequestBody::Shard(id.shard_id, request);
+                let body = match is_indirect {
+                    true => RequestBody::Relay(id.shard_id, request.into()),
+                    false => RequestBody::Shard(id.shard_id, request),
+                };
                 let request = Request { id: self.relay.last_sequence, timeout_ms, body };
                 self.handle_request(
                     ConnectionId::RELAY,
@@ -169,7 +218,7 @@ impl Worker {
                     self.context.now.monotonic,
                 )?;
             }
-            RelayMessage::Request { .. } => {}
+            RelayMessage::Request { .. } | RelayMessage::IndirectRequest { .. } => {}
             RelayMessage::Response(result) => {
                 for (_, sent) in
                     self.relay.sent.extract_if(id.sequence..=id.sequence, |_, sent| sent.id == id)
@@ -179,7 +228,8 @@ impl Worker {
                     if let Some(Effect::Respond { response, .. }) =
                         self.effect_buffer.effects.get_mut(effect_index)
                     {
-                        response.leader_hints = Box::new([(id.shard_id, Some(from))]);
+                        response.leader_hints =
+                            Box::new([(id.shard_id, sent.target.is_leader.then_some(from))]);
                     }
                 }
             }
@@ -246,7 +296,7 @@ impl Worker {
             incarnation.is_none_or(|incarnation| incarnation.nonce == nonce)
         });
         let is_expired = |_: &u64, sent: &mut SentRequest| {
-            sent.deadline <= now || view.find_live_peer(sent.leader).is_none()
+            sent.deadline <= now || view.find_live_peer(sent.target.node_id).is_none()
         };
         for (_, sent) in self.relay.sent.extract_if(.., is_expired) {
             let rejection = if sent.caller.is_mutation {

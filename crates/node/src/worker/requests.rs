@@ -71,8 +71,8 @@ impl Worker {
                     received_at,
                     timeout: Duration::from_millis(request.timeout_ms.into()),
                 };
-                if may_relay && let Some(leader) = self.find_relay_target(shard_id) {
-                    self.relay_request(leader, arrival);
+                if may_relay && let Some(target) = self.find_relay_target(&arrival) {
+                    self.relay_request(target, arrival);
                     return Ok(());
                 }
                 // A redirect is as cheap as a rejection, and tells the client more.

@@ -4,6 +4,7 @@ use zonemeta_protocol::{Rejection, Reply, RequestBody, ShardRequest, WriteOutcom
 use zonemeta_storage::memory::EngineFaults;
 
 use crate::harness::*;
+use crate::moves::move_to_new_node;
 
 fn build_relayed_put(cluster: &mut Cluster, value: u64) -> RequestBody {
     RequestBody::Relay(SHARD, ShardRequest::Write(cluster.build_put(SHARD, "key", value)).into())
@@ -20,6 +21,41 @@ fn write_and_read_through_every_voter() {
         let get = cluster.build_get(SHARD, "key");
         let expected = cluster.call_leader(SHARD, get.clone());
         assert_eq!(cluster.call_worker(node_id, RequestBody::Relay(SHARD, get.into())), expected);
+    }
+}
+
+#[test]
+fn write_and_read_through_node_without_replica() {
+    // The node shares no shard with the one that replaces it, so a replaced leader's requests take two hops.
+    for replaced_index in [0, 2] {
+        let (mut cluster, nodes) = Cluster::start_with(0, |settings| settings.worker_count = 2);
+        let entry_node = nodes[replaced_index];
+        move_to_new_node(&mut cluster, SHARD, entry_node);
+        cluster.publish_descriptor(SHARD);
+        cluster.wait_until("the replica is removed", |cluster| {
+            cluster.find_replica(entry_node, SHARD).is_none()
+        });
+        cluster.run_for(3 * SECOND);
+        let duplicates = cluster.network.copy_packets(|header| header.kind == Kind::Relay);
+        let (start, put) = (cluster.time, build_relayed_put(&mut cluster, 1));
+        let result = cluster.call_worker(entry_node, put);
+        assert!(matches!(result, Ok(Reply::Outcome(WriteOutcome::Committed { .. }))), "got {result:?}");
+        let count_frames =
+            |cluster: &Cluster, start| cluster.list_packets(start, |header| header.kind == Kind::Relay).len();
+        assert_eq!(count_frames(&cluster, start), if replaced_index == 0 { 4 } else { 2 });
+        cluster.run_for(SECOND);
+        let start = cluster.time;
+        cluster.network.release_packets(duplicates);
+        cluster.run_for(SECOND);
+        assert_eq!(count_frames(&cluster, start), 0);
+
+        let get = cluster.build_get(SHARD, "key");
+        let expected = cluster.call_leader(SHARD, get.clone());
+        assert_eq!(cluster.call_worker(entry_node, RequestBody::Relay(SHARD, get.into())), expected);
+        cluster.network.hold_packets(move |header| header.kind == Kind::Relay && header.to == entry_node);
+        let put = build_relayed_put(&mut cluster, 2);
+        assert_eq!(cluster.call_worker(entry_node, put), Err(Rejection::Indeterminate));
+        assert_eq!(cluster.get_value(SHARD, "key"), Some(2));
     }
 }
 
