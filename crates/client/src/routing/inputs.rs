@@ -291,7 +291,13 @@ impl Router {
             && now - copy.sent_at >= LEADER_CONFIRMATION_TIME / 2
             && self.peers[peer].answered_sent_at > copy.sent_at
         {
-            self.rotate_peer(key, peer);
+            // A relaying member takes precedence over the route's choice, and stays until it is replaced.
+            match route.filter(|_| call.relaying_peer == Some(peer)) {
+                Some(route) => {
+                    self.calls[key].relaying_peer = Some(route.select_next_peer(&self.peers, peer))
+                }
+                None => self.rotate_peer(key, peer),
+            }
         }
         self.fail_attempt(key, build_retry_later(message, None), silent_peer.is_some(), Duration::ZERO);
     }

@@ -221,3 +221,23 @@ fn refresh_map_when_each_single_attempt_ends_within_two_hops() {
     assert!(is_map_refreshed_by_single_attempts(0));
     assert!(is_map_refreshed_by_single_attempts(450), "the client keeps its stale map");
 }
+
+/// The follower answers pings, but the worker of the shard is stuck.
+#[test]
+fn leave_relaying_follower_that_answers_only_later_requests() {
+    let mut harness = Harness::new();
+    harness.congested_node = Some(NodeId(1));
+    run_operation(&mut harness, build_slot_read(0), &build_map(), |_, _| Some(Ok(Reply::Record(None))))
+        .unwrap();
+    harness.congested_node = None;
+    harness.submit_with_options(build_put(None), Options::with_timeout(Duration::from_secs(10)));
+    let relayed = harness.take_any_request();
+    assert!(relayed.is_relayed, "{relayed:?}");
+    let has_left_follower = (0..40).any(|_| {
+        harness.advance_time(100);
+        let node_id = NodeId(relayed.node);
+        harness.submit(Operation::CallNode { node_id, body: Box::new(RequestBody::Ping) });
+        harness.requests.drain(..).any(|sent| sent.node != relayed.node)
+    });
+    assert!(has_left_follower, "the put waits only for node {}", relayed.node);
+}
