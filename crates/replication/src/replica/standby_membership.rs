@@ -19,6 +19,8 @@ const MAX_CANDIDATE_COUNT: usize = 8;
 const CANDIDATE_INTERVAL: Duration = Duration::from_secs(1);
 /// A standby is replaced after this fraction of `standby_delay`, because its shard is unprotected meanwhile.
 const REPLACEMENT_DELAY_DIVISOR: u32 = 3;
+/// The time in which a leader notices that it loses packets.
+const MIN_REPLACEMENT_DELAY: Duration = Duration::from_secs(1);
 /// A voter that the leader's process has never heard may have been down for any time. It gets only this fraction of
 /// `standby_delay`, which covers a first contact.
 const UNHEARD_DELAY_DIVISOR: u32 = 8;
@@ -188,7 +190,9 @@ impl Replica {
     }
 
     fn is_standby_lost(&self, context: &ReplicaContext, standby: &Member) -> bool {
-        self.measure_downtime(context, standby) >= context.settings.standby_delay / REPLACEMENT_DELAY_DIVISOR
+        let delay = (context.settings.standby_delay / REPLACEMENT_DELAY_DIVISOR).max(MIN_REPLACEMENT_DELAY);
+        // A lossy leader takes healthy standbys for down, and only they let the other voter commit without it.
+        self.measure_downtime(context, standby) >= delay && !context.view.is_lossy
             || Self::find_replacement_disk(context, standby).is_some()
             || self.is_voter_node(standby.id.get_node_id())
     }
