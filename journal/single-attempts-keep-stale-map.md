@@ -8,8 +8,11 @@ The shards that it led kept serving, but their replicas on a failed node were no
 **Cause.** A client refreshed its map when a member named no leader, if all other members were suspect or, from a call's third hop, any was (`routing/redirects.rs`).
 A load report has one attempt of 1 s. Each hop took about 450 ms, so no call got the answer to its third, and the next report began anew.
 
-**Fix.** The route counts the answers without a leader since its latest success. The third has the effect of a call's third hop.
+**Fix.** The route records its first answer without a leader since its latest success. From 1 s later, each such answer refreshes the map, whoever is suspect.
 
-**Cost.** Concurrent calls to a shard without a leader refresh the map, and ping its suspect member, one or two hops earlier. Both are rate-limited as before.
+**Wrong guesses.** The first fix counted those answers, and still required a suspect member. In another simulated run, all three former voters were cut off from their peers but answered the
+client, which kept its map for 10 s. A refresh from the third answer added requests to an ordinary election, which two tests of the client's traffic forbid.
 
-**Test.** `refresh_map_when_each_single_attempt_ends_within_two_hops`. The seed was not rerun, because its code was never committed.
+**Cost.** A client refreshes its map while a shard that it uses has no leader, at intervals that double from 0.1 to 1.6 s in a small cluster.
+
+**Tests.** `refresh_map_when_each_single_attempt_ends_within_two_hops` and `refresh_map_when_every_member_answers_without_leader`.

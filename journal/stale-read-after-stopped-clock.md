@@ -60,7 +60,8 @@ Near capacity the cost is higher. These are three alternating runs each of `zone
 | | `d17ab71` | 45 and 78 ms; over 1% failed in the third | From 41 ms | 96.3 to 99.98% |
 
 The processor time per operation is the same, 17 µs at 40,000. The last two rows were meant to tell this fix's share from that of the later ones, but the host's noise
-hides the difference. The later commit transferred 14 to 17 leaders per run against 3 to 7, which was not investigated.
+hides the difference. The later commit transferred 14 to 17 leaders per run against 3 to 7, which was not measured further. The rules for shedding leaders
+are the same in both commits, and transfer a sixteenth for each 0.5 s of overload at one survivor, so the count probably follows from the higher latencies.
 
 ## Why congestion costs more
 

@@ -18,7 +18,7 @@ its responses at once, which resets the count. Withholding support is always saf
 | After | 30 | 4.7 s | 10.1 s | 1 |
 
 **Still open.** In the slow runs, one peer's connection had no queue, so the node was not lossy on most links. Counting a single link would blame both of its ends. The
-client could instead relay through the follower whose link works, as soon as its own answers are late. That was not tried.
+client could instead relay through the follower whose link works, as soon as its own answers are late. [A later fix](relay-over-starved-link.md) does that.
 
 **Tests.** `move_leaders_from_node_behind_standing_queue` fails without the fix. `move_no_leader_while_every_node_is_behind_standing_queue` and
 `count_late_responses_of_standing_queue_but_not_of_pause_or_distance` check the other side.

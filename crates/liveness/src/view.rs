@@ -41,6 +41,8 @@ pub struct PeerView {
     pub queueing_delay: Duration,
     /// The queueing delay of the latest heartbeat. It shows the end of a stall while `queueing_delay` still decays.
     pub latest_delay: Duration,
+    /// Whether a worker's probes have recently been late, which heartbeats do not show.
+    pub has_late_frames: bool,
     /// The epoch under which this node supports the peer. Only a later view ends it: a worker never judges
     /// its expiry by the clock, because the liveness thread may have extended it meanwhile.
     pub granted_epoch: Option<u64>,

@@ -1,4 +1,4 @@
-"""A node whose rate limit is just below its traffic keeps its leaders for too long, in about one run of 30.
+"""A node whose rate limit is just below its traffic keeps its leaders for too long, in about one run of 60.
 
 --control leaves the rate limit out.
 """

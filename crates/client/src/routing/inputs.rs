@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use slotmap::KeyData;
-use zonemeta_protocol::{Error, ErrorCode, Rejection, Reply, Response};
+use zonemeta_protocol::{Error, ErrorCode, MonotonicTime, Rejection, Reply, Response};
 
 use super::admission::LONG_TIMEOUT;
 use super::call::{Failure, Owner, Phase};
@@ -30,7 +30,11 @@ impl Router {
         let copy_key = CopyKey::from(KeyData::from_ffi(response.id));
         let copy = self.copies.find_copy(copy_key).filter(|copy| copy.peer == peer);
         let timed_request = self.peers[peer].timed_request.take_if(|(id, _)| *id == response.id);
-        if let Some(sent_at) = copy.map(|copy| copy.sent_at).or(timed_request.map(|(_, sent_at)| sent_at)) {
+        let sent_at = copy.map(|copy| copy.sent_at).or(timed_request.map(|(_, sent_at)| sent_at));
+        let keeps_suspicion =
+            sent_at.is_some_and(|sent_at| self.is_answer_outdated(peer, sent_at, &response));
+        self.peers[peer].responded_at = self.get_time();
+        if let Some(sent_at) = sent_at {
             self.peers.measure_delays(&mut self.core_context, peer, sent_at, &response);
         } else if response.id != PING_REQUEST_ID && self.is_far_behind(peer) {
             // Answers to abandoned requests would otherwise keep the peer from becoming suspect.
@@ -40,9 +44,14 @@ impl Router {
             self.remove_copy(copy_key, matches!(response.result, Err(Rejection::Indeterminate)));
         }
         let has_recovered = self.peers.is_suspect(peer) || self.peers[peer].established_at.is_none();
-        self.peers.record_answer(&mut self.core_context, peer);
-        if has_recovered {
-            self.finish_search(RouteKey::AnyNode);
+        if keeps_suspicion {
+            self.peers[peer].ping_sent_at.take_if(|_| response.id == PING_REQUEST_ID);
+            self.peers.probe_endpoint(&mut self.core_context, peer);
+        } else {
+            self.peers.record_answer(&mut self.core_context, peer);
+            if has_recovered {
+                self.finish_search(RouteKey::AnyNode);
+            }
         }
         // A follower names the leader whose reply it passes on.
         let is_from_leader = response.leader_hints.is_empty();
@@ -68,6 +77,17 @@ impl Router {
             (None, _) => {}
         }
         self.resume_peer_waiters(peer);
+    }
+
+    /// Whether a suspect node's answer has waited in a queue that other nodes' have not. A new ping shows if that is gone.
+    /// Unlike an outage, a queue delivers earlier answers meanwhile.
+    fn is_answer_outdated(&self, peer: PeerIndex, sent_at: MonotonicTime, response: &Response) -> bool {
+        let due_at = sent_at + Duration::from_millis(response.service_time_ms.into()) + MAX_ANSWER_LAG;
+        self.peers[peer].suspect_since.is_some()
+            && self.peers[peer].established_at.is_some()
+            && self.peers[peer].responded_at > sent_at + MAX_ANSWER_LAG / 2
+            && !self.is_proxied()
+            && self.core_context.window.silence.is_overtaken(due_at)
     }
 
     fn is_far_behind(&self, peer: PeerIndex) -> bool {
@@ -185,7 +205,7 @@ impl Router {
         // A proxy that the client has left still answers earlier calls.
         let selects_peer = is_from_leader && !self.is_proxied();
         if let Some(route) = self.routes.find_route(route_key).filter(|_| selects_peer) {
-            (route.leader, route.leaderless_answer_count) = (copy.peer, 0);
+            (route.leader, route.leaderless_since) = (copy.peer, None);
             route.last_success = Some((self.core_context.now.monotonic, copy.peer));
         }
         let call = &self.calls[copy.call];

@@ -47,6 +47,8 @@ pub(super) struct Peer {
     pub ping_sent_at: Option<MonotonicTime>,
     /// The ID and send time of a ping or an abandoned copy. Without them, the longest delays would not be measured.
     pub timed_request: Option<(u64, MonotonicTime)>,
+    /// When the latest response arrived, however late.
+    pub responded_at: MonotonicTime,
     pub last_sent_at: MonotonicTime,
     /// The latest send time among the answered requests.
     pub answered_sent_at: MonotonicTime,

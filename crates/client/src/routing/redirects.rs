@@ -17,6 +17,8 @@ const UNKNOWN_SHARD_ATTEMPT_COUNT: u32 = 8;
 const CONFIRMATION_PERIOD: Duration = Duration::from_secs(2);
 /// After this many hops, a call has asked each follower.
 const FOLLOWER_COUNT: u32 = 2;
+/// A shard whose members name no leader for longer may have moved to other nodes.
+const ELECTION_TIME: Duration = Duration::from_secs(1);
 
 impl Router {
     /// Records that `sender` names `leader`, or with `None` that it does not lead. Returns the leader's peer.
@@ -48,8 +50,9 @@ impl Router {
         if !self.is_awaited(copy) {
             return;
         }
+        let now = self.get_time();
         if let Some(route) = self.routes.find_route(route_key).filter(|_| leader.is_none()) {
-            route.leaderless_answer_count = route.leaderless_answer_count.saturating_add(1);
+            route.leaderless_since.get_or_insert(now);
         }
         let Some(route) = self.routes.find_effective_route(route_key) else {
             return self.start_hop(key, None);
@@ -69,13 +72,13 @@ impl Router {
         // A replica that is cut off names no leader, and the others may have been replaced.
         let is_stale = match leader {
             Some(_) => leader_peer.is_none_or(|peer| !route.members.contains(&peer)),
+            // Former voters that reach no peer may all still answer this client.
+            None if route.leaderless_since.is_some_and(|since| now - since >= ELECTION_TIME) => true,
             // With standbys, both followers can be cut off from a leader that this client suspects.
             None => {
                 let mut others = route.members.iter().filter(|&&member| member != copy.peer);
                 let is_suspect = |&member| self.peers.is_suspect(member);
-                match self.calls[key].hop_count < FOLLOWER_COUNT
-                    && route.leaderless_answer_count <= FOLLOWER_COUNT
-                {
+                match self.calls[key].hop_count < FOLLOWER_COUNT {
                     true => others.all(is_suspect),
                     false => others.any(is_suspect),
                 }

@@ -24,8 +24,8 @@ pub(super) struct Route {
     pub leader: PeerIndex,
     /// When a request last succeeded, and at which peer.
     pub last_success: Option<(MonotonicTime, PeerIndex)>,
-    /// The answers without a leader since the latest success. A short call gets only a few of them.
-    pub leaderless_answer_count: u32,
+    /// The first answer without a leader since the latest success. It outlasts short calls.
+    pub leaderless_since: Option<MonotonicTime>,
     /// The start of the shard.
     pub start: Position,
 }
@@ -33,7 +33,7 @@ pub(super) struct Route {
 impl Route {
     fn new(members: Vec<PeerIndex>) -> Option<Route> {
         let (leader, start) = (*members.first()?, Position::default());
-        Some(Route { leader, members, last_success: None, leaderless_answer_count: 0, start })
+        Some(Route { leader, members, last_success: None, leaderless_since: None, start })
     }
 
     fn presume_leader(&mut self, leader: Option<PeerIndex>) {

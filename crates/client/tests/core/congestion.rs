@@ -64,3 +64,27 @@ fn leave_node_that_answers_only_abandoned_requests() {
     }
     assert!(put_nodes.contains(&2), "{put_nodes:?}");
 }
+
+/// A queue of several seconds delivers an answer now and then, and new calls would join it.
+#[test]
+fn suspect_node_until_one_of_its_answers_is_timely() {
+    for is_ping_answered in [false, true] {
+        let mut harness = Harness::new();
+        harness.silent_nodes.insert(1);
+        let late = [(); 2].map(|()| {
+            harness.submit(build_get());
+            harness.take_request(1)
+        });
+        for (index, sent) in late.iter().enumerate() {
+            for _ in 0..20 {
+                harness.advance_time(100);
+                harness.submit(Operation::CallNode { node_id: NodeId(3), body: Box::new(RequestBody::Ping) });
+            }
+            harness.requests.clear();
+            harness.silent_nodes.retain(|_| index == 0 || !is_ping_answered);
+            harness.answer(sent, Ok(Reply::Record(None)));
+        }
+        harness.submit(build_get());
+        assert_eq!(harness.take_any_request().node == 1, is_ping_answered);
+    }
+}

@@ -241,3 +241,14 @@ fn leave_relaying_follower_that_answers_only_later_requests() {
     });
     assert!(has_left_follower, "the put waits only for node {}", relayed.node);
 }
+
+/// The three former voters are cut off from their peers, but answer the client, so none is suspect.
+#[test]
+fn refresh_map_when_every_member_answers_without_leader() {
+    let mut map = ClusterMap { version: 2, nodes: build_large_map(6).nodes, ..build_map() };
+    (map.shards[0].nodes, map.shards[0].generation) = ([4, 5, 6].map(NodeId).into(), 2);
+    let answer_read = |node, _| {
+        Some(if node == 4 { Ok(Reply::Record(None)) } else { Err(Rejection::NotLeader { leader: None }) })
+    };
+    run_operation(&mut Harness::new(), build_slot_read(0), &map, answer_read).unwrap();
+}

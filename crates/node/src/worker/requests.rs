@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zonemeta_controller::collect_page;
-use zonemeta_protocol::{Flow, MonotonicTime, Reply, Request, RequestBody};
+use zonemeta_protocol::{Flow, MonotonicTime, Rejection, Reply, Request, RequestBody};
 use zonemeta_storage::StorageResult;
 
 use super::Worker;
@@ -54,6 +54,20 @@ impl Worker {
             return Ok(());
         }
         let (body, may_relay) = match request.body {
+            // The client then asks the other follower.
+            RequestBody::Relay(shard_id, _)
+                if self
+                    .shards
+                    .get(&shard_id)
+                    .is_some_and(|shard| shard.replica.is_only_leader_link_late(&self.context)) =>
+            {
+                self.effect_buffer.send_response(
+                    connection,
+                    request.id,
+                    Err(Rejection::NotLeader { leader: None }),
+                );
+                return Ok(());
+            }
             RequestBody::Relay(shard_id, shard_request) => {
                 (RequestBody::Shard(shard_id, *shard_request), true)
             }
@@ -82,7 +96,7 @@ impl Worker {
                 let decision = self.requests.push_request(self.context.now.monotonic, arrival);
                 return decision.map_or(Ok(()), |decision| self.handle_decision(decision));
             }
-            RequestBody::Execute(_) => Err(zonemeta_protocol::Rejection::InvalidArgument(
+            RequestBody::Execute(_) => Err(Rejection::InvalidArgument(
                 "the endpoint is a node; expected only proxies or only nodes".into(),
             )),
             RequestBody::RecoverReplica(order) => self.recover_replica(&order)?,

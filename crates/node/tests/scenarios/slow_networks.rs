@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use zonemeta_protocol::{NodeId, Rejection, ShardRequest};
+use zonemeta_protocol::{NodeId, Rejection, Reply, RequestBody, ShardRequest};
 
 use crate::harness::*;
+use crate::standbys::{Outage, start_with_standbys};
 
 const ROUND_TRIP: Duration = Duration::from_millis(600);
 /// Frames on a delayed path wait for an interval in each direction. A second round trip would exceed this.
@@ -255,4 +256,51 @@ fn move_no_leader_while_every_node_is_behind_standing_queue() {
     cluster.network.remove_all_rules();
     cluster.run_for(5 * SECOND);
     assert_eq!(cluster.list_served_terms(), terms);
+}
+
+/// Without its standbys, the shard would need the lossy voter for every commit.
+#[test]
+fn keep_standby_that_only_a_lossy_leader_does_not_hear() {
+    for (standby_delay, loss_duration) in [(600 * MILLISECOND, Duration::ZERO), (3 * SECOND, 5 * SECOND)] {
+        let Outage { mut cluster, leader, follower, standbys, .. } =
+            start_with_standbys(|settings| settings.replication.standby_delay = standby_delay);
+        cluster.network.hold_packets(|header| header.kind == Kind::PreVote);
+        if !loss_duration.is_zero() {
+            lose_heartbeats(&mut cluster, 0.3, move |header| header.has_endpoint(leader));
+            cluster.run_for(loss_duration);
+        }
+        cluster.network.cut_link(leader, standbys[1]);
+        let has_standbys = |c: &Cluster| c.find_replica(follower, SHARD).unwrap().standbys.len() == 2;
+        cluster.assert_throughout(700 * MILLISECOND + loss_duration, "the standbys stay", has_standbys);
+    }
+}
+
+/// A single late link makes neither of its ends lossy, so the leader stays.
+#[test]
+fn refuse_relay_over_delayed_link_only_if_another_voter_can_relay() {
+    for is_third_down in [false, true] {
+        let (mut cluster, [leader, follower, third]) = Cluster::start();
+        if is_third_down {
+            cluster[third].power_off();
+            cluster.run_for(SECOND);
+        }
+        let rule = cluster.network.hold_packets(move |header| {
+            (header.from, header.to) == (follower, leader)
+                && !matches!(header.kind, Kind::NodeHeartbeat | Kind::Keepalive)
+        });
+        cluster.submit_put(leader, SHARD, "pending", 1);
+        cluster.run_for(1200 * MILLISECOND);
+        let get = RequestBody::Relay(SHARD, cluster.build_get(SHARD, "key").into());
+        let request_id = cluster.submit_body(follower, get.clone());
+        cluster.run_for(10 * MILLISECOND);
+        assert_eq!(cluster.has_response(request_id), !is_third_down);
+        if !is_third_down {
+            assert_eq!(cluster.wait_for_response(request_id), Err(Rejection::NotLeader { leader: None }));
+            assert_eq!(cluster.call_worker(third, get.clone()), Ok(Reply::Record(None)));
+        }
+        cluster.network.release_packets(rule);
+        cluster.network.remove_rule(rule);
+        cluster.run_for(4 * SECOND);
+        assert_eq!(cluster.call_worker(follower, get), Ok(Reply::Record(None)));
+    }
 }
