@@ -12,3 +12,8 @@
 | 28081 | Probably [a stale map whose voters all answer](single-attempts-keep-stale-map.md): the shard served, and its three former voters were cut off |
 
 **Wrong guess.** That 7203 was a listed wait after a promotion.
+
+## A listed wait that the simulator does not recognize (open)
+
+In seed 31693, a graceful stop reached its deadline in the instant in which a zone was lost. Its restart is the first of the [listed waits](../docs/guarantees.md#when-a-shard-waits). The simulator lists the
+exposed nodes before it runs the events of that instant, so it forbids the wait. The check was not changed.
