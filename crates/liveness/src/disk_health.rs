@@ -1,7 +1,7 @@
 //! Detects the faults of this node's disk that leave its log fast.
 //!
 //! Write pressure on most nodes is an overload, which no failover or transfer relieves. It is a fault only while two
-//! or more peers, and most of the live ones, are without it.
+//! or more peers are without it: most of the live ones, or a quorum of each of this node's shards.
 
 use std::time::Duration;
 
@@ -114,11 +114,14 @@ impl DiskHealth {
         let is_fault = match self.is_stalled {
             // A burst on the peers would otherwise revive the node for long enough to release its standbys.
             true => overload_duration < MIN_OVERLOAD_DURATION,
-            // Two stalled nodes would leave their common shards without a quorum, even for reads, unless those have standbys.
+            false if peers.is_empty() => true,
+            // Two stalled nodes would leave their common shards without a quorum, even for reads.
+            false if is_needed_for_quorum => {
+                !has_rejecting_peer && are_peers_below(peers, REJECTING_PERCENT, MIN_PEER_COUNT)
+            }
             false => {
-                peers.is_empty()
-                    || !(has_rejecting_peer && is_needed_for_quorum)
-                        && are_peers_below(peers, REJECTING_PERCENT, MIN_PEER_COUNT)
+                peers.iter().filter(|peer| peer.is_live && !peer.disk.is_rejecting_writes()).count()
+                    >= MIN_PEER_COUNT
             }
         };
         let is_rejecting = pressure_percent >= REJECTING_PERCENT && is_fault;
@@ -186,6 +189,23 @@ mod tests {
             peer.disk.write_pressure_percent = if matches!(time_s, 6..8 | 12..) { 125 } else { 0 };
             health.update_pressure(now, 125, Duration::MAX, true, &[peer.clone(), peer]);
             assert_eq!(health.is_stalled, (4..17).contains(&time_s), "time_s={time_s}");
+        }
+    }
+
+    /// Half of the peers are in the node's own zone, and have the same fault.
+    #[test]
+    fn stall_beside_rejecting_peers_if_each_shard_has_another_quorum() {
+        for is_needed in [false, true] {
+            let mut health = DiskHealth::default();
+            for time_s in 1..6 {
+                let now = MonotonicTime::default() + Duration::from_secs(time_s);
+                let peers = [125, 125, 0, 0].map(|write_pressure_percent| {
+                    let disk = DiskCondition { write_pressure_percent, ..DiskCondition::default() };
+                    PeerView { is_live: true, echoed_at: now, disk, ..PeerView::default() }
+                });
+                health.update_pressure(now, 125, Duration::MAX, is_needed, &peers);
+            }
+            assert_eq!(health.is_stalled, !is_needed);
         }
     }
 
