@@ -23,7 +23,8 @@ The large records of `list_versions` caused hardly any rejection, only delay.
 
 **Cost.** A listing of 1,024 stripes takes two more round trips, and one of 129 to 288 takes one more. A client that has measured a long round trip sends all scans at once.
 
-**Not changed.** At three times the capacity, 12 to 25% of listings of 16 stripes succeeded, against a third of all operations. They are not starved, and that run was not repeated.
+**Not changed.** At three times the capacity, 12 to 25% of listings of 16 stripes succeeded, against a third of all operations. They are not starved. Two later runs of `overload-backoff.toml`
+on three nodes of a busy machine reached only 1.5 and 1.8 times the capacity, because the generator lagged. 37 and 34% of listings succeeded, against 67 and 55% of other operations, and at least 25% in every second.
 
 **Tests.** `finish_some_listings_at_any_multiple_of_the_capacity` finished 1 listing before, of the 48 that fit. `finish_lone_listing_that_exceeds_the_capacity` and
 `send_scans_in_groups_only_on_a_short_round_trip` bound the cost.

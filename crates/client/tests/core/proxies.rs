@@ -156,3 +156,31 @@ fn admit_every_key_of_a_periodic_burst_through_a_saturated_proxy() {
     assert!(request_counts.iter().sum::<u32>() < 1200, "the window rejected too little: {request_counts:?}");
     assert!(request_counts.iter().all(|&count| count >= 3), "{request_counts:?}");
 }
+
+/// journal/keys-starve-through-proxy.md has the cause.
+#[test]
+#[should_panic(expected = "keys got nothing through")]
+fn known_issue_starve_many_keys_while_other_clients_saturate_the_proxy() {
+    const KEY_COUNT: u64 = 500;
+    let (mut harness, mut served_bodies) = (connect_proxies(1), Vec::new());
+    // The harness would answer pings without the queue.
+    harness.silent_nodes.insert(1);
+    for elapsed_ms in 0..20_000 {
+        let get = Operation::GetObject { bucket: BUCKET.into(), key: (elapsed_ms % KEY_COUNT).to_string() };
+        harness.submit_with_options(get, build_options(500, 4, RetryPolicy::Backoff));
+        harness.advance_time(1);
+        // The other clients hold the queue slightly above the window's target, whatever this one sends.
+        let delay_ms = if elapsed_ms < 1000 { 1 } else { 110 + elapsed_ms / 200 % 3 * 20 };
+        while let Some(sent) =
+            harness.requests.pop_front_if(|sent| sent.sent_at_ms + delay_ms <= harness.now_ms)
+        {
+            harness.answer(&sent, Ok(Reply::Record(None)));
+            let is_counted = elapsed_ms >= 10_000 && matches!(sent.request.body, RequestBody::Execute(_));
+            if is_counted && !served_bodies.contains(&sent.request.body) {
+                served_bodies.push(sent.request.body);
+            }
+        }
+    }
+    let starved_count = KEY_COUNT - served_bodies.len() as u64;
+    assert!(starved_count == 0, "{starved_count} keys got nothing through in 10 s");
+}
