@@ -79,3 +79,6 @@ chooses one in another zone, because each further node of a failed zone would ta
 
 **Tests.** `test_immediate_retries_leave_no_second_without_a_success` was the expected failure. Also `write_and_read_through_node_without_replica`, `send_immediate_calls_through_one_zone_if_one_node_does_not_help` and
 `move_immediate_calls_to_another_zone_once_the_entry_node_is_suspect`.
+
+**A regression.** The rule that leaves a relaying follower which answers only later requests (`ece9433`) also applied to the entry node, whose answers overtake each other. Retries spread over all connections, and two runs had seven or eight
+seconds without a success. The rule now skips immediate retries while there is an entry node. Test: `keep_retries_at_the_entry_node_although_its_answers_overtake_each_other`.

@@ -14,6 +14,8 @@ group's latency beyond 250 ms.
 **Wrong guess.** The manual blamed only the allocator. The first fix alone lowered the reads to between 190 and 510 MiB, and one page of twelve still timed out, with 3.4 s of processor time on three nodes.
 Caching both forms of the block at once gained nothing, because the whole ones evicted the others.
 
+**Result.** Eleven of twelve pages took 0.4 to 1.7 s. The other got `retry_later` from the congestion window after 1.5 s, on a busy machine.
+
 **Cost.** A large row is cached from its second scan on, instead of its first.
 
 **Tests.** `read_large_rows_only_for_the_scans_that_return_them` and `finish_lone_listing_whose_groups_are_slow`.

@@ -119,6 +119,10 @@ impl Window {
         self.entry_node
     }
 
+    pub fn has_entry_node(&self) -> bool {
+        self.entry_node.is_some()
+    }
+
     pub fn replace_entry_node(&mut self, now: MonotonicTime, peer: PeerIndex) {
         self.entry_node = Some(EntryNode::new(peer, now));
     }

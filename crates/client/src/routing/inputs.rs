@@ -14,6 +14,7 @@ use crate::effects::{ConnectionId, Disconnect, Effect};
 use crate::errors::build_retry_later;
 use crate::forwarding::PROXY_REFUSAL;
 use crate::keys::{CallKey, CopyKey, PING_REQUEST_ID, PeerIndex, RouteKey};
+use crate::options::RetryPolicy;
 
 /// A node can reject for overload without being the leader, so a call then asks another replica.
 /// Asking after every rejection would add a redirect to every retry.
@@ -312,7 +313,10 @@ impl Router {
             && self.peers[peer].answered_sent_at > copy.sent_at
         {
             // A relaying member takes precedence over the route's choice, and stays until it is replaced.
-            match route.filter(|_| call.relaying_peer == Some(peer)) {
+            // Behind a long queue, answers overtake each other, and a further connection would lengthen it.
+            let is_queued =
+                call.options.retry == RetryPolicy::Immediate && self.core_context.window.has_entry_node();
+            match route.filter(|_| call.relaying_peer == Some(peer) && !is_queued) {
                 Some(route) => {
                     self.calls[key].relaying_peer = Some(route.select_next_peer(&self.peers, peer))
                 }

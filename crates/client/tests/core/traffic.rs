@@ -417,6 +417,18 @@ fn send_immediate_calls_through_one_zone_if_one_node_does_not_help() {
 }
 
 #[test]
+fn keep_retries_at_the_entry_node_although_its_answers_overtake_each_other() {
+    let mut harness = start_surge();
+    harness.advance_time(250);
+    let latest = harness.requests.pop_back().unwrap();
+    harness.answer(&latest, NOT_FOUND);
+    harness.requests.clear();
+    harness.advance_time(1300);
+    let nodes = Vec::from_iter(harness.requests.iter().map(|sent| sent.node));
+    assert_eq!(nodes, [2; 15]);
+}
+
+#[test]
 fn move_immediate_calls_to_another_zone_once_the_entry_node_is_suspect() {
     let mut harness = start_surge();
     harness.silent_nodes.insert(2);
