@@ -1,4 +1,4 @@
-# Prometheus alert rules. They expect the job "zonemeta", with a `zone` label on each target.
+# Prometheus alert rules. They expect the nodes in the job "zonemeta", each with a `zone` label, and proxies in another.
 # docs/runbook.md gives the response to each. A range holds two samples at the default scrape interval of one minute.
 
 groups:
@@ -16,12 +16,15 @@ groups:
         annotations: {summary: "Some shards have no leader. `zonemeta status` lists them."}
       - alert: ZonemetaZoneDown
         # A node that is cut off from its peers, or whose disk hangs, still answers scrapes.
-        expr: max by (zone) (zonemeta_ready or up{job="zonemeta"}) == 0
+        # Proxies have zonemeta_ready too, and stay ready without their zone's nodes.
+        expr: max by (zone) (zonemeta_ready{job="zonemeta"} or up{job="zonemeta"}) == 0
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "No node of zone {{ $labels.zone }} is ready. At most one more node at a time may fail."}
       - alert: ZonemetaNodeDown
-        expr: (zonemeta_ready or up{job="zonemeta"}) == 0 and on (zone) max by (zone) (zonemeta_ready) == 1
+        expr: >-
+          (zonemeta_ready{job="zonemeta"} or up{job="zonemeta"}) == 0
+          and on (zone) max by (zone) (zonemeta_ready{job="zonemeta"}) == 1
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer, or is not ready."}

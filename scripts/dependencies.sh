@@ -72,17 +72,28 @@ install_test_dependencies() {
     install_packages "${packages[@]}"
 }
 
-# For the tests of the alert rules, which are skipped without it. The package is only unpacked, because that of
-# Debian 12 would also start a Prometheus server.
-install_promtool() {
-    local directory=$PWD/target/promtool package
-    export PATH="$PATH:$directory/usr/bin"
+# Unpacks the first Debian package that has promtool into the directory $1, whose usr/bin must be on PATH.
+unpack_promtool() {
+    local package
+    mkdir -p "$1"
     for package in promtool prometheus; do
+        (cd "$1" && apt-get download -qq "$package" && dpkg-deb --extract "$package"_*.deb .) 2>/dev/null || true
         has_command promtool && return 0
-        mkdir -p "$directory"
-        (cd "$directory" && apt-get download -qq "$package" && dpkg-deb --extract "$package"_*.deb .) 2>/dev/null || true
     done
-    has_command promtool || echo "warning: cannot download promtool, so the alert rules are not tested" >&2
+    return 1
+}
+
+# For the tests of the alert rules. The package is only unpacked, because that of Debian 12 would also start a
+# Prometheus server. The package index of a new machine is empty or outdated.
+install_promtool() {
+    local directory=$PWD/target/promtool prefix=()
+    ((EUID == 0)) || prefix=(sudo)
+    export PATH="$PATH:$directory/usr/bin"
+    has_command promtool || unpack_promtool "$directory" ||
+        { "${prefix[@]}" apt-get update -qq && unpack_promtool "$directory"; } || {
+        echo "error: cannot download the package promtool or prometheus; put promtool on PATH manually" >&2
+        return 1
+    }
 }
 
 # For the Go example.

@@ -1,7 +1,6 @@
 """Evaluates deploy/alerts.yml with promtool, on samples at the default scrape interval of one minute."""
 
 import json
-import shutil
 import subprocess
 from pathlib import Path
 
@@ -9,6 +8,7 @@ import pytest
 
 RULES_PATH = Path(__file__).parents[2] / "deploy" / "alerts.yml"
 ZONES = {node_id: "abc"[(node_id - 1) % 3] for node_id in range(1, 7)}
+PROXY_ID = 7
 # `A+Bx9` is ten samples that start at A and increase by B.
 ZERO, ONE, INCREASING = "0+0x9", "1+0x9", "0+600x9"
 HEALTHY = {
@@ -38,6 +38,8 @@ CASES = {
     "isolated_node": ({6: ISOLATED}, ["NodeDown"]),
     "stopped_zone": ({3: STOPPED, 6: STOPPED}, ["ZoneDown"]),
     "isolated_zone": ({3: ISOLATED, 6: ISOLATED}, ["ZoneDown"]),
+    "stopped_zone_with_ready_proxy": ({3: STOPPED, 6: STOPPED, PROXY_ID: {"zonemeta_ready": ONE}}, ["ZoneDown"]),
+    "unready_proxy": ({PROXY_ID: {"zonemeta_ready": ZERO}}, []),
     "leaderless_shard": ({1: HEALTHY | {"zonemeta_leaderless_replicas": ONE}}, ["ShardsUnavailable"]),
     "unreported_shard": ({1: HEALTHY | {"zonemeta_unreported_shards": ONE}}, ["ShardsUnavailable"]),
     "two_stopped_zones": (
@@ -54,18 +56,18 @@ CASES = {
 
 def format_series(series: str, node_id: int) -> str:
     name, *labels = series.split(",")
-    labels += ['job="zonemeta"', f'instance="{node_id}"', f'zone="{ZONES[node_id]}"']
+    job, zone = ("proxy", "c") if node_id == PROXY_ID else ("zonemeta", ZONES[node_id])
+    labels += [f'job="{job}"', f'instance="{node_id}"', f'zone="{zone}"']
     return f"{name}{{{','.join(labels)}}}"
 
 
-@pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not installed")
 @pytest.mark.parametrize("name", CASES)
 def test_firing_alerts(name: str, tmp_path: Path) -> None:
     nodes, expected = CASES[name]
     input_series = [
         {"series": format_series(series, node_id), "values": values}
-        for node_id in ZONES
-        for series, values in nodes.get(node_id, HEALTHY).items()
+        for node_id, samples in (dict.fromkeys(ZONES, HEALTHY) | nodes).items()
+        for series, values in samples.items()
     ]
     check = {
         "expr": 'max by (alertname) (max_over_time(ALERTS{alertstate="firing"}[10m]))',
