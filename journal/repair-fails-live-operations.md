@@ -16,6 +16,19 @@
 It was undone. The two comparable runs differ by one bad second on a shared machine, which proves no fix. The floor also serves merges and busy processors, so lowering
 it can leave shards with two copies for six times as long. The next step is a floor of its own for repair under slow lookups, measured on an idle machine.
 
+**Second attempt.** Only the budget for reading snapshots fell to 2 MiB/s under slow lookups. Compilers shared the cores in every run but one, so this too proved nothing, and was not kept.
+
+| Build | Disks | Conditions | Failed operations |
+|---|---|---|--:|
+| Unchanged | 80 MiB/s | The generator lagged by 4 ms at p99 | 11 of 1,655,961 |
+| Unchanged | 80 MiB/s | It lagged by 13 ms, and operations failed before the fault too | 2.3% |
+| Unchanged | 80 MiB/s | Beside the next run, with a lag of 42 ms | 33% |
+| Own floor | 80 MiB/s | Beside the previous run, with a lag of 7 s | 26% |
+| Unchanged | 60 MiB/s | Cut off after 32 s, and operations failed before the fault too | 50,550 in seconds 22 to 28 |
+| Own floor | 60 MiB/s | Cut off after 28 s | 4,275 in seconds 22 to 28 |
+
+The failures follow the load of the host more than the build. The last two runs favor the floor, and should be repeated on an idle machine.
+
 **Workaround.** `zonemeta admin configure --max-repair-mib-s`, below the disks' spare bandwidth.
 
 **Test.** `test_rebuild_from_capped_disks_fails_under_one_per_mille`, an expected failure that can pass.
