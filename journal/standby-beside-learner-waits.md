@@ -28,6 +28,7 @@ from before cluster version 6, counts its last index.
 
 D may have forgotten acknowledgements that it sent as a learner. All of them precede the commit of its promotion. Entries up to that one commit under M, and those of the joint configuration
 need the old half too. Only an entry after the joint configuration can rely on D alone, and D acknowledges that one after the restart. The survey of an ordinary learner relies on the same.
+D may also have forgotten a split, so [its coverage must exclude that child](learner-covers-forgotten-child.md).
 
 **What remains.** The shard waits if the node restarts between the proposal of D's promotion and the end of the rebuild. B's log then has the proposal, and in another
 execution it was committed without B learning so, D led, and b was rolled back. If B restarts too, its committed index can be below a's horizon, which also waits.

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use zonemeta_protocol::NodeId;
+use zonemeta_protocol::{NodeId, ShardChange};
 
 use crate::harness::*;
-use crate::moves::start_move;
+use crate::moves::{start_move, wait_for_move};
 use crate::standbys::*;
 
 fn inspect_replica(cluster: &Cluster, node_id: NodeId) -> Option<zonemeta_protocol::ReplicaInspection> {
@@ -121,7 +121,7 @@ fn elect_no_incoming_voter_by_a_vote_that_a_standby_has_forgotten() {
         find_leader_commit(cluster, incoming).is_none() || cluster.get_term(incoming) > term
     });
     cluster.network.remove_all_rules();
-    crate::moves::wait_for_move(&mut cluster, SHARD, follower, incoming);
+    wait_for_move(&mut cluster, SHARD, follower, incoming);
     cluster.assert_shard_recovery(SHARD);
 }
 
@@ -246,4 +246,59 @@ fn keep_write_that_leader_committed_with_rolled_back_standby_on_its_own_node() {
     cluster[first].power_on();
     cluster.network.remove_all_rules();
     assert_eq!(cluster.get_value(SHARD, "key"), Some(3));
+}
+
+/// The restored disk has an extra copy from before a split, whose child has since become a voter. The parent's copy is still
+/// a learner, and its survey gets no answer before that of a standby on its node is complete.
+#[test]
+fn keep_write_of_child_whose_split_a_learner_beside_a_standby_has_forgotten() {
+    let (mut cluster, [leader, follower, third]) =
+        Cluster::start_with(0, |settings| settings.replication.standby_delay = 3 * SECOND);
+    let [restored, successor, spare] = [follower, leader, leader].map(|node_id| cluster.add_node(node_id));
+    cluster.put_values_on_both_sides(1);
+    cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(Some(restored)));
+    cluster.wait_until("the copy has the rows", |cluster| cluster.has_record(restored, UPPER_KEY));
+    cluster.run_for(SECOND);
+
+    // Only the leader witnesses the later states of the disk.
+    let partition = cluster
+        .network
+        .hold_packets(move |header| header.has_endpoint(restored) && !header.has_endpoint(leader));
+    cluster.run_for(10 * STEP);
+    let old_disk = cluster[restored].disk.copy_image();
+    cluster.split_shard();
+    for (shard_id, from, to) in [(CHILD, follower, restored), (SHARD, leader, successor)] {
+        start_move(&mut cluster, shard_id, from, to);
+        wait_for_move(&mut cluster, shard_id, from, to);
+    }
+    cluster.run_for(SECOND);
+    let lag = cluster.network.isolate_replica(CHILD, third);
+    cluster.put_value(CHILD, UPPER_KEY, 2);
+    cluster[leader].power_off();
+    cluster[restored].replace_disk(old_disk);
+    let learner_delay = cluster.network.hold_packets(move |header| {
+        header.to == restored && header.kind == Kind::Rollback && !header.is_to_standby
+    });
+    [partition, lag].into_iter().for_each(|rule| cluster.network.remove_rule(rule));
+    cluster.run_for(5 * SECOND);
+
+    // The standby's survey after a restart has the answers of all three voters.
+    let cuts = [successor, follower].map(|node_id| cluster.network.cut_link(node_id, third));
+    wait_for_standbys(&mut cluster, vec![restored, spare]);
+    let answer_delay =
+        cluster.network.hold_packets(move |header| header.from == follower && header.kind == Kind::Rollback);
+    cluster[restored].cycle_power();
+    cluster.run_for(2 * SECOND);
+    cluster.network.remove_rule(answer_delay);
+    cluster.run_for(3 * SECOND);
+    [learner_delay, cuts[0], cuts[1]].into_iter().for_each(|rule| cluster.network.remove_rule(rule));
+    cluster.wait_until("the child exists", |cluster| cluster.find_replica(restored, CHILD).is_some());
+    cluster.run_for(SECOND);
+
+    cluster[restored].cycle_power();
+    cluster.run_for(5 * SECOND);
+    if cluster.find_leader(CHILD).is_none() {
+        cluster[leader].power_on();
+    }
+    assert_eq!(cluster.get_value(CHILD, UPPER_KEY), Some(2));
 }

@@ -245,6 +245,16 @@ impl RollbackChecks {
         })
     }
 
+    /// Returns the range in which every child of the current `replica` is from a later split. A learner that has skipped its
+    /// survey is current although its log may lack an earlier one.
+    fn compute_covered_range(&self, replica: &Replica) -> PositionRange {
+        let mut range = replica.build_configuration().unsplit_range;
+        if let Some(surveyed) = self.surveyed_shards.lock_ranges().get(&replica.get_key().0) {
+            range.end = range.end.min(surveyed.end.clone());
+        }
+        range
+    }
+
     pub(crate) fn iter_awaited_nodes(&self, key: ReplicaKey) -> impl Iterator<Item = NodeId> + use<> {
         self.list_awaited_voters(key).into_iter().flatten().map(|voter| voter.id.get_node_id())
     }
@@ -323,7 +333,7 @@ impl ReplicaContext {
             );
             let added: Vec<_> = new_replicas
                 .iter()
-                .map(|replica| (replica.get_key(), replica.build_configuration().unsplit_range))
+                .map(|replica| (replica.get_key(), self.rollback.compute_covered_range(replica)))
                 .chain(standby_keys.map(|key| (key, PositionRange::default())))
                 .collect();
             self.rollback.logged_coverage.entry(key).or_default().extend(added.clone());

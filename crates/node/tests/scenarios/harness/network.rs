@@ -42,6 +42,7 @@ pub struct Header {
     pub to: NodeId,
     pub kind: Kind,
     pub shard_id: Option<ShardId>,
+    pub is_to_standby: bool,
 }
 
 impl Header {
@@ -146,12 +147,14 @@ impl Network {
 
     pub(super) fn send_heartbeat(&mut self, sent_at: Duration, heartbeat: &Heartbeat) {
         let (from, to) = (heartbeat.from, heartbeat.to);
-        let header = Header { sent_at, from, to, kind: Kind::NodeHeartbeat, shard_id: None };
+        let header =
+            Header { sent_at, from, to, kind: Kind::NodeHeartbeat, shard_id: None, is_to_standby: false };
         self.send_packet(header, codec::encode(heartbeat));
     }
 
     pub(super) fn send_frame(&mut self, sent_at: Duration, from: NodeId, to: NodeId, frame: &PeerFrame) {
-        let header = Header { sent_at, from, to, kind: Kind::Keepalive, shard_id: None };
+        let header =
+            Header { sent_at, from, to, kind: Kind::Keepalive, shard_id: None, is_to_standby: false };
         let bytes = codec::encode(frame);
         let text = describe_start(frame);
         if let Some(kind) = parse_kind(&text, "PeerFrame(Join(").or_else(|| parse_kind(&text, "PeerFrame(")) {
@@ -166,7 +169,8 @@ impl Network {
             let text = describe_start(&message);
             let kind = parse_kind(&text, "kind: ").or_else(|| parse_kind(&text, "body: "));
             let kind = kind.unwrap_or_else(|| panic!("Kind has no variant for {text}"));
-            let header = Header { kind, shard_id: Some(message.shard_id), ..header };
+            let (shard_id, is_to_standby) = (Some(message.shard_id), message.to.is_standby());
+            let header = Header { kind, shard_id, is_to_standby, ..header };
             self.send_packet(header, [prefix, &codec::encode(&(sender, vec![message]))].concat());
         }
     }
