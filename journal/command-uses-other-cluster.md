@@ -31,3 +31,5 @@ Refusing the second would end failover among proxies for every new client. `clus
 **Cost.** One more handshake and round trip at a client's start, and 1 s if half of its proxies hang. A list of nodes is refused if half of it neither answers nor is registered, for example behind address translation.
 
 **Tests.** `use_no_other_cluster_from_client_or_command_whose_own_is_down`, `use_only_cluster_of_most_endpoints_from_client_even_if_one_of_them_answers`.
+
+That fix [shut out the proxies of 0.2.0](client-refuses-old-proxies.md) at first.

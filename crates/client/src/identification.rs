@@ -23,21 +23,27 @@ const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the cluster of `address` if a client with `endpoints` may use it: most of them answer for it, or are its nodes.
 /// No cluster knows its proxies, so for one of those it suffices that no endpoint answers for another cluster.
+/// Returns `None` for a proxy of 0.2.0, which names no cluster.
 pub(crate) async fn identify_seed(
     address: &str,
     endpoints: &[String],
     options: &DialOptions,
-) -> Result<ClusterId, Disconnect> {
+) -> Result<Option<ClusterId>, Disconnect> {
     let hello = &Hello::new(None, None);
     let connection =
         dial(address, hello, options).await.map_err(|error| classify_dial_error(address, &error))?;
-    let Hello { cluster_id: Some(cluster_id), node_id, .. } = connection.remote_hello else {
-        return Err(Disconnect::NeverConnected("the node has not joined a cluster yet".into()));
+    let Hello { cluster_id, node_id, .. } = connection.remote_hello;
+    let cluster_id = match (cluster_id, node_id) {
+        (Some(cluster_id), _) => cluster_id,
+        (None, None) => return Ok(None),
+        (None, Some(_)) => {
+            return Err(Disconnect::NeverConnected("the node has not joined a cluster yet".into()));
+        }
     };
     let mut unconfirmed = Vec::from_iter(endpoints.iter().filter(|&other| other != address));
     if node_id.is_some() {
         match confirm_cluster(address, connection, options.tls.as_ref(), endpoints.len(), unconfirmed).await {
-            Ok(()) => return Ok(cluster_id),
+            Ok(()) => return Ok(Some(cluster_id)),
             Err(unregistered) => unconfirmed = unregistered,
         }
     }
@@ -51,11 +57,11 @@ pub(crate) async fn identify_seed(
         has_conflict |= other_id != cluster_id;
         unconfirmed.retain(|&other| other != endpoint || other_id != cluster_id);
         if 2 * unconfirmed.len() < endpoints.len() {
-            return Ok(cluster_id);
+            return Ok(Some(cluster_id));
         }
     }
     if node_id.is_none() && !has_conflict {
-        return Ok(cluster_id);
+        return Ok(Some(cluster_id));
     }
     Err(Disconnect::Refused(Error::invalid_argument(format!(
         "the endpoints {unconfirmed:?} neither answer for nor are registered in cluster {cluster_id} of {address}; \

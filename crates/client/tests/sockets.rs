@@ -254,6 +254,41 @@ async fn name_unreachable_endpoint_in_error() {
     assert!(error.code == ErrorCode::RetryLater && error.message.contains(&endpoint), "{error}");
 }
 
+/// Starts a proxy that finds no key. Like release 0.2.0, it names no cluster. Returns its address.
+async fn start_proxy_of_version_5() -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let serve_caller = async |socket| -> Result<(), TransportError> {
+        let hello = Hello { wire_version: 5, ..Hello::new(None, None) };
+        let mut connection = accept(socket, &hello, None).await?;
+        let (sender, writer) = create_frame_queue(usize::MAX);
+        tokio::spawn(writer.write_frames(connection.write_half));
+        loop {
+            let request: Request = connection.reader.read_message().await?;
+            let reply = match request.body {
+                RequestBody::Ping => Reply::Pong,
+                RequestBody::GetMap { .. } => Reply::Proxy,
+                _ => Reply::Record(None),
+            };
+            _ = sender.send_message(&Response::new(request.id, Ok(reply)));
+        }
+    };
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(serve_caller(socket));
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn use_several_proxies_that_name_no_cluster() {
+    let endpoints = vec![start_proxy_of_version_5().await, start_proxy_of_version_5().await];
+    let client = Client::new(ClientConfig::new(endpoints)).unwrap();
+    let error = client.execute(build_get("absent"), OPTIONS).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::NoSuchKey, "{error}");
+}
+
 #[tokio::test]
 async fn reject_malformed_endpoints() {
     for endpoints in [vec![], vec!["localhost".into()], vec!["http://localhost:7400".into()]] {
