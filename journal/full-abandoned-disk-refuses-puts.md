@@ -9,6 +9,6 @@
 **What remains.** A replica that is complete, or was promoted before the disk became full, is a voter with a full disk. Its shard refuses puts until the abandoned data is removed. Leaving such a
 replica a learner would keep a shard on two voters for as long as a disk stays full.
 
-**Cost.** While the disk is full, the shard tolerates no further failure until the replica is complete.
+**Cost.** While the disk is full, the shard tolerates no further failure until the replica is complete. At first, such a learner also [kept the abandoned data forever](learner-keeps-abandoned-data.md).
 
 **Test.** `accept_puts_while_an_abandoned_disk_that_is_already_full_awaits_its_snapshot`.

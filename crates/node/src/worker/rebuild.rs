@@ -178,12 +178,12 @@ impl Worker {
                     && shard.replica.has_two_intact_sources(&self.context)
             })
         };
-        self.iter_mapped_groups().all(|group| self.is_rebuilt(group) || has_sources(group))
+        self.iter_mapped_groups().all(|group| self.has_copied_rows(group) || has_sources(group))
     }
 
     /// Returns whether the sources of every missing replica have scrubbed it, and asks those that have not.
     fn poll_source_scrubs(&mut self) -> bool {
-        let missing_groups = self.iter_mapped_groups().filter(|group| !self.is_rebuilt(group));
+        let missing_groups = self.iter_mapped_groups().filter(|group| !self.has_copied_rows(group));
         let mut are_scrubbed = true;
         for shard_id in Vec::from_iter(missing_groups.map(|group| group.id)) {
             let result =
@@ -200,6 +200,16 @@ impl Worker {
         local_groups
             .chain(self.context.map.iter_groups().filter(|_| self.index == 0))
             .any(|group| is_recovered_since(old_map, group))
+    }
+
+    /// A replica's snapshot follows its addition, and thus every entry of the abandoned disk. It may not vote yet,
+    /// because the entries of its promotion wait for space.
+    fn has_copied_rows(&self, group: &ShardDescriptor) -> bool {
+        self.is_rebuilt(group)
+            || self.shards.get(&group.id).is_some_and(|shard| {
+                shard.replica.get_descriptor().range == group.range
+                    && shard.replica.inspect_replica(&self.context).is_complete
+            })
     }
 
     fn is_rebuilt(&self, group: &ShardDescriptor) -> bool {

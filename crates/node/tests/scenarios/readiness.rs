@@ -182,6 +182,42 @@ fn accept_puts_while_an_abandoned_disk_that_is_already_full_awaits_its_snapshot(
     finish_rebuild(&mut cluster, third);
 }
 
+/// The voter of the abandoned disk remains a member, and the next leader has never heard from it.
+#[test]
+fn remove_abandoned_data_from_a_former_leader_whose_disk_is_already_full() {
+    let (mut cluster, [leader, ..]) = Cluster::start_with(0, force_snapshots);
+    cluster.put_values(SHARD, 30, 1);
+    cluster.network.hold_messages(SHARD, Kind::SnapshotChunk);
+    cluster[leader].get_node().unwrap().disk.abandon().unwrap();
+    cluster[leader].power_off();
+    cluster.put_value(SHARD, "key", 2);
+    cluster[leader].disk.fs.set_capacity(FULL_DISK_BYTES);
+    cluster[leader].power_on();
+    cluster.wait_until("the new disk exists", |cluster| count_disk_directories(cluster, leader) == 2);
+    cluster
+        .wait_until("the abandoned data is removed", |cluster| count_disk_directories(cluster, leader) == 1);
+    finish_rebuild(&mut cluster, leader);
+    cluster.assert_acknowledged_values();
+}
+
+/// A learner on a full disk drops appends, including those of its promotion.
+#[test]
+fn remove_abandoned_data_while_a_copied_replica_awaits_its_promotion() {
+    let (mut cluster, [.., third]) = Cluster::start_with(0, force_snapshots);
+    cluster.put_values(SHARD, 30, 1);
+    cluster.network.hold_packets(move |header| header.to == third && header.kind == Kind::Append);
+    cluster[third].get_node().unwrap().disk.abandon().unwrap();
+    cluster[third].cycle_power();
+    assert_unready(&mut cluster, third);
+    cluster.wait_until("the rows are copied", |cluster| cluster.has_record(third, "key-29"));
+    assert_eq!(count_disk_directories(&cluster, third), 2);
+    cluster[third].disk.fs.set_capacity(FULL_DISK_BYTES);
+    cluster
+        .wait_until("the abandoned data is removed", |cluster| count_disk_directories(cluster, third) == 1);
+    finish_rebuild(&mut cluster, third);
+    cluster.assert_acknowledged_values();
+}
+
 #[test]
 fn continue_rebuild_after_restart_with_every_replica_of_stale_map() {
     let (mut cluster, [.., third]) = Cluster::start();

@@ -187,10 +187,13 @@ impl Replica {
             children: self.history.splits.iter().map(|(_, child)| child.clone()).collect(),
             round_count,
             sent_count: 0,
-            // A node does not report damage once it has learned that no voter can repair it.
+            // A node does not report damage once it has learned that no voter can repair it. A voter on the node of
+            // `to` is that replica, or the one of a lost disk that it replaces.
             are_others_complete: !self.has_damaged_rows()
                 && self.header.membership.iter_voters().all(|voter| {
-                    [to, self.header.replica_id].contains(&voter.id) || self.is_known_complete(voter.id)
+                    voter.id.get_node_id() == to.get_node_id()
+                        || voter.id == self.header.replica_id
+                        || self.is_known_complete(voter.id)
                 }),
         }
     }
