@@ -111,9 +111,7 @@ impl World {
         leases.retain(|(_, status)| status.has_lease);
         self.update_repair_state(&leases, &inspections);
         self.update_health(&replicas);
-        if self.scenario.final_outage_zone.is_some() {
-            self.update_wait_causes();
-        }
+        self.update_wait_causes();
         self.waive_retired_nodes(&replicas);
         self.run_operator()
     }
