@@ -107,7 +107,7 @@ impl TieredEngine {
         self.store.run_merge(pace)
     }
 
-    /// Makes a flush due if the buffered deletions are worth one. The flush thread does this when it is idle.
+    /// Makes a flush due if the buffered deletions or repairs are worth one. The flush thread does this when it is idle.
     pub fn request_early_flush(&self) -> StorageResult<()> {
         self.store.request_early_flush()
     }

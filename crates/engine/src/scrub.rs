@@ -6,6 +6,7 @@ use std::time::Duration;
 use zonemeta_storage::{KeySpan, StorageError, StorageResult, intersect_spans, subtract_spans};
 
 use crate::keys::{Bounds, KeyRange};
+use crate::layout::Layout;
 use crate::store::Store;
 use crate::table::{Table, get_table_path, open_table_file, tolerate_missing_file};
 use crate::{CHUNK_BYTES, Pace};
@@ -118,17 +119,40 @@ impl Store {
 
     /// Returns the keys that damaged blocks cover and no range deletion has replaced.
     pub fn list_damaged_spans(&self) -> Vec<KeySpan> {
-        let convert_range = |range: KeyRange| (range.start, range.end.expect("the range has an end"));
-        let (version, mut spans) = (self.version.load(), Vec::new());
-        for (index, partition) in version.layout.get_partitions().iter().enumerate() {
-            let bounds = version.layout.get_bounds(index);
-            let ranges = partition.runs.iter().flat_map(|run| run.table.list_damaged_ranges(bounds));
-            spans.extend(ranges.map(convert_range));
-        }
+        let version = self.version.load();
+        let spans = list_stored_damage(&version.layout);
         if spans.is_empty() {
             return spans;
         }
         let deleted_ranges = version.buffers.iter().flat_map(|buffer| buffer.list_deleted_ranges());
         subtract_spans(spans, deleted_ranges.map(|(range, _)| convert_range(range)).collect())
     }
+
+    /// Whether the first buffer replaces damaged rows. No log has those changes, so a crash would restore the damage.
+    pub fn has_buffered_repair(&self) -> bool {
+        let version = self.version.load();
+        let deleted_ranges = version.buffers[0].list_deleted_ranges();
+        if deleted_ranges.is_empty() {
+            return false;
+        }
+        let damaged_spans = list_stored_damage(&version.layout);
+        let mut deleted_spans = deleted_ranges.into_iter().map(|(range, _)| convert_range(range));
+        deleted_spans
+            .any(|deleted| damaged_spans.iter().any(|damaged| intersect_spans(damaged, &deleted).is_some()))
+    }
+}
+
+fn convert_range(range: KeyRange) -> KeySpan {
+    (range.start, range.end.expect("the range has an end"))
+}
+
+/// Returns the keys that the known damaged blocks of `layout` cover.
+fn list_stored_damage(layout: &Layout) -> Vec<KeySpan> {
+    let mut spans = Vec::new();
+    for (index, partition) in layout.get_partitions().iter().enumerate() {
+        let bounds = layout.get_bounds(index);
+        let ranges = partition.runs.iter().flat_map(|run| run.table.list_damaged_ranges(bounds));
+        spans.extend(ranges.map(convert_range));
+    }
+    spans
 }

@@ -40,8 +40,8 @@ impl Store {
         })
     }
 
-    /// Requests a flush if the first buffer's tombstones would soon cost scans more than a flush, or if its
-    /// deletions may free space while it is low.
+    /// Requests a flush if the first buffer's tombstones would soon cost scans more than a flush, if its
+    /// deletions may free space while it is low, or if it repairs damaged rows.
     pub fn request_early_flush(&self) -> StorageResult<()> {
         let buffer = self.version.load().buffers[0].clone();
         let (key_count, tombstone_count) = buffer.count_rows();
@@ -49,7 +49,8 @@ impl Store {
             && (tombstone_count * 4 >= key_count
                 || buffer.skipped_count.load(Ordering::Relaxed) >= key_count * 4);
         let has_deletions = tombstone_count > 0 || !buffer.list_deleted_ranges().is_empty();
-        if has_many_tombstones || has_deletions && self.measure_space()?.is_low {
+        if has_many_tombstones || self.has_buffered_repair() || has_deletions && self.measure_space()?.is_low
+        {
             self.request_flush();
         }
         Ok(())

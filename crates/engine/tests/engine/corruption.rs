@@ -133,6 +133,23 @@ fn lose_only_the_damaged_blocks_of_a_table_without_an_index() {
 }
 
 #[test]
+fn flush_repaired_rows_without_further_writes() {
+    let (fs, [path, _]) = create_disk(1);
+    let source = open_engine(&create_disk(1).0).unwrap();
+    fs.flip_bit(&path, source.list_blocks()[0].extent.start * 8).unwrap();
+    let engine = open_engine(&fs).unwrap();
+    let run_early_flush =
+        || engine.request_early_flush().and_then(|()| engine.run_flush(&mut |_| Ok(()))).unwrap();
+    assert!(count_damaged_rows(&engine) > 0);
+    write_rows(&engine, |builder| builder.delete_range(&[ROW_COUNT + 1], &[ROW_COUNT + 2]));
+    assert!(!run_early_flush(), "a deletion outside the damaged span needs no flush");
+    repair_spans(&engine, &source);
+    run_early_flush();
+    drop(engine);
+    assert_eq!(count_damaged_rows(&open_engine(&fs).unwrap()), 0);
+}
+
+#[test]
 fn repair_any_flipped_bit_or_lost_sector_of_the_manifest_at_a_start() {
     let (fs, [_, path]) = create_disk(1);
     let expected = fs.read_file(&path).unwrap();
