@@ -179,3 +179,24 @@ fn survive_wipe_of_leader_as_soon_as_it_reports_replacement_complete() {
     cluster.wait_for_failover(SHARD, leader);
     assert_eq!(cluster.get_value(SHARD, "key"), Some(1));
 }
+
+/// The second replacement forces the confirmation of the first, whose voter has only a tail.
+#[test]
+fn list_voter_as_learner_until_it_has_rows_despite_second_wipe() {
+    let (mut cluster, [leader, successor, third]) = Cluster::start();
+    cluster.put_value(SHARD, "key", 1);
+    let chunks = cluster
+        .network
+        .hold_packets(move |header| header.is_message(SHARD, Kind::SnapshotChunk) && header.to == third);
+    cluster[third].wipe_disk();
+    cluster.run_for(3 * SECOND);
+    cluster[successor].wipe_disk();
+    let lists_third_as_learner = |cluster: &Cluster| {
+        let status = cluster.find_replica(leader, SHARD).unwrap();
+        status.learners.contains(&third) && !status.voters.contains(&third)
+    };
+    cluster.assert_throughout(5 * SECOND, "the node without rows is a learner", lists_third_as_learner);
+    assert!(cluster.has_record(successor, "key") && !cluster.has_record(third, "key"));
+    cluster.network.remove_rule(chunks);
+    cluster.assert_recovery();
+}

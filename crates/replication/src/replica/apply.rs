@@ -85,6 +85,10 @@ impl Replica {
             }
             MembershipChange::ConfirmPromotion => {
                 self.complete_move();
+                // The voter's replica may not exist yet, and then sends no response.
+                if let Some(&voter) = self.find_rebuilding_voter() {
+                    self.record_follower_rows(voter.id, false);
+                }
                 self.header.membership.promotion.iter().map(|promotion| promotion.replaced).collect()
             }
             _ => Vec::new(),

@@ -29,6 +29,8 @@ pub(super) struct Follower {
     pub catch_up: CatchUp,
     pub latency: AcknowledgementLatency,
     pub tail_grant: Option<TailGrant>,
+    /// Whether the follower has had rows at any time in this term. `None` while that is unknown. Only for the status.
+    pub has_had_rows: Option<bool>,
 }
 
 /// Returns when the member's promise not to vote ends, or `None` if it is not bound to its node's latest support.
@@ -163,10 +165,19 @@ impl Replica {
                     catch_up: CatchUp::default(),
                     latency: AcknowledgementLatency::default(),
                     tail_grant: None,
+                    has_had_rows: None,
                 }),
             }
         }
         self.restart_replication(context);
+    }
+
+    pub(super) fn record_follower_rows(&mut self, id: ReplicaId, has_rows: bool) {
+        if let Some(follower) =
+            self.leadership.as_mut().and_then(|leadership| leadership.find_follower_mut(id))
+        {
+            follower.has_had_rows = follower.has_had_rows.max(Some(has_rows));
+        }
     }
 
     pub(super) fn record_binding(

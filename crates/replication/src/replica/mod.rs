@@ -265,6 +265,7 @@ impl Replica {
             Kind::TimeoutNow => self.handle_transfer_order(context, from, message),
             Kind::AppendResponse | Kind::HeartbeatResponse => {
                 self.record_binding(context, from, &message);
+                self.record_follower_rows(from, !message.is_installing);
                 self.raft.learn_commit_index(&message);
                 self.step_raft(context, from, message);
             }

@@ -222,7 +222,8 @@ impl Replica {
     }
 
     /// Omits members whose disk was replaced. A replacement leaves a learner in the result until its promotion is
-    /// confirmed, because only then can the shard lose another disk.
+    /// confirmed, because only then can the shard lose another disk. Another change can force the confirmation before
+    /// the rebuild ends, so a leader also checks for the rows.
     fn list_voters_and_learners(&self, context: &ReplicaContext) -> (Vec<NodeId>, Vec<NodeId>) {
         let membership = &self.header.membership;
         let move_source = membership.find_retained_move_source();
@@ -230,7 +231,10 @@ impl Replica {
         for member in membership.members.iter().filter(|member| !Self::is_disk_replaced(context, member)) {
             let role =
                 if move_source.is_some() { member.role } else { membership.get_confirmed_role(member) };
-            match role {
+            let follower =
+                self.leadership.as_ref().and_then(|leadership| leadership.find_follower(member.id));
+            let is_rebuilding = follower.is_some_and(|follower| follower.has_had_rows == Some(false));
+            match if is_rebuilding { Role::Learner } else { role } {
                 Role::Voter | Role::Outgoing => voters.push(member.id.get_node_id()),
                 Role::Learner | Role::Incoming | Role::Standby(_) => learners.push(member.id.get_node_id()),
             }
