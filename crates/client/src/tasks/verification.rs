@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use zonemeta_protocol::{NodeId, Output, ReplicaDigest, Reply, ShardId, ShardRequest, ShardVerification};
+use zonemeta_protocol::{
+    ErrorCode, NodeId, Output, ReplicaDigest, Reply, ShardId, ShardRequest, ShardVerification,
+};
 
 use super::context::Context;
 use super::event::{Event, Step};
@@ -40,9 +42,14 @@ impl VerificationTask {
                 context.start_call(0, CallRequest::Shard(self.shard_id, ShardRequest::StartVerification))
             }
             Event::CallFinished { result, .. } if self.log_index.is_none() => {
-                let Reply::VerificationStarted { log_index, nodes } =
-                    result.reply.map_err(Failure::into_error)?
-                else {
+                let reply = match result.reply.map_err(Failure::into_error) {
+                    // The digests from before the restart may already differ.
+                    Err(error) if self.restart_count > 0 && error.code == ErrorCode::RetryLater => {
+                        return Ok(Some(self.take_output()));
+                    }
+                    reply => reply?,
+                };
+                let Reply::VerificationStarted { log_index, nodes } = reply else {
                     return Err(build_protocol_error("VerificationStarted"));
                 };
                 self.log_index = Some(log_index);
@@ -106,7 +113,11 @@ impl VerificationTask {
             context.start_delay(VERIFICATION_POLL_INTERVAL);
             return Ok(None);
         }
+        Ok(Some(self.take_output()))
+    }
+
+    fn take_output(&mut self) -> Output {
         let replicas = std::mem::take(&mut self.digests);
-        Ok(Some(Output::Verification(ShardVerification { shard_id: self.shard_id, replicas })))
+        Output::Verification(ShardVerification { shard_id: self.shard_id, replicas })
     }
 }

@@ -15,4 +15,5 @@ mod retries;
 mod shared_calls;
 mod status;
 mod traffic;
+mod verification;
 mod wide_listings;
