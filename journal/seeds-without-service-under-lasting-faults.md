@@ -13,7 +13,4 @@
 
 **Wrong guess.** That 7203 was a listed wait after a promotion.
 
-## A listed wait that the simulator does not recognize (open)
-
-In seed 31693, a graceful stop reached its deadline in the instant in which a zone was lost. Its restart is the first of the [listed waits](../docs/guarantees.md#when-a-shard-waits). The simulator lists the
-exposed nodes before it runs the events of that instant, so it forbids the wait. The check was not changed.
+At `859b08b`, seed 1407 was the stale map too: for 10 s the client asked only the three former voters. Seed 73 was a zone of three nodes whose engines accepted no write, which `f752f7b` addresses.

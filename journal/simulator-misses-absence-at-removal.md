@@ -10,4 +10,4 @@ that end with a zone's outage.
 
 **Fix.** Every schedule records them. The record draws no random number, so it changes no schedule before a waiver.
 
-**Test.** Seed 1978 failed without the fix and passes with it, on the commit where it was found. Later commits changed its schedule.
+**Test.** `allow_wait_for_removed_arbiter_only_after_a_fault_also_without_an_outage`. Seed 1978 failed without the fix and passes with it, on the commit where it was found. Later commits changed its schedule.

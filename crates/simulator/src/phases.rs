@@ -42,7 +42,7 @@ impl World {
             .and_then(|()| self.run_quorum_loss_phase())
     }
 
-    fn schedule_first_events(&mut self) {
+    pub fn schedule_first_events(&mut self) {
         for node in 0..self.machines.len() {
             self.queue
                 .schedule_at(self.random.draw_uniform(0..=200 * MILLISECOND), Event::StartProcess { node });

@@ -119,9 +119,11 @@ impl World {
                     self.waits.disturbed_at = self.waits.disturbed_at.max(time);
                 }
             }
-            let Some(view) = machine.get_member().map(|member| member.liveness.liveness.get_view()) else {
+            let Some(member) = machine.get_member().filter(|_| self.scenario.final_outage_zone.is_some())
+            else {
                 continue;
             };
+            let view = member.liveness.liveness.get_view();
             for peer in
                 view.peers.iter().filter(|peer| now - peer.heard_at >= MIN_SILENCE || peer.is_draining)
             {
@@ -153,12 +155,63 @@ impl World {
                     || !self.has_several_nodes_per_zone()
                     || has_further_failure)
         };
-        let nodes = downtimes.iter().filter(is_exposed).map(|(&node, _)| node).collect();
+        let mut nodes: Vec<_> = downtimes.iter().filter(is_exposed).map(|(&node, _)| node).collect();
+        // A drain that reaches its deadline in this instant stops the process after the zone.
+        nodes.extend((0..self.machines.len()).filter(|&node| {
+            let machine = &self.machines[node];
+            machine.conditions.draining_until == self.get_time() && machine.get_member().is_some()
+        }));
         ExposedNodes { nodes, links: silent_links.clone() }
     }
 
     pub fn has_several_nodes_per_zone(&self) -> bool {
         let active_nodes = || (0..self.machines.len()).filter(|&node| self.operator.is_active(node));
         (0..ZONE_COUNT).all(|zone| active_nodes().filter(|&node| get_zone(node) == zone).count() > 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random::Random;
+    use crate::scenario::Scenario;
+
+    /// Returns six ready nodes without faults or load.
+    fn start_cluster(final_outage_zone: Option<usize>) -> World {
+        let mut random = Random::new(0);
+        let scenario = Scenario {
+            node_count: 6,
+            initial_node_count: 6,
+            faults_start_time: 0,
+            faults_duration: 0,
+            final_outage_zone,
+            ..Scenario::generate(&mut random)
+        };
+        let mut world = World::from_scenario(scenario, random);
+        world.schedule_first_events();
+        world.wait_for_recovery().unwrap();
+        world
+    }
+
+    #[test]
+    fn allow_wait_for_removed_arbiter_only_after_a_fault_also_without_an_outage() {
+        for has_fault in [false, true] {
+            let mut world = start_cluster(None);
+            world.run_until(world.get_time() + REPORT_DELAY + SECOND, |_| false).unwrap();
+            if has_fault {
+                world.waits.record_fault(world.get_time());
+            }
+            world.switch_off_node(5);
+            world.run_until(world.get_time() + SECOND, |_| false).unwrap();
+            assert_eq!(world.waits.may_wait_for_removed_arbiter(0, 5), has_fault);
+        }
+    }
+
+    #[test]
+    fn expose_only_node_whose_drain_ends_with_the_outage() {
+        let mut world = start_cluster(Some(2));
+        world.machines[0].conditions.draining_until = world.get_time() - 1;
+        world.machines[1].conditions.draining_until = world.get_time();
+        assert_eq!(world.find_exposed_nodes().nodes, [1]);
     }
 }
