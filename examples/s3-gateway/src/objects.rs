@@ -32,6 +32,13 @@ macro_rules! extract_source_conditions {
 }
 pub(crate) use extract_source_conditions;
 
+fn format_http_date(time: &Timestamp) -> S3Result<String> {
+    let mut text = Vec::new();
+    time.format(TimestampFormat::HttpDate, &mut text)
+        .map_err(|error| s3_error!(InvalidRequest, "response-expires is not an HTTP date: {error}"))?;
+    Ok(String::from_utf8_lossy(&text).into_owned())
+}
+
 impl Gateway {
     /// Returns a record and its version ID.
     async fn fetch_record(
@@ -140,7 +147,24 @@ impl Gateway {
             if_unmodified_since: input.if_unmodified_since,
             ..Default::default()
         };
-        Ok(self.handle_get_object(get, headers).await?.map_output(|output| HeadObjectOutput {
+        let mut response = self.handle_get_object(get, headers).await?;
+        // s3s applies the overrides of the query only to a get.
+        let expires = input.response_expires.as_ref().map(format_http_date).transpose()?;
+        for (name, value) in [
+            (header::CACHE_CONTROL, input.response_cache_control),
+            (header::CONTENT_DISPOSITION, input.response_content_disposition),
+            (header::CONTENT_ENCODING, input.response_content_encoding),
+            (header::CONTENT_LANGUAGE, input.response_content_language),
+            (header::CONTENT_TYPE, input.response_content_type),
+            (header::EXPIRES, expires),
+        ] {
+            let Some(value) = value else { continue };
+            let invalid_value =
+                |_| s3_error!(InvalidRequest, "response-{name} is {value:?}; expected a header value");
+            let value = value.parse().map_err(invalid_value)?;
+            response.headers.insert(name, value);
+        }
+        Ok(response.map_output(|output| HeadObjectOutput {
             accept_ranges: output.accept_ranges,
             content_length: output.content_length,
             content_range: output.content_range,

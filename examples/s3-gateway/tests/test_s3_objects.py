@@ -1,11 +1,14 @@
 """Buckets, objects, conditions, versions and authentication, with boto3."""
 
+import contextlib
 import hashlib
+import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import botocore
 import pytest
+from botocore.awsrequest import AWSRequest
 from botocore.exceptions import ClientError
 from s3_fixtures import GATEWAY_ENVIRONMENT, PROGRAM, TIMEOUT_S, Gateway, expect_error
 
@@ -192,6 +195,40 @@ def test_unsafe_configuration_is_rejected(cluster, tmp_path, address, expected):
     environment = {**GATEWAY_ENVIRONMENT, "ZONEMETA_S3_SECRET_ACCESS_KEY": ""}
     result = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=TIMEOUT_S, check=False)
     assert result.returncode == 1 and expected in result.stderr
+
+
+def test_head_overrides_response_headers(gateway: Gateway) -> None:
+    target = {"Bucket": gateway.create_bucket(), "Key": "key"}
+    gateway.s3.put_object(**target, ContentType="text/plain", ContentLanguage="fr", Metadata={"color": "blue"})
+    overrides = {
+        "ResponseCacheControl": "no-store",
+        "ResponseContentDisposition": "attachment",
+        "ResponseContentEncoding": "identity",
+        "ResponseContentLanguage": "de",
+        "ResponseContentType": "text/csv",
+        "ResponseExpires": "Wed, 21 Oct 2015 07:28:00 GMT",
+    }
+    expected = {re.sub("(?<=.)(?=[A-Z])", "-", name[8:]).lower(): value for name, value in overrides.items()}
+    expected["x-amz-meta-color"] = "blue"
+    for send in [gateway.s3.get_object, gateway.s3.head_object]:
+        headers = send(**target, **overrides)["ResponseMetadata"]["HTTPHeaders"]
+        assert {name: headers.get(name) for name in expected} == expected
+
+
+def test_version_2_signature_must_cover_the_path_as_sent(gateway: Gateway) -> None:
+    """botocore signs `/BUCKET/`, but sends `/BUCKET`."""
+    s3, bucket = gateway.create_client(signature_version="s3"), gateway.create_bucket()
+    s3.put_object(Bucket=bucket, Key="key")
+    with expect_error("SignatureDoesNotMatch"):
+        s3.create_bucket(Bucket=f"{bucket}-new")
+
+    def append_slash(request: AWSRequest, **_: object) -> None:
+        request.url += "/"
+
+    s3.meta.events.register("before-sign.s3.CreateBucket", append_slash)
+    with contextlib.suppress(s3.exceptions.BucketAlreadyOwnedByYou):
+        s3.create_bucket(Bucket=f"{bucket}-new")
+    gateway.s3.head_bucket(Bucket=f"{bucket}-new")
 
 
 def test_not_modified_response_has_etag(gateway: Gateway) -> None:
