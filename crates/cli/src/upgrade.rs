@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use zonemeta_protocol::{ClusterChange, Error, Hello, NodePlacement, VERSION_6};
+use zonemeta_protocol::{ClusterChange, Error, ErrorCode, Hello, NodePlacement, PlacementStatus, VERSION_6};
 use zonemeta_transport::{DialOptions, dial};
 
 use crate::output::{print_json, print_line, print_notice};
@@ -13,6 +13,8 @@ use crate::session::Session;
 const MAX_CONCURRENT_DIALS: usize = 32;
 /// A node learns the version from the answer to its next report, or from a peer.
 const ADOPTION_TIMEOUT: Duration = Duration::from_secs(60);
+/// Exceeds the time after which a new leader of the controller takes a silent node for down, in any cluster.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const IMPORT_NOTICE: &str = "\
 Existing buckets, and those that are created in the next five minutes, accept imports only with --restore-deleted.
@@ -27,7 +29,7 @@ pub struct UpgradeArguments {
 
 /// The new version is the highest that any node supports, so the error names a node that still has an older build.
 pub async fn upgrade_cluster(session: &Session, arguments: &UpgradeArguments) -> Result<()> {
-    let status = session.client.get_placement(None).await?;
+    let status = wait_for_version_reports(session).await?;
     let previous_version = status.cluster_version;
     let version = status.nodes.iter().filter_map(|node| node.max_version).fold(previous_version, u32::max);
     let options = DialOptions { tls: session.tls.clone(), ..DialOptions::default() };
@@ -57,6 +59,23 @@ pub async fn upgrade_cluster(session: &Session, arguments: &UpgradeArguments) ->
     } else {
         let verb = if arguments.dry_run { "can be" } else { "has been" };
         print_line(format_args!("The cluster version {verb} raised from {previous_version} to {version}."))
+    }
+}
+
+/// A new leader of the controller knows the version of no node.
+async fn wait_for_version_reports(session: &Session) -> Result<PlacementStatus, Error> {
+    let deadline = Instant::now() + REPORT_TIMEOUT;
+    loop {
+        let status = session.client.get_placement(None).await?;
+        let Some(node) = status.nodes.iter().find(|node| node.max_version.is_none() && node.down_for_s == 0)
+        else {
+            return Ok(status);
+        };
+        if Instant::now() >= deadline {
+            let message = format!("node {} has not reported its version within {REPORT_TIMEOUT:?}", node.id);
+            return Err(Error::new(ErrorCode::RetryLater, message));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 

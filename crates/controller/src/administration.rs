@@ -7,8 +7,8 @@ use rustc_hash::FxHashMap;
 use zonemeta_placement::{NodeHealth, NodeState, PlannerInput, find_blockers, plan_changes};
 use zonemeta_protocol::limits::validate_range;
 use zonemeta_protocol::{
-    ClusterChange, ClusterSettings, Error, MAX_NODE_COUNT, MapDelta, MonotonicTime, NodeId, NodeInfo,
-    NodeMode, NodePlacement, PlacementStatus, ShardId, Traffic, VERSION_6,
+    ClusterChange, ClusterSettings, Error, ErrorCode, MAX_NODE_COUNT, MapDelta, MonotonicTime, NodeId,
+    NodeInfo, NodeMode, NodePlacement, PlacementStatus, ShardId, Traffic, VERSION_6,
 };
 use zonemeta_replication::{MachineContext, ReplyId};
 
@@ -104,7 +104,12 @@ impl ControlMachine {
             let problem = match self.measurements.find_max_version(now, *id) {
                 Some(max_version) if max_version >= version => continue,
                 Some(max_version) => format!("supports only version {max_version}"),
-                None => "is down".to_owned(),
+                None if self.measurements.is_down(now, *id) => {
+                    "is down, or does not reach the controller".to_owned()
+                }
+                None => {
+                    return Err(Error::new(ErrorCode::RetryLater, format!("node {id} has yet to report")));
+                }
             };
             return Err(Error::invalid_argument(format!(
                 "node {id} {problem}; expected every node to run with version {version}"

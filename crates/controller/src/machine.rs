@@ -9,7 +9,7 @@ use std::sync::Arc;
 use zonemeta_protocol::limits::{MAX_INTEGER, validate_bucket_name, validate_range};
 use zonemeta_protocol::{
     BucketInfo, CatalogEntry, ClusterChange, ClusterMap, ClusterSettings, ControlRequest, ControlResponse,
-    ERA_SHIFT, Error, MAX_NODE_COUNT, MonotonicTime, NodeMode, Operation, PlacementRequest,
+    ERA_SHIFT, Error, ErrorCode, MAX_NODE_COUNT, MonotonicTime, NodeMode, Operation, PlacementRequest,
     PlacementResponse, PlacementStatus, PlannedChange, Rejection, Reply, ShardId, ShardRequest, SigningKey,
     VERSION_6, codec,
 };
@@ -228,6 +228,7 @@ impl ControlMachine {
     ) {
         let result = match result {
             Ok(response) => Ok(Reply::Control(Box::new(response))),
+            Err(error) if error.code == ErrorCode::RetryLater => Err(Rejection::RECONCILING),
             Err(error) => Err(Rejection::InvalidArgument(error.message)),
         };
         let waiting = self.waiters.back_mut().map(|waiters| &mut waiters.responses);

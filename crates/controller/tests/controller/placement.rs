@@ -98,6 +98,19 @@ fn raise_cluster_version_for_good_once_every_node_supports_it() {
 }
 
 #[test]
+fn postpone_upgrade_until_each_node_has_reported_or_is_down() {
+    let mut controller = Controller::new(3);
+    let request = PlacementRequest::ChangeCluster(ClusterChange::SetVersion(MIN_WIRE_VERSION + 1));
+    controller.run_ticks(1);
+    let result = controller.execute_placement(request.clone());
+    assert!(matches!(result, Err(Rejection::Overloaded { .. })), "result is {result:?}");
+    controller.run_ticks(5);
+    let result = controller.execute_placement(request);
+    let Err(Rejection::InvalidArgument(message)) = result else { panic!("result is {result:?}") };
+    assert!(message.starts_with("node 1 is down"), "{message}");
+}
+
+#[test]
 fn assume_that_a_bucket_from_before_the_upgrade_has_imported_locations() {
     let mut controller = Controller::new(3);
     let [deleted_id, purged_id, current_id] =
