@@ -235,7 +235,8 @@ fn list_subjects(output_directory: &Path) -> anyhow::Result<Vec<(PathBuf, Identi
 
 /// Returns the identity whose credentials `directory` holds, and the host if it is a node or a proxy.
 fn find_subject(directory: &Path) -> anyhow::Result<Option<(Identity, Option<String>)>> {
-    if directory.join(CONFIG_FILE).exists() {
+    // A killed `write_directory` leaves its temporary directory.
+    if directory.join(CONFIG_FILE).exists() && directory.extension() != Some("tmp".as_ref()) {
         let config = NodeConfig::load(&directory.join(CONFIG_FILE))?;
         return Ok(Some((Identity::Node(config.id), Some(get_host(&config)?.to_owned()))));
     }

@@ -98,6 +98,9 @@ fn keep_identities_configurations_and_heartbeat_key_under_new_authority() {
     };
     generate_cluster(&roots[0], &ports);
     std::fs::remove_dir_all(roots[0].join("node-1")).unwrap();
+    // What a killed `add-node` leaves.
+    std::fs::create_dir(roots[0].join("node-2.77.tmp")).unwrap();
+    std::fs::copy(roots[0].join("node-2/node.toml"), roots[0].join("node-2.77.tmp/node.toml")).unwrap();
     run_admin("add-proxy --output-dir old localhost").expect_success();
     assert_eq!(run_admin("renew old --new-ca new --json").expect_json()["certificate_count"], 6);
     run_admin("renew old --new-ca new").expect_failure(1, "has entries");
