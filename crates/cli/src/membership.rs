@@ -59,6 +59,11 @@ pub async fn add_nodes(session: &Session, arguments: &AddArguments) -> Result<()
     let mut nodes: Vec<_> = status.nodes.iter().map(NodePlacement::to_info).collect();
     nodes.retain(|node| !added.contains(node));
     nodes.extend(added.iter().cloned());
+    for (node, host) in added.iter().zip(&arguments.hosts) {
+        if !known_nodes.contains_key(&node.id) && status.nodes.iter().all(|other| other.id != node.id) {
+            validate_ports(host, &nodes)?;
+        }
+    }
     let build_config = |(node, host): (&NodeInfo, _)| generator.build_config(node.id, host, &nodes);
     let configs = added.iter().zip(&arguments.hosts).map(build_config).collect::<Result<Vec<_>>>()?;
     let change = ClusterChange::AddNodes(added.clone());
@@ -81,6 +86,21 @@ pub async fn add_nodes(session: &Session, arguments: &AddArguments) -> Result<()
          zonemeta node --config node.toml\n\nThen follow the moves:\n\n  zonemeta admin plan --wait",
         format_table_with_header(["NODE", "ZONE", "ADDRESS", "CONFIGURATION"], rows)
     ))
+}
+
+/// The registry has no HTTP addresses, so each of `nodes` is assumed to use PORT + 1, as generated ones do.
+fn validate_ports(host: &HostSpec, nodes: &[NodeInfo]) -> Result<(), Error> {
+    for port in [host.port - 1, host.http_port] {
+        let address = HostSpec { port, ..host.clone() }.format_address();
+        if let Some(node) = nodes.iter().find(|node| node.address == address) {
+            return Err(Error::invalid_argument(format!(
+                "{:?} is adjacent to {address:?} of node {}, and HTTP uses PORT + 1; expected distinct ports",
+                host.format_address(),
+                node.id
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Returns the nodes of the output directory, and the unregistered ones in the map of any node that answers.
@@ -196,17 +216,22 @@ fn describe_progress(status: &PlacementStatus, node_ids: &[NodeId], mode: NodeMo
     if let Some(blocker) = blockers.iter().find(|blocker| blocker.cause == BlockerCause::LastNodeOfZone) {
         bail!("{}\nAdd a node to the zone, or cancel with `zonemeta admin resume`", format_blocker(blocker));
     }
-    // A shard without a report may still be led by one of the nodes.
-    let leader_count = nodes.iter().map(|node| node.leader_count).sum::<usize>() + status.unreported_count;
+    let leader_count: usize = nodes.iter().map(|node| node.leader_count).sum();
     let is_complete = match mode {
-        NodeMode::Drained => leader_count == 0 && blockers.is_empty() && !status.is_awaiting_reports,
+        // A shard without a report may still be led by one of the nodes.
+        NodeMode::Drained => {
+            leader_count + status.unreported_count == 0 && blockers.is_empty() && !status.is_awaiting_reports
+        }
         _ => nodes.is_empty(),
     };
     let progress = match mode {
-        NodeMode::Drained => format!("{leader_count} leaders remain"),
-        _ if status.unreported_count > 0 && nodes.iter().all(|node| node.replica_count == 0) => {
+        NodeMode::Drained if leader_count > 0 => format!("{leader_count} leaders remain"),
+        _ if status.unreported_count > 0
+            && (mode == NodeMode::Drained || nodes.iter().all(|node| node.replica_count == 0)) =>
+        {
             format!("waiting for the leaders of {} shards to report", status.unreported_count)
         }
+        NodeMode::Drained => "0 leaders remain".to_owned(),
         _ => {
             let replica_count: usize = nodes.iter().map(|node| node.replica_count).sum();
             let size = format_mib(nodes.iter().map(|node| node.size_bytes).sum());
@@ -216,4 +241,19 @@ fn describe_progress(status: &PlacementStatus, node_ids: &[NodeId], mode: NodeMo
     let description =
         blockers.into_iter().map(format_blocker).fold(progress, |text, line| text + "\n" + &line);
     Ok(Progress { is_complete, description })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn describe_unreported_shards_apart_from_the_leaders_of_a_drained_node() {
+        let (id, mode) = (NodeId(1), NodeMode::Drained);
+        let nodes = vec![NodePlacement { id, mode, replica_count: 49, ..NodePlacement::default() }];
+        let status = PlacementStatus { nodes, unreported_count: 49, ..PlacementStatus::default() };
+        let progress = describe_progress(&status, &[id], mode).unwrap();
+        assert!(!progress.is_complete);
+        assert_eq!(progress.description, "waiting for the leaders of 49 shards to report");
+    }
 }

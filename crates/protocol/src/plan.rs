@@ -75,7 +75,7 @@ impl std::fmt::Display for BlockerCause {
             Self::NoQuorum => "the shard has no live majority of voters",
             Self::NoOtherLeader => "no other voter is live and active",
             Self::NeededForQuorum => {
-                "a voter is down, drained, damaged or behind, so stopping the node can lose the quorum"
+                "a voter is down, drained, damaged, behind or yet to report, so stopping the node can lose the quorum"
             }
             Self::LastNodeOfZone => "the zone has no other active node",
             Self::NoLiveTarget => "every other active node of the zone is down",

@@ -128,6 +128,19 @@ fn repeat_lost_additions_in_any_order_and_register_nothing_after_an_error() {
     assert_eq!(list_counts(&add_nodes(&cluster, &format!("c={first}")).expect_json(), "id"), [7]);
 }
 
+#[test]
+fn refuse_to_add_node_whose_ports_overlap_those_of_another() {
+    let (cluster, directory) = (DevCluster::start(3), tempfile::tempdir().unwrap());
+    // Node 1 has the ports at offsets 0 and 1, and node 2 those at 4 and 5.
+    for offsets in [&[1][..], &[3], &[16, 17]] {
+        let hosts = offsets.iter().map(|offset| format!(" a=127.0.0.1:{}", cluster.ports.base_port + offset));
+        let line =
+            format!("add-node --output-dir {}{}", directory.path().display(), String::from_iter(hosts));
+        cluster.run_admin(&line).expect_failure(2, "expected distinct ports");
+    }
+    assert_eq!(list_counts(&cluster.run_admin("plan").expect_json(), "id"), [1, 2, 3]);
+}
+
 #[tokio::test]
 async fn skip_id_of_node_that_only_the_maps_of_other_nodes_have() {
     let cluster = DevCluster::start(3);

@@ -1,6 +1,7 @@
 //! Explains why a drain or a decommission cannot finish.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use zonemeta_protocol::{Blocker, BlockerCause, NodeId, NodeMode};
 
@@ -70,14 +71,27 @@ fn is_remaining(node: &Node) -> bool {
     node.is_live() && !node.is_drained()
 }
 
+/// False for a node of unknown health, like `Node::is_live`.
+fn is_down(node: &Node) -> bool {
+    node.is_down_for(Duration::ZERO)
+}
+
+/// Whether the shard lacks a quorum even if each voter of unknown health is live.
+fn is_quorum_lost(cluster: &Cluster, shard: &Shard) -> bool {
+    let possible_count = shard.voters.iter().filter(|&&voter| !is_down(&cluster.nodes[voter])).count();
+    !shard.has_quorum() && possible_count < if shard.has_standbys() { 1 } else { 2 }
+}
+
 /// A drained node is about to stop, so the other voters must form a quorum without it.
 fn find_drain_blocker(cluster: &Cluster, shard: &Shard, node: usize) -> Option<BlockerCause> {
     let mut others =
         shard.voters.into_iter().filter(|&voter| voter != node).map(|voter| &cluster.nodes[voter]);
-    if !shard.has_quorum() {
+    if is_quorum_lost(cluster, shard) {
         Some(BlockerCause::NoQuorum)
-    } else if !others.clone().any(is_remaining) {
+    } else if others.clone().all(|other| is_down(other) || other.is_drained()) {
         Some(BlockerCause::NoOtherLeader)
+    } else if !shard.has_quorum() || !others.clone().any(is_remaining) {
+        Some(BlockerCause::NeededForQuorum)
     } else if cluster.iter_standbys(shard).filter(|&standby| cluster.nodes[standby].is_available()).count()
         == 2
     {
@@ -99,16 +113,19 @@ fn find_move_blocker(
 ) -> Option<BlockerCause> {
     let zone = cluster.zones[cluster.nodes[node].zone].iter().map(|&member| &cluster.nodes[member]);
     let mut active_nodes = zone.filter(|member| member.state.mode == NodeMode::Active).peekable();
-    if !shard.has_quorum() {
+    if is_quorum_lost(cluster, shard) {
         return Some(BlockerCause::NoQuorum);
     } else if !shard.future_voters.contains(&node) {
         return None;
     } else if active_nodes.peek().is_none() {
         return Some(BlockerCause::LastNodeOfZone);
-    } else if !active_nodes.any(|member| member.is_live()) {
+    } else if active_nodes.clone().all(is_down) {
         return Some(BlockerCause::NoLiveTarget);
     }
     let Some(target) = iter_zone_targets(cluster, replicas, shard, node).next() else {
+        if active_nodes.any(|member| !member.is_live() && !is_down(member)) {
+            return None;
+        }
         let extra_copy_zone =
             cluster.find_complete_extra_copy(shard).map(|holder| cluster.nodes[holder].zone);
         let is_third_copy_needed = extra_copy_zone == Some(cluster.nodes[node].zone);

@@ -1,6 +1,6 @@
 //! Growth, drains, decommissioning and disk space.
 
-use zonemeta_placement::find_blockers;
+use zonemeta_placement::{NodeHealth, find_blockers};
 use zonemeta_protocol::*;
 
 use crate::model::Model;
@@ -154,5 +154,25 @@ fn block_drain_while_live_voter_is_behind_unmeasured_or_unregistered() {
         let causes =
             Vec::from_iter(find_blockers(&model.input, &[NodeId(3)]).iter().map(|blocker| blocker.cause));
         assert_eq!(causes, [BlockerCause::NeededForQuorum]);
+    }
+}
+
+/// A new leader of the controller has not heard from these nodes yet. That delays a drain, but shows no fault.
+#[test]
+fn name_no_fault_of_nodes_with_unknown_health() {
+    for unknown_ids in [&[1, 2, 3, 4][..], &[2], &[3, 4]] {
+        for mode in [NodeMode::Drained, NodeMode::Decommissioning] {
+            let mut model = Model::new([2, 1, 1], 4, 4);
+            model.set_modes(&[NodeId(1)], mode);
+            model.measure_loads();
+            for &id in unknown_ids {
+                model.input.nodes.get_mut(&NodeId(id)).unwrap().health = NodeHealth::Unknown;
+            }
+            let blockers = find_blockers(&model.input, &[NodeId(1)]);
+            let causes = Vec::from_iter(blockers.iter().map(|blocker| blocker.cause));
+            let is_delayed = mode == NodeMode::Drained && unknown_ids.contains(&3);
+            let expected = is_delayed.then_some(BlockerCause::NeededForQuorum);
+            assert_eq!(causes, expected.as_slice(), "mode is {mode:?}, and unknown_ids is {unknown_ids:?}");
+        }
     }
 }
