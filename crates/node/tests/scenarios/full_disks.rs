@@ -1,10 +1,11 @@
 //! Writes that exceed the free space of a voter's disk.
 
-use zonemeta_protocol::{Location, Mutation, NodeId, ObjectContent, ShardRequest};
+use zonemeta_protocol::{Location, Mutation, NodeId, ObjectContent, Rejection, ShardRequest};
 use zonemeta_storage::FileSystem;
 use zonemeta_storage::memory::EngineFaults;
 
 use crate::harness::*;
+use crate::readiness::count_disk_directories;
 
 const DISK_BYTES: usize = 32 << 20;
 const LOCATION_COUNT: usize = 4096;
@@ -79,4 +80,25 @@ fn stop_catch_up_from_the_log_while_it_exceeds_the_free_space() {
     assert_eq!(cluster[small].exit_error, None, "the catch-up stopped node {small}");
     cluster[small].disk.fs.set_capacity(1 << 40);
     cluster.assert_recovery();
+}
+
+/// The replica was promoted before its disk became full. journal/full-abandoned-disk-refuses-puts.md has the argument.
+#[test]
+#[should_panic(expected = "the shard refused a put")]
+fn known_issue_refuse_puts_while_abandoned_data_fills_the_disk_of_a_voter() {
+    let (mut cluster, [leader, _, third]) = Cluster::start_with(0, force_snapshots);
+    cluster.put_values(SHARD, 30, 1);
+    let rule = cluster.network.hold_messages(SHARD, Kind::SnapshotOffer);
+    cluster[third].get_node().unwrap().disk.abandon().unwrap();
+    cluster[third].cycle_power();
+    cluster.run_for(8 * SECOND);
+    cluster[third].disk.fs.set_capacity(DISK_BYTES as u64);
+    cluster.run_for(8 * SECOND);
+    assert_eq!(count_disk_directories(&cluster, third), 2);
+    let put = cluster.submit_put(leader, SHARD, "key", 2);
+    let result = cluster.wait_for_response(put);
+    cluster.network.remove_rule(rule);
+    cluster[third].disk.fs.set_capacity(u64::MAX);
+    cluster.assert_recovery();
+    assert!(result != Err(Rejection::InsufficientStorage), "the shard refused a put");
 }
