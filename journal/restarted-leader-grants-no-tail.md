@@ -23,6 +23,10 @@ The invariant is that two voters never both have a tail.
 
 **What remains.** L grants no new tail if it restarted before it had suspended the link, or had not heard T in its process when it did. The first takes a waiver of T. Writes then wait for the snapshot.
 
+`status` showed that wait as a shard without a leader, a repair or an awaited node. A leader now names its down members whenever each live quorum includes a member that is far
+behind and takes no entries, which also covers a pending split and a full tail. The client reports the repair of a leader that does not serve yet. No rule of quorums reads either.
+`name_failed_voter_while_restarted_leader_waits_for_a_snapshot`, `name_failed_voter_only_while_the_tail_takes_no_entries` and `report_repair_of_elected_leader_that_does_not_serve` test that.
+
 **Cost.** About 30 bytes of log per shard and suspension.
 
 **Tests.** `grant_and_continue_tail_after_leader_restarts_without_third_voter` replaces an expected failure, and fails without either part. `grant_no_tail_by_record_of_suspension_that_has_ended` fails if an unconfirmed record is used.

@@ -31,6 +31,7 @@ pub async fn print_status(session: &Session, arguments: &StatusArguments) -> Res
         sections.push(format_shards(&shards));
     }
     sections.extend(format_repair(iter_groups(&status)));
+    sections.extend(format_repair_waits(&status));
     sections.push(format_summary(&status));
     session.print_result(Output::Status(status), &sections.join("\n\n"))
 }
@@ -84,6 +85,18 @@ fn format_repair<'a>(shards: impl Iterator<Item = &'a ShardStatus>) -> Option<St
     let time_s = shards.iter().map(|shard| shard.repair_time_s).max()?;
     let time = time_s.map_or(String::new(), |time_s| format!(", about {time_s} s"));
     Some(format!("{} shards are being repaired: up to {size_mib} MiB left{time}", shards.len()))
+}
+
+/// `awaited_nodes` does not say whether a rollback check or a commit waits.
+pub fn format_repair_waits(status: &ClusterStatus) -> Option<String> {
+    let is_waiting = |shard: &&ShardStatus| shard.repair_bytes > 0 && !shard.awaited_nodes.is_empty();
+    let shards: Vec<_> = iter_groups(status).filter(is_waiting).collect();
+    Some(format!(
+        "{} shards, such as {}, wait for a node during their repair. Writes that need the incomplete replica resume \
+         when the repair ends or that node starts; `admin waive` does not end that wait",
+        shards.len(),
+        format_shard_id(shards.first()?.id)
+    ))
 }
 
 fn format_summary(status: &ClusterStatus) -> String {

@@ -32,6 +32,8 @@ pub async fn waive_nodes(session: &Session, arguments: &WaiveArguments) -> Resul
         let live_nodes = status.nodes.iter().filter(|node| node.is_live);
         future::try_join_all(live_nodes.map(|node| send_waiver(&call_node, node.id, node_id))).await?;
     }
-    session
-        .print_result(Output::Done, &format!("no live node waits for node {}", format_node_ids(&waived_ids)))
+    session.print_result(
+        Output::Done,
+        &format!("no live node waits for node {} to rule out a lost write", format_node_ids(&waived_ids)),
+    )
 }

@@ -20,7 +20,7 @@ pub struct ReplicaStatus {
     pub learners: Vec<NodeId>,
     /// The nodes of the standbys, once they vote.
     pub standbys: Vec<NodeId>,
-    /// Nodes that are down, and without which the replica cannot rule out a lost write.
+    /// Nodes that are down, and without which the replica cannot rule out a lost write, or commits wait for a repair.
     pub awaited_nodes: Vec<NodeId>,
     /// From a leader: an upper estimate of what its live followers lack.
     pub repair_bytes: u64,
@@ -58,7 +58,8 @@ pub struct ShardStatus {
     pub learners: Vec<NodeId>,
     /// While a voter is down: the nodes whose standbys let the shard lose one more node.
     pub standbys: Vec<NodeId>,
-    /// The down nodes that the shard or one of its replicas waits for, to rule out a lost write.
+    /// The down nodes that the shard or one of its replicas waits for, to rule out a lost write or to commit
+    /// before a repair ends.
     pub awaited_nodes: Vec<NodeId>,
     /// An upper estimate of what the leader has yet to copy to live replicas.
     pub repair_bytes: u64,

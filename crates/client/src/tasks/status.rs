@@ -138,12 +138,15 @@ impl StatusTask {
             .clone()
             .filter(|(_, replica)| replica.is_serving)
             .max_by_key(|(_, replica)| replica.term);
+        // An elected leader does not serve while its first commit waits for a repair.
+        let senders = replicas.clone().filter(|(_, replica)| replica.repair_bytes > 0);
+        let repair_source = leader.or(senders.max_by_key(|(_, replica)| replica.term));
         let source = leader.or(replicas.max_by_key(|(_, replica)| (replica.applied_index, replica.term)));
         let (voters, learners) = match source {
             Some((_, replica)) => (replica.voters.clone(), replica.learners.clone()),
             None => (shard.nodes.clone(), Vec::new()),
         };
-        let (repair_bytes, repair_time_s) = leader
+        let (repair_bytes, repair_time_s) = repair_source
             .filter(|(_, replica)| replica.repair_bytes > 0)
             .map_or((0, None), |(_, replica)| (replica.repair_bytes, replica.repair_time_s));
         let leader = leader.map(|(node_id, _)| *node_id).or_else(|| {

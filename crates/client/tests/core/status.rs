@@ -48,6 +48,19 @@ fn merge_status_of_all_workers_while_node_is_silent() {
     harness.assert_idle();
 }
 
+#[test]
+fn report_repair_of_elected_leader_that_does_not_serve() {
+    let mut harness = Harness::new();
+    harness.submit(Operation::GetStatus);
+    while let Some(sent) = harness.wait_for_request() {
+        let repair_bytes = if sent.node == 1 { 4096 } else { 0 };
+        let replicas = vec![ReplicaStatus { repair_bytes, ..build_replica(1, 4, false, &[1, 2, 3]) }];
+        harness.answer(&sent, Ok(Reply::Replicas { worker_count: 1, replicas, peers: Box::default() }));
+    }
+    let Output::Status(status) = harness.take_output() else { panic!("expected Status") };
+    assert_eq!((status.shards[0].leader, status.shards[0].repair_bytes), (None, 4096));
+}
+
 /// Node 1 never answers. Returns whether it is reported as live, and the leader of shard 1.
 fn survey_without_first_node(is_heard_by_peers: bool) -> (bool, Option<NodeId>) {
     let mut harness = Harness::new();

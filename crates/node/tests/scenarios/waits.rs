@@ -215,6 +215,47 @@ fn known_issue_grant_no_tail_when_leader_restarts_before_it_has_suspended_the_li
     assert!(!is_waiting, "the shard waited for a snapshot");
 }
 
+/// Asserts for 2 s that the status of `leader` has `expected` as its awaited nodes.
+#[track_caller]
+fn assert_repair_wait(cluster: &mut Cluster, leader: NodeId, expected: &[NodeId]) {
+    for _ in 0..20 {
+        let status = cluster.find_replica(leader, SHARD).unwrap();
+        assert_eq!(status.awaited_nodes, expected, "status is {status:?}");
+        cluster.run_for(100 * MILLISECOND);
+    }
+}
+
+#[test]
+fn name_failed_voter_while_restarted_leader_waits_for_a_snapshot() {
+    let (mut cluster, [leader, successor, _]) = start_with_incomplete_node();
+    cluster[successor].power_off();
+    cluster[leader].cycle_power();
+    cluster.is_waiving_nodes = true;
+    cluster.run_for(10 * SECOND);
+    assert_repair_wait(&mut cluster, leader, &[successor]);
+    cluster[successor].power_on();
+    cluster.put_value(SHARD, "key", 1);
+    assert_repair_wait(&mut cluster, leader, &[]);
+}
+
+/// A voter whose tails are at their limit ignores appends in the same way.
+#[test]
+fn name_failed_voter_only_while_the_tail_takes_no_entries() {
+    let (mut cluster, [leader, successor, third]) = start_with_incomplete_node();
+    assert_repair_wait(&mut cluster, leader, &[]);
+    cluster[successor].power_off();
+    cluster.put_value(SHARD, "key", 1);
+    cluster.run_for(5 * SECOND);
+    assert_repair_wait(&mut cluster, leader, &[]);
+    let rule = cluster.network.hold_packets(move |header| header.kind == Kind::Append && header.to == third);
+    cluster.submit_put(leader, SHARD, "other", 1);
+    cluster.run_for(SECOND);
+    assert_repair_wait(&mut cluster, leader, &[successor]);
+    cluster.network.remove_rule(rule);
+    cluster.put_value(SHARD, "key", 2);
+    assert_repair_wait(&mut cluster, leader, &[]);
+}
+
 /// No snapshot arrives. The second restart finds the tail that the first has granted.
 #[test]
 fn grant_and_continue_tail_after_leader_restarts_without_third_voter() {

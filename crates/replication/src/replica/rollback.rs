@@ -169,6 +169,9 @@ impl Replica {
             let voters = membership.iter_voters().filter(|voter| !membership.is_absent(voter.id));
             node_ids.extend(voters.map(|voter| voter.id.get_node_id()));
         }
+        if self.is_commit_awaiting_repair(context) {
+            node_ids.extend(membership.iter_quorum_members().map(|member| member.id.get_node_id()));
+        }
         let links = checks.suspensions.links.iter().filter(|link| {
             let peer_id = link.suspension.key.peer_id;
             is_leaderless

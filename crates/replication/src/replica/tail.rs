@@ -97,6 +97,8 @@ pub(super) struct TailGrant {
     may_start: bool,
     /// At the previous tick on which a grant was due.
     matched_index: u64,
+    /// Whether `matched_index` had not increased since the tick before that.
+    is_stalled: bool,
 }
 
 impl Replica {
@@ -231,6 +233,23 @@ impl Replica {
         .then_some((follower, is_third_complete))
     }
 
+    /// Whether this replica leads, and each quorum of live members has one that is far behind and takes no tail.
+    pub(super) fn is_commit_awaiting_repair(&self, context: &ReplicaContext) -> bool {
+        let Some(leadership) = &self.leadership else { return false };
+        let is_blocked = |follower: &Follower| match follower.tail_grant {
+            Some(grant) => {
+                grant.is_stalled && grant.matched_index == self.get_matched_index(follower.member.id)
+            }
+            None => follower.catch_up.needs_snapshot() || follower.catch_up.is_lagging(),
+        };
+        self.has_live_quorum(context)
+            && !self.header.membership.find_quorum_value(|member| {
+                member.id == self.header.replica_id
+                    || Self::is_member_reachable(context, member)
+                        && !leadership.find_follower(member.id).is_some_and(is_blocked)
+            })
+    }
+
     /// Grants the tail, and again whenever the follower stops acknowledging it. Returns whether a timer is needed.
     pub(super) fn tick_tail_grant(&mut self, context: &mut ReplicaContext) -> bool {
         let Some((follower, may_start)) = self.find_tail_follower(context) else { return false };
@@ -239,10 +258,16 @@ impl Replica {
             return true;
         }
         let (index, matched_index) = (self.applied.entry.index, self.get_matched_index(id));
-        let mut grant =
-            follower.tail_grant.unwrap_or(TailGrant { index, is_accepted: false, may_start, matched_index });
+        let mut grant = follower.tail_grant.unwrap_or(TailGrant {
+            index,
+            is_accepted: false,
+            may_start,
+            matched_index,
+            is_stalled: false,
+        });
         grant.may_start |= may_start;
-        if std::mem::replace(&mut grant.matched_index, matched_index) == matched_index {
+        grant.is_stalled = std::mem::replace(&mut grant.matched_index, matched_index) == matched_index;
+        if grant.is_stalled {
             grant.index = index;
             let message = match grant.may_start {
                 true => TailMessage::Grant(Box::new(self.build_snapshot_offer(id, 0, 0))),
