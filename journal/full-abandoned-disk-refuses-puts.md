@@ -11,4 +11,4 @@ replica a learner would keep a shard on two voters for as long as a disk stays f
 
 **Cost.** While the disk is full, the shard tolerates no further failure until the replica is complete. At first, such a learner also [kept the abandoned data forever](learner-keeps-abandoned-data.md).
 
-**Test.** `accept_puts_while_an_abandoned_disk_that_is_already_full_awaits_its_snapshot`.
+**Tests.** `accept_puts_while_an_abandoned_disk_that_is_already_full_awaits_its_snapshot`. `known_issue_refuse_puts_while_abandoned_data_fills_the_disk_of_a_voter` shows what remains, and is expected to fail.
