@@ -29,7 +29,8 @@ class Exemption:
         probed_id = None
         for shard, configuration in zip(status["shards"], list_configurations(status), strict=True):
             probed_id = shard["id"] if shard["id"] in probed_shard_ids else probed_id
-            awaited_ids = set(shard["awaited_nodes"])
+            # A wait for a repair names a node too, but is not one of the allowed cases.
+            awaited_ids = set() if shard["repair_bytes"] else set(shard["awaited_nodes"])
             is_waiting = not shard["leader"] and awaited_ids and awaited_ids <= self.lost_node_ids
             may_wait = self.exempt_node_ids.intersection(shard["voters"]) and configuration not in stable_configurations
             if probed_id is not None and is_waiting and may_wait:

@@ -115,7 +115,7 @@ class CheckerTest(unittest.TestCase):
         self.assert_rejected("outcomes", lookup)
 
     def test_exempt_only_shards_that_wait_for_lost_nodes(self) -> None:
-        waiting = {"leader": None, "voters": [1, 2, 3], "awaited_nodes": [3]}
+        waiting = {"leader": None, "voters": [1, 2, 3], "awaited_nodes": [3], "repair_bytes": 0}
         changes: list[Json] = [
             {},
             {"awaited_nodes": []},
@@ -128,6 +128,8 @@ class CheckerTest(unittest.TestCase):
         status = {"shards": [waiting | change | {"id": index} for index, change in enumerate(changes)]}
         self.assertEqual(Exemption({3}, {1}).list_waiting_probes(status, set(range(6))), {0, 5})
         self.assertEqual(Exemption({3}, set()).list_waiting_probes(status, set(range(6))), set())
+        repairing = {"shards": [waiting | {"id": 0, "repair_bytes": 1}]}
+        self.assertEqual(Exemption({3}, {1}).list_waiting_probes(repairing, {0}), set())
         before_split = {"shards": status["shards"][:6]}
         self.assertEqual(Exemption({3}, {1}, before_split).list_waiting_probes(status, set(range(6))), {5})
 
