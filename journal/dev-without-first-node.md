@@ -9,4 +9,7 @@ waited forever. It refused `--nodes 6`.
 
 **Fix.** It reads the first configuration that exists.
 
-**Test.** `reopen_stored_cluster_without_directory_of_first_node` in [`dev.rs`](../crates/cli/tests/end_to_end/dev.rs).
+A model-run review found that this could be one of `admin add-node`, once every initial node's directory was erased. `dev` then derived other ports from it, and overwrote
+the added nodes' addresses. It now refuses a file whose nodes are not those that it would generate.
+
+**Tests.** `reopen_stored_cluster_without_directory_of_first_node` and `leave_configurations_of_added_nodes_unchanged_once_no_initial_node_has_a_directory` in [`dev.rs`](../crates/cli/tests/end_to_end/dev.rs).

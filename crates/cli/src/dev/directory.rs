@@ -105,7 +105,15 @@ impl ClusterDirectory {
             .parse()
             .with_context(|| format!("the address in {path:?} is {address:?}; expected IP:port"))?;
         let base_port = address.port().saturating_sub(PORTS_PER_NODE.saturating_mul(config.id.0 - 1));
-        Ok(Some(ClusterShape { node_count: config.nodes.len().try_into()?, base_port }))
+        let shape = ClusterShape { node_count: config.nodes.len().try_into()?, base_port };
+        // `admin add-node` may have written this file, and `update_config` would replace its addresses.
+        if config.id != NodeId(1) && (shape.validate().is_err() || shape.list_nodes() != config.nodes) {
+            bail!(Error::invalid_argument(format!(
+                "{path:?} does not list the nodes of a `zonemeta dev` cluster, and no earlier node has a directory; \
+                 start it with `zonemeta node`, or choose another --data-dir"
+            )));
+        }
+        Ok(Some(shape))
     }
 
     fn prepare_node(&self, initial_config: &NodeConfig) -> Result<LocalNode> {

@@ -54,7 +54,7 @@ impl ClusterShape {
         (0..self.node_count).map(build_config).collect()
     }
 
-    fn list_nodes(self) -> Vec<NodeInfo> {
+    pub fn list_nodes(self) -> Vec<NodeInfo> {
         let describe_node = |(index, zone): (u16, &&str)| NodeInfo {
             id: NodeId(index + 1),
             zone: zone.to_string(),

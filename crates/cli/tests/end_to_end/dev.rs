@@ -86,6 +86,23 @@ fn reopen_stored_cluster_without_directory_of_first_node() {
 }
 
 #[test]
+fn leave_configurations_of_added_nodes_unchanged_once_no_initial_node_has_a_directory() {
+    let (mut cluster, ports) = (DevCluster::start(3), PortRange::reserve());
+    let directory = cluster.get_directory().to_owned();
+    let [a, b, c] = [12, 14, 16].map(|offset| format!("127.0.0.1:{}", ports.base_port + offset));
+    let line = format!("add-node --output-dir {} a={a} b={b} c={c}", directory.display());
+    cluster.run_admin(&line).expect_success();
+    cluster.stop_dev(Signal::TERM);
+    (1..=3).for_each(|id| std::fs::remove_dir_all(directory.join(format!("node-{id}"))).unwrap());
+    let read_config = || std::fs::read_to_string(directory.join("node-4/node.toml")).unwrap();
+    let expected = read_config();
+    let mut command = build_command("timeout");
+    command.arg(TIMEOUT.as_secs().to_string()).args([PROGRAM, "dev", "--data-dir"]).arg(&directory);
+    run_command(&mut command).expect_failure(2, "does not list the nodes");
+    assert_eq!(read_config(), expected);
+}
+
+#[test]
 fn reject_invalid_arguments_and_busy_port() {
     let directory = tempfile::tempdir().unwrap();
     let run_dev = |node_count: &str, base_port: u16| {
