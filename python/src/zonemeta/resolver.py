@@ -41,7 +41,7 @@ class Resolver:
             raise TimeoutError(f"resolving {self._host} timed out") from None
 
     def _fetch_addresses(self) -> list[Address]:
-        return socket.getaddrinfo(self._host, self._port, type=socket.SOCK_STREAM)
+        return list(socket.getaddrinfo(self._host, self._port, type=socket.SOCK_STREAM))
 
     def _run_lookup(self, future: Future[list[Address]]) -> None:
         try:
