@@ -7,10 +7,10 @@
 **Cause.** The limit starved both connections from one node, whose probes were up to 12 s late, while those of the other stayed below 0.6 s. The leader was therefore not lossy, and it committed with
 the other follower. The client suspected the leader, and always chose the same follower to relay: the starved one.
 
-**Fix.** A follower whose probes to the leader were 750 ms late, or 500 ms twice in a row, answers a request to relay with no leader, if its link to the third voter is timely. The client then asks that one.
+**Fix.** A follower whose probes to the leader were 750 ms late, or 500 ms twice in a row, passes the request to the third voter, if its link to that one is timely. It [first refused the request](late-follower-refuses-relays.md) instead.
 
 **Rejected.** Counting the late link as down. An overload that delays all frames would then take every link down.
 
 **Result.** See [the last cause](late-answers-end-suspicion.md).
 
-**Test.** `refuse_relay_over_delayed_link_only_if_another_voter_can_relay`.
+**Test.** `relay_through_other_follower_while_link_to_leader_is_late`.

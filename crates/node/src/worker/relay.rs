@@ -2,7 +2,7 @@
 //! leader congested. On a congested path, the requests of all clients share packets, as do their responses.
 //!
 //! A node without a replica passes the request to a voter, which may relay it once more. A client then needs only one
-//! connection behind a congested network.
+//! connection behind a congested network. A follower whose link to the leader is late does the same.
 //!
 //! The leader treats the request like any other, so its rejection still means that this copy was not executed. That
 //! needs each copy to arrive at most once, although frames may be duplicated.
@@ -48,7 +48,7 @@ pub(crate) enum RelayMessage {
         timeout_ms: u32,
     },
     Response(Result<Reply, Rejection>),
-    /// From a node without a replica, for any voter. From version 6 on.
+    /// From a node without a replica or with a late link to the leader, for any voter. From version 6 on.
     IndirectRequest {
         request: ShardRequest,
         size_bytes: u32,
@@ -132,20 +132,28 @@ impl Worker {
     }
 
     /// Returns the shard's leader if this worker has a replica that follows one, or a live voter if the node has no replica.
+    /// A follower whose frames reach the leader late prefers a voter that they reach in time.
     pub(super) fn find_relay_target(&self, arrival: &Arrival) -> Option<RelayTarget> {
         let shard_id = arrival.flow.shard_id;
         let build_target = |node_id, is_leader| {
             Some(RelayTarget { node_id, nonce: self.find_peer_nonce(node_id)?, is_leader })
         };
+        let find_live_peer = |&node_id: &NodeId| self.context.view.find_live_peer(node_id);
+        // Nodes with stale maps or late links could pass a relayed request around.
+        let may_be_indirect =
+            arrival.connection != ConnectionId::RELAY && self.context.cluster_version >= VERSION_6;
         if let Some(shard) = self.shards.get(&shard_id) {
             let LeaderHint::Known(leader) = shard.replica.get_leader_hint(&self.context) else { return None };
+            let mut voters = shard.replica.get_descriptor().nodes.iter().filter_map(find_live_peer);
+            if may_be_indirect
+                && find_live_peer(&leader).is_some_and(|peer| peer.has_late_frames)
+                && let Some(voter) = voters.find(|peer| !peer.has_late_frames)
+            {
+                return build_target(voter.node_id, false);
+            }
             return build_target(leader, true);
         }
-        // Nodes with stale maps could pass a relayed request around.
-        if arrival.connection == ConnectionId::RELAY
-            || self.context.cluster_version < VERSION_6
-            || self.find_other_owner(shard_id).is_some()
-        {
+        if !may_be_indirect || self.find_other_owner(shard_id).is_some() {
             return None;
         }
         let map = &self.context.map;
@@ -153,8 +161,7 @@ impl Worker {
         if descriptor.id != shard_id || descriptor.nodes.contains(&self.context.node_id) {
             return None;
         }
-        let is_live = |&node_id: &NodeId| self.context.view.find_live_peer(node_id).is_some();
-        build_target(descriptor.nodes.iter().copied().find(is_live)?, false)
+        build_target(descriptor.nodes.iter().find_map(find_live_peer)?.node_id, false)
     }
 
     pub(super) fn relay_request(&mut self, target: RelayTarget, arrival: Arrival) {

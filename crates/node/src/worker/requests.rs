@@ -54,20 +54,6 @@ impl Worker {
             return Ok(());
         }
         let (body, may_relay) = match request.body {
-            // The client then asks the other follower.
-            RequestBody::Relay(shard_id, _)
-                if self
-                    .shards
-                    .get(&shard_id)
-                    .is_some_and(|shard| shard.replica.is_only_leader_link_late(&self.context)) =>
-            {
-                self.effect_buffer.send_response(
-                    connection,
-                    request.id,
-                    Err(Rejection::NotLeader { leader: None }),
-                );
-                return Ok(());
-            }
             RequestBody::Relay(shard_id, shard_request) => {
                 (RequestBody::Shard(shard_id, *shard_request), true)
             }

@@ -275,32 +275,58 @@ fn keep_standby_that_only_a_lossy_leader_does_not_hear() {
     }
 }
 
-/// A single late link makes neither of its ends lossy, so the leader stays.
+/// Holds the frames from each of `followers` to `leader`, until their probes are late. The result releases them.
+fn hold_frames_to_leader(
+    cluster: &mut Cluster,
+    leader: NodeId,
+    followers: Vec<NodeId>,
+) -> impl FnOnce(&mut Cluster) + use<> {
+    let rule = cluster.network.hold_packets(move |header| {
+        followers.contains(&header.from)
+            && header.to == leader
+            && !matches!(header.kind, Kind::NodeHeartbeat | Kind::Keepalive)
+    });
+    cluster.submit_put(leader, SHARD, "pending", 1);
+    cluster.run_for(1200 * MILLISECOND);
+    move |cluster| {
+        cluster.network.release_packets(rule);
+        cluster.network.remove_rule(rule);
+    }
+}
+
+/// A single late link makes neither of its ends lossy, so the leader stays. The client may reach only this follower.
 #[test]
-fn refuse_relay_over_delayed_link_only_if_another_voter_can_relay() {
-    for is_third_down in [false, true] {
+fn relay_through_other_follower_while_link_to_leader_is_late() {
+    let (mut cluster, [leader, follower, _]) = Cluster::start();
+    let release_frames = hold_frames_to_leader(&mut cluster, leader, vec![follower]);
+    let get = RequestBody::Relay(SHARD, cluster.build_get(SHARD, "key").into());
+    let request_id = cluster.submit_body(follower, get.clone());
+    cluster.run_for(50 * MILLISECOND);
+    assert!(cluster.has_response(request_id));
+    assert_eq!(cluster.wait_for_response(request_id), Ok(Reply::Record(None)));
+    release_frames(&mut cluster);
+    cluster.run_for(4 * SECOND);
+    let start = cluster.time;
+    assert_eq!(cluster.call_worker(follower, get), Ok(Reply::Record(None)));
+    assert_eq!(cluster.list_packets(start, |header| header.kind == Kind::Relay).len(), 2);
+}
+
+#[test]
+fn relay_over_late_link_if_other_follower_is_down_or_late_too() {
+    for (is_third_down, expected_frame_count) in [(true, 2), (false, 4)] {
         let (mut cluster, [leader, follower, third]) = Cluster::start();
         if is_third_down {
             cluster[third].power_off();
             cluster.run_for(SECOND);
         }
-        let rule = cluster.network.hold_packets(move |header| {
-            (header.from, header.to) == (follower, leader)
-                && !matches!(header.kind, Kind::NodeHeartbeat | Kind::Keepalive)
-        });
-        cluster.submit_put(leader, SHARD, "pending", 1);
-        cluster.run_for(1200 * MILLISECOND);
-        let get = RequestBody::Relay(SHARD, cluster.build_get(SHARD, "key").into());
-        let request_id = cluster.submit_body(follower, get.clone());
+        let release_frames = hold_frames_to_leader(&mut cluster, leader, vec![follower, third]);
+        let (start, get) = (cluster.time, RequestBody::Relay(SHARD, cluster.build_get(SHARD, "key").into()));
+        let request_id = cluster.submit_body(follower, get);
         cluster.run_for(10 * MILLISECOND);
-        assert_eq!(cluster.has_response(request_id), !is_third_down);
-        if !is_third_down {
-            assert_eq!(cluster.wait_for_response(request_id), Err(Rejection::NotLeader { leader: None }));
-            assert_eq!(cluster.call_worker(third, get.clone()), Ok(Reply::Record(None)));
-        }
-        cluster.network.release_packets(rule);
-        cluster.network.remove_rule(rule);
-        cluster.run_for(4 * SECOND);
-        assert_eq!(cluster.call_worker(follower, get), Ok(Reply::Record(None)));
+        assert!(!cluster.has_response(request_id), "is_third_down={is_third_down}");
+        release_frames(&mut cluster);
+        assert_eq!(cluster.wait_for_response(request_id), Ok(Reply::Record(None)));
+        let frames = cluster.list_packets(start, |header| header.kind == Kind::Relay);
+        assert_eq!(frames.len(), expected_frame_count);
     }
 }

@@ -35,13 +35,6 @@ impl Replica {
         }
     }
 
-    /// Whether this follower's frames reach its leader late, but another voter in time. That one may relay sooner.
-    pub fn is_only_leader_link_late(&self, context: &ReplicaContext) -> bool {
-        let Some(leader) = self.find_expected_leader(context) else { return false };
-        context.view.find_live_peer(leader.get_node_id()).is_some_and(|peer| peer.has_late_frames)
-            && self.iter_live_voters(context).any(|peer| !peer.has_late_frames)
-    }
-
     /// Returns the member's node if it is supported and still has the member's disk.
     pub(super) fn find_live_member<'a>(context: &'a ReplicaContext, member: &Member) -> Option<&'a PeerView> {
         let peer = context.view.find_live_peer(member.id.get_node_id())?;
