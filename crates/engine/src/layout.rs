@@ -31,6 +31,15 @@ pub fn sum_run_bytes(runs: &[Run]) -> u64 {
     runs.iter().map(|run| run.size_bytes).sum()
 }
 
+/// Limits `garbage_bytes` to the size of the blocks that `runs` have in `bounds`. That exceeds the size of the runs if
+/// a large row is in a block that starts before `bounds`.
+pub fn limit_garbage_bytes(garbage_bytes: u64, runs: &[Run], bounds: Bounds<'_>) -> u64 {
+    if garbage_bytes <= sum_run_bytes(runs) {
+        return garbage_bytes;
+    }
+    garbage_bytes.min(runs.iter().map(|run| run.table.estimate_size_bytes(bounds)).sum())
+}
+
 #[derive(Clone, Default)]
 pub struct Partition {
     /// It ends at the next partition's start.
@@ -190,15 +199,26 @@ impl Layout {
     /// Adds to the garbage estimate of the partition that holds `key`.
     pub fn add_garbage(&mut self, key: &[u8], size_bytes: u64) {
         let index = self.find_partition(key);
-        let Partition { runs, garbage_bytes, .. } = &mut self.partitions[index];
-        *garbage_bytes = (*garbage_bytes + size_bytes).min(sum_run_bytes(runs));
+        self.set_garbage(index, self.partitions[index].garbage_bytes + size_bytes);
+    }
+
+    /// Counts `size_bytes` of the block of `table` that starts at `fence` as garbage, if a run still covers that start.
+    pub fn add_block_garbage(&mut self, table: &Arc<Table>, fence: &[u8], size_bytes: u64) {
+        if self.partitions[self.find_partition(fence)].runs.iter().any(|run| Arc::ptr_eq(&run.table, table)) {
+            self.add_garbage(fence, size_bytes);
+        }
+    }
+
+    fn set_garbage(&mut self, index: usize, size_bytes: u64) {
+        self.partitions[index].garbage_bytes =
+            limit_garbage_bytes(size_bytes, &self.partitions[index].runs, self.get_bounds(index));
     }
 
     pub fn remove_garbage(&mut self, bounds: Bounds<'_>, mut size_bytes: u64) {
         for index in self.find_partitions(bounds) {
-            let Partition { runs, garbage_bytes, .. } = &mut self.partitions[index];
-            let removed_bytes = size_bytes.min(*garbage_bytes);
-            *garbage_bytes = (*garbage_bytes - removed_bytes).min(sum_run_bytes(runs));
+            let garbage_bytes = self.partitions[index].garbage_bytes;
+            let removed_bytes = size_bytes.min(garbage_bytes);
+            self.set_garbage(index, garbage_bytes - removed_bytes);
             size_bytes -= removed_bytes;
         }
     }

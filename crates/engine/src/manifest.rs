@@ -15,7 +15,7 @@ use zonemeta_protocol::{codec, declare_stored_types};
 use zonemeta_storage::{BLOCK_BYTES, FileSystem, StorageError, StorageResult};
 
 use crate::keys::Bounds;
-use crate::layout::{Layout, Partition, Run, sum_run_bytes};
+use crate::layout::{Layout, Partition, Run, limit_garbage_bytes};
 use crate::local_rows::LocalRows;
 use crate::table::{Table, TableDescriptor, get_table_path};
 use crate::transfer::{ChangeHistory, Staging};
@@ -197,7 +197,7 @@ impl Manifest {
                 let table = tables.get(id).ok_or_else(|| describe_damage(&format!("lacks table {id}")))?;
                 runs.extend(Run::new(table, Bounds { start, end }));
             }
-            let garbage_bytes = sum_run_bytes(&runs).min(*garbage_bytes);
+            let garbage_bytes = limit_garbage_bytes(*garbage_bytes, &runs, Bounds { start, end });
             partitions.push(Partition { start: start.clone(), runs, garbage_bytes });
         }
         let mut layout = Layout::new(partitions);

@@ -13,11 +13,11 @@ use self::pacer::MergePacer;
 pub use self::policy::{compute_merge_pressure, plan_merge, plan_range_merge};
 pub use self::tombstones::{TombstoneRange, TombstoneSpan};
 use crate::Pace;
-use crate::cursor::MergeCursor;
+use crate::cursor::{Cursor, MergeCursor};
 use crate::keys::{Bounds, KeyRange};
 use crate::layout::{Run, sum_run_bytes};
 use crate::store::Store;
-use crate::table::{Access, TableCursor, TableWriter};
+use crate::table::{Access, Table, TableCursor, TableWriter};
 
 /// The part of a merge within one partition.
 pub struct MergePart {
@@ -61,8 +61,9 @@ impl Merge {
             return Ok(());
         }
         let mut writer = TableWriter::new(store);
-        let mut replaced_ranges = Vec::new();
+        let (mut replaced_ranges, mut shared_blocks) = (Vec::new(), Vec::new());
         for part in &parts {
+            shared_blocks.extend(part.list_shared_blocks(store.options.block_bytes, &missed_bytes)?);
             let dropped_sequence = part.write_rows(store, &mut writer, horizon, keeps_tombstones, pacer)?;
             replaced_ranges.extend(dropped_sequence.map(|sequence| (part.range.clone(), sequence)));
         }
@@ -80,12 +81,48 @@ impl Merge {
                 layout.replace_runs(range.get_bounds(), inputs, output.as_ref());
                 layout.remove_garbage(range.get_bounds(), removed_bytes);
             }
+            for SharedBlock { table, fence, merged_bytes } in &shared_blocks {
+                layout.add_block_garbage(table, fence, *merged_bytes);
+            }
         });
         Ok(())
     }
 }
 
+/// A large block that starts in an earlier partition, whose run therefore includes its whole size.
+struct SharedBlock<'a> {
+    table: &'a Arc<Table>,
+    fence: Vec<u8>,
+    /// The size of the values that the merge takes from the block. Only a merge of that partition frees them.
+    merged_bytes: u64,
+}
+
 impl MergePart {
+    fn list_shared_blocks(
+        &self,
+        block_bytes: usize,
+        missed_bytes: &Cell<usize>,
+    ) -> StorageResult<Vec<SharedBlock<'_>>> {
+        let mut blocks = Vec::new();
+        for Run { table, .. } in &self.inputs {
+            let Some(range) = table.find_large_block_across(&self.range.start, block_bytes) else { continue };
+            let bounds = range.get_bounds().intersect(self.range.get_bounds());
+            let mut cursor = TableCursor::new(table, bounds.end, Access::Merge { missed_bytes });
+            let (mut is_on_row, mut merged_bytes) = (cursor.seek(bounds.start)?, 0);
+            while is_on_row {
+                merged_bytes += cursor.get_value().map_or(0, <[u8]>::len) as u64;
+                is_on_row = cursor.advance()?;
+            }
+            let stored_bytes = table.estimate_size_bytes(bounds);
+            blocks.push(SharedBlock {
+                table,
+                fence: range.start,
+                merged_bytes: merged_bytes.min(stored_bytes),
+            });
+        }
+        Ok(blocks)
+    }
+
     fn merge_inputs<'a>(&'a self, missed_bytes: &'a Cell<usize>) -> StorageResult<MergeCursor<'a>> {
         let (mut merge, Bounds { start, end }) = (MergeCursor::default(), self.range.get_bounds());
         for run in &self.inputs {

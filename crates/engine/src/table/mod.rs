@@ -37,7 +37,7 @@ use self::entries::{MalformedError, search_entries};
 use self::index::BlockIndex;
 pub use self::writer::TableWriter;
 use crate::cache::Caches;
-use crate::keys::Bounds;
+use crate::keys::{Bounds, KeyRange};
 
 const FILE_SUFFIX: &str = ".table";
 const FILTER_BUCKET_BYTES: usize = 32;
@@ -189,6 +189,15 @@ impl Table {
         let is_large = |size_bytes: &usize| *size_bytes > 2 * block_bytes;
         let find_block_bytes = || self.get_extent(self.index.find_block(key)).len();
         Some(is_large(&self.index.max_block_bytes).then(find_block_bytes).filter(is_large)? as u64)
+    }
+
+    /// Returns the keys that the block of `key` may hold, if it is large and starts below `key`.
+    pub fn find_large_block_across(&self, key: &[u8], block_bytes: usize) -> Option<KeyRange> {
+        self.find_large_row_bytes(key, block_bytes)?;
+        let index = self.index.find_block(key);
+        let start = Some(self.index.decode_fence(index)).filter(|fence| &fence[..] < key)?;
+        let end = (index + 1 < self.index.get_block_count()).then(|| self.index.decode_fence(index + 1));
+        Some(KeyRange { start, end })
     }
 
     /// Starts loading the bucket that [`Table::may_contain`] reads, which Parquet's filter format specifies.

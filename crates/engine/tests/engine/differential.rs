@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
-use zonemeta_engine::TieredEngine;
+use zonemeta_engine::{EngineOptions, TieredEngine};
 use zonemeta_storage::memory::{MemoryEngine, MemoryFileSystem};
 use zonemeta_storage::{CachedRead, Engine, RowReader, ScanStep, StorageResult};
 
-use crate::support::{ENCODED_SLASH, Traffic, finish_background_work, list_rows, open_engine, run_seeds};
+use crate::support::{
+    DIRECTORY, ENCODED_SLASH, Traffic, finish_background_work, list_rows, open_engine, run_seeds,
+};
 
 struct Comparison<'a> {
     engine: Arc<TieredEngine>,
@@ -102,6 +104,35 @@ fn match_memory_engine_across_background_work_snapshots_and_restarts() {
             assert_eq!(list_rows(&**engine).unwrap(), list_rows(&**model).unwrap());
             assert_eq!(fs.list_files().len(), engine.collect_statistics().table_count + 1);
             fs.simulate_power_loss();
+        }
+    });
+}
+
+/// Cursors and the block cache truncate blocks above 64 KiB.
+#[test]
+fn match_memory_engine_with_large_rows_among_small_ones() {
+    run_seeds(12, |random| {
+        let (fs, model) = (MemoryFileSystem::new(random.random()), Arc::new(MemoryEngine::default()));
+        let mut traffic = Traffic::generate(random);
+        traffic.large_value_probability = 0.1;
+        let options = EngineOptions {
+            cache_bytes: [256 << 10, 16 << 20][random.random_range(0..2)],
+            // The largest exceeds the values that a truncated block keeps.
+            block_bytes: [100, 4 << 10, 32 << 10][random.random_range(0..3)],
+            buffer_bytes: 256 << 10,
+            partition_bytes: 1 << 20,
+            ..EngineOptions::create_for_tests(7)
+        };
+        let engine = Arc::new(TieredEngine::open(Arc::new(fs), DIRECTORY.as_ref(), options).unwrap());
+        let snapshots = create_snapshots(&engine, &model);
+        // Steps inside background work would write more than that work handles.
+        let mut comparison =
+            Comparison { engine, model, snapshots, traffic, random, is_flushing: true, merge_depth: 2 };
+        for _ in 0..30 {
+            comparison.run_steps(10);
+            let Comparison { engine, model, .. } = &comparison;
+            engine.flush().and_then(|()| engine.run_merge(&mut |_| Ok(()))).unwrap();
+            assert!(list_rows(&**engine).unwrap() == list_rows(&**model).unwrap());
         }
     });
 }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use zonemeta_engine::TieredEngine;
+use zonemeta_engine::{EngineOptions, TieredEngine};
 use zonemeta_storage::memory::MemoryFileSystem;
 use zonemeta_storage::{Engine, FileSystem};
 
-use crate::support::{DIRECTORY, finish_background_work, list_rows, open_engine, write_rows};
+use crate::support::{DIRECTORY, finish_background_work, list_rows, open_engine, run_seeds, write_rows};
 
 fn measure_used_bytes(fs: &MemoryFileSystem) -> u64 {
     let space = fs.get_space(Path::new(DIRECTORY)).unwrap();
@@ -86,4 +86,47 @@ fn leave_space_for_flushes_while_a_snapshot_keeps_the_inputs_of_merges() {
     finish_background_work(&engine).unwrap();
     put_rows(&engine, 5000..5200, 200);
     engine.flush().unwrap();
+}
+
+/// A block that starts with small rows of one partition can end with a large row of another.
+#[test]
+fn reclaim_large_rows_in_blocks_that_span_partitions() {
+    const ROW_COUNT: usize = 128;
+    const VALUE_BYTES: usize = 27_000;
+    run_seeds(8, |random| {
+        let fs = MemoryFileSystem::default();
+        let options = EngineOptions {
+            buffer_bytes: 384 << 10,
+            partition_bytes: 76 << 10,
+            combined_merge_bytes: 100 << 10,
+            ..Default::default()
+        };
+        let engine = TieredEngine::open(Arc::new(fs.clone()), Path::new(DIRECTORY), options).unwrap();
+        engine.set_free_space_target(u64::MAX);
+        let ids: Vec<u64> = (0..ROW_COUNT).map(|_| random.next_u64()).collect();
+        let mut value = vec![0; VALUE_BYTES];
+        random.fill_bytes(&mut value);
+        let write_and_merge = |ids: &[u64], value: Option<&[u8]>| {
+            for id in ids {
+                write_rows(&engine, |builder| {
+                    builder.put_row(&id.reverse_bits().to_be_bytes(), b"small");
+                    match value {
+                        Some(value) => builder.put_row(&id.to_be_bytes(), value),
+                        None => builder.delete_row(&id.to_be_bytes()),
+                    }
+                });
+            }
+            engine.flush().and_then(|()| finish_background_work(&engine)).unwrap();
+        };
+        let assert_size = |row_count: usize| {
+            let excess_bytes = measure_used_bytes(&fs) as usize - row_count * VALUE_BYTES;
+            assert!(excess_bytes < 10 * VALUE_BYTES, "{excess_bytes} bytes remain beside {row_count} rows");
+        };
+        ids.chunks(2).for_each(|ids| write_and_merge(ids, Some(&value)));
+        assert_size(ROW_COUNT);
+        for (index, half) in ids.chunks(ROW_COUNT / 2).enumerate() {
+            half.chunks(8).for_each(|ids| write_and_merge(ids, None));
+            assert_size(ROW_COUNT / 2 * (1 - index));
+        }
+    });
 }

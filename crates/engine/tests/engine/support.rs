@@ -56,6 +56,8 @@ pub struct Traffic {
     delete_probability: f64,
     range_probability: f64,
     max_value_bytes: usize,
+    /// That of a value of up to 100,000 bytes.
+    pub large_value_probability: f64,
 }
 
 impl Traffic {
@@ -66,6 +68,7 @@ impl Traffic {
             delete_probability: [0.05, 0.3, 0.7][random.random_range(0..3)],
             range_probability: [0.0, 0.002, 0.03][random.random_range(0..3)],
             max_value_bytes: [1, 40, 300][random.random_range(0..3)],
+            large_value_probability: 0.0005,
         }
     }
 
@@ -97,7 +100,8 @@ impl Traffic {
             } else if random.random_bool(self.delete_probability) {
                 builder.delete_row(&self.generate_key(random));
             } else {
-                let max_bytes = if random.random_bool(0.0005) { 100_000 } else { self.max_value_bytes };
+                let is_large = random.random_bool(self.large_value_probability);
+                let max_bytes = if is_large { 100_000 } else { self.max_value_bytes };
                 let mut value = vec![random.random(); random.random_range(0..=max_bytes)];
                 if random.random() {
                     random.fill_bytes(&mut value);
