@@ -155,9 +155,15 @@ impl Catalog {
         if options.version_floor < MIN_RESTORED_VERSION_FLOOR {
             validate_new_bucket_name(name)?;
         }
-        if let Some(max_count) = self.max_name_count.filter(|_| entry.version == 0) {
-            let parameter = "the count of bucket names, which memory_mib of the controller's leader limits,";
-            validate_range(parameter, self.entries.len() + 1, 1, max_count)?;
+        let name_count = self.entries.len();
+        if let Some(max_count) =
+            self.max_name_count.filter(|&count| entry.version == 0 && name_count >= count)
+        {
+            return Err(Error::invalid_argument(format!(
+                "the catalog has {name_count} bucket names, including those of deleted buckets, and the memory \
+                 of the controller's leader allows {max_count}; raise memory_mib on the controller's voters, or \
+                 reuse the name of a deleted bucket"
+            )));
         }
         self.record_legacy_imports(&mut entry);
         let parameter = format!("the count of deleted buckets named {name:?}");

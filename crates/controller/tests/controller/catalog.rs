@@ -33,10 +33,10 @@ fn refuse_only_new_names_beyond_the_memory_of_the_catalog() {
     controller.machine.limit_catalog_memory(4 << 10);
     let [first_id, second_id] = ["first", "second"].map(|name| controller.create_bucket(name, 1));
     let result = controller.execute_request(build_create("third", 1));
-    assert!(
-        matches!(&result, Err(Rejection::InvalidArgument(message)) if message.contains("memory_mib")),
-        "{result:?}"
-    );
+    let Err(Rejection::InvalidArgument(message)) = &result else { panic!("{result:?}") };
+    for expected in ["2 bucket names", "deleted buckets", "raise memory_mib", "reuse"] {
+        assert!(message.contains(expected), "{message:?} lacks {expected:?}");
+    }
     assert_eq!(controller.create_bucket("second", 1), second_id);
     controller.run_deletion("first", first_id, true);
     assert!(controller.create_bucket("first", 2) > second_id);
