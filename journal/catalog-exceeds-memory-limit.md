@@ -12,6 +12,9 @@
 
 **Cost.** `create_bucket` and `import` get `invalid_argument` beyond 16,384 names at 128 MiB, 114,688 at 512 MiB and 245,760 at 1 GiB. The names of deleted buckets count, because their entries keep their versions from repeating.
 
-**Limits.** The share overlaps the other budgets, so a full catalog and an overload together can still exceed the limit. A node with less memory than the leader is not protected, nor is a catalog that is already larger.
+**Limits.** The share overlaps the other budgets, so a full catalog and an overload together can still exceed the limit. A node with less memory than the leader is not protected, nor is a catalog that is already larger
+(`known_issue_exceed_catalog_memory_of_a_node_with_a_lower_limit`). The controller does not know the other nodes' limits.
+
+**Follow-up.** A model-run review found that the error named no remedy, and omitted that deleted buckets count, so an operator would delete buckets in vain. It now names both.
 
 **Test.** `refuse_only_new_names_beyond_the_memory_of_the_catalog`.

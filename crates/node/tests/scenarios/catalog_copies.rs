@@ -2,7 +2,8 @@
 
 use zonemeta_node::Input;
 use zonemeta_protocol::{
-    CatalogEntry, ControlResponse, Directives, NodeId, Operation, Output, Reply, RequestBody, VERSION_6,
+    CatalogEntry, ControlRequest, ControlResponse, Directives, NodeId, Operation, Output, Reply, RequestBody,
+    ShardId, ShardRequest, VERSION_6,
 };
 
 use crate::harness::*;
@@ -75,4 +76,20 @@ fn store_catalog_only_once_shards_reject_lost_buckets() {
         let expected_entry = (cluster_version == VERSION_6).then_some(entry);
         assert_eq!(get_cached_entry(&mut cluster, restarted_id), expected_entry);
     }
+}
+
+/// journal/catalog-exceeds-memory-limit.md has the cause.
+#[test]
+#[should_panic(expected = "the catalog has outgrown")]
+fn known_issue_exceed_catalog_memory_of_a_node_with_a_lower_limit() {
+    let (mut cluster, _) = Cluster::start();
+    let leader = cluster.wait_for_leader(ShardId::CONTROLLER);
+    let small = NODE_IDS.into_iter().find(|&node_id| node_id != leader).unwrap();
+    cluster[small].settings.catalog_bytes = 0;
+    cluster[small].cycle_power();
+    cluster.wait_for_health();
+    let (name, options) = ("photos".into(), Default::default());
+    let creation = ControlRequest::CreateBucket { name, stripe_count: 1, creation_token: 7, options };
+    let result = cluster.call_leader(ShardId::CONTROLLER, ShardRequest::Control(creation));
+    assert!(result.is_err(), "the catalog has outgrown the catalog_bytes of node {small}");
 }

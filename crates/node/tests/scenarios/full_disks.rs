@@ -62,8 +62,8 @@ fn count_the_entries_that_a_voter_drops_against_its_free_space() {
     assert!((1..PUT_COUNT / 4).contains(&committed_count), "{committed_count} of {PUT_COUNT} puts committed");
 }
 
-#[test]
-fn stop_catch_up_from_the_log_while_it_exceeds_the_free_space() {
+/// Returns the restarted node, whose missed entries exceed its free space.
+fn start_catch_up_that_exceeds_the_free_space() -> (Cluster, NodeId) {
     let (mut cluster, small) = start_with_small_disk();
     cluster[small].power_off();
     cluster.run_for(2 * SECOND);
@@ -77,9 +77,26 @@ fn stop_catch_up_from_the_log_while_it_exceeds_the_free_space() {
     cluster[small].disk.fs.set_capacity(space.total_bytes - space.available_bytes + (1 << 20));
     cluster[small].power_on();
     cluster.run_for(10 * SECOND);
+    (cluster, small)
+}
+
+#[test]
+fn stop_catch_up_from_the_log_while_it_exceeds_the_free_space() {
+    let (mut cluster, small) = start_catch_up_that_exceeds_the_free_space();
     assert_eq!(cluster[small].exit_error, None, "the catch-up stopped node {small}");
     cluster[small].disk.fs.set_capacity(1 << 40);
     cluster.assert_recovery();
+}
+
+/// journal/write-burst-fills-small-disk.md has the cause.
+#[test]
+#[should_panic(expected = "the shard refused a delete")]
+fn known_issue_refuse_deletes_while_missed_entries_exceed_the_disk_of_a_voter() {
+    let (mut cluster, _) = start_catch_up_that_exceeds_the_free_space();
+    let mut write = cluster.build_put(SHARD, "key", 3);
+    write.mutation = Mutation::Delete;
+    let result = cluster.call_leader(SHARD, ShardRequest::Write(write));
+    assert!(result != Err(Rejection::InsufficientStorage), "the shard refused a delete");
 }
 
 /// The replica was promoted before its disk became full. journal/full-abandoned-disk-refuses-puts.md has the argument.
