@@ -82,3 +82,17 @@ chooses one in another zone, because each further node of a failed zone would ta
 
 **A regression.** The rule that leaves a relaying follower which answers only later requests (`ece9433`) also applied to the entry node, whose answers overtake each other. Retries spread over all connections, and two runs had seven or eight
 seconds without a success. The rule now skips immediate retries while there is an entry node. Test: `keep_retries_at_the_entry_node_although_its_answers_overtake_each_other`.
+
+## Still open: larger clusters
+
+The simulator's `congestion` example now has a surge, immediate retries and Nagle's algorithm. It has one queue per machine, and no spurious retransmissions. Each node had 60 clients and 2,000 packets/s, and
+96 operations/s that rose twelvefold (`--shard-rate 6 --packet-rate 2000 --message-us 0 --surge-factor 12 --immediate-retries`). One seed:
+
+| Nodes | Surge | Successes in its fifth second, over the normal load | After it |
+|--:|--:|--:|---|
+| 9 | 8 s | 950% | Normal in the fifth second |
+| 18 | 4 s | 30% | Normal in the seventh second |
+| 36 | 8 s | 3% | No recovery in 8 s: 2 of 3,456 operations succeed in the last, and the queues are full |
+
+The collapse therefore recurs from 18 nodes on. That the fallback to one zone causes it was not confirmed; larger clusters also spend more packets on peers. No fix was tried.
+`known_issue_collapse_under_immediate_retries_on_18_nodes` is the expected failure, and `keep_serving_immediate_retries_on_nine_nodes` its control.

@@ -91,6 +91,8 @@ pub struct Clients {
     pub traffic: TrafficCounter,
     /// Whether a lost request or response is sent again while its connection is open.
     pub has_retransmissions: bool,
+    /// Whether both ends of a connection use Nagle's algorithm while its client asks for that.
+    pub has_coalescing: bool,
 }
 
 impl Clients {
@@ -271,7 +273,10 @@ impl World {
         }
         let link = Link { channel: Channel::Data, from: client_host, to: node };
         let (time, is_concurrent) = (self.get_time(), self.clients.get_client(client).callers.len() > 1);
+        let is_coalescing =
+            self.clients.has_coalescing && self.clients.get_client(client).core.should_coalesce_packets();
         let Connection { requests, responses, .. } = &mut self.clients.connections[connection_index];
+        (requests.is_coalescing, responses.is_coalescing) = (is_coalescing, is_coalescing);
         (requests.timeout_ms, responses.timeout_ms) = (request.timeout_ms, request.timeout_ms);
         let send_packet = || self.network.draw_delivery_time(link, time, &mut self.random);
         match requests.write_message(time, DelayClass::from_request(&request), is_concurrent, send_packet) {

@@ -47,6 +47,8 @@ pub struct PacedWriter {
     pacer: WritePacer,
     pub max_delay_ms: u8,
     pub timeout_ms: u32,
+    /// Whether a packet waits for the acknowledgement of the previous one, as with Nagle's algorithm.
+    pub is_coalescing: bool,
     /// Of the latest packet.
     write_time: Nanos,
     delivery_time: Option<Nanos>,
@@ -69,7 +71,11 @@ impl PacedWriter {
             is_more_expected,
         );
         if time >= self.write_time {
-            let delay = delay.as_nanos() as Nanos;
+            // The acknowledgement takes as long as its packet.
+            let previous_time = self.delivery_time.filter(|_| self.is_coalescing);
+            let acknowledged_time =
+                previous_time.map_or(0, |delivery_time| 2 * delivery_time - self.write_time);
+            let delay = (delay.as_nanos() as Nanos).max(acknowledged_time.saturating_sub(time));
             (self.write_time, self.delivery_time) = (time + delay, send_packet().map(|time| time + delay));
         }
         self.delivery_time

@@ -75,7 +75,11 @@ fn fail_over_evenly_from_a_precomputed_map() {
 
 /// The zone is cut off from second 3 to second 13.
 fn cut_off_zone(flags: &str) -> CongestionReport {
-    let command = format!("congestion --nodes 18 --clients 900 {flags}");
+    run_with_flags(&format!("--nodes 18 --clients 900 {flags}"))
+}
+
+fn run_with_flags(flags: &str) -> CongestionReport {
+    let command = format!("congestion {flags}");
     run_congestion(&CongestionOptions::parse_from(command.split_whitespace()), &mut |second| {
         println!("{second:?}")
     })
@@ -151,4 +155,28 @@ fn keep_serving_when_machines_run_out_of_packets() {
             "packet_rate={packet_rate}: success_ratio is {success_ratio}"
         );
     }
+}
+
+/// In the fifth second of a twelvefold load, more operations must succeed than before it.
+fn check_surge_with_immediate_retries(node_count: usize) {
+    let report = run_with_flags(&format!(
+        "--nodes {node_count} --clients {} --shard-rate 6 --surge-factor 12 --immediate-retries \
+         --packet-rate 2000 --message-us 0 --before-s 1 --cut-s 5 --after-s 0",
+        60 * node_count
+    ));
+    let [normal_count, surge_count] =
+        [0, 5].map(|index| report.seconds[index].writes.succeeded + report.seconds[index].lookups.succeeded);
+    assert!(surge_count > normal_count, "successes fell from {normal_count} to {surge_count} per second");
+}
+
+#[test]
+fn keep_serving_immediate_retries_on_nine_nodes() {
+    check_surge_with_immediate_retries(9);
+}
+
+/// journal/immediate-retries-collapse.md has the measurements.
+#[test]
+#[should_panic(expected = "successes fell")]
+fn known_issue_collapse_under_immediate_retries_on_18_nodes() {
+    check_surge_with_immediate_retries(18);
 }

@@ -1,4 +1,4 @@
-//! Cuts off a zone and reconnects it, while many clients load machines of finite speed.
+//! Cuts off a zone and reconnects it, or raises the load, while many clients load machines of finite speed.
 
 use std::time::Duration;
 
@@ -60,6 +60,12 @@ pub struct CongestionOptions {
     /// Simulated seconds after the cut
     #[arg(long, default_value_t = 20)]
     pub after_s: u16,
+    /// Multiplies the load by this factor in place of the cut
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=100))]
+    pub surge_factor: Option<u16>,
+    /// Clients retry immediately, and their connections use Nagle's algorithm under congestion
+    #[arg(long)]
+    pub immediate_retries: bool,
 }
 
 /// The operations that finished in one second, and the traffic in it.
@@ -111,11 +117,13 @@ pub fn run_congestion(
     let mut cluster = LargeCluster::start_nodes(&cluster_options, options.clients.into(), initial_speeds)?;
     cluster.create_buckets()?;
     cluster.connect_clients()?;
-    cluster.start_traffic(TRAFFIC_OPTIONS);
+    let retry = if options.immediate_retries { RetryPolicy::Immediate } else { TRAFFIC_OPTIONS.retry };
+    cluster.start_traffic(Options { retry, ..TRAFFIC_OPTIONS });
     cluster.run_for(WARM_UP_TIME)?;
     cluster.core_speeds = core_speeds;
     cluster.limit_machines(options);
     cluster.world.clients.has_retransmissions = true;
+    cluster.world.clients.has_coalescing = options.immediate_retries;
 
     let (zone, mut seconds) = (usize::from(options.zone), Vec::new());
     let mut run_seconds = |cluster: &mut LargeCluster, second_count: u16| -> CheckResult {
@@ -128,12 +136,15 @@ pub fn run_congestion(
     };
     run_seconds(&mut cluster, options.before_s)?;
 
-    let (links, probes) = (cluster.list_zone_links(zone), cluster.build_probes()?);
+    let links = if options.surge_factor.is_some() { Vec::new() } else { cluster.list_zone_links(zone) };
+    let (probes, surge_factor) = (cluster.build_probes()?, f64::from(options.surge_factor.unwrap_or(1)));
     let (cut_time, probe_count, initial_counts) =
         (cluster.world.get_time(), probes.len(), cluster.count_messages());
     cluster.world.network.block_links(&links);
     cluster.start_operations(probes);
+    cluster.traffic.flows.iter_mut().for_each(|flow| flow.operation_rate *= surge_factor);
     run_seconds(&mut cluster, options.cut_s)?;
+    cluster.traffic.flows.iter_mut().for_each(|flow| flow.operation_rate /= surge_factor);
     let leaders = cluster.find_leaders(Some(zone));
     let balance = cluster.measure_balance(&leaders, Some(zone));
     let counts =
