@@ -91,7 +91,7 @@ The simulator's `congestion` example now has a surge, immediate retries and Nagl
 | Nodes | Surge | Successes in its fifth second, over the normal load | After it |
 |--:|--:|--:|---|
 | 9 | 8 s | 950% | Normal in the fifth second |
-| 18 | 4 s | 30% | Normal in the seventh second |
+| 18 | 5 s | 30% | Normal in the seventh second, after a surge of 4 s |
 | 36 | 8 s | 3% | No recovery in 8 s: 2 of 3,456 operations succeed in the last, and the queues are full |
 
 The collapse therefore recurs from 18 nodes on. That the fallback to one zone causes it was not confirmed; larger clusters also spend more packets on peers. No fix was tried.

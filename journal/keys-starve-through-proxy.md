@@ -18,7 +18,7 @@ and a caller that repeats its requests in one order lost the same ones each time
 **Not repeated.** The runs on 600 nodes and at 5.5M operations/s need separate machines. The 2.7% of creates that the latter rejected met
 [write pressure](large-clusters.md), which is `retry_later` beyond the disks' capacity.
 
-## Still open
+## A window that shrinks alone
 
 30 nodes behind two proxies of one core shared 16 busy cores, and a zone was cut off for 18 s. One client probed each of 481 shards twice a second. One run each:
 
@@ -28,7 +28,26 @@ and a caller that repeats its requests in one order lost the same ones each time
 | 105,000 | 54% | 21 s | 29 s, from before the fault |
 
 Every failed probe of the second run's longest outages was a `retry_later` of the client's own window, and over 100 shards had none succeed for 23 s. The fix above shares a window among keys, but does not enlarge it.
-In the test's model, other clients hold the delay just above the target, and the window shrinks until it passes fewer requests in 10 s than there are keys. That the real run had the same cause was not confirmed, and no fix was tried.
-A larger minimum window would let thousands of clients overload a network.
 
-`known_issue_starve_many_keys_while_other_clients_saturate_the_proxy` is the expected failure.
+**Cause.** Clients measure different delays at one queue, and the additive increase of 1/32 per round is too small to offset that. In an instrumented run, the probing clients had a median
+window of 1.9 while they rejected, and those of the load 7 to 17. A window of 1.9 passes 12 of 370 probes per second. Load clients subtract their own wait for a processor, which presumably is the difference.
+
+**Fix.** Each rejected call for a proxy adds 1/16 to the window, up to 16 per round. Whatever the delay, a client then keeps a window of a sixteenth of its rejections per round, or 16. The probing clients' median rose to 15.
+Direct clients are unchanged: each of their requests costs packets, and a larger minimum would let thousands of them overload a network.
+
+**Result.** 105,000 operations/s without a fault, for 25 to 40 s, on a machine with a load average of 110 to 170:
+
+| Version | Longest outage of a shard, by run | 91st longest | Timed out |
+|---|---|---|---|
+| Before | 15.5, 16.5, 19.8 and 24.8 s | 11 to 18 s | 0 to 3.8% |
+| After | 9.8 (without the limit of 16), 11.6 and 25.3 s | 7 to 8 s | 3.1 to 4.5% |
+
+In the outages of over 19 s after the fix, a quarter to two thirds of the probes passed the window, and then timed out or met an overloaded node.
+
+**Cost.** The queue at a saturated proxy is about 135 ms instead of 95, and more operations time out.
+
+**Failed attempt.** 1/32 per rejection, up to half the window, left one key starved in the test, and outages of 24 s at a fourfold overload.
+
+**What remains.** Only the first waiting call is chosen by starvation, and answers arrive in batches, so most admissions are presumably arbitrary. A key can still be rejected for about 8 s.
+
+**Test.** `admit_every_key_while_other_clients_saturate_the_proxy` was the expected failure.

@@ -17,6 +17,8 @@ const INITIAL_SIZE: f64 = 16.0;
 const HEADROOM_FACTOR: f64 = 2.0;
 /// Added in every round, so that competing windows converge. The smallest window is twice this.
 const ADDITIVE_INCREASE: f64 = 1.0 / 32.0;
+/// Added for each rejected call to a proxy, up to [`INITIAL_SIZE`] per round.
+const INCREASE_PER_REJECTION: f64 = 1.0 / 16.0;
 /// An open window extrapolates a rising delay by this many rounds.
 const RISE_GAIN: u32 = 3;
 /// How long the window remembers congestion, deficit and earlier use.
@@ -64,6 +66,8 @@ pub(crate) struct Window {
     in_flight_count: u32,
     /// The highest `in_flight_count` of the current round.
     peak_count: u32,
+    /// Of the current round. See [`Window::record_rejection`].
+    rejection_increase: f64,
     /// In request-seconds, as of `updated_at`.
     deficit: f64,
     updated_at: MonotonicTime,
@@ -81,6 +85,7 @@ impl Window {
             size: INITIAL_SIZE,
             in_flight_count: 0,
             peak_count: 0,
+            rejection_increase: 0.0,
             deficit: 0.0,
             updated_at: MonotonicTime::default(),
             released_at: MonotonicTime::default(),
@@ -251,6 +256,12 @@ impl Window {
         }
     }
 
+    /// Call when the window rejects a call for a proxy. With [`ADDITIVE_INCREASE`] alone, a client that measures a
+    /// slightly longer delay than its competitors loses nearly its whole window. Calls to a proxy share packets.
+    pub fn record_rejection(&mut self) {
+        self.rejection_increase = INITIAL_SIZE.min(self.rejection_increase + INCREASE_PER_REJECTION);
+    }
+
     fn adjust_size(&mut self, now: MonotonicTime, round_duration: Duration, previous_delay: Duration) {
         self.update_deficit(now);
         let peak_count = f64::from(std::mem::take(&mut self.peak_count).max(self.in_flight_count).max(1));
@@ -266,10 +277,11 @@ impl Window {
         } else {
             factor.sqrt()
         };
+        let increase = ADDITIVE_INCREASE + std::mem::take(&mut self.rejection_increase);
         if factor >= 1.0 {
             let decayed_size = self.size / (1.0 + round_duration.div_duration_f64(MEMORY_TIME));
             let max_size = decayed_size.max(HEADROOM_FACTOR * peak_count);
-            self.size = max_size.min(self.size * factor + ADDITIVE_INCREASE);
+            self.size = max_size.min(self.size * factor + increase);
             if self.size >= HEADROOM_FACTOR * peak_count {
                 (self.state, self.deficit) = (State::Open, 0.0);
             }
@@ -280,6 +292,6 @@ impl Window {
             _ => State::Congested,
         };
         let factor = factor.min(TARGET_DELAY.div_duration_f64(self.estimator.shared_delay));
-        self.size = self.size.min(peak_count) * factor + ADDITIVE_INCREASE;
+        self.size = self.size.min(peak_count) * factor + increase;
     }
 }

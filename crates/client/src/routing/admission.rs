@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use zonemeta_protocol::BucketId;
 
-use super::call::{Call, Failure, Phase};
+use super::call::{Call, CallRequest, Failure, Phase};
 use super::peer::Peer;
 use super::router::Router;
 use super::waiters::Waiter;
@@ -123,6 +123,9 @@ impl Router {
         self.rejection_times
             .entry(self.calls[key].get_starvation_key())
             .or_insert(self.core_context.now.monotonic);
+        if matches!(self.calls[key].request, CallRequest::Forwarded(..)) {
+            self.core_context.window.record_rejection();
+        }
         let round_trip_ms = self.core_context.window.estimator.mean.round_trip.as_millis();
         let message = format!("the client's congestion window is full; the round trip is {round_trip_ms} ms");
         self.shed_call(key, message);

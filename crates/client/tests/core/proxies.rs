@@ -157,10 +157,8 @@ fn admit_every_key_of_a_periodic_burst_through_a_saturated_proxy() {
     assert!(request_counts.iter().all(|&count| count >= 3), "{request_counts:?}");
 }
 
-/// journal/keys-starve-through-proxy.md has the cause.
 #[test]
-#[should_panic(expected = "keys got nothing through")]
-fn known_issue_starve_many_keys_while_other_clients_saturate_the_proxy() {
+fn admit_every_key_while_other_clients_saturate_the_proxy() {
     const KEY_COUNT: u64 = 500;
     let (mut harness, mut served_bodies) = (connect_proxies(1), Vec::new());
     // The harness would answer pings without the queue.
