@@ -1,5 +1,6 @@
 //! A follower that has missed entries.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use zonemeta_protocol::{Mutation, NodeId, ShardRequest, WriteRequest};
@@ -330,4 +331,39 @@ fn install_a_snapshot_that_fits_although_its_estimate_does_not() {
     cluster.wait_until("the node has caught up", |cluster| cluster.get_applied_index(third) >= applied_index);
     cluster[second].power_on();
     cluster.assert_recovery();
+}
+
+/// The leader probes a follower after its absence, and an idle shard gets no acknowledgement that would end that.
+#[test]
+fn ignore_delayed_rejection_of_acknowledged_entry() {
+    for is_delivered_during_absence in [true, false] {
+        let (mut cluster, [.., third]) = Cluster::start_with(0, force_snapshots);
+        let is_append = move |header: &Header| header.is_message(SHARD, Kind::Append) && header.to == third;
+        let appends = cluster.network.hold_packets(is_append);
+        cluster.put_value(SHARD, "key", 1);
+        cluster.network.remove_rule(appends);
+        // The first response is a rejection. Its duplicate arrives after the acknowledgement of the retransmission.
+        let is_rejection_due = Cell::new(true);
+        let rejection = cluster.network.copy_packets(move |header| {
+            header.is_message(SHARD, Kind::AppendResponse) && header.from == third && is_rejection_due.take()
+        });
+        cluster.run_for(3 * SECOND);
+        let isolation = cluster.network.isolate_node(third);
+        cluster.run_for(SECOND * 3 / 4);
+        if !is_delivered_during_absence {
+            cluster.network.remove_rule(isolation);
+            cluster.run_for(3 * SECOND);
+        }
+        let count_transfers = |cluster: &Cluster| {
+            count_messages(cluster, Kind::Append) + count_messages(cluster, Kind::SnapshotOffer)
+        };
+        let expected_count = count_transfers(&cluster);
+        cluster.network.release_packets(rejection);
+        cluster.run_step();
+        cluster.network.remove_all_rules();
+        cluster.run_for(3 * SECOND);
+        let node_ids = cluster.list_node_ids();
+        assert_eq!(cluster.sum_statistic(&node_ids, |statistics| statistics.under_replicated_count), 0);
+        assert_eq!(count_transfers(&cluster), expected_count);
+    }
 }

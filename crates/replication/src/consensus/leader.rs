@@ -7,6 +7,7 @@ use zonemeta_protocol::codec;
 use super::{RaftNode, RaftRole};
 use crate::ReplicaId;
 use crate::command::Command;
+use crate::message::{Kind, RaftMessage};
 
 /// What a leader knows about a follower's log.
 #[derive(Clone, Copy, Debug)]
@@ -64,6 +65,16 @@ impl RaftNode {
 
     fn get_progress_mut(&mut self, id: ReplicaId) -> &mut Progress {
         self.node.raft.mut_prs().get_mut(id.0).unwrap_or_else(|| panic!("{id:?} is not a member"))
+    }
+
+    /// Whether `message` rejects an entry that its sender has acknowledged since. raft-rs ignores that only while it
+    /// pipelines. While it probes, it would lower `next_index` to `matched_index` or below, until the next proposal.
+    pub(super) fn is_stale_rejection(&self, from: ReplicaId, message: &RaftMessage) -> bool {
+        message.kind == Kind::AppendResponse
+            && message.reject_hint.is_some()
+            && self.get_role() == RaftRole::Leader
+            && message.term == self.get_term()
+            && self.find_progress(from).is_some_and(|progress| message.index <= progress.matched_index)
     }
 
     /// Returns the last committed entry that every member has.

@@ -107,7 +107,10 @@ impl RaftNode {
 
     pub fn handle_message(&mut self, from: ReplicaId, message: RaftMessage) {
         let kind = message.kind;
-        if from.0 == configuration::QUORUM_ID || kind == Kind::TimeoutNow && !self.is_voter() {
+        if from.0 == configuration::QUORUM_ID
+            || kind == Kind::TimeoutNow && !self.is_voter()
+            || self.is_stale_rejection(from, &message)
+        {
             return;
         }
         self.step_message(from, message);
