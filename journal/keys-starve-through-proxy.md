@@ -42,12 +42,12 @@ Direct clients are unchanged: each of their requests costs packets, and a larger
 | Before | 15.5, 16.5, 19.8 and 24.8 s | 11 to 18 s | 0 to 3.8% |
 | After | 9.8 (without the limit of 16), 11.6 and 25.3 s | 7 to 8 s | 3.1 to 4.5% |
 
-In the outages of over 19 s after the fix, a quarter to two thirds of the probes passed the window, and then timed out or met an overloaded node.
+In the outages of over 19 s after the fix, a quarter to two thirds of the probes passed the window, and then timed out or met an overloaded node. In a run that rejected only 17% and killed a zone, all shards were writable after 2 s, and the window alone rejected one for 9.7 s.
 
 **Cost.** The queue at a saturated proxy is about 135 ms instead of 95, and more operations time out.
 
 **Failed attempt.** 1/32 per rejection, up to half the window, left one key starved in the test, and outages of 24 s at a fourfold overload.
 
-**What remains.** Only the first waiting call is chosen by starvation, and answers arrive in batches, so most admissions are presumably arbitrary. A key can still be rejected for about 8 s.
+**What remains.** Only the first waiting call is chosen by starvation, and answers arrive in batches, so most admissions are presumably arbitrary. A key can still be rejected for about 10 s.
 
 **Test.** `admit_every_key_while_other_clients_saturate_the_proxy` was the expected failure.
