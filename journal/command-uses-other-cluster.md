@@ -18,18 +18,19 @@ Both still used the one cluster that answered.
 **Fix** ([`identification.rs`](../crates/client/src/identification.rs)). A client with several endpoints adopts a node's cluster only by the proxy's rule: most endpoints answer for it, or are or were its nodes.
 The registry comes from the node that answers, so a lost zone delays nothing. A command leaves that case to the client, except with the default endpoints, which the user has not named.
 
-**Why the rest cannot be fixed.** In both pairs of executions, the client has the same configuration and receives the same bytes.
+**Why the rest cannot be fixed.** In each pair of executions, the client has the same configuration and receives the same bytes.
 
 | It must serve | It must not |
 |---|---|
 | Most of its endpoints are nodes of its cluster | Another cluster with the same CA has taken over those addresses |
-| One of its proxies answers, and the others are down | That proxy serves another cluster. No cluster has a registry of proxies |
+| One of its proxies or translated addresses answers, and the others are down | It leads to another cluster. No cluster has a registry of either |
+| One of two endpoints answers, and the other is stale or does not resolve | The one that answers belongs to another cluster |
 
-Refusing the second would end failover among proxies for every new client. `cluster_id` or one CA per cluster tells them apart.
+Refusing the last two would end failover among such endpoints for every new client. `cluster_id` or one CA per cluster tells them apart.
 `known_issue_use_other_cluster_from_client_whose_own_proxies_are_down` shows it.
 
-**Cost.** One more handshake and round trip at a client's start, and 1 s if half of its proxies hang. A list of nodes is refused if half of it neither answers nor is registered, for example behind address translation.
+**Cost.** One more handshake and round trip at a client's start, and 1 s if half of its proxies hang. A list of nodes is refused if more than half of it neither answers nor is registered.
 
 **Tests.** `use_no_other_cluster_from_client_or_command_whose_own_is_down`, `use_only_cluster_of_most_endpoints_from_client_even_if_one_of_them_answers`.
 
-That fix [shut out the proxies of 0.2.0](client-refuses-old-proxies.md) at first.
+That fix [shut out the proxies of 0.2.0](client-refuses-old-proxies.md) at first, and [lists of two or of translated addresses](client-refuses-only-reachable-endpoint.md).

@@ -22,7 +22,8 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the cluster of `address` if a client with `endpoints` may use it: most of them answer for it, or are its nodes.
-/// No cluster knows its proxies, so for one of those it suffices that no endpoint answers for another cluster.
+/// If no endpoint answers for another cluster, half of them suffice, or an `address` that the registry lacks. That is a
+/// proxy or a translated address, so the registry tells nothing about the other endpoints.
 /// Returns `None` for a proxy of 0.2.0, which names no cluster.
 pub(crate) async fn identify_seed(
     address: &str,
@@ -41,11 +42,13 @@ pub(crate) async fn identify_seed(
         }
     };
     let mut unconfirmed = Vec::from_iter(endpoints.iter().filter(|&other| other != address));
+    let mut is_registered = false;
     if node_id.is_some() {
-        match confirm_cluster(address, connection, options.tls.as_ref(), endpoints.len(), unconfirmed).await {
-            Ok(()) => return Ok(Some(cluster_id)),
-            Err(unregistered) => unconfirmed = unregistered,
-        }
+        let tls = options.tls.as_ref();
+        let result = confirm_cluster(address, connection, tls, endpoints.len(), endpoints.iter().collect());
+        let Err(unregistered) = result.await else { return Ok(Some(cluster_id)) };
+        is_registered = unregistered.iter().all(|&other| other != address);
+        unconfirmed.retain(|other| unregistered.contains(other));
     }
     let dials = unconfirmed.clone().into_iter().map(|endpoint| async move {
         Some((endpoint, dial(endpoint, hello, options).await.ok()?.remote_hello.cluster_id?))
@@ -60,7 +63,7 @@ pub(crate) async fn identify_seed(
             return Ok(Some(cluster_id));
         }
     }
-    if node_id.is_none() && !has_conflict {
+    if !has_conflict && (!is_registered || 2 * unconfirmed.len() == endpoints.len()) {
         return Ok(Some(cluster_id));
     }
     Err(Disconnect::Refused(Error::invalid_argument(format!(

@@ -3,6 +3,7 @@
 use std::fs;
 
 use serde_json::json;
+use tokio::net::{TcpListener, TcpStream};
 use zonemeta_client::{Client, ClientConfig};
 use zonemeta_protocol::{NodeId, NodeInfo};
 use zonemeta_server::NodeConfig;
@@ -215,5 +216,30 @@ async fn use_only_cluster_of_most_endpoints_from_client_even_if_one_of_them_answ
     for _ in 0..10 {
         let status = Client::new(config.clone()).unwrap().with_timeout(TIMEOUT).get_status().await.unwrap();
         assert_eq!(status.nodes[0].address, cluster.nodes[0].address);
+    }
+}
+
+/// The registry has neither the stopped endpoints nor the forwarded one.
+#[tokio::test(flavor = "multi_thread")]
+async fn use_only_reachable_endpoint_of_two_or_behind_address_translation() {
+    let (cluster, ports) = (get_shared_cluster(), PortRange::reserve());
+    let (bucket, node_address) = (cluster.connect_http(0).create_bucket(), cluster.nodes[0].address.clone());
+    let stopped = [0, 1].map(|index| format!("127.0.0.1:{}", ports.base_port + index));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let forwarded = listener.local_addr().unwrap().to_string();
+    let endpoint_lists =
+        [vec![stopped[0].clone(), node_address.clone()], [&stopped[..], &[forwarded]].concat()];
+    tokio::spawn(async move {
+        while let Ok((mut inbound, _)) = listener.accept().await {
+            let mut outbound = TcpStream::connect(&node_address).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut inbound, &mut outbound).await });
+        }
+    });
+    for endpoints in endpoint_lists {
+        let client = Client::new(ClientConfig::new(endpoints.clone())).unwrap().with_timeout(TIMEOUT);
+        client.get_bucket(&bucket).await.unwrap();
+        let arguments = ["bucket", "list", "--endpoint", &endpoints.join(",")];
+        let output = run_command(build_command(PROGRAM).args(arguments));
+        assert!(output.stdout.contains(&bucket), "{output:?}");
     }
 }
