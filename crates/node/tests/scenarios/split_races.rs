@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zonemeta_protocol::{NodeId, ShardChange, SplitPoint};
+use zonemeta_protocol::{NodeId, Reconfiguration, ShardChange, ShardRequest, SplitPoint};
 use zonemeta_storage::FileSystem;
 
 use crate::harness::*;
@@ -258,4 +258,53 @@ fn replace_a_disk_that_is_lost_at_any_step_of_a_split_and_then_lose_a_zone() {
         cluster.run_for(SECOND);
         cluster.assert_acknowledged_values();
     }
+}
+
+/// The removal tells an extra copy that a split is committed, but not in which term. The copy still follows a deposed leader,
+/// which has another entry at that index.
+#[test]
+fn commit_no_entry_of_deposed_leader_by_the_commit_index_of_a_removed_copy() {
+    let (mut cluster, [leader, deposed, third]) = Cluster::start();
+    let copy = cluster.add_node(third);
+    cluster.put_values_on_both_sides(1);
+    let generation = cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(Some(copy))).generation;
+    cluster.wait_until("the copy has the rows", |cluster| cluster.has_record(copy, UPPER_KEY));
+    cluster.run_for(SECOND);
+    let applied_index = cluster.get_applied_index(deposed);
+
+    // Only the copy receives the split, and no replica the first entry of the next term.
+    let change =
+        ShardChange::Split { child_id: CHILD, point: SplitPoint::At(cluster.locate_key(SHARD, "m")) };
+    cluster.submit_request(leader, SHARD, ShardRequest::Reconfigure(Reconfiguration { generation, change }));
+    cluster.run_for(2 * STEP);
+    let cuts = [deposed, third].map(|node_id| cluster.network.cut_link(leader, node_id));
+    cluster.network.hold_packets(move |header| match header.kind {
+        Kind::PreVote => header.from == third,
+        Kind::Append => header.from == deposed,
+        Kind::Heartbeat => header.from == deposed && header.to == third,
+        _ => false,
+    });
+    cluster.run_for(20 * MILLISECOND);
+    cluster.network.hold_packets(move |header| {
+        header.has_endpoint(leader)
+            && header.has_endpoint(copy)
+            && header.shard_id.is_some()
+            && header.kind != Kind::Removed
+    });
+    let term = cluster.get_term(leader);
+    cluster.wait_until("the copy follows the next leader", |cluster| cluster.get_term(copy) > term);
+    cluster.network.hold_packets(move |header| {
+        header.has_endpoint(deposed) && header.has_endpoint(third) && header.shard_id.is_some()
+    });
+
+    cluster.network.remove_rule(cuts[1]);
+    cluster.wait_until("the split is committed", |cluster| cluster.find_replica(third, CHILD).is_some());
+    cluster.reconfigure_shard(SHARD, ShardChange::SetExtraCopy(None));
+    cluster
+        .wait_until("the copy applies the split", |cluster| cluster.get_applied_index(copy) > applied_index);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_applied_index(deposed), applied_index);
+    cluster.network.remove_all_rules();
+    cluster.wait_until("the split is applied", |cluster| cluster.find_replica(deposed, CHILD).is_some());
+    cluster.assert_shard_recovery(SHARD);
 }

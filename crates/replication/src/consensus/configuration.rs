@@ -151,7 +151,10 @@ impl RaftNode {
     pub(super) fn address_messages(&mut self, messages: Vec<Message>) -> Vec<OutgoingMessage> {
         let mut addressed = Vec::with_capacity(messages.len());
         for message in messages {
-            let (to, message) = (message.to, RaftMessage::from(message));
+            let (to, mut message) = (message.to, RaftMessage::from(message));
+            if matches!(message.kind, Kind::AppendResponse | Kind::HeartbeatResponse) {
+                message.commit_term = self.find_entry_term(message.commit_index).unwrap_or(0);
+            }
             if to != QUORUM_ID {
                 addressed.push((ReplicaId(to), message));
             } else if matches!(message.kind, Kind::PreVote | Kind::Vote) {

@@ -16,15 +16,17 @@ impl RaftNode {
         is_contained
     }
 
-    /// A leader has every entry that a follower of its term knows to be committed, but may not know that they
-    /// are. A follower that has erased its rows acknowledges no entry and refuses a snapshot from before its
-    /// log, so without this the two could never commit.
+    /// A leader may not know that an entry is committed although a follower does. A follower that has erased its rows
+    /// acknowledges no entry and refuses a snapshot from before its log, so without this the two could never commit.
+    ///
+    /// The follower may have learned of a later term's commit without entering that term, so the index alone does not
+    /// identify the entry. A follower of 0.2.0 sends no `commit_term`, and is ignored.
     pub fn learn_commit_index(&mut self, response: &RaftMessage) {
         if self.get_role() == RaftRole::Leader
             && response.term == self.get_term()
-            && response.commit_index <= self.get_last_index()
+            && response.commit_index > self.get_commit_index()
         {
-            self.node.raft.raft_log.commit_to(response.commit_index);
+            self.commit_known_entry(EntryId { index: response.commit_index, term: response.commit_term });
         }
     }
 
