@@ -11,7 +11,7 @@ use zonemeta_storage::memory::MemoryEngine;
 use super::Replica;
 use crate::log_record::{EntryId, StoredEntry};
 use crate::membership::MembershipChange;
-use crate::message::Body;
+use crate::message::{Body, Kind, RaftMessage};
 use crate::quorum::StandbyPhase;
 use crate::replica_rows::INITIAL_ENTRY;
 use crate::rollback::{LocalVoter, RollbackMessage};
@@ -162,6 +162,30 @@ fn survey_again_when_a_leader_has_replaced_the_entry_that_set_the_bound() {
     assert!(!deliver_answer(&mut context, 3, &[2]));
     context.now.monotonic = context.now.monotonic + Duration::from_secs(5);
     assert!(deliver_answer(&mut context, 1, &[2]));
+}
+
+#[test]
+fn follow_a_transfer_order_only_with_a_log_that_has_reached_the_bound() {
+    for (terms, expected_term) in [(&[5][..], 5), (&[5, 5], 6)] {
+        let (mut replica, mut context) = start_voter(2, terms);
+        let (shard_id, to) = replica.get_key();
+        for (node_id, terms) in [(1, &[5, 5][..]), (3, &[5])] {
+            let (voter, voter_context) = start_voter(node_id, terms);
+            let (from, state) = (voter.get_replica_id(), voter.build_voter_state(&voter_context));
+            let body =
+                Body::Rollback(RollbackMessage::Answer { nonce: 0, state, delegated_states: vec![] }.into());
+            Replica::handle_survey_message(
+                &mut context,
+                Some(&replica),
+                ShardMessage { shard_id, from, to, body },
+            );
+            replica.advance_survey(&mut context);
+        }
+        let from = start_voter(1, &[]).0.get_replica_id();
+        let body = Body::Raft(RaftMessage { kind: Kind::TimeoutNow, term: 5, ..RaftMessage::default() });
+        replica.handle_message(&mut context, ShardMessage { shard_id, from, to, body }).unwrap();
+        assert_eq!(replica.raft.get_term(), expected_term, "terms={terms:?}");
+    }
 }
 
 #[test]

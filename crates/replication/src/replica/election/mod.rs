@@ -213,7 +213,8 @@ impl Replica {
         from: ReplicaId,
         message: RaftMessage,
     ) {
-        if message.term == self.raft.get_term() && !self.header.is_installing {
+        // A candidate votes for its own log, and the order may rest on an acknowledgement that a rollback has erased.
+        if message.term == self.raft.get_term() && !self.header.is_installing && self.is_current(context) {
             self.election.end_binding();
             self.election.transfer_term = Some(message.term + 1);
             self.step_raft(context, from, message);
