@@ -8,7 +8,9 @@ use zonemeta_protocol::{ClusterStatus, NodeId, ShardStatus};
 pub fn can_rebuild_node(status: &ClusterStatus, node_id: NodeId) -> bool {
     let is_live = |id: &NodeId| status.nodes.iter().any(|node| node.id == *id && node.is_live);
     let is_rebuildable = |shard: &ShardStatus| {
-        let is_needed = shard.voters.contains(&node_id) || shard.standbys.contains(&node_id);
+        // A voter that is being rebuilt is listed as a learner, and its tail may be the second copy of an entry.
+        let is_needed =
+            [&shard.voters, &shard.learners, &shard.standbys].iter().any(|ids| ids.contains(&node_id));
         let live_count = shard.voters.iter().filter(|id| **id != node_id && is_live(id)).count();
         shard.leader.is_some_and(|leader| leader != node_id) && (!is_needed || live_count >= 2)
     };
@@ -52,6 +54,15 @@ mod tests {
             build_status(Some(2), &[1, 2], &[2, 3]),
         ] {
             assert!(!can_rebuild_node(&status, NodeId(1)), "{status:?}");
+        }
+    }
+
+    #[test]
+    fn keep_unreadable_disk_of_rebuilding_voter_beside_one_live_voter() {
+        for (live_ids, expected) in [(&[2, 3][..], true), (&[2], false)] {
+            let mut status = build_status(Some(2), &[2, 3], live_ids);
+            status.controller.learners.push(NodeId(1));
+            assert_eq!(can_rebuild_node(&status, NodeId(1)), expected, "live_ids={live_ids:?}");
         }
     }
 }
