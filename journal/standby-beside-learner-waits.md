@@ -37,4 +37,5 @@ execution it was committed without B learning so, D led, and b was rolled back. 
 
 **Tests.** `serve_and_finish_rebuild_after_standby_restarts_on_its_target` replaces an expected failure. `accept_coverage_of_standby_beside_learner_only_if_no_log_can_hold_its_promotion` and
 `keep_write_that_leader_committed_with_rolled_back_standby_on_its_own_node` check the other side.
+`use_no_coverage_of_standby_that_is_rolled_back_across_a_promotion_on_its_node` restores the disk across a committed promotion that only the horizons show. Without them, the standby takes part at once.
 `known_issue_wait_when_standby_restarts_during_promotion_on_its_node` shows what remains, and is expected to fail.

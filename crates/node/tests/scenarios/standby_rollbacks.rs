@@ -302,3 +302,62 @@ fn keep_write_of_child_whose_split_a_learner_beside_a_standby_has_forgotten() {
     }
     assert_eq!(cluster.get_value(CHILD, UPPER_KEY), Some(2));
 }
+
+/// The leader commits the promotion of the learner beside a standby, and forgets that it did. Their node is restored to before
+/// the proposal. Every answer then lists a learner, and only the change horizons show the promotion.
+#[test]
+fn use_no_coverage_of_standby_that_is_rolled_back_across_a_promotion_on_its_node() {
+    let Outage { mut cluster, leader, follower, standbys: [other, target], .. } =
+        start_with_standbys(|settings| {
+            (settings.worker_count, settings.replication.standby_delay) = (1, 12 * SECOND)
+        });
+    cluster[follower].power_off();
+    cluster.put_values(SHARD, 5, 2);
+    cluster.run_for(6 * SECOND);
+    let promotion_delay = cluster.network.hold_packets(move |header| {
+        header.from == target && [Kind::AppendResponse, Kind::HeartbeatResponse].contains(&header.kind)
+    });
+    start_move(&mut cluster, SHARD, follower, target);
+    cluster.run_for(3 * SECOND);
+    cluster.put_value(SHARD, "key", 3);
+    cluster.run_for(3 * SECOND);
+    let is_joint = |cluster: &Cluster, node_id| {
+        inspect_replica(cluster, node_id)
+            .is_some_and(|replica| replica.voter_halves[0] != replica.voter_halves[1])
+    };
+
+    // Only the leader witnesses the later states of the disk, and it syncs nothing after the promotion's entry.
+    cluster.network.cut_link(other, target);
+    let old_disk = cluster[target].disk.copy_image();
+    let old_entry = find_standby_entry(&cluster, other);
+    cluster.network.remove_rule(promotion_delay);
+    cluster.wait_until("the other standby has the entry", |cluster| {
+        find_standby_entry(cluster, other) > old_entry
+    });
+    cluster.network.hold_packets(move |header| header.to == other && header.kind == Kind::StandbyAppend);
+    cluster.run_step();
+    cluster[leader].conditions.sync_latency = Duration::MAX;
+    cluster.wait_until("the leader applies the promotion", |cluster| is_joint(cluster, leader));
+    cluster[leader].power_off();
+    cluster[leader].conditions.sync_latency = STEP;
+    cluster[target].replace_disk(old_disk);
+    cluster.network.remove_all_rules();
+    cluster[leader].power_on();
+
+    let start = cluster.time;
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster[target].disk_ids.len(), 1, "no witness detects the rollback");
+    let responses = cluster.list_packets(start, |header| {
+        header.from == target
+            && [Kind::PreVoteResponse, Kind::StandbyResponse]
+                .iter()
+                .any(|&kind| header.is_message(SHARD, kind))
+    });
+    assert_eq!(responses.len(), 0);
+    assert!(!is_joint(&cluster, leader));
+    assert_eq!(cluster.find_replica(leader, SHARD).unwrap().awaited_nodes, [follower]);
+    cluster[follower].power_on();
+    assert_eq!(cluster.get_value(SHARD, "key"), Some(3));
+    wait_for_move(&mut cluster, SHARD, follower, target);
+    cluster.assert_acknowledged_values();
+}
