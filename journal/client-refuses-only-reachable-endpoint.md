@@ -8,6 +8,6 @@ did not resolve or both were forwarded and a zone was down, every call of a new 
 **Fix.** If no endpoint answers for another cluster, the client refuses only where the registry is evidence: it has the endpoint that answers, and lacks more than half.
 
 **Cost.** A client whose own endpoints are all down again uses another cluster with the same CA at one of two endpoints, or at a translated one, as a client with a
-single endpoint does. So does one whose request for the registry times out. A proxy keeps the stricter rule, since it serves many callers and can wait.
+single endpoint does. A proxy keeps the stricter rule, since it serves many callers and can wait.
 
 **Test.** `use_only_reachable_endpoint_of_two_or_behind_address_translation`.

@@ -42,12 +42,12 @@ pub(crate) async fn identify_seed(
         }
     };
     let mut unconfirmed = Vec::from_iter(endpoints.iter().filter(|&other| other != address));
-    let mut is_registered = false;
+    let mut may_be_registered = false;
     if node_id.is_some() {
         let tls = options.tls.as_ref();
         let result = confirm_cluster(address, connection, tls, endpoints.len(), endpoints.iter().collect());
-        let Err(unregistered) = result.await else { return Ok(Some(cluster_id)) };
-        is_registered = unregistered.iter().all(|&other| other != address);
+        let Err((unregistered, has_registry)) = result.await else { return Ok(Some(cluster_id)) };
+        may_be_registered = !has_registry || unregistered.iter().all(|&other| other != address);
         unconfirmed.retain(|other| unregistered.contains(other));
     }
     let dials = unconfirmed.clone().into_iter().map(|endpoint| async move {
@@ -63,7 +63,7 @@ pub(crate) async fn identify_seed(
             return Ok(Some(cluster_id));
         }
     }
-    if !has_conflict && (!is_registered || 2 * unconfirmed.len() == endpoints.len()) {
+    if !has_conflict && (!may_be_registered || 2 * unconfirmed.len() == endpoints.len()) {
         return Ok(Some(cluster_id));
     }
     Err(Disconnect::Refused(Error::invalid_argument(format!(
@@ -74,26 +74,28 @@ pub(crate) async fn identify_seed(
 
 /// Succeeds if more than half of `endpoint_count` endpoints belong to the cluster of `connection`, which leads to
 /// `endpoint`. All but `unconfirmed` have answered for it. The others count if it has or had a node at their address.
-/// The error lists those that do not count.
+/// The error lists those that do not count, and says whether `endpoint` has sent its registry.
 pub async fn confirm_cluster<'a>(
     endpoint: &str,
     connection: Connection,
     tls: Option<&TlsContext>,
     endpoint_count: usize,
     mut unconfirmed: Vec<&'a String>,
-) -> Result<(), Vec<&'a String>> {
+) -> Result<(), (Vec<&'a String>, bool)> {
     let is_minority = |part: &[&String]| 2 * part.len() < endpoint_count;
     if is_minority(&unconfirmed) {
         return Ok(());
     }
-    let Some(cluster_id) = connection.remote_hello.cluster_id else { return Err(unconfirmed) };
+    let Some(cluster_id) = connection.remote_hello.cluster_id else { return Err((unconfirmed, false)) };
     // The second lookup needs the controller.
     let lookups: [future::BoxFuture<_>; 2] = [
         Box::pin(fetch_node_addresses(connection)),
         Box::pin(fetch_removed_addresses(endpoint, cluster_id, tls)),
     ];
+    let mut has_registry = false;
     for lookup in lookups {
         let Ok(Some(addresses)) = timeout(LOOKUP_TIMEOUT, lookup).await else { break };
+        has_registry = true;
         unconfirmed.retain(|endpoint| !addresses.contains(endpoint));
         if !is_minority(&unconfirmed) {
             unconfirmed = remove_aliases(unconfirmed, &addresses).await;
@@ -102,7 +104,7 @@ pub async fn confirm_cluster<'a>(
             return Ok(());
         }
     }
-    Err(unconfirmed)
+    Err((unconfirmed, has_registry))
 }
 
 async fn fetch_removed_addresses(

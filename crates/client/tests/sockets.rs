@@ -289,6 +289,35 @@ async fn use_several_proxies_that_name_no_cluster() {
     assert_eq!(error.code, ErrorCode::NoSuchKey, "{error}");
 }
 
+/// Without its registry, the node at one of three endpoints may belong to another cluster.
+#[tokio::test]
+async fn adopt_no_cluster_whose_only_node_rejects_the_request_for_its_registry() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let (mut endpoints, sockets) =
+        (vec![address], [(); 2].map(|()| tokio::net::TcpSocket::new_v4().unwrap()));
+    for socket in &sockets {
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        endpoints.push(socket.local_addr().unwrap().to_string());
+    }
+    let config = ClientConfig::new(endpoints);
+    tokio::spawn(async move { Client::new(config).unwrap().execute(build_get("absent"), OPTIONS).await });
+    // A client that has adopted a cluster names it in its next handshake.
+    for _ in 0..2 {
+        let hello = Hello::new(Some(ClusterId(1)), Some(NodeId(1)));
+        let Ok(mut connection) = accept(listener.accept().await.unwrap().0, &hello, None).await else {
+            continue;
+        };
+        assert_eq!(connection.remote_hello.cluster_id, None);
+        let (sender, writer) = create_frame_queue(usize::MAX);
+        tokio::spawn(writer.write_frames(connection.write_half));
+        while let Ok(request) = connection.reader.read_message::<Request>().await {
+            _ = sender
+                .send_message(&Response::new(request.id, Err(Rejection::Overloaded { retry_after_ms: 1 })));
+        }
+    }
+}
+
 #[tokio::test]
 async fn reject_malformed_endpoints() {
     for endpoints in [vec![], vec!["localhost".into()], vec!["http://localhost:7400".into()]] {

@@ -42,7 +42,8 @@ pub(super) async fn identify_cluster(
         unconfirmed.retain(|&other| other != endpoint);
     }
     let tls = config.tls.as_ref();
-    if let Err(unknown) = confirm_cluster(first_endpoint, connection, tls, endpoints.len(), unconfirmed).await
+    if let Err((unknown, _)) =
+        confirm_cluster(first_endpoint, connection, tls, endpoints.len(), unconfirmed).await
     {
         log_limiter.log_warning(format!(
             "--endpoint has {unknown:?}, which do not answer and are not registered in cluster {cluster_id} of \
