@@ -37,3 +37,4 @@ would admit a response of 16 MiB for each further caller. A proxy's native inter
 
 **Tests.** `admit_large_reads_while_another_client_keeps_opening_stalled_connections` was an expected failure with one anonymous caller. It now gives the reader another address, and requires all
 of its reads instead of half. Also `admit_large_reads_while_another_client_exceeds_the_budget_with_writes` and `admit_other_callers_while_one_holds_all_the_bodies_that_it_can`.
+`known_issue_refuse_large_reads_while_a_client_keeps_opening_stalled_connections` is the expected failure for callers with one address and role.

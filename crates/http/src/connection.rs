@@ -370,12 +370,13 @@ mod tests {
         assert!(result.is_ok(), "a connection without unread responses is refused: {result:?}");
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn admit_large_reads_while_another_client_keeps_opening_stalled_connections() {
-        const READ_COUNT: usize = 100;
+    const READ_COUNT: usize = 100;
+
+    /// Returns how many of [`READ_COUNT`] large reads are admitted while `stalling_address` opens stalled connections.
+    async fn count_admitted_reads(stalling_address: IpAddr, reader_address: IpAddr) -> usize {
         const INTERVAL: Duration = Duration::from_millis(70);
         let budget = &*Box::leak(Box::new(ResponseBudget::new(MAX_NODE_UNSENT_BYTES)));
-        let (stalling_address, mut admitted_count) = (allocate_address(), 0);
+        let mut admitted_count = 0;
         for _ in 0..READ_COUNT {
             for connection in [(); 2].map(|()| build_connection_from(stalling_address)) {
                 if let Ok(response) = admit_bytes(budget, &connection, MAX_CONNECTION_UNSENT_BYTES, true) {
@@ -386,10 +387,29 @@ mod tests {
                 }
                 tokio::time::sleep(INTERVAL).await;
             }
-            let result = admit_bytes(budget, &build_connection(), MAX_SMALL_RESPONSE_BYTES + 1, true);
+            let reader = build_connection_from(reader_address);
+            let result = admit_bytes(budget, &reader, MAX_SMALL_RESPONSE_BYTES + 1, true);
             admitted_count += usize::from(result.is_ok());
         }
+        admitted_count
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn admit_large_reads_while_another_client_keeps_opening_stalled_connections() {
+        let admitted_count = count_admitted_reads(allocate_address(), allocate_address()).await;
         assert_eq!(admitted_count, READ_COUNT, "new stalled connections keep the budget full");
+    }
+
+    /// The reader shares its address and role with that client.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "new stalled connections keep the budget full")]
+    async fn known_issue_refuse_large_reads_while_a_client_keeps_opening_stalled_connections() {
+        let address = allocate_address();
+        let admitted_count = count_admitted_reads(address, address).await;
+        assert!(
+            admitted_count >= READ_COUNT / 2,
+            "new stalled connections keep the budget full: {admitted_count} of {READ_COUNT} reads were admitted"
+        );
     }
 
     #[tokio::test]

@@ -186,6 +186,7 @@ fn start_proxy_when_half_of_endpoints_are_decommissioned() {
         if is_removed { Ok(()) } else { Err(format!("{output:?}")) }
     });
     let proxy = Proxy::spawn_process(command);
+    proxy.wait_for_health(200);
     let bucket = cluster.connect_http(0).create_bucket();
     wait_until(|| match get_bucket_status(&proxy.http_address, &bucket) {
         200 => Ok(()),
