@@ -76,6 +76,7 @@ pub fn plan_merge(
         .or_else(|| planner.plan_tier_merge().filter(has_room))
         .or_else(|| plan_space_merge(1))
         .or_else(|| planner.plan_partition_merge().filter(has_room))
+        .or_else(|| planner.plan_backlog_merge())
 }
 
 /// Returns a merge within the first partition of `request`, and the remainder of `request`.
@@ -213,6 +214,21 @@ impl Planner<'_> {
         let (_, index) = due_partitions.min()?;
         self.combine_parts(index, |index| {
             Some(0..count_due_runs(get_mergeable_runs(self.layout, index)).unwrap_or(0))
+        })
+    }
+
+    /// Merges those of the newest runs that fit into half of the spare space, in a partition that adds write pressure.
+    /// Its tier merge may never fit, because the pressure stops the deletes that would free space.
+    fn plan_backlog_merge(&self) -> Option<Merge> {
+        (0..self.layout.get_partitions().len()).filter(|&index| !self.is_busy(index)).find_map(|index| {
+            let (runs, mut size_bytes) = (get_mergeable_runs(self.layout, index), 0);
+            let has_room = |run: &&Run| {
+                size_bytes += run.size_bytes;
+                size_bytes <= self.space.spare_bytes / 2
+            };
+            let run_count = runs.iter().take_while(has_room).count();
+            (runs.len() as f64 > RUN_COUNT_LIMITS.0 && run_count > 1)
+                .then(|| Merge::Parts(vec![self.create_part(index, 0..run_count)]))
         })
     }
 

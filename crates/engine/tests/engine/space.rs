@@ -130,3 +130,20 @@ fn reclaim_large_rows_in_blocks_that_span_partitions() {
         }
     });
 }
+
+#[test]
+fn merge_part_of_a_backlog_that_exceeds_the_free_space() {
+    let fs = MemoryFileSystem::default();
+    let engine = open_engine(&fs).unwrap();
+    let (mut random, mut value) = (SmallRng::seed_from_u64(0), vec![0; 2000]);
+    for index in 0..100 {
+        random.fill_bytes(&mut value);
+        write_rows(&engine, |builder| builder.put_row(&encode_key(index), &value));
+        engine.flush().unwrap();
+    }
+    assert!(engine.get_write_pressure().unwrap() >= 1.0);
+    fs.set_capacity(measure_used_bytes(&fs) * 7 / 4);
+    finish_background_work(&engine).unwrap();
+    assert_eq!(engine.get_write_pressure().unwrap(), 0.0);
+    assert_eq!(list_rows(&engine).unwrap().len(), 100);
+}
