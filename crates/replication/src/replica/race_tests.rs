@@ -10,7 +10,7 @@ use zonemeta_storage::memory::MemoryEngine;
 
 use super::Replica;
 use crate::log_record::{EntryId, StoredEntry};
-use crate::membership::MembershipChange;
+use crate::membership::{MembershipChange, Role};
 use crate::message::{Body, Kind, RaftMessage};
 use crate::quorum::StandbyPhase;
 use crate::replica_rows::INITIAL_ENTRY;
@@ -186,6 +186,38 @@ fn follow_a_transfer_order_only_with_a_log_that_has_reached_the_bound() {
         replica.handle_message(&mut context, ShardMessage { shard_id, from, to, body }).unwrap();
         assert_eq!(replica.raft.get_term(), expected_term, "terms={terms:?}");
     }
+}
+
+/// Node 4 has replaced node 1, which does not know it. The disk of node 3 is from before that move.
+#[test]
+fn await_the_new_voter_in_the_answer_of_a_replica_whose_tail_start_is_unflushed() {
+    let [(mut replica, mut context), (mut removed, removed_context)] =
+        [3, 1].map(|node_id| start_voter(node_id, &[2; 4]));
+    for voter in [&mut replica, &mut removed] {
+        assert!(voter.raft.commit_known_entry(EntryId { index: 5, term: 2 }));
+    }
+    let (mut lagging, mut lagging_context) = start_voter(2, &[]);
+    let mut grant = build_offer(&lagging, 10);
+    let membership = &mut grant.header.membership;
+    let learner = membership.add_member(NodeId(4), DiskId(4), Role::Learner);
+    membership.apply_change(MembershipChange::EnterJoint { learner, voter: removed.get_replica_id() });
+    membership.apply_change(MembershipChange::LeaveJoint);
+    grant.header.replica_id = learner;
+    let message = super::tail::TailMessage::Grant(grant.into());
+    lagging.handle_tail_message(&mut lagging_context, learner, message).unwrap();
+    assert!(!lagging.is_header_applied());
+
+    let (shard_id, to) = replica.get_key();
+    for (voter, voter_context) in [(lagging, lagging_context), (removed, removed_context)] {
+        let (from, state) = (voter.get_replica_id(), voter.build_voter_state(&voter_context));
+        let body =
+            Body::Rollback(RollbackMessage::Answer { nonce: 0, state, delegated_states: vec![] }.into());
+        let message = ShardMessage { shard_id, from, to, body };
+        Replica::handle_survey_message(&mut context, Some(&replica), message);
+        replica.advance_survey(&mut context);
+    }
+    assert!(!replica.is_current(&context));
+    assert!(replica.iter_surveyed_nodes(&context).any(|node_id| node_id == NodeId(4)));
 }
 
 #[test]

@@ -129,7 +129,9 @@ impl Replica {
             }
         }
         let generation = self.header.descriptor.generation;
-        let commit_index = if self.is_header_applied() { commit_index } else { applied_index };
+        // The header has the membership at the start of the tail. An earlier index would let an older membership outrank it.
+        let commit_index =
+            if self.is_header_applied() { commit_index } else { self.get_stored_applied_state().entry.index };
         Configuration { commit_index, generation, membership, unsplit_range }
     }
 
