@@ -11,6 +11,8 @@ so a quiet node kept a repair in memory without limit, while metrics, `admin ver
 **Fix.** The engine's early flush also runs if a buffered range deletion overlaps a damaged block. That covers every kind of repair: fetched rows, replica headers, archives and unclaimed spans.
 
 **Limit.** The flush starts up to 2.5 s after the repair, and waits for room on a full disk. A crash before its end still restores the damage, which is then found and repaired again.
+Meanwhile `admin verify` passes, and a scrub request is answered as intact, so a peer with a full disk may erase its own copy. That is open, and was found by a model-run review;
+`known_issue_list_no_damage_while_its_repair_is_unflushed` shows it. The fix left to try is a second list that ignores buffered repairs, for those two callers.
 
 **Rejected.** A flush after each fetched chunk would write one small table for each.
 

@@ -149,6 +149,22 @@ fn flush_repaired_rows_without_further_writes() {
     assert_eq!(count_damaged_rows(&open_engine(&fs).unwrap()), 0);
 }
 
+/// Verifications and scrub requests take the same list for proof that a replica is intact.
+#[test]
+#[should_panic(expected = "a crash restored damage that was no longer listed")]
+fn known_issue_list_no_damage_while_its_repair_is_unflushed() {
+    let (fs, [path, _]) = create_disk(1);
+    let source = open_engine(&create_disk(1).0).unwrap();
+    fs.flip_bit(&path, source.list_blocks()[0].extent.start * 8).unwrap();
+    let engine = open_engine(&fs).unwrap();
+    assert!(count_damaged_rows(&engine) > 0);
+    repair_spans(&engine, &source);
+    let is_listed = !engine.list_damaged_spans().is_empty();
+    drop(engine);
+    let is_damaged = count_damaged_rows(&open_engine(&fs).unwrap()) > 0;
+    assert!(is_listed || !is_damaged, "a crash restored damage that was no longer listed");
+}
+
 #[test]
 fn repair_any_flipped_bit_or_lost_sector_of_the_manifest_at_a_start() {
     let (fs, [_, path]) = create_disk(1);
