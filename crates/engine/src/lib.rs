@@ -239,6 +239,10 @@ impl Engine for TieredEngine {
         self.store.list_damaged_spans()
     }
 
+    fn has_unflushed_repair(&self) -> bool {
+        self.store.has_unflushed_repair()
+    }
+
     /// One table for the output of a merge, and one for the rewrite that frees its shared inputs.
     fn estimate_merge_reserve_bytes(&self) -> u64 {
         2 * space::compute_max_table_bytes(&self.store.get_layout(), &self.store.options)

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use zonemeta_storage::{KeySpan, StorageError, StorageResult, intersect_spans, subtract_spans};
 
+use crate::buffer::WriteBuffer;
 use crate::keys::{Bounds, KeyRange};
 use crate::layout::Layout;
 use crate::store::Store;
@@ -72,10 +73,22 @@ impl Store {
                 }
             }
         }
-        match self.list_damaged_spans().iter().find_map(|damaged| intersect_spans(damaged, span)) {
-            Some(damaged) => Err(StorageError::DamagedRows(format!("span {damaged:?}"))),
-            None => Ok(()),
+        drop(layout);
+        let check_damage =
+            |spans: Vec<KeySpan>| match spans.iter().find_map(|other| intersect_spans(other, span)) {
+                Some(damaged) => Err(StorageError::DamagedRows(format!("span {damaged:?}"))),
+                None => Ok(()),
+            };
+        check_damage(self.list_damaged_spans())?;
+        let check_stored_damage = || check_damage(list_stored_damage(&self.get_layout()));
+        if check_stored_damage().is_err() {
+            // Only a write buffer has the repair. Without space for its flush, the span stays damaged.
+            let buffer_id = self.request_flush();
+            while !self.coordinator.is_durable(buffer_id) && self.run_flush(&mut |_| Ok(()))? {}
+            check_stored_damage()?;
         }
+        // Until then, a crash would restore the tables that a flush or a merge has replaced.
+        self.save_manifest()
     }
 
     /// Reads the damaged blocks again while any range awaits repair. A read error can pass, and may have hit the same
@@ -131,15 +144,29 @@ impl Store {
     /// Whether the first buffer replaces damaged rows. No log has those changes, so a crash would restore the damage.
     pub fn has_buffered_repair(&self) -> bool {
         let version = self.version.load();
-        let deleted_ranges = version.buffers[0].list_deleted_ranges();
-        if deleted_ranges.is_empty() {
-            return false;
-        }
-        let damaged_spans = list_stored_damage(&version.layout);
-        let mut deleted_spans = deleted_ranges.into_iter().map(|(range, _)| convert_range(range));
-        deleted_spans
-            .any(|deleted| damaged_spans.iter().any(|damaged| intersect_spans(damaged, &deleted).is_some()))
+        has_repair(&version.buffers[0], &version.layout)
     }
+
+    /// See [`zonemeta_storage::Engine::has_unflushed_repair`].
+    pub fn has_unflushed_repair(&self) -> bool {
+        let version = self.version.load();
+        let oldest_id = version.buffers.last().expect("a version has a buffer").id;
+        // A flush removes its buffer before it saves the manifest.
+        !self.coordinator.is_durable(oldest_id - 1)
+            || version.buffers.iter().any(|buffer| has_repair(buffer, &version.layout))
+    }
+}
+
+/// Whether `buffer` deletes a range that is damaged in `layout`.
+fn has_repair(buffer: &WriteBuffer, layout: &Layout) -> bool {
+    let deleted_ranges = buffer.list_deleted_ranges();
+    if deleted_ranges.is_empty() {
+        return false;
+    }
+    let damaged_spans = list_stored_damage(layout);
+    let mut deleted_spans = deleted_ranges.into_iter().map(|(range, _)| convert_range(range));
+    deleted_spans
+        .any(|deleted| damaged_spans.iter().any(|damaged| intersect_spans(damaged, &deleted).is_some()))
 }
 
 fn convert_range(range: KeyRange) -> KeySpan {

@@ -188,6 +188,10 @@ impl Engine for FaultyReader<TieredEngine> {
         self.reader.list_damaged_spans()
     }
 
+    fn has_unflushed_repair(&self) -> bool {
+        self.reader.has_unflushed_repair()
+    }
+
     fn flush(&self) -> StorageResult<()> {
         let faults = self.get_faults();
         if faults.failure == Some(EngineFailure::Io) {

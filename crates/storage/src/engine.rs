@@ -87,8 +87,13 @@ pub trait Engine: RowReader + RowTransfer {
     fn list_damaged_spans(&self) -> Vec<KeySpan> {
         Vec::new()
     }
-    /// Reads the stored blocks of `start..end` from the device, past every cache. Fails with
-    /// [`crate::StorageError::DamagedRows`] if any of those keys is damaged.
+    /// Returns false only if a crash would restore no damage that [`Engine::list_damaged_spans`] has stopped listing.
+    /// Never waits for the disk.
+    fn has_unflushed_repair(&self) -> bool {
+        false
+    }
+    /// Reads the stored blocks of `start..end` from the device, past every cache, and makes their repairs durable.
+    /// Fails with [`crate::StorageError::DamagedRows`] if any of those keys is damaged, or would be after a crash.
     fn scrub_span(&self, _start: &[u8], _end: &[u8]) -> StorageResult<()> {
         Ok(())
     }

@@ -149,20 +149,37 @@ fn flush_repaired_rows_without_further_writes() {
     assert_eq!(count_damaged_rows(&open_engine(&fs).unwrap()), 0);
 }
 
-/// Verifications and scrub requests take the same list for proof that a replica is intact.
-#[test]
-#[should_panic(expected = "a crash restored damage that was no longer listed")]
-fn known_issue_list_no_damage_while_its_repair_is_unflushed() {
+/// Returns an engine whose only repair is in its write buffer.
+fn create_buffered_repair() -> (MemoryFileSystem, TieredEngine) {
     let (fs, [path, _]) = create_disk(1);
     let source = open_engine(&create_disk(1).0).unwrap();
     fs.flip_bit(&path, source.list_blocks()[0].extent.start * 8).unwrap();
     let engine = open_engine(&fs).unwrap();
     assert!(count_damaged_rows(&engine) > 0);
+    assert!(!engine.has_unflushed_repair());
     repair_spans(&engine, &source);
-    let is_listed = !engine.list_damaged_spans().is_empty();
+    (fs, engine)
+}
+
+/// Verifications and scrub requests take a successful scrub for proof that a replica is intact.
+#[test]
+fn make_a_repair_durable_before_a_scrub_succeeds() {
+    let (fs, engine) = create_buffered_repair();
+    engine.scrub_span(&[1], &[u8::MAX]).unwrap();
     drop(engine);
-    let is_damaged = count_damaged_rows(&open_engine(&fs).unwrap()) > 0;
-    assert!(is_listed || !is_damaged, "a crash restored damage that was no longer listed");
+    assert_eq!(count_damaged_rows(&open_engine(&fs).unwrap()), 0, "a crash restored the damage");
+}
+
+#[test]
+fn report_a_repair_as_unflushed_and_damaged_while_its_flush_lacks_space() {
+    let (fs, engine) = create_buffered_repair();
+    fs.set_capacity(0);
+    assert!(matches!(engine.scrub_span(&[1], &[u8::MAX]), Err(StorageError::DamagedRows(_))));
+    engine.scrub_span(&[ROW_COUNT], &[u8::MAX]).unwrap();
+    assert!(engine.has_unflushed_repair());
+    fs.set_capacity(1 << 30);
+    engine.scrub_span(&[1], &[u8::MAX]).unwrap();
+    assert!(!engine.has_unflushed_repair());
 }
 
 #[test]

@@ -24,7 +24,8 @@ pub(super) struct DamageState {
     first_shard_index: usize,
     /// Whether a replica has migrated here since the latest pass. It may have the state of a repair that has ended.
     pub has_migrated_replica: bool,
-    /// Only those that this worker repairs. Another worker may never see them.
+    /// Only those that this worker repairs. Another worker may never see them. Repaired spans count as one until
+    /// they are durable, because the end of a repair tells operators and peers that this node has those rows.
     pub span_count: usize,
     /// Those of them that no voter has.
     pub lost_span_count: usize,
@@ -69,6 +70,12 @@ impl Worker {
         self.report_damage();
         if self.index == 0 {
             span_count += self.context.erase_unclaimed_spans(spans)?;
+        }
+        if span_count < self.damage.span_count
+            && span_count == self.damage.lost_span_count
+            && self.context.engine.has_unflushed_repair()
+        {
+            span_count += 1;
         }
         match (std::mem::replace(&mut self.damage.span_count, span_count), span_count) {
             (0, 1..) => {

@@ -252,6 +252,26 @@ fn move_leadership_to_an_intact_replica_until_the_repair_ends() {
 }
 
 #[test]
+fn stay_unready_until_a_repair_is_durable() {
+    let (mut cluster, damaged) = start_with_damaged_leader();
+    let set_unflushed_repair = |cluster: &Cluster, is_unflushed| {
+        cluster[damaged]
+            .disk
+            .engines
+            .borrow()
+            .values()
+            .for_each(|engine| engine.set_unflushed_repair(is_unflushed));
+    };
+    let is_ready =
+        |cluster: &Cluster| cluster.sum_statistic(&[damaged], |statistics| statistics.is_ready.into()) > 0;
+    set_unflushed_repair(&cluster, true);
+    cluster.wait_until("the rows are repaired", |cluster| list_damaged_spans(cluster, damaged).is_empty());
+    cluster.assert_throughout(2 * SECOND, "the node is unready", |cluster| !is_ready(cluster));
+    set_unflushed_repair(&cluster, false);
+    cluster.wait_until("the node is ready", is_ready);
+}
+
+#[test]
 fn fetch_no_rows_while_the_write_buffers_are_full() {
     let (mut cluster, damaged) = start_with_damaged_leader();
     let spans = list_damaged_spans(&cluster, damaged);

@@ -64,6 +64,7 @@ pub(super) struct State {
     unflushed_writes: Vec<Vec<WriteBatch>>,
     pub damaged_spans: Vec<KeySpan>,
     latent_spans: Vec<KeySpan>,
+    has_unflushed_repair: bool,
     faults: EngineFaults,
     random: SmallRng,
 }
@@ -88,6 +89,7 @@ impl MemoryEngine {
             unflushed_writes: Vec::new(),
             damaged_spans: Vec::new(),
             latent_spans: Vec::new(),
+            has_unflushed_repair: false,
             faults,
             random,
         };
@@ -119,6 +121,11 @@ impl MemoryEngine {
     /// Makes the damaged rows that no write has replaced readable again, as when a read error passes.
     pub fn clear_damage(&self) {
         self.lock_state().damaged_spans.clear();
+    }
+
+    /// Sets the result of [`Engine::has_unflushed_repair`].
+    pub fn set_unflushed_repair(&self, is_unflushed: bool) {
+        self.lock_state().has_unflushed_repair = is_unflushed;
     }
 
     /// Keeps the flushed writes and a random prefix, often empty, of the others.
@@ -279,6 +286,10 @@ impl Engine for MemoryEngine {
 
     fn list_damaged_spans(&self) -> Vec<KeySpan> {
         self.lock_state().damaged_spans.clone()
+    }
+
+    fn has_unflushed_repair(&self) -> bool {
+        self.lock_state().has_unflushed_repair
     }
 
     fn flush(&self) -> StorageResult<()> {
