@@ -41,3 +41,14 @@ A recovery of the shard now leaves out what the counter has above 2^44 - 2^42, w
 
 A recovery of the controller cannot. A lost recreation starts at that counter and adds it again, so it has reached 2^45. Its survivor has the same state as one that lost nothing and must stay below 2^45.
 Here the cluster's own versions win. `known_issue_pass_floor_of_export_when_controller_is_recovered_after_import_of_previous_release` shows it.
+
+## An export of a cluster that was recovered before
+
+A model's reading found that the [clock's skip](unknown-recovery-repeats-versions.md) of about 2^41 per era passes the floor from the fifth era on. A test then showed it from the second: a recovery raises a deleted name to
+2^44 + 2^43 for every era, but the floor added only 2^41 for each. So one recovery after the export sufficed.
+
+**Fix** ([`reconciliation.rs`](../crates/protocol/src/reconciliation.rs)). The floor adds another 2^41 for each era of the controller, and is at least 2^45 times the next era. The executions above remain.
+
+**Cost.** Higher versions after a restore from a recovered cluster. The export of any other is unchanged.
+
+**Test.** `keep_recreated_bucket_below_floor_of_export_from_recovered_cluster`.

@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 use zonemeta_client::Client;
 use zonemeta_protocol::{
     BucketSummary, Error, ErrorCode, ListObjects, ListVersions, ObjectVersion, Timestamp, VersionPage,
+    compute_export_floor,
 };
 
 use super::format::{Bucket, FORMAT_VERSION, Header, Line, LineReader, Object};
@@ -19,9 +20,6 @@ use super::{DEFAULT_TIMEOUT, RETRY_DELAY, is_transient};
 use crate::output::{OutputError, format_json, print_notice};
 use crate::session::Session;
 
-/// No shard's version counter reaches this: an import or a recovery raises it to 2^44, each recovery of the shard by
-/// 2^36, each of the controller by 2^41, and the shard's age by less than 2^41.
-const MAX_VERSION_COUNTER: u64 = 1 << 45;
 /// Pages of up to 4 MiB between the listing and the writer.
 const QUEUED_PAGE_COUNT: usize = 4;
 const BUFFER_BYTES: usize = 1 << 20;
@@ -56,8 +54,10 @@ pub async fn export_objects(session: &Session, arguments: ExportArguments) -> Re
         client.get_bucket(bucket).await?;
     }
     let mut buckets = client.list_buckets().await?;
-    let version_offset = crate::recover::fetch_version_offset(session).await?;
-    buckets.iter_mut().for_each(|bucket| bucket.version_floor += version_offset);
+    let (shard_era, catalog_era) = crate::recover::fetch_eras(session).await?;
+    for bucket in &mut buckets {
+        bucket.version_floor = compute_export_floor(bucket.version_floor, shard_era, catalog_era);
+    }
     let (sender, receiver) = mpsc::channel(QUEUED_PAGE_COUNT);
     let (file, header, start) = if arguments.resume {
         let (file, header, start) = reopen_file(&arguments.file, &buckets)
@@ -97,7 +97,7 @@ fn build_bucket_line(bucket: &BucketSummary) -> Bucket {
         stripe_count: Some(bucket.stripe_count),
         stripe_depth: Some(bucket.stripe_depth).filter(|&depth| depth > 0),
         versioning: bucket.versioning,
-        version_floor: bucket.version_floor + MAX_VERSION_COUNTER,
+        version_floor: bucket.version_floor,
     }
 }
 

@@ -12,7 +12,7 @@ use zonemeta_client::recovery::{
 };
 use zonemeta_protocol::{
     Error, ErrorCode, MIN_RECOVERY_SILENCE, NodeId, Operation, Output, Reply, RequestBody, ShardDescriptor,
-    ShardId, VERSION_6, compute_version_offset,
+    ShardId, VERSION_6,
 };
 
 use self::report::{Outcome, ShardReport};
@@ -94,8 +94,8 @@ pub async fn call_node(session: &Session, node_id: NodeId, body: RequestBody) ->
     }
 }
 
-/// Returns the most that recoveries have added to the versions of any shard.
-pub async fn fetch_version_offset(session: &Session) -> Result<u64> {
+/// Returns the latest era of any shard, and that of the controller.
+pub async fn fetch_eras(session: &Session) -> Result<(u64, u64)> {
     let call_node = async |node_id, body| call_node(session, node_id, body).await;
     let nodes = session.client.get_status().await?.nodes;
     let mut result = Err("no node answers".to_owned());
@@ -107,7 +107,7 @@ pub async fn fetch_version_offset(session: &Session) -> Result<u64> {
     }
     let map = result.map_err(|message| Error::new(ErrorCode::RetryLater, message))?;
     let shard_era = map.shards.iter().map(ShardDescriptor::get_era).fold(0, u64::max);
-    Ok(compute_version_offset(shard_era, map.controller.get_era()))
+    Ok((shard_era, map.controller.get_era()))
 }
 
 /// Plans `shard_id`, or else every shard without a leader.

@@ -165,6 +165,44 @@ fn known_issue_pass_floor_of_export_when_name_is_created_again_after_two_recover
     check_base_of_name_that_was_deleted_before(2);
 }
 
+/// The bucket is exported and deleted in `export_era`, and its name is used again in the next era.
+#[test]
+fn keep_recreated_bucket_below_floor_of_export_from_recovered_cluster() {
+    for (export_era, version_floor) in (1..=20).flat_map(|era| [(era, 0), (era, 1 << 50)]) {
+        let mut controller = Controller::new(3);
+        let recover_into = |controller: &mut Controller, era| {
+            recover_controller(controller);
+            for shard in &build_map(3).shards {
+                controller.execute_request(build_report(shard, Some(era))).unwrap();
+            }
+        };
+        let (name, options) = ("photos".to_owned(), BucketOptions { version_floor, ..Default::default() });
+        let creation = CreateBucket { name: name.clone(), stripe_count: 1, creation_token: 1, options };
+        let first = controller.fetch_entry(creation).current.unwrap();
+        // The end of the clock's period, which gives the largest skip.
+        controller.now.wall_ms = 2_035_000_000_000;
+        (1..=export_era).for_each(|era| recover_into(&mut controller, era));
+        let export_floor = compute_export_floor(first.version_base, 0, export_era);
+
+        let (bucket_id, last_attempt) = (first.layout.bucket_id, export_era << ERA_SHIFT);
+        let (attempt, max_version_counter) = (last_attempt + 1, compute_version_offset(0, export_era));
+        for request in [
+            BeginDeletion { name: name.clone(), bucket_id, last_attempt },
+            DecideDeletion { name: name.clone(), bucket_id, attempt, is_empty: true, max_version_counter },
+            FinishDeletion { name, bucket_id, attempt },
+        ] {
+            controller.fetch_entry(request);
+        }
+        recover_into(&mut controller, export_era + 1);
+        let second = controller.fetch_entry(build_create("photos", 2)).current.unwrap();
+        assert!(second.layout.bucket_id > bucket_id);
+        assert!(
+            second.version_base + (1 << 42) < export_floor,
+            "{second:?} reaches the floor {export_floor} of an export in era {export_era}"
+        );
+    }
+}
+
 /// Recreates a bucket in era 1, and checks that the first bucket's versions in era 2 exceed the second's base.
 fn check_base_of_recreation_after_recovery([first_floor, second_floor]: [u64; 2]) {
     let mut controller = Controller::new(3);
