@@ -11,7 +11,7 @@ then showed such waits on demand, also in 0.2.0.
 ([`verification.rs`](../crates/client/src/tasks/verification.rs)). Dropping the node would have left the move's target unchecked. It does
 not restart once a replica has reported damage, because the repair would hide that.
 
-**Other places.** A voter that restarts, or passes the entry by a snapshot, still gives no digest.
+**Other places.** A voter that restarts, or passes the entry by a snapshot, [gave no digest either](verify-skipped-by-snapshot.md).
 
 **Cost.** While a voter's node has an empty disk, the other replicas read the shard up to five times.
 

@@ -26,7 +26,7 @@ pub struct ReplicaStatus {
     pub repair_bytes: u64,
     /// The time in which the replica's worker would send all its repair at the recent rate, if it is sending any.
     pub repair_time_s: Option<u64>,
-    /// The result of the replica's latest completed verification.
+    /// The result of the replica's latest completed verification, or [`ReplicaDigest::NOT_STARTED`].
     pub verification: Option<ReplicaDigest>,
 }
 
@@ -37,6 +37,13 @@ pub struct ReplicaDigest {
     pub digest: u64,
     /// The key ranges that the replica could not read, and now repairs. With any, the digest is meaningless.
     pub damaged_range_count: u64,
+}
+
+impl ReplicaDigest {
+    /// The replica has started no verification since its start or its latest snapshot, so it will report no digest for
+    /// the entries that it has applied. A node of 0.2.0 reports `None`, as during its first scan.
+    pub const NOT_STARTED: ReplicaDigest =
+        ReplicaDigest { log_index: 0, row_count: 0, digest: 0, damaged_range_count: 0 };
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

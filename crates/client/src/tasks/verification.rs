@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zonemeta_protocol::{
-    ErrorCode, NodeId, Output, ReplicaDigest, Reply, ShardId, ShardRequest, ShardVerification,
+    ErrorCode, NodeId, Output, ReplicaDigest, ReplicaStatus, Reply, ShardId, ShardRequest, ShardVerification,
 };
 
 use super::context::Context;
@@ -77,12 +77,18 @@ impl VerificationTask {
         }
     }
 
-    /// Whether a node whose digest is missing has no replica, as after a move. Damage is reported in any case.
+    /// Whether a missing digest will never arrive: its node has no replica, as after a move, or the replica has passed
+    /// the entry by a snapshot or a restart. Damage is reported in any case.
     fn is_restart_needed(&self) -> bool {
         let replicas = self.survey.get_replicas(self.shard_id);
         let is_removed =
             |node_id| self.survey.has_all_answers(node_id) && replicas.iter().all(|(id, _)| *id != node_id);
-        self.digests.iter().any(|&(node_id, _)| is_removed(node_id))
+        let has_skipped_entry = |(_, replica): &(NodeId, ReplicaStatus)| {
+            replica.verification == Some(ReplicaDigest::NOT_STARTED)
+                && Some(replica.applied_index) >= self.log_index
+        };
+        (self.digests.iter().any(|&(node_id, _)| is_removed(node_id))
+            || replicas.iter().any(has_skipped_entry))
             && self
                 .digests
                 .iter()

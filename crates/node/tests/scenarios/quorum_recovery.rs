@@ -189,6 +189,7 @@ fn verify_extra_copy_with_the_voters() {
     assert_eq!(nodes, [leader, successor, third, added]);
     cluster.run_for(SECOND);
     let get_digest = |node_id| cluster.find_replica(node_id, SHARD).unwrap().verification.unwrap();
+    assert!(get_digest(leader).log_index > 0);
     assert_eq!(get_digest(added), get_digest(leader));
 }
 

@@ -1,6 +1,6 @@
 //! What a snapshot copies, and how it resumes.
 
-use zonemeta_protocol::{NodeId, ShardRequest};
+use zonemeta_protocol::{NodeId, ReplicaDigest, ShardRequest};
 use zonemeta_storage::FileSystem;
 use zonemeta_storage::memory::MemoryFileSystem;
 
@@ -166,7 +166,35 @@ fn repeat_no_verification_after_a_restart() {
     cluster.assert_recovery();
     cluster[third].cycle_power();
     cluster.wait_for_health();
-    assert_eq!(cluster.find_replica(third, SHARD).unwrap().verification, None);
+    assert_eq!(cluster.find_replica(third, SHARD).unwrap().verification, Some(ReplicaDigest::NOT_STARTED));
+}
+
+/// Clients restart a verification on that report, so a running scan must not give it.
+#[test]
+fn report_no_started_verification_after_a_snapshot_has_passed_its_entry() {
+    let (mut cluster, [leader, _, third]) = start_with_stopped_follower();
+    let get_digest = |cluster: &Cluster| cluster.find_replica(third, SHARD).unwrap().verification;
+    cluster[third].power_on();
+    cluster.assert_recovery();
+    let isolation = cluster.network.isolate_node(third);
+    cluster.run_for(3 * SECOND);
+    cluster.call_leader(SHARD, ShardRequest::StartVerification).unwrap();
+    cluster.put_values_on_both_sides(2);
+    cluster.run_for(3 * SECOND);
+    let log_index = cluster.get_applied_index(leader);
+    cluster.network.remove_rule(isolation);
+    cluster.wait_until("the snapshot is installed", |cluster| cluster.get_applied_index(third) >= log_index);
+    assert_eq!(get_digest(&cluster), Some(ReplicaDigest::NOT_STARTED));
+
+    cluster.wait_for_health();
+    cluster[third].conditions.background_latency = 100 * MILLISECOND;
+    cluster.call_leader(SHARD, ShardRequest::StartVerification).unwrap();
+    cluster.wait_until("the scan is running", |cluster| get_digest(cluster).is_none());
+    cluster.wait_until("the scan has ended", |cluster| get_digest(cluster).is_some());
+    assert_eq!(
+        get_digest(&cluster).unwrap().row_count,
+        cluster.find_replica(leader, SHARD).unwrap().verification.unwrap().row_count
+    );
 }
 
 #[test]

@@ -149,7 +149,7 @@ impl Replica {
             latest_offer: None,
             catch_up_bytes: None,
             replicated_index: 0,
-            verification: None,
+            verification: Some(ReplicaDigest::NOT_STARTED),
             row_repair: RowRepair::default(),
             source_scrubs: Default::default(),
             tail: Tail::default(),

@@ -87,6 +87,7 @@ impl Replica {
         if (self.applied.entry.term, self.applied.entry.index) <= self.recovered_log_end {
             return;
         }
+        self.verification.take_if(|digest| *digest == ReplicaDigest::NOT_STARTED);
         self.start_scan(context, None);
     }
 
@@ -115,7 +116,10 @@ impl Replica {
         let DigestScan { log_index, row_count, damaged_range_count, hasher, scrub, .. } = *scan;
         if let Some((peer, scrub_id)) = scrub {
             self.finish_scrub(context, peer, scrub_id, damaged_range_count == 0);
-        } else if self.verification.is_none_or(|previous| previous.log_index < log_index) {
+        } else if self.verification.is_none_or(|previous| {
+            // A scan from before a snapshot must not hide that the replica has skipped later verifications.
+            previous.log_index < log_index && previous != ReplicaDigest::NOT_STARTED
+        }) {
             self.verification =
                 Some(ReplicaDigest { log_index, row_count, digest: hasher.digest(), damaged_range_count });
         }
