@@ -1,4 +1,4 @@
-# Review of five tests that had been loosened
+# Review of tests that had been loosened
 
 The review is by a model that wrote none of the five changes.
 
@@ -15,3 +15,13 @@ The review is by a model that wrote none of the five changes.
 With the restored test, a node ran out of space in 1 of 1,100 runs. Its client sent up to 27 puts of 16 KiB in 100 ms. Each takes space in the log and in a table, so that is 860 KiB, and
 the margin of that disk is about 290 KiB. docs/disk-faults.md assumes that the margin covers the writes of 100 ms, which on a disk of 400 MiB allows 165 MB/s. The phase then paced its puts at
 exactly that bound, which was no fix. Leaders [now enforce a bound](write-burst-fills-small-disk.md), and the pacing is removed.
+
+## Three later changes
+
+Another model, which wrote none of them, reviewed these.
+
+| Commit | Test | Result |
+|---|---|---|
+| `89812da` | The simulator's waits | Restored. Status began to name the failed voter during a wait for a snapshot, so that wait passed as one that a waiver ends, and got 20 s instead of 10. It could also trigger the waiver of a retired node. The simulator now reads `list_waivable_nodes`, which is the earlier list. `assert_repair_wait` checks the difference |
+| `178b2df` | A shard without a leader at the deadline, while another waits | The original check was wrong: it took a transfer of leadership for an outage. Its replacement also accepted an outage that began in the last 200 ms, and that only the following waiver ended. Such a shard must now serve again within 200 ms, before any waiver (`accept_transfer_at_deadline_only_if_shard_serves_again`) |
+| `90e96e9` | `end_stall_only_after_lasting_pressure_on_peers`, from 15 to 17 s | Stays. It asserts the state at every second, so it is as exact as before, and follows a [deliberate change](second-write-stall-keeps-leaders.md) from 3 to 4.5 s. With 3 s, `fail_over_from_second_node_whose_engine_accepts_no_write` fails. No guarantee has that delay |

@@ -29,12 +29,15 @@ impl World {
     pub fn list_replicas(&self) -> Replicas {
         let mut replicas = Replicas::new();
         for (node, machine) in self.machines.iter().enumerate() {
-            let workers = machine.get_member().into_iter().flat_map(|member| &member.workers);
-            for mut status in
-                workers.flat_map(|thread| thread.worker.list_replicas(self.read_node_time(node)))
-            {
-                status.has_lease &= !self.may_have_stale_lease(node);
-                replicas.entry(status.shard_id).or_default().push((get_node_id(node), status));
+            for thread in machine.get_member().into_iter().flat_map(|member| &member.workers) {
+                for mut status in thread.worker.list_replicas(self.read_node_time(node)) {
+                    status.has_lease &= !self.may_have_stale_lease(node);
+                    // A wait for a snapshot also names nodes, but justifies neither a waiver nor its further timeout.
+                    status
+                        .awaited_nodes
+                        .retain(|id| thread.worker.list_waivable_nodes(status.shard_id).contains(id));
+                    replicas.entry(status.shard_id).or_default().push((get_node_id(node), status));
+                }
             }
         }
         replicas

@@ -1,6 +1,6 @@
 //! The zone outage that follows the random faults, and the waits that docs/guarantees.md allows in it.
 
-use zonemeta_protocol::NodeId;
+use zonemeta_protocol::{NodeId, ShardId};
 
 use crate::health::Replicas;
 use crate::process::StopKind;
@@ -127,10 +127,29 @@ impl World {
         }
     }
 
+    /// While another shard waits, `shard_ids` may be in a transfer of leadership at the deadline. Each must have served
+    /// within [`MAX_TRANSFER_TIME`] before it, and serve again within that time after it, without a waiver.
+    fn wait_for_transfers(&mut self, shard_ids: &[ShardId]) -> CheckResult {
+        let deadline = self.get_time();
+        for shard_id in shard_ids {
+            self.activity.add_count("transfers_at_deadline", 1);
+            let has_served_after = |world: &World, time: Nanos| {
+                world.invariants.served_at.get(shard_id).is_some_and(|&served_at| served_at > time)
+            };
+            if !has_served_after(self, deadline.saturating_sub(MAX_TRANSFER_TIME))
+                || !self.run_until(deadline + MAX_TRANSFER_TIME, |world| has_served_after(world, deadline))?
+            {
+                return Err(format!("shard {shard_id} may not wait"));
+            }
+        }
+        Ok(())
+    }
+
     /// A shard may wait only in a listed case, and its status must name a node of `zone`.
     fn wait_for_service_or_waive(&mut self, zone: usize, exposed: &ExposedNodes) -> CheckResult {
         let Err(failure) = self.wait_for_service(zone) else { return Ok(()) };
         let is_in_zone = |&node_id: &NodeId| get_zone(get_node_index(node_id)) == zone;
+        let mut leaderless_shards = Vec::new();
         for (shard_id, replicas) in self.list_replicas() {
             let statuses = || replicas.iter().map(|(_, status)| status);
             let members = statuses().flat_map(|status| status.voters.iter().chain(&status.learners));
@@ -143,21 +162,33 @@ impl World {
             let voter_count = replicas.iter().filter(|(id, status)| status.voters.contains(id)).count();
             let may_wait = self.waits.may_wait(exposed, shard_id, &nodes)
                 && (voter_count < 2 || statuses().any(|status| status.awaited_nodes.iter().any(is_in_zone)));
-            // While another shard waits, this one may be in a transfer of leadership at the deadline.
-            let has_served = statuses().any(|status| status.is_serving)
-                || self
-                    .invariants
-                    .served_at
-                    .get(&shard_id)
-                    .is_some_and(|&time| self.get_time() - time < MAX_TRANSFER_TIME);
-            if !may_wait && !has_served {
-                return Err(format!("shard {shard_id} may not wait: {failure}"));
+            if !may_wait && !statuses().any(|status| status.is_serving) {
+                leaderless_shards.push(shard_id);
             }
         }
+        self.wait_for_transfers(&leaderless_shards).map_err(|error| format!("{error}: {failure}"))?;
         self.activity.add_count("outages_with_waiver", 1);
         (0..self.machines.len())
             .filter(|&node| get_zone(node) == zone)
             .for_each(|node| self.waive_node(node));
         self.wait_for_service(zone)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::waits::tests::start_cluster;
+
+    #[test]
+    fn accept_transfer_at_deadline_only_if_shard_serves_again() {
+        for has_quorum in [true, false] {
+            let mut world = start_cluster(Some(2));
+            let shard_ids: Vec<_> = world.invariants.list_shard_ids().collect();
+            for node in (0..world.machines.len()).filter(|_| !has_quorum) {
+                world.kill_process(node, StopKind::PowerLoss, world.get_time() + SECOND);
+            }
+            assert_eq!(world.wait_for_transfers(&shard_ids).is_ok(), has_quorum);
+        }
     }
 }

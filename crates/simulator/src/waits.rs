@@ -171,13 +171,13 @@ impl World {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use super::*;
     use crate::random::Random;
     use crate::scenario::Scenario;
 
     /// Returns six ready nodes without faults or load.
-    fn start_cluster(final_outage_zone: Option<usize>) -> World {
+    pub fn start_cluster(final_outage_zone: Option<usize>) -> World {
         let mut random = Random::new(0);
         let scenario = Scenario {
             node_count: 6,

@@ -201,6 +201,13 @@ impl Worker {
         self.context.rollback.suspensions.links.iter().flat_map(|link| &link.awaited_arbiters).copied()
     }
 
+    /// Returns those `awaited_nodes` of this worker's replica of `shard_id` whose waiver ends a wait.
+    pub fn list_waivable_nodes(&self, shard_id: ShardId) -> Vec<NodeId> {
+        self.shards
+            .get(&shard_id)
+            .map_or(Vec::new(), |shard| shard.replica.list_waivable_nodes(&self.context))
+    }
+
     /// Returns a status for each replica that the map gives this worker and that does not exist yet, while a link that it
     /// may need waits for arbiters that are down. No other status names those.
     pub(super) fn list_waiting_replicas(&self) -> Vec<ReplicaStatus> {

@@ -215,12 +215,14 @@ fn known_issue_grant_no_tail_when_leader_restarts_before_it_has_suspended_the_li
     assert!(!is_waiting, "the shard waited for a snapshot");
 }
 
-/// Asserts for 2 s that the status of `leader` has `expected` as its awaited nodes.
+/// Asserts for 2 s that the status of `leader` has `expected` as its awaited nodes, and that none is waivable.
 #[track_caller]
 fn assert_repair_wait(cluster: &mut Cluster, leader: NodeId, expected: &[NodeId]) {
     for _ in 0..20 {
         let status = cluster.find_replica(leader, SHARD).unwrap();
         assert_eq!(status.awaited_nodes, expected, "status is {status:?}");
+        let workers = &cluster[leader].get_node().unwrap().workers;
+        assert!(workers.iter().all(|worker| worker.list_waivable_nodes(SHARD).is_empty()));
         cluster.run_for(100 * MILLISECOND);
     }
 }

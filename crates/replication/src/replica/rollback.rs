@@ -153,6 +153,16 @@ impl Replica {
 
     /// Returns the nodes without which this replica cannot form a quorum with another live voter, or reach a live member.
     pub fn list_awaited_nodes(&self, context: &ReplicaContext) -> Vec<NodeId> {
+        let mut node_ids = self.list_waivable_nodes(context);
+        if self.is_commit_awaiting_repair(context) {
+            node_ids
+                .extend(self.header.membership.iter_quorum_members().map(|member| member.id.get_node_id()));
+        }
+        select_down_nodes(context, node_ids)
+    }
+
+    /// Like [`Replica::list_awaited_nodes`], without the wait for a snapshot, which no waiver ends.
+    pub fn list_waivable_nodes(&self, context: &ReplicaContext) -> Vec<NodeId> {
         let checks = &context.rollback;
         let mut node_ids: Vec<NodeId> = checks.iter_awaited_nodes(self.get_key()).collect();
         // A leader brings this replica to its bound, and reports the waits of its standbys.
@@ -171,9 +181,6 @@ impl Replica {
             let voters = membership.iter_voters().filter(|voter| !membership.is_absent(voter.id));
             node_ids.extend(voters.map(|voter| voter.id.get_node_id()));
         }
-        if self.is_commit_awaiting_repair(context) {
-            node_ids.extend(membership.iter_quorum_members().map(|member| member.id.get_node_id()));
-        }
         let links = checks.suspensions.links.iter().filter(|link| {
             let peer_id = link.suspension.key.peer_id;
             is_leaderless
@@ -185,14 +192,19 @@ impl Replica {
         let arbiters = checks.suspensions.links.iter().flat_map(|link| &link.awaited_arbiters);
         node_ids.extend(arbiters.filter(|&&id| context.map.find_node(id).is_none()));
         node_ids.extend(checks.fenced_shards.get(&self.get_shard_id()).into_iter().flatten());
-        node_ids.retain(|&id| id != context.node_id && context.view.find_live_peer(id).is_none());
-        node_ids.sort_unstable();
-        node_ids.dedup();
-        node_ids
+        select_down_nodes(context, node_ids)
     }
 
     /// A survey may need voters that the replica's own membership lacks.
     pub(super) fn iter_surveyed_nodes(&self, context: &ReplicaContext) -> impl Iterator<Item = NodeId> {
         context.rollback.iter_awaited_nodes(self.get_key())
     }
+}
+
+/// Returns those of `node_ids` that are not live, sorted and without duplicates.
+fn select_down_nodes(context: &ReplicaContext, mut node_ids: Vec<NodeId>) -> Vec<NodeId> {
+    node_ids.retain(|&id| id != context.node_id && context.view.find_live_peer(id).is_none());
+    node_ids.sort_unstable();
+    node_ids.dedup();
+    node_ids
 }
