@@ -26,6 +26,8 @@ The registry comes from the node that answers, so a lost zone delays nothing. A 
 | One of its proxies or translated addresses answers, and the others are down | It leads to another cluster. No cluster has a registry of either |
 | One of two endpoints answers, and the other is stale or does not resolve | The one that answers belongs to another cluster |
 
+A node whose registered name does not resolve for the client looks like a translated address.
+
 Refusing the last two would end failover among such endpoints for every new client. `cluster_id` or one CA per cluster tells them apart.
 `known_issue_use_other_cluster_from_client_whose_own_proxies_are_down` shows it.
 

@@ -29,6 +29,8 @@ more may be wiped. Its skip must therefore be one value for all of these executi
 The first wins, because every recovery has that case. In the others, the reopened bucket assigns lower versions than its lost successor, and can
 later reach them. Shards that survive could report what they assigned, but they know no names, and in a small cluster they are lost with the controller.
 
+A creation with a floor, or an import, could wait until every voter of the controller has the recreation. That was not built: no restore would work while a zone is down.
+
 **Cost.** A successor's imports of locations need `restore_deleted` from the lower version on.
 
 **Tests.** `assign_versions_above_lost_successor_of_bucket_with_imported_locations`, `keep_recreated_bucket_within_skip_of_next_recovery`,

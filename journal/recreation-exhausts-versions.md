@@ -12,6 +12,9 @@ second in one shard, a name lasts for about 28,000 recreations; after one `admin
 shard cannot tell a new bucket from one whose keys 0.2.0 has written and deleted, whose versions would then go backward.
 `known_issue_report_the_whole_shard_counter_at_a_deletion` shows it.
 
+**Attempt.** A build counted from each stripe's first write at cluster version 6, and that test passed. A key then got version 1 after the upgrade and 6 before it. A recovery that had lost the first write
+also took a later origin, which cancelled its skip: `assign_versions_above_those_of_old_shard_after_restart_without_rows` failed. It was undone.
+
 **Cost.** One lookup in memory per write, and one more row for each import that raises the offset.
 
 **Test.** `raise_only_the_versions_of_the_importing_bucket`.

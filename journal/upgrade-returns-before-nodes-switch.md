@@ -12,6 +12,10 @@ until then. The advice of `admin recover` to upgrade before writes resume had th
 compares its own clock with the bucket's creation time, and the released catalog entry has no field for the cluster version. The command says so.
 `known_issue_refuse_a_restore_just_after_the_upgrade` shows it.
 
+**Attempt.** Without the five minutes, that test passes. But a bucket that the controller's clock dates after the shard's switch can be older than it, and then imports what 0.2.0 has deleted:
+`import_into_a_bucket_that_was_created_after_the_upgrade` fails. It was undone. The controller's last bucket ID at the upgrade is no bound either, because shards switch later.
+Each shard could read that ID after its own switch. That was not built: it is a new exchange and a new stored field, for a wait that a cluster has once.
+
 **Cost.** The command takes about one report interval longer.
 
 **Test.** `return_from_upgrade_only_once_every_node_uses_the_new_version`.
