@@ -3,6 +3,7 @@
 import os
 import random
 import ssl
+import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -10,6 +11,7 @@ from typing import Any
 import msgspec
 
 from zonemeta.connection_pool import ConnectError, ConnectionPool
+from zonemeta.endpoint_selector import EndpointSelector
 from zonemeta.errors import OutcomeUnknown, RetryLater, build_error
 from zonemeta.responses import decode_response
 
@@ -18,7 +20,7 @@ MAX_ATTEMPT_TIMEOUT_S = 600
 
 
 class Transport:
-    """Keeps to one node, chosen at random, until an attempt on it fails."""
+    """Orders the endpoints at random, so that clients spread over them."""
 
     def __init__(
         self,
@@ -36,7 +38,7 @@ class Transport:
             context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
         self._pools = [ConnectionPool(endpoint, context, pool_size) for endpoint in endpoints]
         random.shuffle(self._pools)
-        self._index = 0
+        self._selector = EndpointSelector(len(self._pools))
         self._response_margin_s = response_margin_s
 
     def close(self) -> None:
@@ -47,7 +49,7 @@ class Transport:
         self, operation: str, body: Mapping[str, object], timeout_s: float, connect_timeout_s: float
     ) -> Any:
         """Returns the result of `decode_response`. A lost or invalid response is `outcome_unknown`."""
-        index = self._index
+        index, sent_at, has_response = self._selector.index, time.monotonic(), False
         pool = self._pools[index]
         timeout_s = min(timeout_s, MAX_ATTEMPT_TIMEOUT_S)
         data = msgspec.json.encode({**body, "timeout_ms": max(round(timeout_s * 1000), 1)})
@@ -56,11 +58,21 @@ class Transport:
                 f"/v1/{operation}", data, timeout_s + self._response_margin_s, connect_timeout_s
             )
             result = decode_response(body, response.status, response.body)
+            has_response = True
         except ConnectError as error:
             result = build_error("retry_later", f"cannot connect to {pool.endpoint}: {error}")
         except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
             result = build_error("outcome_unknown", f"no valid response from {pool.endpoint}: {error}")
         results = result if isinstance(result, list) else [result]
-        if any(isinstance(result, RetryLater | OutcomeUnknown) for result in results):
-            self._index = (index + 1) % len(self._pools)
+        failure_count, now = (
+            sum(isinstance(result, RetryLater | OutcomeUnknown) for result in results),
+            time.monotonic(),
+        )
+        if failure_count < len(results):
+            self._selector.record_service(index, now)
+        # A node that is cut off answers only near the end of `timeout_s`.
+        elif not has_response or now - sent_at >= timeout_s / 2:
+            self._selector.record_unresponsive(index, sent_at, now)
+        if failure_count > 0:
+            self._selector.leave_endpoint(index, now)
         return result

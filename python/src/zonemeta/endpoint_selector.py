@@ -1,0 +1,41 @@
+"""Selects the endpoint that all calls of a client use."""
+
+import math
+
+# After an endpoint is found unresponsive, a failure leads to no unresponsive one for this long while another remains.
+PROBE_INTERVAL_S = 30
+
+
+class EndpointSelector:
+    """Keeps to one endpoint until an attempt on it fails.
+
+    A rejection ends an attempt at once, but an endpoint in a lost zone holds every call for a whole attempt. A plain
+    rotation would therefore spend an overload almost entirely in the lost zone.
+
+    It has no lock, because a child would inherit it in any state. A race costs at most one attempt.
+    """
+
+    def __init__(self, endpoint_count: int) -> None:
+        self.index = 0
+        self._served_at = [-math.inf] * endpoint_count
+        # When each endpoint was last unresponsive, or None if it has served a request since.
+        self._unresponsive_at: list[float | None] = [None] * endpoint_count
+
+    def record_service(self, index: int, now: float) -> None:
+        self._served_at[index], self._unresponsive_at[index] = now, None
+
+    def record_unresponsive(self, index: int, sent_at: float, now: float) -> None:
+        """An endpoint that has served other requests since `sent_at` only waits for a shard."""
+        if self._served_at[index] <= sent_at:
+            self._unresponsive_at[index] = now
+
+    def leave_endpoint(self, index: int, now: float) -> None:
+        """Has no effect if an earlier failure has already left `index`."""
+        count = len(self._served_at)
+        times = {other: time for other, time in enumerate(self._unresponsive_at) if time is not None}
+        rotation = [(index + offset) % count for offset in range(1, count + 1)]
+        next_index = next((other for other in rotation if other not in times), None)
+        if next_index is None or (times and now - max(times.values()) >= PROBE_INTERVAL_S):
+            next_index = min(times, key=times.__getitem__)
+        if self.index == index:
+            self.index = next_index
