@@ -56,7 +56,7 @@ class ConnectionPool:
             raise ValueError(f"endpoint is {endpoint!r}; expected HOST:PORT")
         self.endpoint = endpoint
         self._host = url.hostname
-        self._resolver = Resolver(url.hostname, url.port or (443 if context else 80))
+        self.resolver = Resolver(url.hostname, url.port or (443 if context else 80))
         self._context = context
         self._max_idle_count = max_idle_count
         # Each with the PID that opened it. `append` and `pop` are atomic.
@@ -108,7 +108,7 @@ class ConnectionPool:
         deadline = time.monotonic() + timeout_s
         try:
             with contextlib.ExitStack() as cleanup:
-                connection = cleanup.enter_context(connect_socket(self._resolver.resolve_host(timeout_s), deadline))
+                connection = cleanup.enter_context(connect_socket(self.resolver.resolve_host(timeout_s), deadline))
                 connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 if self._context is not None:
                     set_deadline(connection, deadline)

@@ -1,4 +1,7 @@
-"""Resolves a host within a timeout, which `socket.getaddrinfo` lacks."""
+"""Resolves a host within a timeout, which `socket.getaddrinfo` lacks.
+
+A lookup takes 5 s or more when the first name server is in a lost zone, which is longer than an attempt.
+"""
 
 import contextlib
 import ipaddress
@@ -10,6 +13,8 @@ from typing import Any
 
 # An entry of the result of `socket.getaddrinfo`.
 Address = tuple[socket.AddressFamily, socket.SocketKind, int, str, Any]
+# A host that has resolved before waits at most this long for its current addresses.
+MAX_REFRESH_WAIT_S = 0.1
 
 
 class Resolver:
@@ -22,10 +27,27 @@ class Resolver:
             self._is_numeric = bool(ipaddress.ip_address(host))
         # With the PID that started it, because a child does not inherit its thread.
         self._lookup: tuple[int, Future[list[Address]]] | None = None
+        # The result of the latest successful lookup.
+        self._addresses: list[Address] = []
+
+    def prefetch_addresses(self) -> None:
+        if not self._is_numeric and not self._addresses:
+            self._start_lookup()
 
     def resolve_host(self, timeout_s: float) -> list[Address]:
         if self._is_numeric:
             return self._fetch_addresses()
+        wait_s = min(timeout_s / 4, MAX_REFRESH_WAIT_S) if self._addresses else timeout_s
+        try:
+            return self._start_lookup().result(wait_s)
+        except OSError as error:
+            if self._addresses:
+                return self._addresses
+            if isinstance(error, TimeoutError):
+                raise TimeoutError(f"resolving {self._host} timed out") from None
+            raise
+
+    def _start_lookup(self) -> Future[list[Address]]:
         lookup = self._lookup
         if lookup is None or lookup[0] != os.getpid() or lookup[1].done():
             lookup = self._lookup = (os.getpid(), Future())
@@ -35,17 +57,14 @@ class Resolver:
             except RuntimeError:
                 # No thread can start during the interpreter's exit, or at the limit of the process.
                 self._run_lookup(lookup[1])
-        try:
-            return lookup[1].result(timeout_s)
-        except TimeoutError:
-            raise TimeoutError(f"resolving {self._host} timed out") from None
+        return lookup[1]
 
     def _fetch_addresses(self) -> list[Address]:
         return list(socket.getaddrinfo(self._host, self._port, type=socket.SOCK_STREAM))
 
     def _run_lookup(self, future: Future[list[Address]]) -> None:
         try:
-            addresses = self._fetch_addresses()
+            addresses = self._addresses = self._fetch_addresses()
         except (OSError, UnicodeError) as error:
             future.set_exception(error)
         else:

@@ -40,6 +40,7 @@ class Transport:
         random.shuffle(self._pools)
         self._selector = EndpointSelector(len(self._pools))
         self._response_margin_s = response_margin_s
+        self._prefetching_pid: int | None = None
 
     def close(self) -> None:
         for pool in self._pools:
@@ -49,6 +50,7 @@ class Transport:
         self, operation: str, body: Mapping[str, object], timeout_s: float, connect_timeout_s: float
     ) -> Any:
         """Returns the result of `decode_response`. A lost or invalid response is `outcome_unknown`."""
+        self._prefetch_addresses()
         index, sent_at, has_response = self._selector.index, time.monotonic(), False
         pool = self._pools[index]
         timeout_s = min(timeout_s, MAX_ATTEMPT_TIMEOUT_S)
@@ -76,3 +78,10 @@ class Transport:
         if failure_count > 0:
             self._selector.leave_endpoint(index, now)
         return result
+
+    def _prefetch_addresses(self) -> None:
+        """Lets a failover do without name servers. The constructor starts no thread, as a fork may follow it."""
+        if self._prefetching_pid != os.getpid():
+            self._prefetching_pid = os.getpid()
+            for pool in self._pools:
+                pool.resolver.prefetch_addresses()
